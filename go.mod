@@ -1,0 +1,3 @@
+module github.com/picoleta/ostraka
+
+go 1.26

@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// The 6+4 code and its quorum.
+const (
+	// MemberCount (N) is the number of members of a group, and of fragments of a stripe.
+	MemberCount = 10
+	// DataCount (K) fragments decode a stripe, and as many voting replies answer a read.
+	DataCount = 6
+	// WriteQuorum (W) members must store a write.
+	WriteQuorum = DataCount + 1
+)
+
+// Slot is the index of a member in its group, and of the fragment that it stores.
+type Slot uint8
+
+// SlotSet is a bit set of slots.
+type SlotSet uint16
+
+// AllSlots contains every slot of a group.
+const AllSlots SlotSet = 1<<MemberCount - 1
+
+// Has reports whether slot is in the set.
+func (s SlotSet) Has(slot Slot) bool { return s>>slot&1 != 0 }
+
+// Add inserts slot.
+func (s *SlotSet) Add(slot Slot) { *s |= 1 << slot }
+
+// Remove deletes slot.
+func (s *SlotSet) Remove(slot Slot) { *s &^= 1 << slot }
+
+// Count returns the number of slots in the set.
+func (s SlotSet) Count() int { return bits.OnesCount16(uint16(s)) }
+
+// All iterates over the slots in ascending order.
+func (s SlotSet) All() iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		for rest := uint16(s & AllSlots); rest != 0; rest &= rest - 1 {
+			if !yield(Slot(bits.TrailingZeros16(rest))) {
+				return
+			}
+		}
+	}
+}
+
+// Member is the occupant of one slot.
+type Member struct {
+	Node NodeID `json:"node"`
+	// JoinEpoch is the epoch at which the node took the slot, or returned to it with lost state.
+	JoinEpoch Epoch `json:"join_epoch"`
+}
+
+// SlotHolder is a node that has fragments of a slot without being its member.
+type SlotHolder struct {
+	Node NodeID `json:"node"`
+	Slot Slot   `json:"slot"`
+}
+
+// Group is one epoch of a placement group. A published Group is immutable.
+type Group struct {
+	ID      GroupID             `json:"id"`
+	Epoch   Epoch               `json:"epoch"`
+	Members [MemberCount]Member `json:"members"`
+	// Former lists replaced members. They never vote, but serve their fragments until the group is repaired.
+	Former []SlotHolder `json:"former,omitempty"`
+}
+
+// FindSlot returns the slot of which node is the member.
+func (g *Group) FindSlot(node NodeID) (Slot, bool) {
+	for slot, member := range g.Members {
+		if member.Node == node {
+			return Slot(slot), true
+		}
+	}
+	return 0, false
+}
+
+// GetSlotsJoinedBy returns the slots whose members have not changed after epoch.
+func (g *Group) GetSlotsJoinedBy(epoch Epoch) (slots SlotSet) {
+	for slot, member := range g.Members {
+		if member.JoinEpoch <= epoch {
+			slots.Add(Slot(slot))
+		}
+	}
+	return slots
+}
