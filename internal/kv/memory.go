@@ -1,0 +1,331 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/google/btree"
+)
+
+// SyncMode says when the writes of a MemoryStore become durable.
+type SyncMode uint8
+
+const (
+	// SyncAutomatic makes each write durable before Write returns.
+	SyncAutomatic SyncMode = iota
+	// SyncManual leaves writes unsynced until Sync or SyncTo.
+	SyncManual
+)
+
+const memoryTreeDegree = 16
+
+// opaqueFragmentValue is what readers see for a fragment key, so that code which
+// bypasses ReadFragment fails here as it would on a disk.
+var opaqueFragmentValue = []byte("opaque")
+
+// memoryEntry is immutable, because clones of a tree share it.
+type memoryEntry struct {
+	key, value []byte
+	unreadable bool
+}
+
+func (e memoryEntry) getVisibleValue() []byte {
+	if e.value != nil && IsFragmentKey(e.key) {
+		return opaqueFragmentValue
+	}
+	return e.value
+}
+
+// unsyncedWrite holds the entries that one write replaced. A nil value means that the key was absent.
+type unsyncedWrite struct {
+	position Position
+	previous []memoryEntry
+}
+
+type syncWaiter struct {
+	position Position
+	done     func()
+}
+
+// MemoryStore is a deterministic Store for tests and simulation. It starts no
+// goroutine: callbacks run, in order of registration, inside AfterSync, Sync or SyncTo.
+type MemoryStore struct {
+	memoryReader // its mutex guards every field
+
+	mode       SyncMode
+	written    Position
+	synced     Position
+	unsynced   []unsyncedWrite
+	waiters    []syncWaiter
+	spaceLevel SpaceLevel
+	onWrite    func()
+}
+
+var _ Store = (*MemoryStore)(nil)
+
+// NewMemoryStore returns an empty store.
+func NewMemoryStore(mode SyncMode) *MemoryStore {
+	tree := btree.NewG(memoryTreeDegree, func(a, b memoryEntry) bool { return bytes.Compare(a.key, b.key) < 0 })
+	return &MemoryStore{memoryReader: memoryReader{tree: tree}, mode: mode}
+}
+
+// Write implements Store.
+func (s *MemoryStore) Write(mutations []Mutation) Position {
+	s.mutex.Lock()
+	s.written++
+	write := unsyncedWrite{position: s.written}
+	for _, mutation := range mutations {
+		entry := memoryEntry{key: mutation.Key, value: mutation.Value}
+		if IsFragmentKey(entry.key) {
+			entry.value = bytes.Clone(entry.value)
+		}
+		write.previous = append(write.previous, s.replaceEntry(entry))
+	}
+	if s.mode == SyncAutomatic {
+		s.synced = s.written
+	} else {
+		s.unsynced = append(s.unsynced, write)
+	}
+	onWrite := s.onWrite
+	s.mutex.Unlock()
+	if onWrite != nil {
+		onWrite()
+	}
+	return write.position
+}
+
+// replaceEntry stores entry, or deletes its key if its value is nil, and returns the entry that undoes this.
+func (s *MemoryStore) replaceEntry(entry memoryEntry) (previous memoryEntry) {
+	if entry.value == nil {
+		previous, _ = s.tree.Delete(entry)
+	} else {
+		previous, _ = s.tree.ReplaceOrInsert(entry)
+	}
+	previous.key = entry.key
+	return previous
+}
+
+// AfterSync implements Store.
+func (s *MemoryStore) AfterSync(position Position, done func()) {
+	s.mutex.Lock()
+	pending := position > s.synced
+	if pending {
+		s.waiters = append(s.waiters, syncWaiter{position, done})
+	}
+	s.mutex.Unlock()
+	if !pending {
+		done()
+	}
+}
+
+// ReadFragment implements Store.
+func (s *MemoryStore) ReadFragment(key []byte) ([]byte, error) {
+	entry := s.getEntry(key)
+	switch {
+	case entry.value == nil:
+		return nil, ErrFragmentAbsent
+	case entry.unreadable:
+		return nil, ErrFragmentDamaged
+	}
+	return bytes.Clone(entry.value), nil
+}
+
+// NewSnapshot implements Store.
+func (s *MemoryStore) NewSnapshot() Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &memorySnapshot{memoryReader{tree: s.tree.Clone()}}
+}
+
+// GetSpaceLevel implements Store.
+func (s *MemoryStore) GetSpaceLevel() SpaceLevel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.spaceLevel
+}
+
+// SetSpaceLevel sets the result of GetSpaceLevel.
+func (s *MemoryStore) SetSpaceLevel(level SpaceLevel) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spaceLevel = level
+}
+
+// SetWriteHook makes every later Write call onWrite, which a simulator uses to schedule the sync.
+func (s *MemoryStore) SetWriteHook(onWrite func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onWrite = onWrite
+}
+
+// GetWrittenPosition returns the position of the last write.
+func (s *MemoryStore) GetWrittenPosition() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.written
+}
+
+// GetSyncedPosition returns the position up to which writes survive a crash.
+func (s *MemoryStore) GetSyncedPosition() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.synced
+}
+
+// CountUnsyncedWrites returns the number of writes that Crash would lose.
+func (s *MemoryStore) CountUnsyncedWrites() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unsynced)
+}
+
+// Sync makes all present writes durable. Writes made by the callbacks stay unsynced.
+func (s *MemoryStore) Sync() {
+	s.SyncTo(s.GetWrittenPosition())
+}
+
+// SyncTo makes the writes up to position durable and runs the callbacks that wait for them.
+func (s *MemoryStore) SyncTo(position Position) {
+	s.mutex.Lock()
+	s.synced = max(s.synced, min(position, s.written))
+	s.unsynced = slices.DeleteFunc(s.unsynced, func(write unsyncedWrite) bool { return write.position <= s.synced })
+	var ready []func()
+	s.waiters = slices.DeleteFunc(s.waiters, func(waiter syncWaiter) bool {
+		if waiter.position <= s.synced {
+			ready = append(ready, waiter.done)
+		}
+		return waiter.position <= s.synced
+	})
+	s.mutex.Unlock()
+	for _, done := range ready {
+		done()
+	}
+}
+
+// Crash loses every unsynced write and every pending callback. The store is then as after a restart.
+func (s *MemoryStore) Crash() {
+	s.CrashKeeping(0)
+}
+
+// CrashKeeping is Crash, except that the first writeCount unsynced writes have reached the disk.
+func (s *MemoryStore) CrashKeeping(writeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, write := range slices.Backward(s.unsynced[min(writeCount, len(s.unsynced)):]) {
+		for _, entry := range slices.Backward(write.previous) {
+			s.replaceEntry(entry)
+		}
+		s.written = write.position - 1
+	}
+	s.synced, s.unsynced, s.waiters = s.written, nil, nil
+}
+
+// Clone returns an independent copy that shares memory with s. It has the same
+// unsynced writes, but no callbacks and no write hook; after Crash it is a disk image.
+func (s *MemoryStore) Clone() *MemoryStore {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &MemoryStore{
+		memoryReader: memoryReader{tree: s.tree.Clone()},
+		mode:         s.mode,
+		written:      s.written,
+		synced:       s.synced,
+		unsynced:     slices.Clone(s.unsynced),
+		spaceLevel:   s.spaceLevel,
+	}
+}
+
+// CorruptFragment flips a bit of the fragment at key, so that ReadFragment
+// succeeds and verification fails. It reports whether the fragment exists.
+func (s *MemoryStore) CorruptFragment(key []byte) bool {
+	return s.updateEntry(key, func(entry *memoryEntry) {
+		entry.value = bytes.Clone(entry.value)
+		entry.value[len(entry.value)/2] ^= 1
+	})
+}
+
+// DamageFragment makes ReadFragment return ErrFragmentDamaged until key is
+// written again. It reports whether the fragment exists.
+func (s *MemoryStore) DamageFragment(key []byte) bool {
+	return s.updateEntry(key, func(entry *memoryEntry) { entry.unreadable = true })
+}
+
+func (s *MemoryStore) updateEntry(key []byte, update func(*memoryEntry)) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry, found := s.tree.Get(memoryEntry{key: key})
+	if found {
+		update(&entry)
+		s.tree.ReplaceOrInsert(entry)
+	}
+	return found
+}
+
+// IsFragmentKey reports whether key is in SpaceFragment.
+func IsFragmentKey(key []byte) bool {
+	return len(key) > 0 && Space(key[0]) == SpaceFragment
+}
+
+type memoryReader struct {
+	mutex sync.Mutex
+	tree  *btree.BTreeG[memoryEntry]
+}
+
+// Get implements Reader.
+func (r *memoryReader) Get(key []byte) []byte {
+	return r.getEntry(key).getVisibleValue()
+}
+
+// NewIterator implements Reader.
+func (r *memoryReader) NewIterator(lower, upper []byte) Iterator {
+	return &memoryIterator{reader: r, lower: lower, upper: upper}
+}
+
+func (r *memoryReader) getEntry(key []byte) memoryEntry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry, _ := r.tree.Get(memoryEntry{key: key})
+	return entry
+}
+
+type memorySnapshot struct {
+	memoryReader
+}
+
+func (*memorySnapshot) Close() {}
+
+type memoryIterator struct {
+	reader       *memoryReader
+	lower, upper []byte
+	entry        memoryEntry // zero when the iterator is not at a key
+}
+
+func (i *memoryIterator) SeekGE(key []byte) bool {
+	if bytes.Compare(key, i.lower) < 0 {
+		key = i.lower
+	}
+	return i.moveTo(key, true)
+}
+
+func (i *memoryIterator) Next() bool {
+	return i.entry.value != nil && i.moveTo(i.entry.key, false)
+}
+
+func (i *memoryIterator) moveTo(key []byte, inclusive bool) bool {
+	i.reader.mutex.Lock()
+	defer i.reader.mutex.Unlock()
+	i.entry = memoryEntry{}
+	i.reader.tree.AscendRange(memoryEntry{key: key}, memoryEntry{key: i.upper}, func(entry memoryEntry) bool {
+		if !inclusive && bytes.Equal(entry.key, key) {
+			return true
+		}
+		i.entry = entry
+		return false
+	})
+	return i.entry.value != nil
+}
+
+func (i *memoryIterator) Key() []byte   { return i.entry.key }
+func (i *memoryIterator) Value() []byte { return i.entry.getVisibleValue() }
+func (i *memoryIterator) Close()        {}
