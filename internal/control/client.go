@@ -1,0 +1,106 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// Config is what every Client needs.
+type Config struct {
+	// Controllers lists API addresses, as host:port.
+	Controllers []string
+	Credentials *security.Credentials
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Client is a process's connection to the controllers. It implements
+// protocol.Directory, and answers from its caches while every controller is
+// down. It is safe for concurrent use.
+type Client struct {
+	transport *transport
+	logger    *slog.Logger
+
+	// lifetime ends at Close, and bounds all background work.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	view            atomic.Pointer[mapView]
+	deltaMutex      sync.Mutex   // serializes applyDelta
+	revision        atomic.Int64 // of the last applied delta
+	refreshRequests chan struct{}
+
+	allocations *cache[Allocation]
+	keys        *cache[Key]
+}
+
+func newClient(config Config) (*Client, error) {
+	transport, err := newTransport(config.Controllers, config.Credentials.NewControllerClientConfig())
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{transport: transport, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
+	c.allocations = newCache(c.lifetime, c.fetchAllocation)
+	c.keys = newCache(c.lifetime, c.fetchKey)
+	return c, nil
+}
+
+// Connect returns a client for an access key, once it has the cluster map. It
+// returns ErrPermission for an unknown or revoked key. ctx bounds only this call.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	c, err := newClient(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Refresh(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.startWatching(func() error { return c.pollMap(c.lifetime, WatchMapEndpoint) })
+	return c, nil
+}
+
+// ConnectGateway publishes the gateway's forwarding address, and keeps it live
+// until Close. It waits for the controllers until ctx ends.
+func ConnectGateway(ctx context.Context, config Config, forwardingAddress string) (*Client, error) {
+	c, err := newClient(config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := register(ctx, c, RegisterGatewayEndpoint, &GatewayRegistration{Address: forwardingAddress}); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.startWatching(func() error { return c.pollMap(c.lifetime, HeartbeatEndpoint) })
+	return c, nil
+}
+
+// register sends a registration, and then loads a map that includes its effects.
+func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {
+	reply, err := callUntilAnswered(ctx, c.transport, c.logger, endpoint, request)
+	if err != nil {
+		return nil, err
+	}
+	delta, err := callUntilAnswered(ctx, c.transport, c.logger, GetMapEndpoint, &MapRequest{})
+	if err != nil {
+		return nil, err
+	}
+	c.applyDelta(delta)
+	return reply, nil
+}
+
+// Close stops the background work and closes the connections.
+func (c *Client) Close() {
+	c.cancel()
+	c.workers.Wait()
+	c.transport.client.CloseIdleConnections()
+}

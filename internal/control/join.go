@@ -1,0 +1,77 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// IdentityFileName is the file in a data directory that holds the process's certificate and private key.
+const IdentityFileName = "identity.toml"
+
+// JoinConfig describes a node or gateway that needs credentials.
+type JoinConfig struct {
+	Controllers   []string
+	DataDirectory string
+	// Role is security.RoleNode or security.RoleGateway.
+	Role security.Role
+	// Name is unique among the processes of one role, and determines the ID.
+	Name string
+	// JoinToken is the token's text. It may be empty if DataDirectory has the credentials.
+	JoinToken security.Secret
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// LoadOrJoin returns the credentials in the data directory. If they are absent,
+// damaged, or those of another process or cluster, it obtains and stores new
+// ones, and waits for the controllers until ctx ends. Credentials.Self.ID is the process's ID.
+func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, error) {
+	logger := cmp.Or(config.Logger, slog.Default())
+	path := filepath.Join(config.DataDirectory, IdentityFileName)
+	credentials, loadErr := security.LoadCredentials(path)
+	if loadErr == nil && (credentials.Self.Role != config.Role || credentials.Self.Name != config.Name) {
+		loadErr = fmt.Errorf("%s belongs to %s, expected %s %q", path, credentials.Self, config.Role, config.Name)
+	}
+	if config.JoinToken == "" {
+		if loadErr != nil {
+			return nil, fmt.Errorf("a join token is required: %w", loadErr)
+		}
+		return credentials, nil
+	}
+	token, err := security.ParseJoinToken(config.JoinToken)
+	if err != nil {
+		return nil, err
+	}
+	if loadErr == nil && credentials.GetClusterID() == token.ClusterID {
+		return credentials, nil
+	}
+	if !errors.Is(loadErr, os.ErrNotExist) {
+		logger.Warn("replacing credentials that are damaged or belong to another process or cluster", "path", path, "error", loadErr)
+	}
+	if credentials, err = requestCredentials(ctx, config, token, logger); err != nil {
+		return nil, fmt.Errorf("join the cluster as %s %q: %w", config.Role, config.Name, err)
+	}
+	return credentials, credentials.Save(path)
+}
+
+func requestCredentials(ctx context.Context, config JoinConfig, token security.JoinToken, logger *slog.Logger) (*security.Credentials, error) {
+	transport, err := newTransport(config.Controllers, token.NewClientConfig())
+	if err != nil {
+		return nil, err
+	}
+	defer transport.client.CloseIdleConnections()
+	privateKey := security.GeneratePrivateKey()
+	request := JoinRequest{Secret: token.Secret, Role: config.Role, Name: config.Name, PublicKey: security.GetPublicKey(privateKey)}
+	reply, err := callUntilAnswered(ctx, transport, logger, JoinEndpoint, &request)
+	if err != nil {
+		return nil, err
+	}
+	return security.NewCredentials(reply.Authority, reply.Certificate, privateKey)
+}

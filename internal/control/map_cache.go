@@ -1,0 +1,151 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+)
+
+const (
+	// minPollInterval lets a burst of changes share one delta.
+	minPollInterval = 50 * time.Millisecond
+	// refusedPollInterval paces a client that the controllers refuse, such as one with a revoked key.
+	refusedPollInterval = 10 * time.Second
+)
+
+type mapView struct {
+	clusterMap *cluster.Map
+	replaced   chan struct{}
+}
+
+// GetMap returns the cached map without locking.
+func (c *Client) GetMap() *cluster.Map { return c.view.Load().clusterMap }
+
+// WatchMap returns the cached map, and a channel that is closed when a different one replaces it.
+func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
+	view := c.view.Load()
+	return view.clusterMap, view.replaced
+}
+
+// GetGroup implements protocol.Directory without locking.
+func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
+
+// GetNodeAddress returns the address of a node in the cached map.
+func (c *Client) GetNodeAddress(id cluster.NodeID) (string, bool) {
+	if node := c.GetMap().Nodes[id]; node != nil {
+		return node.Address, true
+	}
+	return "", false
+}
+
+// RequestRefresh implements protocol.Directory. It never blocks, and is rate-limited.
+func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
+
+// Refresh returns once the map includes every change that was committed before the call.
+func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
+
+func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
+	delta, err := call(ctx, c.transport, endpoint, &MapRequest{Revision: c.revision.Load()})
+	if err == nil {
+		c.applyDelta(delta)
+	}
+	return err
+}
+
+// startWatching repeats poll, and serves RequestRefresh, until Close.
+func (c *Client) startWatching(poll func() error) {
+	c.workers.Go(func() { c.runPolls(poll) })
+	c.workers.Go(func() {
+		for receiveSignal(c.lifetime, c.refreshRequests) {
+			if err := c.Refresh(c.lifetime); err != nil {
+				c.logger.Debug("cluster map refresh failed", "error", err)
+			}
+			sleep(c.lifetime, minPollInterval)
+		}
+	})
+}
+
+func (c *Client) runPolls(poll func() error) {
+	for wasFailing := false; c.lifetime.Err() == nil; {
+		start, interval := time.Now(), minPollInterval
+		err := poll()
+		if err != nil && !wasFailing && c.lifetime.Err() == nil {
+			c.logger.Warn("cannot follow the cluster map; using the cached one", "error", err)
+		}
+		if wasFailing = err != nil; wasFailing && !isRetryable(err) {
+			interval = refusedPollInterval
+		}
+		if remaining := interval - time.Since(start); remaining > 0 {
+			sleep(c.lifetime, remaining)
+		}
+	}
+}
+
+// applyDelta ignores a delta that a concurrent poll has overtaken. Any other
+// covers at least the revisions that are missing, because the revision only rises.
+func (c *Client) applyDelta(delta *MapDelta) {
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	if delta.Revision <= c.revision.Load() {
+		return
+	}
+	if delta.ClearCaches {
+		c.allocations.clear()
+		c.keys.clear()
+	}
+	c.allocations.invalidate(delta.DeletedAllocations...)
+	c.keys.invalidate(delta.ChangedKeys...)
+	if delta.HasMapChanges() {
+		previous := c.view.Swap(&mapView{clusterMap: mergeDelta(c.GetMap(), delta), replaced: make(chan struct{})})
+		close(previous.replaced)
+	}
+	c.revision.Store(delta.Revision)
+}
+
+func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
+	if delta.IsFull {
+		base = &cluster.Map{}
+	}
+	gateways := slices.Concat(delta.Gateways, base.Gateways)
+	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
+	return &cluster.Map{
+		Revision: delta.Revision,
+		Nodes:    mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
+		Groups:   mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		Gateways: slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
+	}
+}
+
+func mergeEntries[ID comparable, Entry any](base map[ID]Entry, changes []Entry, getID func(Entry) ID) map[ID]Entry {
+	if len(changes) == 0 {
+		return base
+	}
+	merged := make(map[ID]Entry, max(len(base), len(changes)))
+	maps.Copy(merged, base)
+	for _, entry := range changes {
+		merged[getID(entry)] = entry
+	}
+	return merged
+}
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// receiveSignal reports whether a signal arrived before ctx ended.
+func receiveSignal(ctx context.Context, channel chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-channel:
+		return true
+	}
+}

@@ -1,0 +1,191 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// positionInterval, plus the controller's batching delay, stays below the 1 s
+// within which the controllers must know of a new position.
+const positionInterval = 500 * time.Millisecond
+
+// Disk is a node's store, as the start-up proof sees it. The record must live
+// in the store itself, so that whatever resets or rewinds the store does the same to the record.
+type Disk interface {
+	// GetSyncedPosition returns the position of the last durable write. After a restart it is at least any value that it had before.
+	GetSyncedPosition() uint64
+	// LoadIncarnationRecord returns the stored record, or nil.
+	LoadIncarnationRecord() []byte
+	// StoreIncarnationRecord returns once record is durable.
+	StoreIncarnationRecord(record []byte) error
+}
+
+// NodeConfig describes a starting node.
+type NodeConfig struct {
+	// Address is the advertised host:port.
+	Address       string
+	FailureDomain string
+	// CapacityBytes weights placement.
+	CapacityBytes int64
+	// Disk must not have been written since it was opened.
+	Disk Disk
+}
+
+// NodeClient is the Client of a node. Its map has only the node's groups and their nodes.
+type NodeClient struct {
+	*Client
+	// LostState says that the disk was empty or old. It is only informational:
+	// the JoinEpoch of the node's slots in the map is what keeps it from voting.
+	LostState bool
+
+	incarnation     uint64
+	position        atomic.Uint64
+	positionChanged chan struct{}
+	reportRound     atomic.Uint64
+	reportRequests  chan struct{}
+	superseded      chan struct{}
+	supersedeOnce   sync.Once
+}
+
+// incarnationRecord is what a Disk stores.
+type incarnationRecord struct {
+	ClusterID string `json:"cluster_id"`
+	Node      uint32 `json:"node"`
+	Confirmed uint64 `json:"confirmed"`
+	// Pending is stored before it is sent, and sent again after a crash. Repeated
+	// starts therefore cannot advance an old disk past the recorded position.
+	Pending *DiskPosition `json:"pending,omitempty"`
+}
+
+// ConnectNode performs the start-up proof, and keeps the node live until Close.
+// It waits for the controllers until ctx ends. The node must not vote before it
+// returns; by then the map has any epochs that were raised for lost state.
+// After ErrForeignDisk, nothing has changed, and the node may retry with an empty store.
+func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClient, error) {
+	client, err := newClient(config)
+	if err != nil {
+		return nil, err
+	}
+	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan struct{}, 1), superseded: make(chan struct{})}
+	owner := incarnationRecord{ClusterID: config.Credentials.GetClusterID(), Node: config.Credentials.Self.ID}
+	if err := n.proveDisk(ctx, node, owner); err != nil {
+		client.Close()
+		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)
+	}
+	n.NotifyPosition(node.Disk.GetSyncedPosition())
+	n.startWatching(n.sendHeartbeat)
+	n.workers.Go(n.runPositionReports)
+	return n, nil
+}
+
+func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner incarnationRecord) error {
+	record := owner
+	if stored := node.Disk.LoadIncarnationRecord(); stored != nil {
+		if err := json.Unmarshal(stored, &record); err != nil {
+			return fmt.Errorf("decode incarnation record: %w", err)
+		}
+	}
+	if record.ClusterID != owner.ClusterID || record.Node != owner.Node {
+		return fmt.Errorf("%w: node %d of cluster %.12s, expected node %d of cluster %.12s", ErrForeignDisk, record.Node, record.ClusterID, owner.Node, owner.ClusterID)
+	}
+	if record.Pending == nil {
+		record.Pending = &DiskPosition{Incarnation: rand.Uint64() | 1, Position: node.Disk.GetSyncedPosition()}
+		if err := storeRecord(node.Disk, record); err != nil {
+			return err
+		}
+	}
+	reply, err := register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
+		Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes,
+		Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending},
+	})
+	if err != nil {
+		return err
+	}
+	n.LostState, n.incarnation = reply.LostState, record.Pending.Incarnation
+	record.Confirmed, record.Pending = n.incarnation, nil
+	return storeRecord(node.Disk, record)
+}
+
+func storeRecord(disk Disk, record incarnationRecord) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return disk.StoreIncarnationRecord(encoded)
+}
+
+// NotifyPosition must be called after each sync, with the synced position. It
+// costs an atomic operation, and never blocks.
+func (n *NodeClient) NotifyPosition(position uint64) {
+	for known := n.position.Load(); position > known; known = n.position.Load() {
+		if n.position.CompareAndSwap(known, position) {
+			signal(n.positionChanged)
+		}
+	}
+}
+
+// StartReporting answers status requests with collectReport, which must describe
+// the state at the time of its call. Until then, status counts the node as down.
+func (n *NodeClient) StartReporting(collectReport func() NodeReport) {
+	n.workers.Go(func() {
+		for receiveSignal(n.lifetime, n.reportRequests) {
+			submission := ReportSubmission{Incarnation: n.incarnation, Round: n.reportRound.Load()}
+			submission.Report = collectReport()
+			if _, err := call(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
+				n.logger.Debug("status report failed", "error", err)
+			}
+		}
+	})
+}
+
+// WatchSuperseded returns a channel that is closed when another process has
+// registered as this node. This process must then stop.
+func (n *NodeClient) WatchSuperseded() <-chan struct{} { return n.superseded }
+
+// Close reports the last position, so that a copy of the disk from just before a shutdown is known to be old.
+func (n *NodeClient) Close() {
+	ctx, cancel := context.WithTimeout(n.lifetime, positionInterval)
+	defer cancel()
+	if err := n.reportPosition(ctx); err != nil {
+		n.logger.Debug("final position report failed", "error", err)
+	}
+	n.Client.Close()
+}
+
+func (n *NodeClient) sendHeartbeat() error {
+	request := MapRequest{Revision: n.revision.Load(), Incarnation: n.incarnation, ReportRound: n.reportRound.Load()}
+	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, &request)
+	if errors.Is(err, ErrSuperseded) {
+		n.supersedeOnce.Do(func() { close(n.superseded) })
+	}
+	if err != nil {
+		return err
+	}
+	n.applyDelta(delta)
+	if delta.ReportRound != 0 {
+		n.reportRound.Store(delta.ReportRound)
+		signal(n.reportRequests)
+	}
+	return nil
+}
+
+func (n *NodeClient) runPositionReports() {
+	for receiveSignal(n.lifetime, n.positionChanged) {
+		start := time.Now()
+		if err := n.reportPosition(n.lifetime); isRetryable(err) {
+			signal(n.positionChanged)
+		}
+		sleep(n.lifetime, positionInterval-time.Since(start))
+	}
+}
+
+func (n *NodeClient) reportPosition(ctx context.Context) error {
+	_, err := call(ctx, n.transport, ReportPositionEndpoint, &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()})
+	return err
+}

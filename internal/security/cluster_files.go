@@ -1,0 +1,163 @@
+package security
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// The files that InitializeCluster writes.
+const (
+	// ControllerSecretsFileName is for the controllers only.
+	ControllerSecretsFileName = "controller-secrets.toml"
+	// JoinTokenFileName is for nodes and gateways.
+	JoinTokenFileName = "join-token"
+	// ClientConfigFileName has the first admin key.
+	ClientConfigFileName = "client.toml"
+)
+
+const formatVersion = 1
+
+// ClientConfig is the content of client.toml.
+type ClientConfig struct {
+	// Controllers lists the API addresses, as host:port.
+	Controllers []string `toml:"controllers"`
+	AccessKey   string   `toml:"access_key"`
+	SecretKey   Secret   `toml:"secret_key"`
+	// CertificateAuthority is the cluster's certificate in PEM format.
+	CertificateAuthority string `toml:"certificate_authority,multiline"`
+}
+
+// LoadClientConfig reads and validates a client.toml.
+func LoadClientConfig(path string) (*ClientConfig, error) {
+	var config ClientConfig
+	if err := readTOML(path, &config); err != nil {
+		return nil, err
+	}
+	if _, err := config.NewCredentials(); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if err := ValidateControllerAddresses(config.Controllers); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return &config, nil
+}
+
+// Save writes the configuration to a private file.
+func (c *ClientConfig) Save(path string) error { return writeTOML(path, c) }
+
+// NewCredentials returns the TLS credentials of the configured access key.
+func (c *ClientConfig) NewCredentials() (*Credentials, error) {
+	return AccessKey{ID: c.AccessKey, Secret: c.SecretKey}.NewCredentials(c.CertificateAuthority)
+}
+
+// ValidateControllerAddresses requires at least one address, and host:port format.
+func ValidateControllerAddresses(addresses []string) error {
+	if len(addresses) == 0 {
+		return errors.New("controllers must list at least one address")
+	}
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("controller address must be host:port: %w", err)
+		}
+	}
+	return nil
+}
+
+// ControllerSecrets is what every controller of a cluster starts from.
+type ControllerSecrets struct {
+	Authority *Authority
+	JoinToken JoinToken
+	// AdminKey is stored when the cluster first starts. Once revoked, it stays revoked.
+	AdminKey AccessKey
+}
+
+type controllerSecretsFile struct {
+	FormatVersion int       `toml:"format_version"`
+	Authority     string    `toml:"certificate_authority,multiline"`
+	AuthorityKey  Secret    `toml:"certificate_authority_key,multiline"`
+	JoinSecret    Secret    `toml:"join_secret"`
+	AdminKey      AccessKey `toml:"admin"`
+}
+
+// InitializeCluster generates the credentials of a new cluster, and writes the
+// three files to directory. If any of them exists, it changes nothing and
+// returns an error that matches os.ErrExist.
+func InitializeCluster(directory string, controllerAddresses []string) (*ControllerSecrets, error) {
+	if err := ValidateControllerAddresses(controllerAddresses); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{ControllerSecretsFileName, JoinTokenFileName, ClientConfigFileName} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return nil, fmt.Errorf("directory %s already has %s: %w", directory, name, os.ErrExist)
+		}
+	}
+	authority, err := GenerateAuthority()
+	if err != nil {
+		return nil, err
+	}
+	token := JoinToken{ClusterID: computeFingerprint(authority.certificate), Secret: generateSecret()}
+	adminKey := GenerateAccessKey()
+	file := controllerSecretsFile{formatVersion, authority.GetCertificatePEM(), encodePrivateKey(authority.privateKey), token.Secret, adminKey}
+	config := ClientConfig{controllerAddresses, adminKey.ID, adminKey.Secret, file.Authority}
+	err = errors.Join(
+		writeTOML(filepath.Join(directory, ControllerSecretsFileName), file),
+		WritePrivateFile(filepath.Join(directory, JoinTokenFileName), []byte(token.Encode()+"\n")),
+		config.Save(filepath.Join(directory, ClientConfigFileName)))
+	if err != nil {
+		return nil, err
+	}
+	return &ControllerSecrets{Authority: authority, JoinToken: token, AdminKey: adminKey}, nil
+}
+
+// LoadControllerSecrets reads the ControllerSecretsFileName file at path.
+func LoadControllerSecrets(path string) (*ControllerSecrets, error) {
+	var file controllerSecretsFile
+	if err := readTOML(path, &file); err != nil {
+		return nil, err
+	}
+	if err := checkFormatVersion(path, file.FormatVersion); err != nil {
+		return nil, err
+	}
+	certificate, err := parseCertificate(file.Authority)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	privateKey, keyErr := parsePrivateKey(file.AuthorityKey)
+	token, tokenErr := ParseJoinToken(JoinToken{ClusterID: computeFingerprint(certificate), Secret: file.JoinSecret}.Encode())
+	if err := errors.Join(keyErr, tokenErr, file.AdminKey.Validate()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return &ControllerSecrets{Authority: &Authority{certificate, privateKey}, JoinToken: token, AdminKey: file.AdminKey}, nil
+}
+
+func checkFormatVersion(path string, version int) error {
+	if version != formatVersion {
+		return fmt.Errorf("read %s: format_version is %d, expected %d", path, version, formatVersion)
+	}
+	return nil
+}
+
+func readTOML(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), value); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeTOML(path string, value any) error {
+	content, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WritePrivateFile(path, content)
+}
