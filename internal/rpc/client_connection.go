@@ -1,0 +1,297 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const maxPendingCalls = 8192
+
+// errRetired tells peer.send to use another connection.
+var errRetired = errors.New("connection takes no further request")
+
+// pendingCall waits for a reply. done is nil for a ping, and for a request that has no reply.
+type pendingCall struct {
+	reply     codec.Value
+	done      func(error)
+	startedAt time.Duration
+	category  latencyCategory
+}
+
+// clientConnection is one dial and the connection that results. Requests queue from the start of the dial.
+type clientConnection struct {
+	peer        *peer
+	class       protocol.TrafficClass
+	callTimeout time.Duration
+	monitor     *monitor
+	// ctx ends, and closes the socket, when the connection fails or is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isProbe is set during the redial of a peer that is down. Calls fail rather than wait for it.
+	isProbe atomic.Bool
+	// runWriter is the method value of writeQueued, which a go statement would otherwise allocate.
+	runWriter func()
+
+	mutex  sync.Mutex
+	stream *stream // nil until the server has admitted the client
+	queue  sendQueue
+	health connectionHealth
+	// All calls have the same timeout, so they expire in the order of their IDs.
+	pending map[uint64]pendingCall
+	// Calls up to lastCallID exist. Those up to lastWrittenID may have reached the server, and those up to lastFinishedID have ended.
+	lastCallID, lastWrittenID, lastFinishedID uint64
+
+	idleTimer *time.Timer
+	wasUsed   bool // since idleTimer was set
+	monitored bool
+	draining  bool // no request is added, and the last reply closes the connection
+	closed    bool
+}
+
+func newClientConnection(p *peer, class protocol.TrafficClass) *clientConnection {
+	c := &clientConnection{
+		peer:        p,
+		class:       class,
+		callTimeout: p.pool.callTimeout,
+		monitor:     &p.pool.foregroundMonitor,
+		queue:       sendQueue{class: class},
+		pending:     map[uint64]pendingCall{},
+	}
+	if class != protocol.ClassForeground {
+		c.callTimeout *= backgroundTimeoutFactor
+		c.monitor = &p.pool.backgroundMonitor
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.runWriter = c.writeQueued
+	return c
+}
+
+func (c *clientConnection) sendRequest(request protocol.Request, call pendingCall) error {
+	h := header{frameType: frameRequest, code: uint8(request.GetKind())}
+	if call.done != nil {
+		call.startedAt, call.category = getElapsed(), categorizeRequest(c.class, request)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed || c.draining {
+		return errRetired
+	}
+	if c.queue.byteCount >= c.peer.pool.maxQueuedBytes || len(c.pending) >= maxPendingCalls {
+		return markNotSent(c.peer.wrapError(fmt.Errorf("%w: %d bytes queued, %d calls pending", ErrOverloaded, c.queue.byteCount, len(c.pending))))
+	}
+	if call.done != nil {
+		h.callID = c.lastCallID + 1
+	}
+	if err := c.queue.push(h, request); err != nil {
+		return markNotSent(err)
+	}
+	if call.done != nil {
+		c.addCall(call)
+	}
+	c.wasUsed = true
+	c.startWriter()
+	return nil
+}
+
+func (c *clientConnection) sendPing() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendPingLocked()
+}
+
+func (c *clientConnection) sendPingLocked() {
+	if c.closed {
+		return
+	}
+	_ = c.queue.push(header{frameType: framePing, callID: c.lastCallID + 1}, nil) // An empty frame is never too large.
+	c.addCall(pendingCall{startedAt: getElapsed(), category: categoryPing})
+	c.startWriter()
+}
+
+func (c *clientConnection) addCall(call pendingCall) {
+	c.lastCallID++
+	c.pending[c.lastCallID] = call
+	c.startMonitoring()
+}
+
+func (c *clientConnection) startWriter() {
+	if c.stream != nil && c.queue.claimWriter() {
+		go c.runWriter()
+	}
+}
+
+func (c *clientConnection) writeQueued() {
+	// A new goroutine runs ahead of all others. Yielding lets those that are runnable add their requests to this write.
+	runtime.Gosched()
+	var err error
+	c.mutex.Lock()
+	for err == nil && len(c.queue.chunks) > 0 {
+		c.lastWrittenID = c.lastCallID
+		err = c.queue.writeAll(c.stream, &c.mutex)
+	}
+	// After an error, no other writer may start.
+	c.queue.hasWriter = err != nil
+	c.mutex.Unlock()
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// run dials, and then is the reader goroutine.
+func (c *clientConnection) run() {
+	c.mutex.Lock()
+	c.startMonitoring() // The monitor enforces the timeout of the dial.
+	c.mutex.Unlock()
+	s, err := c.peer.dial(c.ctx, c.class)
+	if err == nil {
+		c.establish(s)
+	}
+	for err == nil {
+		err = c.receiveFrame(s)
+	}
+	c.fail(err)
+}
+
+func (c *clientConnection) establish(s *stream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return
+	}
+	c.stream = s
+	c.health.recordHandshake(getElapsed())
+	c.idleTimer = time.AfterFunc(c.peer.pool.idleTimeout, c.checkIdle)
+	c.isProbe.Store(false)
+	c.peer.markUp()
+	c.startWriter()
+}
+
+func (c *clientConnection) receiveFrame(s *stream) error {
+	h, payload, err := s.readFrame()
+	switch {
+	case err != nil:
+		return fmt.Errorf("connection to %s broke: %w", s.socket.RemoteAddr(), err)
+	case h.frameType == frameDrain:
+		c.drain()
+	case h.frameType == frameError && h.callID == 0:
+		return decodeError(h, payload)
+	case h.frameType == frameReply || h.frameType == frameError:
+		c.finishCall(h, payload)
+	default:
+		return newUnexpectedFrameError(h)
+	}
+	return nil
+}
+
+func (c *clientConnection) finishCall(h header, payload []byte) {
+	now := getElapsed()
+	c.mutex.Lock()
+	call, found := c.pending[h.callID] // Absent after a timeout.
+	delete(c.pending, h.callID)
+	c.health.recordProgress(now)
+	if found && h.frameType == frameReply && c.class == protocol.ClassForeground {
+		c.health.recordLatency(&c.peer.pool.latency, call, now)
+	}
+	isDrained := c.draining && len(c.pending) == 0
+	c.mutex.Unlock()
+
+	switch {
+	case !found:
+	case call.done == nil:
+		c.peer.markUp()
+	case h.frameType == frameError:
+		call.done(c.peer.wrapError(decodeError(h, payload)))
+	default:
+		err := codec.Decode(payload, call.reply)
+		if err != nil {
+			err = c.peer.wrapError(fmt.Errorf("decode reply: %w", err))
+		}
+		call.done(err)
+	}
+	if isDrained {
+		c.close(ErrClosed)
+	}
+}
+
+func (c *clientConnection) checkIdle() {
+	c.mutex.Lock()
+	isIdle := !c.wasUsed
+	if c.wasUsed && !c.closed {
+		c.wasUsed = false
+		c.idleTimer.Reset(c.peer.pool.idleTimeout)
+	}
+	c.mutex.Unlock()
+	if isIdle {
+		c.drain()
+	}
+}
+
+// drain closes the connection after its last reply. The answer to the final
+// ping shows that the server has also read the requests that have no reply.
+func (c *clientConnection) drain() {
+	c.peer.detach(c, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.draining {
+		c.draining = true
+		c.sendPingLocked()
+	}
+}
+
+// shutDown closes the connection within closeTimeout, and at once if the peer is unresponsive.
+func (c *clientConnection) shutDown() {
+	c.drain()
+	if !c.isProbe.Load() && !c.health.isStalled.Load() {
+		select {
+		case <-c.ctx.Done():
+		case <-time.After(closeTimeout):
+		}
+	}
+	c.close(ErrClosed)
+}
+
+// fail closes the connection, and marks the peer down unless the connection was already detached.
+func (c *clientConnection) fail(cause error) {
+	cause = c.peer.wrapError(cause)
+	c.peer.detach(c, cause)
+	c.close(cause)
+}
+
+// close fails the pending calls of a detached connection. Only the first call has an effect.
+func (c *clientConnection) close(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return
+	}
+	c.closed = true
+	c.cancel()
+	c.queue.discard()
+	if c.idleTimer != nil {
+		c.idleTimer.Stop()
+	}
+	go failCalls(c.pending, c.lastWrittenID, cause)
+	c.pending = nil
+}
+
+// failCalls reports the calls above lastWrittenID as never sent.
+func failCalls(calls map[uint64]pendingCall, lastWrittenID uint64, cause error) {
+	notSent := markNotSent(cause)
+	for callID, call := range calls {
+		switch {
+		case call.done == nil:
+		case callID > lastWrittenID:
+			call.done(notSent)
+		default:
+			call.done(cause)
+		}
+	}
+}

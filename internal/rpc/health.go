@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A connection is stalled after this many monitor intervals without input. It is pinged after the first.
+	stallIntervalCount = 2
+	// A dial takes three round trips and public-key operations.
+	dialStallIntervalCount = 4
+
+	// A connection lags once all replies of one category have been late for lagDuration, and at least lagReplyCount times.
+	lagDuration   = 100 * time.Millisecond
+	lagReplyCount = 4
+	// lagLifetime is the time after the last late reply at which the peer is tried again. A ping cannot show that a disk has recovered.
+	lagLifetime = time.Second
+)
+
+// lateRun describes the consecutive late replies of one category.
+type lateRun struct {
+	replyCount int
+	startedAt  time.Duration
+}
+
+// connectionHealth decides whether a connection is slow: stalled, because it receives
+// nothing, or lagging, because its replies are persistently later than those of other peers.
+// The connection's mutex guards all but the reading of the atomic fields.
+type connectionHealth struct {
+	isStalled    atomic.Bool
+	laggingUntil atomic.Int64 // 0 if the connection does not lag
+
+	hasProgress         bool // since the last interval
+	silence             time.Duration
+	silentIntervalCount int
+	// responsiveSince is the end of the dial or of the last stall. Earlier calls say nothing about usual latency.
+	responsiveSince time.Duration
+	lateRuns        [categoryCount]lateRun
+}
+
+func (h *connectionHealth) isSlow() bool {
+	if h.isStalled.Load() {
+		return true
+	}
+	laggingUntil := h.laggingUntil.Load()
+	return laggingUntil != 0 && int64(getElapsed()) < laggingUntil
+}
+
+func (h *connectionHealth) recordHandshake(now time.Duration) {
+	h.recordProgress(now)
+	h.responsiveSince = now
+}
+
+func (h *connectionHealth) recordProgress(now time.Duration) {
+	h.hasProgress, h.silence, h.silentIntervalCount = true, 0, 0
+	if h.isStalled.Load() {
+		h.isStalled.Store(false)
+		h.responsiveSince = now
+	}
+}
+
+// recordInterval accounts for a monitor interval in which input was expected, and reports whether a ping is due.
+func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool) bool {
+	if h.hasProgress {
+		h.hasProgress = false
+		return false
+	}
+	h.silence += interval
+	h.silentIntervalCount++
+	if h.silentIntervalCount >= dialStallIntervalCount || h.silentIntervalCount >= stallIntervalCount && !isDialing {
+		h.isStalled.Store(true)
+	}
+	return h.silentIntervalCount == 1 && !isDialing
+}
+
+func (h *connectionHealth) recordLatency(statistics *latencyStatistics, call pendingCall, now time.Duration) {
+	if call.category == categoryUnmeasured {
+		return
+	}
+	latency := now - call.startedAt
+	run := &h.lateRuns[call.category]
+	if !statistics.isLate(call.category, latency) {
+		*run = lateRun{}
+	} else if run.replyCount++; run.replyCount == 1 {
+		run.startedAt = now
+	} else if run.replyCount >= lagReplyCount && now-run.startedAt >= lagDuration {
+		h.laggingUntil.Store(int64(now + lagLifetime))
+	}
+	if laggingUntil := h.laggingUntil.Load(); laggingUntil != 0 && int64(now) >= laggingUntil {
+		h.laggingUntil.Store(0)
+	}
+	isHealthy := call.startedAt >= h.responsiveSince && h.laggingUntil.Load() == 0
+	statistics.addSample(call.category, latency, isHealthy)
+}

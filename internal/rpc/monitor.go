@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// monitor enforces the timeouts of many connections with one timer. Its goroutine exists
+// only while one of them is dialing or has a call pending, so an idle pool never wakes up.
+type monitor struct {
+	getInterval func() time.Duration
+
+	mutex     sync.Mutex
+	added     []*clientConnection
+	isRunning bool
+}
+
+func (m *monitor) add(connection *clientConnection) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.added = append(m.added, connection)
+	if !m.isRunning {
+		m.isRunning = true
+		go m.run()
+	}
+}
+
+func (m *monitor) run() {
+	var connections []*clientConnection
+	for isRunning := true; isRunning; {
+		interval := m.getInterval()
+		time.Sleep(interval)
+		m.mutex.Lock()
+		connections = append(connections, m.added...)
+		m.added = slices.Delete(m.added, 0, len(m.added))
+		m.mutex.Unlock()
+
+		now := getElapsed()
+		connections = slices.DeleteFunc(connections, func(c *clientConnection) bool { return !c.checkProgress(now, interval) })
+
+		m.mutex.Lock()
+		isRunning = len(connections)+len(m.added) > 0
+		m.isRunning = isRunning
+		m.mutex.Unlock()
+	}
+}
+
+// startMonitoring requires c.mutex.
+func (c *clientConnection) startMonitoring() {
+	if !c.monitored {
+		c.monitored = true
+		c.health.hasProgress = true // The monitor's present interval began earlier.
+		c.monitor.add(c)
+	}
+}
+
+// checkProgress runs after each interval, and reports whether the connection needs further checks.
+// Silence is counted in intervals, not read from the clock, so a pause of this process is not blamed on the peer.
+func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expireCalls(now)
+	isDialing := c.stream == nil
+	if c.closed || !isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0 {
+		c.monitored = false
+		return false
+	}
+	if c.health.recordInterval(interval, isDialing) {
+		// The server may be delaying its replies on purpose, but it answers a ping at once.
+		c.sendPingLocked()
+	}
+	if c.health.silence >= c.callTimeout/2 {
+		go c.fail(fmt.Errorf("%w: nothing received for %v", ErrTimeout, c.callTimeout/2))
+		return false
+	}
+	return true
+}
+
+// expireCalls requires c.mutex.
+func (c *clientConnection) expireCalls(now time.Duration) {
+	var expired map[uint64]pendingCall
+	if len(c.pending) == 0 {
+		c.lastFinishedID = c.lastCallID
+	}
+	for ; c.lastFinishedID < c.lastCallID; c.lastFinishedID++ {
+		callID := c.lastFinishedID + 1
+		call, found := c.pending[callID]
+		if !found {
+			continue
+		}
+		if now-call.startedAt < c.callTimeout {
+			break
+		}
+		if expired == nil {
+			expired = map[uint64]pendingCall{}
+		}
+		expired[callID] = call
+		delete(c.pending, callID)
+	}
+	if expired != nil {
+		// A request that is still queued will be written, so none of these counts as never sent.
+		go failCalls(expired, math.MaxUint64, c.peer.wrapError(fmt.Errorf("%w: no reply within %v", ErrTimeout, c.callTimeout)))
+	}
+}

@@ -1,0 +1,153 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+)
+
+const (
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
+	pingInterval   = 100 * time.Millisecond
+	// failureLifetime is the age from which a failure says too little to fail calls: they wait for the next dial.
+	// While there is demand, each failed redial renews the failure.
+	failureLifetime = time.Second
+)
+
+func getElapsed() time.Duration { return realtime.Clock{}.GetElapsed() }
+
+// peerFailure is the immutable record of why a peer is down.
+type peerFailure struct {
+	err         error // wraps protocol.ErrNotSent
+	occurredAt  time.Duration
+	redialDelay time.Duration
+}
+
+// peer holds the connections to one server and its health.
+type peer struct {
+	pool    *poolState
+	name    string
+	resolve func() (string, *tls.Config, error)
+
+	// mutex serializes changes to connections. It is never held together with the mutex of a connection.
+	mutex       sync.Mutex
+	connections [classCount]atomic.Pointer[clientConnection]
+	// failure is nil unless the peer is down.
+	failure    atomic.Pointer[peerFailure]
+	nextPingAt atomic.Int64
+}
+
+// send queues a request. Its error wraps protocol.ErrNotSent, and means that call.done will not run.
+func (p *peer) send(class protocol.TrafficClass, request protocol.Request, call pendingCall) error {
+	for {
+		connection, err := p.getConnection(class)
+		if err != nil {
+			return err
+		}
+		// A retired connection is already detached, so the next iteration finds another.
+		if err := connection.sendRequest(request, call); !errors.Is(err, errRetired) {
+			return err
+		}
+	}
+}
+
+// getConnection returns a connection on which requests may queue, and dials if the redial delay allows.
+func (p *peer) getConnection(class protocol.TrafficClass) (*clientConnection, error) {
+	connection, failure := p.connections[class].Load(), p.failure.Load()
+	if connection == nil && (failure == nil || getElapsed() >= failure.occurredAt+failure.redialDelay) {
+		if connection = p.startDial(class, failure); connection == nil {
+			return nil, markNotSent(ErrClosed)
+		}
+	}
+	if failure != nil && (connection == nil || connection.isProbe.Load()) {
+		return nil, failure.err
+	}
+	return connection, nil
+}
+
+// startDial returns nil if the pool is closed.
+func (p *peer) startDial(class protocol.TrafficClass, failure *peerFailure) *clientConnection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pool.closed.Load() {
+		return nil
+	}
+	connection := p.connections[class].Load()
+	if connection == nil {
+		connection = newClientConnection(p, class)
+		connection.isProbe.Store(failure != nil && getElapsed() < failure.occurredAt+failureLifetime)
+		p.connections[class].Store(connection)
+		go connection.run()
+	}
+	return connection
+}
+
+// detach stops handing out connection. If it was in use until now, a non-nil cause marks the peer down.
+func (p *peer) detach(connection *clientConnection, cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot := &p.connections[connection.class]
+	if slot.Load() != connection {
+		return
+	}
+	if cause != nil {
+		failure := &peerFailure{err: markNotSent(cause), occurredAt: getElapsed(), redialDelay: minRedialDelay}
+		if previous := p.failure.Load(); previous != nil {
+			failure.redialDelay = min(previous.redialDelay+minRedialDelay, maxRedialDelay)
+		} else {
+			p.pool.logger.Debug("peer is down", "peer", p.name, "error", cause)
+		}
+		p.failure.Store(failure)
+	}
+	slot.Store(nil)
+}
+
+func (p *peer) markUp() {
+	if p.failure.Swap(nil) != nil {
+		p.pool.logger.Debug("peer is up", "peer", p.name)
+	}
+}
+
+func (p *peer) getHealth() protocol.Health {
+	if p.failure.Load() != nil {
+		p.probe()
+		return protocol.HealthDown
+	}
+	if connection := p.connections[protocol.ClassForeground].Load(); connection != nil && connection.health.isSlow() {
+		p.probe()
+		return protocol.HealthSlow
+	}
+	return protocol.HealthUp
+}
+
+// probe redials or pings the foreground connection, within the rate limits.
+func (p *peer) probe() {
+	connection, err := p.getConnection(protocol.ClassForeground)
+	if err != nil {
+		return
+	}
+	now, nextPingAt := getElapsed(), p.nextPingAt.Load()
+	if int64(now) >= nextPingAt && p.nextPingAt.CompareAndSwap(nextPingAt, int64(now+pingInterval)) {
+		connection.sendPing()
+	}
+}
+
+func (p *peer) listConnections() (connections []*clientConnection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for class := range p.connections {
+		if connection := p.connections[class].Load(); connection != nil {
+			connections = append(connections, connection)
+		}
+	}
+	return connections
+}
+
+func (p *peer) wrapError(err error) error { return fmt.Errorf("peer %s: %w", p.name, err) }

@@ -1,0 +1,141 @@
+package rpc
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	defaultCallTimeout     = 10 * time.Second
+	defaultPoolIdleTimeout = 2 * time.Minute
+	defaultMaxQueuedBytes  = 32 << 20
+	// backgroundTimeoutFactor lengthens the timeout of the bulk and repair classes, which queue by design.
+	backgroundTimeoutFactor = 3
+	// closeTimeout bounds the time for which Close delivers what is queued.
+	closeTimeout = 250 * time.Millisecond
+)
+
+var _ protocol.Transport = (*Pool[cluster.NodeID])(nil)
+
+// PoolConfig configures a Pool. A zero timeout or limit selects the default.
+type PoolConfig[K comparable] struct {
+	// Resolve returns the TCP address of a peer and the TLS configuration that authenticates
+	// it. It is called for each dial, on a separate goroutine, and may block.
+	Resolve func(peer K) (address string, config *tls.Config, err error)
+	// CallTimeout limits a foreground call, and a third of any other call. A connection
+	// that has calls outstanding and receives nothing for half of their timeout is closed.
+	CallTimeout time.Duration
+	// IdleTimeout is the least time without a request after which a connection is closed.
+	IdleTimeout time.Duration
+	// MaxQueuedBytes is the amount of unwritten requests from which a connection refuses more.
+	MaxQueuedBytes int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Pool calls the servers that K identifies. It dials on demand and is safe for concurrent use.
+// A Pool[cluster.NodeID] is a protocol.Transport.
+type Pool[K comparable] struct {
+	poolState
+	resolve func(K) (string, *tls.Config, error)
+	// peers is replaced, under mutex, for each addition, so a lookup takes no lock.
+	peers atomic.Pointer[map[K]*peer]
+	mutex sync.Mutex
+}
+
+// poolState is the part of a Pool that its peers and connections share.
+type poolState struct {
+	callTimeout    time.Duration
+	idleTimeout    time.Duration
+	maxQueuedBytes int
+	logger         *slog.Logger
+	closed         atomic.Bool
+	latency        latencyStatistics
+	// foregroundMonitor also detects stalls, so it runs far more often than backgroundMonitor.
+	foregroundMonitor monitor
+	backgroundMonitor monitor
+}
+
+// NewPool returns a pool without connections.
+func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
+	p := &Pool[K]{resolve: config.Resolve}
+	p.callTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
+	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
+	p.maxQueuedBytes = cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes)
+	p.logger = cmp.Or(config.Logger, slog.Default())
+	p.foregroundMonitor.getInterval = func() time.Duration { return min(p.latency.getStallInterval(), p.callTimeout/10) }
+	p.backgroundMonitor.getInterval = func() time.Duration { return p.callTimeout / 10 }
+	p.peers.Store(&map[K]*peer{})
+	return p
+}
+
+// Call sends request, decodes the answer into reply and calls done exactly once. It encodes request
+// before it returns, and never blocks. done runs on another goroutine, with no lock of this package held.
+// It may use the pool, but should not block, because that delays the other replies of the connection.
+func (p *Pool[K]) Call(key K, class protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+	if err := p.getPeer(key).send(class, request, pendingCall{reply: reply, done: done}); err != nil {
+		go done(err)
+	}
+}
+
+// Send sends a request that has no reply. The request is dropped if a call would fail.
+func (p *Pool[K]) Send(key K, class protocol.TrafficClass, request protocol.Request) {
+	_ = p.getPeer(key).send(class, request, pendingCall{})
+}
+
+// GetHealth returns the present estimate of a peer, and prompts a rate-limited probe of one that is not up.
+func (p *Pool[K]) GetHealth(key K) protocol.Health {
+	if peer := (*p.peers.Load())[key]; peer != nil {
+		return peer.getHealth()
+	}
+	return protocol.HealthUp
+}
+
+// GetHedgeDelay returns how long a foreground read may take before further members are asked.
+func (p *Pool[K]) GetHedgeDelay() time.Duration { return p.latency.getHedgeDelay() }
+
+// Close waits briefly until the peers that are up have read all requests and answered all calls,
+// so that a short-lived client delivers its last Commit. The remaining calls fail with ErrClosed.
+func (p *Pool[K]) Close() {
+	p.mutex.Lock()
+	p.closed.Store(true)
+	peers := *p.peers.Load()
+	p.mutex.Unlock()
+
+	var closing sync.WaitGroup
+	for _, peer := range peers {
+		for _, connection := range peer.listConnections() {
+			closing.Go(connection.shutDown)
+		}
+	}
+	closing.Wait()
+}
+
+func (p *Pool[K]) getPeer(key K) *peer {
+	if known := (*p.peers.Load())[key]; known != nil {
+		return known
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	peers := *p.peers.Load()
+	if peers[key] == nil {
+		peers = maps.Clone(peers)
+		peers[key] = &peer{
+			pool:    &p.poolState,
+			name:    fmt.Sprint(key),
+			resolve: func() (string, *tls.Config, error) { return p.resolve(key) },
+		}
+		p.peers.Store(&peers)
+	}
+	return peers[key]
+}

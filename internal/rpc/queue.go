@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	// chunkSize is the length from which a chunk takes no further frame, so a long queue is never copied to grow.
+	chunkSize = 64 << 10
+	// maxPooledChunkSize admits a chunk that ends with one full fragment.
+	maxPooledChunkSize = 512 << 10
+)
+
+// chunkPools has one pool for each class, so that small messages do not hold on to buffers of bulk size.
+var chunkPools [classCount]sync.Pool
+
+// chunk is a buffer of whole frames.
+type chunk struct {
+	data  []byte
+	class protocol.TrafficClass
+}
+
+func acquireChunk(class protocol.TrafficClass) *chunk {
+	if pooled, ok := chunkPools[class].Get().(*chunk); ok {
+		return pooled
+	}
+	return &chunk{data: make([]byte, 0, 2<<10), class: class}
+}
+
+func (c *chunk) release() {
+	if cap(c.data) <= maxPooledChunkSize {
+		c.data = c.data[:0]
+		chunkPools[c.class].Put(c)
+	}
+}
+
+// sendQueue holds the frames that a connection has yet to write. The connection's mutex guards it.
+type sendQueue struct {
+	class  protocol.TrafficClass
+	chunks []*chunk
+	spare  []*chunk
+	// byteCount includes the write in progress.
+	byteCount int
+	// hasWriter is set while one goroutine is responsible for emptying the queue.
+	hasWriter bool
+}
+
+// push encodes a frame directly into the queue.
+func (q *sendQueue) push(h header, value codec.Value) error {
+	if len(q.chunks) == 0 || len(q.chunks[len(q.chunks)-1].data) >= chunkSize {
+		q.chunks = append(q.chunks, acquireChunk(q.class))
+	}
+	last := q.chunks[len(q.chunks)-1]
+	data, err := appendFrame(last.data, h, value)
+	q.byteCount += len(data) - len(last.data)
+	last.data = data
+	return err
+}
+
+// claimWriter reports whether the caller has become responsible for emptying the queue.
+func (q *sendQueue) claimWriter() bool {
+	if q.hasWriter || len(q.chunks) == 0 {
+		return false
+	}
+	q.hasWriter = true
+	return true
+}
+
+// writeAll writes everything that is queued. It releases mutex during the write.
+func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex) error {
+	chunks, byteCount := q.chunks, q.byteCount
+	q.chunks = q.spare
+	mutex.Unlock()
+	err := s.writeChunks(chunks)
+	mutex.Lock()
+	q.spare = chunks[:0]
+	q.byteCount -= byteCount
+	return err
+}
+
+// discard frees the frames of a closed connection.
+func (q *sendQueue) discard() { q.chunks = nil }
