@@ -1,0 +1,129 @@
+package history
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// latestVersion selects the current files.
+const latestVersion = math.MaxUint64
+
+// findSupersededValue returns the encoded file of path that was the first to be superseded above version, or nil.
+func findSupersededValue(reader kv.Reader, keys keyBuilder, path string, version uint64) []byte {
+	for _, value := range kv.ScanRange(reader, keys.makeOldFileKey(path, version+1), keys.makeOldFileKey(path, latestVersion)) {
+		return bytes.Clone(value)
+	}
+	return nil
+}
+
+// resolvePast sets past to the file at version, given current, and returns the number of bytes that it read.
+//
+// A file is visible from its own version until the one that superseded it.
+// So a create needs no record: the path was absent where no file is visible.
+func (s *pathState) resolvePast(reader kv.Reader, keys keyBuilder, version uint64) int {
+	if version == latestVersion || s.current != nil && s.current.Version <= version {
+		s.past = s.current
+		return 0
+	}
+	value := findSupersededValue(reader, keys, s.path, version)
+	if file := decodeFile(value); file != nil && file.Version <= version {
+		s.past = file
+	}
+	return len(value)
+}
+
+// hasChanged reports whether the path's file is another one than at the resolved version.
+func (s pathState) hasChanged() bool { return s.current != s.past }
+
+// fileCursor visits in order the paths with a prefix that have, or at a retained version had, a file.
+type fileCursor struct {
+	reader  kv.Reader
+	keys    keyBuilder
+	version uint64
+
+	files    kv.Iterator
+	hasFile  bool
+	filePath string
+	// oldFiles is nil at latestVersion.
+	oldFiles    kv.Iterator
+	hasOldFile  bool
+	oldFilePath string
+}
+
+func newPrefixIterator(reader kv.Reader, prefix []byte) kv.Iterator {
+	return reader.NewIterator(prefix, kv.GetPrefixEnd(prefix))
+}
+
+// newFileCursor returns an unpositioned cursor that resolves each path at version.
+func newFileCursor(reader kv.Reader, keys keyBuilder, prefix string, version uint64) *fileCursor {
+	cursor := &fileCursor{reader: reader, keys: keys, version: version, files: newPrefixIterator(reader, keys.makeFileKey(prefix))}
+	if version != latestVersion {
+		cursor.oldFiles = newPrefixIterator(reader, keys.makeOldFilePrefix(prefix))
+	}
+	return cursor
+}
+
+func (c *fileCursor) close() {
+	c.files.Close()
+	if c.oldFiles != nil {
+		c.oldFiles.Close()
+	}
+}
+
+// seekPath moves to the first path that is at least path.
+func (c *fileCursor) seekPath(path string) {
+	c.setFilePosition(c.files.SeekGE(c.keys.makeFileKey(path)))
+	if c.oldFiles != nil {
+		c.seekOldFile(path)
+	}
+}
+
+func (c *fileCursor) setFilePosition(valid bool) {
+	if c.hasFile = valid; valid {
+		c.filePath = string(c.files.Key()[kv.PrefixLength:])
+	}
+}
+
+func (c *fileCursor) seekOldFile(path string) {
+	if c.hasOldFile = c.oldFiles.SeekGE(c.keys.makeOldFilePrefix(path)); c.hasOldFile {
+		c.oldFilePath = parseEscapedPath(c.oldFiles.Key(), versionKeyLength)
+	}
+}
+
+// readPath returns the state at the cursor and the number of bytes that it read, and advances.
+func (c *fileCursor) readPath() (state pathState, size int, found bool) {
+	switch {
+	case c.hasFile && (!c.hasOldFile || c.filePath <= c.oldFilePath):
+		value := c.files.Value()
+		state, size = pathState{path: c.filePath, current: decodeFile(value)}, len(value)
+		c.setFilePosition(c.files.Next())
+	case c.hasOldFile:
+		state.path = c.oldFilePath
+	default:
+		return state, 0, false
+	}
+	if c.hasOldFile && c.oldFilePath == state.path {
+		c.seekOldFile(getNextPath(state.path))
+	} else if state.current.Version > c.version {
+		// The path has no superseded file, so it was created after the version.
+		return state, size + len(state.path), true
+	}
+	size += state.resolvePast(c.reader, c.keys, c.version)
+	return state, size + len(state.path), true
+}
+
+// readEntry implements listCursor.
+func (c *fileCursor) readEntry() (entry Entry, path string, size int, found bool) {
+	for {
+		state, size, found := c.readPath()
+		if !found {
+			return Entry{}, "", 0, false
+		}
+		if state.past != nil {
+			state.past.Extents = nil
+			return Entry{Path: state.path, File: *state.past}, state.path, size, true
+		}
+	}
+}

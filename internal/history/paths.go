@@ -1,0 +1,106 @@
+package history
+
+// noWriter is the previous writer of a path that the batch has not changed.
+const noWriter = -1
+
+// pathWrite is one change of a path within a batch.
+type pathWrite struct {
+	path string
+	// previousWriter is the index of the operation that changed the path before, or noWriter.
+	previousWriter int
+	// pruneWork estimates the cost of pruning the superseded file. It is 0 if the write stored none.
+	pruneWork int
+}
+
+func (a *applier) getFile(path string) *File { return decodeFile(a.getValue(a.keys.makeFileKey(path))) }
+
+// putFile sets path to file, and takes over the caller's references to its extents.
+func (a *applier) putFile(path string, file *File) Status {
+	return a.replaceFile(path, a.getFile(path), file)
+}
+
+// replaceFile changes path from current to next, either of which may be nil.
+// It sets next's version and time, and takes over the caller's references to its extents.
+func (a *applier) replaceFile(path string, current, next *File) Status {
+	write := pathWrite{path: path, previousWriter: noWriter}
+	if index, found := a.lastWriters[path]; found {
+		write.previousWriter = index
+	}
+	if a.hasConflict(write, current, next) {
+		return StatusConflict
+	}
+	if current != nil {
+		write.pruneWork = a.supersedeFile(path, current)
+	}
+	a.lastWriters[path], a.pathWrites = a.operationIndex, append(a.pathWrites, write)
+	a.state.LastChangeVersion = a.version
+
+	var value []byte
+	if next != nil {
+		next.Version, next.Time = a.version, a.state.Time
+		a.state.FileCount++
+		a.state.FileBytes += next.Size
+		value = encodeFile(next)
+	} else {
+		a.state.LastDeleteVersion = a.version
+	}
+	a.setValue(a.keys.makeFileKey(path), value)
+	return a.checkWork()
+}
+
+// supersedeFile moves file, with its references, to kv.SpaceOld, and returns the work of pruning it.
+// A file that this batch wrote is visible at no version, so it is released instead.
+func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
+	a.state.FileCount--
+	a.state.FileBytes -= file.Size
+	if file.Version == a.version {
+		a.releaseExtents(file.Extents)
+		return 0
+	}
+	key, value := a.keys.makeOldFileKey(path, a.version), encodeFile(file)
+	a.setValue(key, value)
+	a.state.LastSupersedeVersion = a.version
+	return len(key) + len(value) + 2*keyWork*(1+len(file.Extents))
+}
+
+// hasConflict implements the rule of Operation.BaseVersion.
+func (a *applier) hasConflict(write pathWrite, current, next *File) bool {
+	base := a.operation.BaseVersion
+	switch {
+	case base >= a.version || len(a.operation.Conditions) > 0 || a.state.Settings.LastWriterWins:
+		return false
+	case write.previousWriter == a.operationIndex:
+		return false
+	case current != nil:
+		return current.Version > base && (next == nil || !current.hasSameContent(next))
+	case write.previousWriter != noWriter:
+		return true
+	default:
+		// The last superseded file of an absent path is its tombstone, until it is pruned.
+		return base < a.state.LastDeleteVersion && a.findSupersededFile(write.path, base) != nil
+	}
+}
+
+func (a *applier) findSupersededFile(path string, version uint64) *File {
+	value := findSupersededValue(a.effects.Writes, a.keys, path, version)
+	a.work += keyWork + len(value)
+	return decodeFile(value)
+}
+
+func (a *applier) markSupersededResults(writes []pathWrite) {
+	for _, write := range writes {
+		if write.previousWriter != noWriter && write.previousWriter != a.operationIndex {
+			a.results[write.previousWriter].Superseded = true
+		}
+	}
+}
+
+func (a *applier) revertLastWriters(writes []pathWrite) {
+	for i := len(writes) - 1; i >= 0; i-- {
+		if write := writes[i]; write.previousWriter == noWriter {
+			delete(a.lastWriters, write.path)
+		} else {
+			a.lastWriters[write.path] = write.previousWriter
+		}
+	}
+}
