@@ -32,7 +32,7 @@ type revertible struct {
 	state      State
 	pathWrites []pathWrite
 	named      []Blob
-	released   []cluster.UniqueID
+	released   []Blob
 }
 
 func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State, batch *SealedBatch) *applier {

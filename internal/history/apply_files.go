@@ -97,9 +97,6 @@ func (a *applier) applyRenamePrefix(change *Change) Status {
 
 // renameFiles deletes all sources before it writes any destination, because the two sets may overlap.
 func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix string) Status {
-	if sourcePrefix == destinationPrefix && len(files) > 0 {
-		return StatusOK
-	}
 	for _, file := range files {
 		if len(file.path)-len(sourcePrefix)+len(destinationPrefix) > MaxPathLength {
 			return StatusTooLarge
@@ -123,14 +120,11 @@ func (a *applier) applyRestore(change *Change) Status {
 	state := pathState{path: change.Path, current: a.getFile(change.Path)}
 	size := state.resolvePast(a.effects.Writes, a.keys, change.Version)
 	a.work += keyWork + size
-	switch {
-	case state.current == nil && state.past == nil:
+	if state.current == nil && state.past == nil {
 		return StatusNotFound
-	case state.hasChanged():
-		return a.restoreFile(state)
-	default:
-		return StatusOK
 	}
+	// An unchanged file is written too, so that the result's version is the file's.
+	return a.restoreFile(state)
 }
 
 func (a *applier) applyRestorePrefix(change *Change) Status {

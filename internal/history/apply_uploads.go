@@ -2,7 +2,7 @@ package history
 
 import (
 	"bytes"
-	"crypto/md5" //nolint:gosec // S3 defines the ETag by MD5.
+	"crypto/md5"
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/codec"
@@ -92,7 +92,7 @@ func deriveRangeETag(source *File, offset, length int64) ETag {
 	if length == source.Size && source.ETag.PartCount == 0 {
 		return source.ETag
 	}
-	return ETag{MD5: md5.Sum(fmt.Appendf(nil, "%s %d %d", source.ETag, offset, length))} //nolint:gosec // Not a security check.
+	return ETag{MD5: md5.Sum(fmt.Appendf(nil, "%s %d %d", source.ETag, offset, length))}
 }
 
 // replacePart takes over the caller's references to the extents of part.
@@ -158,7 +158,7 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 		file.Extents = append(file.Extents, part.Extents...)
 		digests = append(digests, part.ETag.MD5[:]...)
 	}
-	file.ETag = ETag{MD5: md5.Sum(digests), PartCount: uint32(len(change.Parts))} //nolint:gosec // Not a security check.
+	file.ETag = ETag{MD5: md5.Sum(digests), PartCount: uint32(len(change.Parts))}
 	return file, StatusOK
 }
 

@@ -83,8 +83,7 @@ func (a *applier) retainExtents(extents []Extent) {
 // releaseExtents removes one reference for each of extents.
 func (a *applier) releaseExtents(extents []Extent) {
 	for i := range extents {
-		id := extents[i].Blob.ID
-		key := a.keys.makeBlobKey(id)
+		key := a.keys.makeBlobKey(extents[i].Blob.ID)
 		record, found := a.getBlobRecord(key)
 		// The count is 0 already only if a client has reused or aborted the ID of an inline blob.
 		record.referenceCount = max(record.referenceCount, 1) - 1
@@ -92,15 +91,8 @@ func (a *applier) releaseExtents(extents []Extent) {
 			a.setBlobRecord(key, record)
 		}
 		if record.referenceCount == 0 {
-			a.released = append(a.released, id)
+			a.released = append(a.released, extents[i].Blob)
 		}
-	}
-}
-
-// releaseInlineBlobs releases the blobs of an operation that was not applied.
-func (a *applier) releaseInlineBlobs(operation *Operation) {
-	for _, blob := range operation.AppendInlineBlobs(nil) {
-		a.released = append(a.released, blob.ID)
 	}
 }
 
@@ -112,7 +104,7 @@ func (a *applier) applyAbortBlob(change *Change) Status {
 		a.setBlobRecord(key, blobRecord{isStaged: true})
 	}
 	if !found || record.referenceCount == 0 {
-		a.released = append(a.released, change.Blob)
+		a.released = append(a.released, Blob{ID: change.Blob})
 	}
 	return StatusOK
 }

@@ -27,7 +27,7 @@ const (
 	ChangeRenamePrefix
 	// ChangeRestore returns Path to its state at Version, which deletes it if it was absent then.
 	ChangeRestore
-	// ChangeRestorePrefix restores each path that starts with Path. The empty prefix is the whole allocation.
+	// ChangeRestorePrefix restores each path that starts with Path and changed above Version. The empty prefix is the whole allocation.
 	ChangeRestorePrefix
 	// ChangeCreateUpload starts the multipart upload (Path, Upload), with the Attributes of the future file.
 	ChangeCreateUpload

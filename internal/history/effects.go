@@ -21,8 +21,8 @@ type Effects struct {
 	// Named lists the blobs that became referenced, and still are at the end of the batch.
 	Named []Blob
 	// Released lists the blobs whose fragments may be deleted once the batch is committed,
-	// including the inline blobs of failed and duplicate operations.
-	Released []cluster.UniqueID
+	// including the inline blobs of failed and duplicate operations. Size is 0 for an aborted blob.
+	Released []Blob
 
 	keys          keyBuilder
 	parentHorizon uint64
@@ -86,13 +86,13 @@ func (e *Effects) computeDigest() uint64 {
 }
 
 // removeReleased drops the blobs that were named and released within one batch.
-func removeReleased(named []Blob, released []cluster.UniqueID) []Blob {
+func removeReleased(named, released []Blob) []Blob {
 	if len(named) == 0 || len(released) == 0 {
 		return named
 	}
 	isReleased := make(map[cluster.UniqueID]bool, len(released))
-	for _, id := range released {
-		isReleased[id] = true
+	for _, blob := range released {
+		isReleased[blob.ID] = true
 	}
 	return slices.DeleteFunc(named, func(blob Blob) bool { return isReleased[blob.ID] })
 }

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"crypto/md5" //nolint:gosec // S3 defines the ETag by MD5.
+	"crypto/md5"
 	"encoding/hex"
 	"slices"
 	"strconv"

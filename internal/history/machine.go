@@ -35,7 +35,7 @@ func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Eff
 			a.results[i].Duplicate = true
 		}
 		if a.results[i].Duplicate || a.results[i].Status != StatusOK {
-			a.releaseInlineBlobs(operation)
+			a.released = operation.AppendInlineBlobs(a.released)
 		}
 	}
 
