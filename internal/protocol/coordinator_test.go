@@ -1,0 +1,249 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+func requireConverged(s *scenario) {
+	s.t.Helper()
+	expected := s.getMember(0).replica.Inspect()
+	for slot := range cluster.AllSlots.All() {
+		actual := s.getMember(slot).replica.Inspect()
+		require.Equal(s.t, expected.Committed, actual.Committed)
+		require.Equal(s.t, expected.StateDigest, actual.StateDigest)
+		require.Zero(s.t, actual.TentativeBatches)
+		require.True(s.t, actual.Voting)
+	}
+}
+
+func TestRecoveryCompletesAtSixAndRollsBackBelow(t *testing.T) {
+	for holderCount := 1; holderCount < cluster.MemberCount; holderCount++ {
+		t.Run(fmt.Sprint(holderCount), func(t *testing.T) {
+			s := newScenario(t)
+			s.startWrite(allMembers[:holderCount], "x", "X")
+			partial := s.getMember(0).replica.tail[0].batch
+			s.crashMembers(allMembers)
+			s.completeWrite(allMembers)
+
+			requireConverged(s)
+			page := s.getMember(9).replica.FetchHistory(&FetchHistory{})
+			last, err := history.ParseBatch(page.Batches[len(page.Batches)-1])
+			require.NoError(t, err)
+			if holderCount >= cluster.DataCount {
+				require.Empty(t, last.Undone)
+				require.Equal(t, cluster.MemberCount, countFragments(s, partial.InlineBlobs[0].ID))
+				s.requireContent("456789", "x", "X")
+			} else {
+				require.Equal(t, []cluster.UniqueID{partial.ID}, last.Undone)
+				require.Zero(t, countFragments(s, partial.InlineBlobs[0].ID))
+				s.requireContent(allMembers, "x", "")
+			}
+		})
+	}
+}
+
+func TestRecoveryRollsBackBatchWithDamagedSixthFragment(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("012345", "x", "X")
+	holder := s.getMember(0)
+	require.True(t, holder.store.CorruptFragment(holder.replica.makeFragmentKey(holder.replica.tail[0].batch.InlineBlobs[0].ID, 0)))
+	s.completeWrite(allMembers)
+	requireConverged(s)
+	s.requireContent(allMembers, "x", "")
+}
+
+func TestWriteWithoutInlineFragmentsTakesOneRound(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	write := client.submit(makeChange(history.Change{Kind: history.ChangeDelete, Path: "x"}))
+	client.deliver(KindAccept, lastSeven)
+	write.requireApplied()
+}
+
+func TestCertifiedPathStartsAtOnceForSlowMember(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	client.health[9] = HealthSlow
+	write := client.put("y", "Y")
+	client.deliver(KindAccept, firstSeven)
+	client.deliver(KindCertify, firstSeven)
+	write.requireApplied()
+}
+
+func TestConcurrentWritesShareBatches(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	var writes []*testWrite
+	for i := range 100 {
+		writes = append(writes, client.put(fmt.Sprint(i), "content"))
+	}
+	client.run(allMembers)
+	for _, write := range writes {
+		write.requireApplied()
+	}
+	require.Equal(t, uint64(1+maxUndecidedBatches+1), client.GetKnownVersion())
+	require.True(t, client.IsIdle())
+}
+
+func TestOverlappingWritesConflict(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	first, second := client.put("x", "first"), client.put("x", "second")
+	client.run(allMembers)
+	first.requireApplied()
+	second.requireStatus(history.StatusConflict)
+}
+
+func TestSequentialWritesOfTwoCoordinatorsNeverConflict(t *testing.T) {
+	s := newScenario(t)
+	clients := []*testClient{s.newClient(), s.newClient()}
+	for i := range 6 {
+		write := clients[i%2].put("x", fmt.Sprint(i))
+		clients[i%2].run(allMembers)
+		write.requireApplied()
+	}
+	s.requireContent(allMembers, "x", "5")
+}
+
+func TestWriteIsRefusedWithFourMembersDown(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	client.run(allMembers)
+	for slot := range parseSlots("6789").All() {
+		client.health[slot] = HealthDown
+	}
+	write := client.put("y", "Y")
+	for end := client.now + 2*refusalDelay; client.now < end; client.advanceClock(retryInterval) {
+		for _, message := range client.takeMessages(0, "6789") {
+			message.done(errors.New("connection refused"))
+		}
+		require.Empty(t, client.takeMessages(KindAccept, allMembers))
+		client.deliver(0, "012345")
+	}
+	require.ErrorIs(t, write.err, ErrUnavailable)
+	require.ErrorContains(t, write.err, "needs 7 of 10 nodes and has 6 (node ID 7: connection refused;")
+	s.requireContent("012345", "x", "X")
+}
+
+func TestSentWriteWithoutQuorumHasUnknownOutcome(t *testing.T) {
+	s := newScenario(t)
+	client, write := s.startWrite("012345", "x", "X")
+	client.advanceClock(5 * time.Second)
+	require.ErrorIs(t, write.err, ErrOutcomeUnknown)
+	require.NotErrorIs(t, write.err, ErrUnavailable)
+}
+
+func TestRevokedKeyGetsPermissionError(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	client.run(allMembers)
+	client.isDenied = true
+	write, read := client.put("y", "Y"), client.get("x")
+	client.run(allMembers)
+	require.ErrorIs(t, write.err, ErrPermission)
+	require.ErrorIs(t, read.err, ErrPermission)
+}
+
+func TestWithdrawReportsWhetherWriteWasSent(t *testing.T) {
+	s := newScenario(t)
+	client := s.newClient()
+	queued := client.put("x", "X")
+	require.True(t, client.Withdraw(queued.submission))
+	require.False(t, queued.submission.MayBeApplied())
+
+	client, sent := s.startWrite("0", "y", "Y")
+	require.True(t, client.Withdraw(sent.submission))
+	require.True(t, sent.submission.MayBeApplied())
+	client.run(allMembers)
+	require.False(t, sent.isDone)
+	require.False(t, client.Withdraw(sent.submission))
+}
+
+func TestFullDisksRefuseDataAndAllowDeletes(t *testing.T) {
+	s := newScenario(t)
+	setSpaceLevel := func(level kv.SpaceLevel) {
+		for slot := range parseSlots("0123").All() {
+			s.getMember(slot).store.SetSpaceLevel(level)
+		}
+	}
+	client := s.decideWrite(allMembers, "x", "X")
+	setSpaceLevel(kv.SpaceLow)
+	client.put("y", "Y")
+	client.run(allMembers)
+
+	setSpaceLevel(kv.SpaceReserved)
+	refused, deletion := client.put("z", "Z"), client.submit(makeChange(history.Change{Kind: history.ChangeDelete, Path: "x"}))
+	client.run(allMembers)
+	require.ErrorIs(t, refused.err, ErrNoSpace)
+	deletion.requireApplied()
+
+	setSpaceLevel(kv.SpaceAvailable)
+	resumed := client.put("z", "Z")
+	client.run(allMembers)
+	resumed.requireApplied()
+}
+
+func TestStagingOnReplacedMemberDoesNotCount(t *testing.T) {
+	s := newScenario(t)
+	submission, _ := stageBlob(s, firstSeven, "x", "X")
+	s.replaceMembers("0")
+	client := s.newClient()
+	write := client.submit(submission)
+	client.run(allMembers)
+	require.ErrorIs(t, write.err, ErrStagingLost)
+}
+
+func TestReadRecoversTailOfCrashedWriter(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("01234567", "x", "X")
+	s.requireContent(allMembers, "x", "X")
+}
+
+func TestFileWithFiveFragmentsIsUnavailable(t *testing.T) {
+	s := newScenario(t)
+	s.decideWrite(allMembers, "x", "old")
+	s.decideWrite(firstSeven, "x", "new")
+	s.completeWrite(lastSeven)
+	client := s.newClient()
+	read := client.get("x")
+	client.run("23456789")
+	require.ErrorIs(t, read.err, ErrUnavailable)
+}
+
+func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
+	s := newScenario(t)
+	s.decideWrite(allMembers, "x", "X").deliver(KindCommit, allMembers)
+	s.startWrite("9", "undone", "U")
+	target := s.getMember(9)
+	promised, undoneBlob := target.replica.GetHeader().Promised, target.replica.tail[0].batch.InlineBlobs[0].ID
+	s.decideWrite(firstSeven, "y", "Y").run(firstSeven)
+
+	snapshot := s.getMember(0).replica.OpenSnapshot()
+	defer snapshot.Close()
+	require.True(t, target.replica.BeginSnapshot(snapshot.State))
+	target.store.Sync()
+	s.crashMembers("9")
+	require.Equal(t, StatusNotReady, target.replica.Inspect().Status)
+	require.False(t, target.replica.BeginSnapshot(history.State{}))
+	require.True(t, target.replica.BeginSnapshot(snapshot.State))
+	for page := snapshot.ReadPage(nil, 1); len(page) > 0; page = snapshot.ReadPage(page[len(page)-1].Key, 1) {
+		require.NoError(t, target.replica.InstallSnapshotPage(page))
+	}
+	target.replica.FinishSnapshot()
+
+	require.Equal(t, promised, target.replica.GetHeader().Promised)
+	require.Equal(t, uint64(1), target.replica.Inspect().MissingFragments)
+	require.Zero(t, countFragments(s, undoneBlob))
+	s.completeWrite(allMembers)
+	requireConverged(s)
+	s.requireContent("456789", "x", "X")
+}

@@ -1,0 +1,184 @@
+package protocol
+
+import (
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// Read asks one member for its part of a quorum read.
+type Read struct {
+	Allocation cluster.AllocationID
+	Query      history.Query
+	// Decided is a piggybacked Commit, or nil. It is ignored unless the sender may write.
+	Decided *history.Head
+	// MinVersion delays the reply, for a bounded time, until the member has committed that version.
+	MinVersion uint64
+	WithAnswer bool
+	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
+	WithFragment bool
+	CachedBlob   cluster.UniqueID
+}
+
+// GetKind implements Request.
+func (*Read) GetKind() Kind { return KindRead }
+
+// Code implements codec.Value.
+func (m *Read) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Query.Code(c)
+	codec.Optional(c, &m.Decided, (*history.Head).Code)
+	codec.Uint(c, &m.MinVersion)
+	c.Bool(&m.WithAnswer)
+	c.Bool(&m.WithFragment)
+	m.CachedBlob.Code(c)
+}
+
+// ReadReply answers Read.
+type ReadReply struct {
+	Status    Status
+	Promised  cluster.Ballot
+	Committed uint64
+	// Tentative lists the batches of the tail that change the query's answer.
+	Tentative []history.Head
+	// Answer is an encoded history.Answer at Committed. The reader decodes only the one that it uses.
+	Answer   []byte
+	Fragment []byte
+}
+
+// Code implements codec.Value.
+func (r *ReadReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	r.Promised.Code(c)
+	codec.Uint(c, &r.Committed)
+	codec.Slice(c, &r.Tentative, (*history.Head).Code)
+	c.Bytes(&r.Answer)
+	c.Bytes(&r.Fragment)
+}
+
+// FragmentAddress names one fragment within an allocation.
+type FragmentAddress struct {
+	Blob   cluster.UniqueID
+	Stripe uint32
+	Slot   cluster.Slot
+}
+
+// Code implements codec.Value.
+func (a *FragmentAddress) Code(c *codec.Codec) {
+	a.Blob.Code(c)
+	codec.Uint(c, &a.Stripe)
+	codec.Uint(c, &a.Slot)
+}
+
+// Stage stores one fragment outside any batch. The reply is a StatusReply, sent after the sync.
+type Stage struct {
+	Allocation cluster.AllocationID
+	// Epoch is that of the sender's map.
+	Epoch   cluster.Epoch
+	Address FragmentAddress
+	// Committed marks a rebuilt fragment of a blob that the committed history already names.
+	Committed bool
+	Fragment  []byte
+}
+
+// GetKind implements Request.
+func (*Stage) GetKind() Kind { return KindStage }
+
+// Code implements codec.Value.
+func (m *Stage) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Epoch)
+	m.Address.Code(c)
+	c.Bool(&m.Committed)
+	c.Bytes(&m.Fragment)
+}
+
+// FetchFragments reads fragments by address. Blobs are immutable, so any node that has them may answer.
+type FetchFragments struct {
+	Allocation cluster.AllocationID
+	Addresses  []FragmentAddress
+}
+
+// GetKind implements Request.
+func (*FetchFragments) GetKind() Kind { return KindFetchFragments }
+
+// Code implements codec.Value.
+func (m *FetchFragments) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Slice(c, &m.Addresses, (*FragmentAddress).Code)
+}
+
+// FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.
+type FetchFragmentsReply struct {
+	Status    Status
+	Fragments [][]byte
+}
+
+// Code implements codec.Value.
+func (r *FetchFragmentsReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	c.ByteSlices(&r.Fragments)
+}
+
+// FetchHistory asks for the committed batches above version After.
+type FetchHistory struct {
+	Allocation cluster.AllocationID
+	After      uint64
+}
+
+// GetKind implements Request.
+func (*FetchHistory) GetKind() Kind { return KindFetchHistory }
+
+// Code implements codec.Value.
+func (m *FetchHistory) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.After)
+}
+
+// FetchHistoryReply is one page of committed batches.
+type FetchHistoryReply struct {
+	Status    Status
+	Committed uint64
+	// Pruned means that the member no longer has the batch after After, so a snapshot is needed.
+	Pruned  bool
+	Batches [][]byte
+}
+
+// Code implements codec.Value.
+func (r *FetchHistoryReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Committed)
+	c.Bool(&r.Pruned)
+	c.ByteSlices(&r.Batches)
+}
+
+// Inspect asks for a summary of one replica, and changes nothing.
+type Inspect struct {
+	Allocation cluster.AllocationID
+}
+
+// GetKind implements Request.
+func (*Inspect) GetKind() Kind { return KindInspect }
+
+// Code implements codec.Value.
+func (m *Inspect) Code(c *codec.Codec) { m.Allocation.Code(c) }
+
+// InspectReply summarizes a replica.
+type InspectReply struct {
+	Status           Status
+	Voting           bool
+	Committed        history.Head
+	StateDigest      uint64
+	TentativeBatches uint64
+	MissingFragments uint64
+}
+
+// Code implements codec.Value.
+func (r *InspectReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	c.Bool(&r.Voting)
+	r.Committed.Code(c)
+	c.Fixed64(&r.StateDigest)
+	codec.Uint(c, &r.TentativeBatches)
+	codec.Uint(c, &r.MissingFragments)
+}

@@ -1,0 +1,340 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+const (
+	// hedgeCount further members are asked each time that a read's timer fires.
+	hedgeCount       = 2
+	maxHedgeInterval = 100 * time.Millisecond
+	// minRecoveryDelay is how long a reader waits for a Commit before it fences the
+	// batch's coordinator. It is long enough not to preempt one that is merely busy.
+	minRecoveryDelay = 250 * time.Millisecond
+)
+
+// ReadOptions describes a linearizable read.
+type ReadOptions struct {
+	Query history.Query
+	// WithData also returns the content of a file that is one inline blob, unless that blob is CachedBlob.
+	WithData   bool
+	CachedBlob cluster.UniqueID
+}
+
+// ReadResult is a decided answer that is no older than any write acknowledged before the read began.
+type ReadResult struct {
+	Answer history.Answer
+	// Data is nil unless ReadOptions.WithData applied.
+	Data []byte
+}
+
+// Read calls done once, within a few seconds.
+func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
+	c.startRead(options, c.env.Clock.GetElapsed(), 0, done)
+}
+
+func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
+	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
+	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
+	if r.group = c.env.Directory.GetGroup(c.allocation.Group); r.hasStaleMap() {
+		c.env.Directory.RequestRefresh()
+	} else {
+		r.rule.leadership = c.getLeadership(r.group)
+	}
+	r.mutex.Lock()
+	r.timer = c.env.Clock.AfterFunc(r.interval, r.handleTimer)
+	r.endEvent()
+}
+
+func (c *Coordinator) getLeadership(group *cluster.Group) *leadership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t := c.term; t != nil && t.isActive() && t.decided.Version >= t.recoveryVersion && t.ballot.Epoch == group.Epoch && t.fenced == 0 {
+		return &leadership{ballot: t.ballot, decided: t.decided}
+	}
+	return nil
+}
+
+// readPhase is what a read is waiting for.
+type readPhase uint8
+
+const (
+	phaseQuorum    readPhase = iota // K voting replies
+	phaseDecision                   // the outcome of the tentative batches that affect the answer
+	phaseAnswer                     // an answer at the resolved version or above
+	phaseFragments                  // K fragments of the answer's blob
+)
+
+// quorumRead drives one readRule. A newer map restarts it as a new quorumRead.
+type quorumRead struct {
+	coordinator *Coordinator
+	options     ReadOptions
+	startedAt   time.Duration
+	group       *cluster.Group
+	done        func(*ReadResult, error)
+
+	mutex    sync.Mutex
+	minEpoch cluster.Epoch
+	rule     readRule
+	phase    readPhase
+	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
+	asked, pending cluster.SlotSet
+	// timerCount is the number of times that the timer has fired in this phase.
+	timerCount int
+	errors     slotErrors
+	// newest is the reply with the highest version among those with an answer.
+	newest       *ReadReply
+	result       ReadResult
+	fragments    erasure.Fragments
+	timer        Timer
+	interval     time.Duration
+	isRecovering bool
+	// conclusion is set once, and runs after the mutex is released.
+	conclusion  func()
+	isConcluded bool
+}
+
+func (r *quorumRead) hasStaleMap() bool { return r.group == nil || r.group.Epoch < r.minEpoch }
+
+func (r *quorumRead) endEvent() {
+	if r.conclusion == nil && !r.hasStaleMap() {
+		r.advance()
+	}
+	mustConclude := r.conclusion != nil && !r.isConcluded
+	r.isConcluded = r.conclusion != nil
+	r.mutex.Unlock()
+	if mustConclude {
+		r.timer.Stop()
+		r.conclusion()
+	}
+}
+
+func (r *quorumRead) failRead(err error) { r.conclusion = func() { r.done(nil, err) } }
+
+func (r *quorumRead) enterPhase(phase readPhase) {
+	if r.phase != phase {
+		r.phase, r.asked, r.pending, r.timerCount = phase, 0, 0, 0
+	}
+}
+
+func (r *quorumRead) advance() {
+	switch {
+	case r.phase == phaseFragments:
+		r.gatherFragments()
+	case !r.rule.hasQuorum():
+		if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
+			r.failRead(ErrPermission)
+			return
+		}
+		r.askMembers(cluster.DataCount-r.rule.replied.Count(), r.rule.replied)
+	case !r.rule.isResolved():
+		r.enterPhase(phaseDecision)
+		r.askMembers(r.getAnswerCount(), 0)
+	case r.newest == nil || r.newest.Committed < r.rule.version:
+		if r.newest == nil && r.phase == phaseQuorum && r.pending != 0 && r.timerCount == 0 {
+			return
+		}
+		r.enterPhase(phaseAnswer)
+		r.askMembers(r.getAnswerCount(), 0)
+	default:
+		r.adoptAnswer()
+	}
+}
+
+// getAnswerCount returns how many members to ask for a newer answer.
+func (r *quorumRead) getAnswerCount() int {
+	if r.options.WithData {
+		return cluster.DataCount
+	}
+	return 1
+}
+
+// askMembers keeps count requests pending, plus the hedges. It prefers healthy members, then low slots, whose fragments need no decoding.
+func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
+	count += hedgeCount*r.timerCount - r.pending.Count()
+	if count <= 0 {
+		return
+	}
+	health := getGroupHealth(r.coordinator.env.Transport, r.group)
+	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
+		for slot := range (preferred &^ (excluded | r.asked)).All() {
+			r.askMember(slot)
+			if count--; count == 0 {
+				return
+			}
+		}
+	}
+}
+
+func (r *quorumRead) askMember(slot cluster.Slot) {
+	request := &Read{
+		Allocation: r.coordinator.allocation,
+		Query:      r.options.Query,
+		// One member's answer is enough for a listing, which is costly.
+		WithAnswer:   r.phase != phaseQuorum || r.asked == 0 || r.options.Query.IsSinglePath(),
+		WithFragment: r.options.WithData,
+		CachedBlob:   r.options.CachedBlob,
+	}
+	if r.rule.leadership != nil {
+		request.Decided = &r.rule.leadership.decided
+	}
+	// A member's first reply must not wait: it may show that a candidate has too few holders.
+	if r.rule.replied.Has(slot) {
+		request.MinVersion = r.rule.getAwaitedVersion()
+	}
+	r.asked.Add(slot)
+	r.pending.Add(slot)
+	phase, reply := r.phase, new(ReadReply)
+	r.coordinator.env.Transport.Call(r.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
+		r.mutex.Lock()
+		defer r.endEvent()
+		if phase == r.phase || r.phase == phaseFragments {
+			r.pending.Remove(slot)
+		}
+		if r.conclusion == nil {
+			r.handleReply(slot, reply, err)
+		}
+	})
+}
+
+func (r *quorumRead) handleReply(slot cluster.Slot, reply *ReadReply, err error) {
+	if r.errors[slot] = GetReplyError(reply.Status, err); err != nil {
+		return
+	}
+	if reply.Status == StatusNotMember {
+		r.coordinator.env.Directory.RequestRefresh()
+	}
+	if reply.Promised.Epoch > r.group.Epoch && r.phase != phaseFragments {
+		r.minEpoch = max(r.minEpoch, reply.Promised.Epoch)
+		r.coordinator.env.Directory.RequestRefresh()
+		r.restartOnNewerMap()
+		return
+	}
+	if reply.Status != StatusOK {
+		return
+	}
+	r.rule.addReply(slot, reply)
+	if reply.Answer != nil && (r.newest == nil || reply.Committed > r.newest.Committed) {
+		r.newest = reply
+	}
+}
+
+func (r *quorumRead) restartOnNewerMap() {
+	c := r.coordinator
+	if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= r.minEpoch && (r.group == nil || group.Epoch > r.group.Epoch) {
+		minEpoch := r.minEpoch
+		r.conclusion = func() { c.startRead(r.options, r.startedAt, minEpoch, r.done) }
+	}
+}
+
+func (r *quorumRead) adoptAnswer() {
+	if err := codec.Decode(r.newest.Answer, &r.result.Answer); err != nil {
+		r.failRead(fmt.Errorf("%w: answer at version %d: %w", ErrUnavailable, r.newest.Committed, err))
+		return
+	}
+	r.coordinator.ObserveVersion(r.newest.Committed)
+	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
+		r.conclusion = func() { r.done(&r.result, nil) }
+		return
+	}
+	r.phase = phaseFragments
+	r.gatherFragments()
+}
+
+// gatherFragments uses only fragments whose checksum binds them to the answer's blob, whatever their member's version.
+func (r *quorumRead) gatherFragments() {
+	blob, _ := r.result.Answer.GetInlineBlob()
+	var present cluster.SlotSet
+	for slot := range r.rule.replied.All() {
+		if fragment := r.rule.replies[slot].Fragment; r.fragments[slot] == nil && erasure.Verify(blob.ID, 0, slot, fragment) {
+			r.fragments[slot] = fragment
+		}
+		if r.fragments[slot] != nil {
+			present.Add(slot)
+		}
+	}
+	decode := func(fragments *erasure.Fragments, err error) {
+		if err == nil {
+			r.result.Data, err = erasure.Decode(make([]byte, 0, blob.Size), fragments, int(blob.Size))
+		}
+		if err != nil {
+			r.done(nil, err)
+			return
+		}
+		r.done(&r.result, nil)
+	}
+	switch {
+	case present.Count() >= cluster.DataCount:
+		r.conclusion = func() { decode(&r.fragments, nil) }
+	case (present|r.pending).Count() < cluster.DataCount || r.timerCount > 0:
+		request := StripeRequest{Allocation: r.coordinator.allocation, Blob: blob.ID, Class: ClassForeground, Present: r.fragments}
+		r.conclusion = func() { FetchStripe(r.coordinator.env, request, decode) }
+	}
+}
+
+func (r *quorumRead) handleTimer() {
+	r.mutex.Lock()
+	if r.conclusion == nil && r.phase != phaseFragments {
+		r.restartOnNewerMap()
+	}
+	mustRecover := false
+	if r.conclusion == nil {
+		env := r.coordinator.env
+		elapsed := env.Clock.GetElapsed() - r.startedAt
+		r.expireRead(elapsed)
+		r.timerCount++
+		r.asked = r.pending
+		r.interval = min(2*r.interval, maxHedgeInterval)
+		r.timer.Reset(r.interval)
+		mustRecover = r.phase == phaseDecision && !r.isRecovering && elapsed >= min(minRecoveryDelay+20*env.Transport.GetHedgeDelay(), stallTimeout/2)
+		r.isRecovering = r.isRecovering || mustRecover
+	}
+	r.endEvent()
+	if mustRecover {
+		r.runRecovery()
+	}
+}
+
+func (r *quorumRead) expireRead(elapsed time.Duration) {
+	isHopeless := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
+	switch {
+	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isHopeless:
+	case r.hasStaleMap():
+		r.failRead(makeStaleMapError(r.coordinator.allocation))
+	case r.phase == phaseDecision:
+		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes", ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
+	default:
+		r.failRead(r.errors.makeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
+	}
+}
+
+// runRecovery gets the candidates decided. A reader without a write grant asks a member to do it.
+func (r *quorumRead) runRecovery() {
+	c := r.coordinator
+	finish := func(error) {
+		r.mutex.Lock()
+		r.isRecovering, r.asked = false, r.pending
+		r.endEvent()
+	}
+	c.Recover(func(err error) {
+		if !errors.Is(err, ErrPermission) {
+			finish(err)
+			return
+		}
+		health, slot := getGroupHealth(c.env.Transport, r.group), cluster.Slot(c.env.Random()%cluster.MemberCount)
+		for range cluster.MemberCount {
+			if (health.slow | health.down).Has(slot) {
+				slot = (slot + 1) % cluster.MemberCount
+			}
+		}
+		c.env.Transport.Call(r.group.Members[slot].Node, ClassForeground, &Recover{Allocation: c.allocation}, new(StatusReply), finish)
+	})
+}

@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// historyPageBytes ends a page of FetchHistory, which bounds how long it holds the replica.
+const historyPageBytes = 256 << 10
+
+// Read answers from the committed state, and names the tentative batches that
+// would change the answer. The caller handles Decided and MinVersion.
+func (r *Replica) Read(request *Read) *ReadReply {
+	reply := &ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version}
+	switch {
+	case request.Query.Validate() != nil:
+		reply.Status = StatusInvalid
+	case r.header.Installing:
+		reply.Status = StatusNotReady
+	case !r.IsVoting():
+		reply.Status = StatusJoining
+	}
+	if reply.Status != StatusOK {
+		return reply
+	}
+	for i := range r.tail {
+		if entry := &r.tail[i]; entry.effects.Affects(&request.Query) {
+			reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
+		}
+	}
+	if !request.WithAnswer {
+		return reply
+	}
+	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
+	reply.Answer = codec.Encode(answer)
+	if blob, inline := answer.GetInlineBlob(); inline && request.WithFragment && blob.ID != request.CachedBlob {
+		var err error
+		reply.Fragment, err = ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+		if errors.Is(err, kv.ErrFragmentDamaged) {
+			r.DiscardFragment(blob, 0)
+		}
+	}
+	return reply
+}
+
+// FetchHistory returns a page of committed batches. A joining member answers too, because they are decided.
+func (r *Replica) FetchHistory(request *FetchHistory) *FetchHistoryReply {
+	if r.header.Installing {
+		return &FetchHistoryReply{Status: StatusNotReady}
+	}
+	reply := &FetchHistoryReply{Committed: r.GetCommitted().Version}
+	for version, byteCount := request.After, 0; version < reply.Committed && byteCount < historyPageBytes; version++ {
+		record, found := history.LoadRecord(r.store, r.allocation, version+1)
+		if !found {
+			reply.Pruned = true
+			break
+		}
+		reply.Batches = append(reply.Batches, record.Encoded)
+		byteCount += len(record.Encoded)
+	}
+	return reply
+}
+
+// Inspect summarizes the replica.
+func (r *Replica) Inspect() *InspectReply {
+	if r.header.Installing {
+		return &InspectReply{Status: StatusNotReady}
+	}
+	return &InspectReply{
+		Voting:           r.IsVoting(),
+		Committed:        r.GetCommitted(),
+		StateDigest:      r.header.State.Digest,
+		TentativeBatches: uint64(len(r.tail)),
+		MissingFragments: r.header.MissingFragments,
+	}
+}

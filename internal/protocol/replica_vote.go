@@ -1,0 +1,186 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// Prepare raises the promise, and returns what a recovery needs.
+func (r *Replica) Prepare(request *Prepare) *PrepareReply {
+	reply := &PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace()}
+	reply.Promised = r.header.Promised
+	if reply.Status != StatusOK {
+		return reply
+	}
+	r.writeTransaction(r.beginTransaction())
+	if !r.IsVoting() {
+		reply.Status = StatusJoining
+		return reply
+	}
+	reply.Committed, reply.Certificate = r.GetCommitted(), r.header.Certificate
+	for _, entry := range r.tail {
+		payload := BatchPayload{Encoded: entry.batch.Encoded, WithoutFragments: entry.withoutFragments}
+		if !entry.withoutFragments {
+			for _, blob := range entry.batch.InlineBlobs {
+				// A damaged fragment stays nil: it neither counts for a rebuild nor covers the batch.
+				fragment, _ := ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+				payload.Fragments = append(payload.Fragments, fragment)
+			}
+		}
+		reply.Tail = append(reply.Tail, payload)
+	}
+	return reply
+}
+
+// Accept appends batches with their fragments, and stores the certificate.
+func (r *Replica) Accept(request *Accept) *AcceptReply {
+	reply := &AcceptReply{LowSpace: r.isLowOnSpace()}
+	batches, valid := r.parseAccept(request)
+	if !valid {
+		reply.Status = StatusInvalid
+		return reply
+	}
+	if reply.Status = r.raisePromise(request.Ballot); reply.Status == StatusNotReady {
+		return reply
+	}
+	t := r.beginTransaction()
+	if reply.Status == StatusOK {
+		reply.Status = r.checkAccept(request, batches)
+	}
+	if reply.Status == StatusOK {
+		reply.Outcomes = make([]history.Outcome, len(batches))
+		for i, batch := range batches {
+			reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
+		}
+		r.storeCertificate(Certificate{Ballot: request.Ballot, Version: request.Certified})
+		if batches[len(batches)-1].Ballot.Epoch >= r.joinEpoch {
+			r.header.AdmittedEpoch = r.joinEpoch
+		}
+	}
+	if r.commitTail(t, request.Decided) || reply.Status != StatusPreempted {
+		r.writeTransaction(t)
+	}
+	reply.Promised = r.header.Promised
+	return reply
+}
+
+// parseAccept checks all that does not depend on the replica's history.
+func (r *Replica) parseAccept(request *Accept) ([]*history.SealedBatch, bool) {
+	batches := make([]*history.SealedBatch, len(request.Batches))
+	for i := range request.Batches {
+		payload := &request.Batches[i]
+		batch, err := history.ParseBatch(payload.Encoded)
+		if err != nil || batch.Version == 0 || request.Ballot.IsBelow(batch.Ballot) ||
+			i > 0 && getParent(batch) != batches[i-1].GetHead() || !r.areFragmentsValid(batch, payload, request.Certified) {
+			return nil, false
+		}
+		batches[i] = batch
+	}
+	return batches, len(batches) > 0 && request.Certified <= batches[len(batches)-1].Version
+}
+
+func (r *Replica) areFragmentsValid(batch *history.SealedBatch, payload *BatchPayload, certified uint64) bool {
+	if payload.WithoutFragments {
+		return len(payload.Fragments) == 0 && batch.Version <= certified
+	}
+	return slices.EqualFunc(batch.InlineBlobs, payload.Fragments, func(blob history.Blob, fragment []byte) bool {
+		return erasure.Verify(blob.ID, 0, r.header.Slot, fragment)
+	})
+}
+
+// checkAccept returns whether batches fit the history and the disk.
+func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) Status {
+	committed := r.GetCommitted().Version
+	for _, batch := range batches {
+		if batch.Version <= committed && !r.hasBatch(batch.GetHead()) {
+			return StatusSuperseded
+		}
+	}
+	if parent := getParent(batches[0]); parent.Version >= committed && !r.hasBatch(parent) {
+		if parent.Version == committed {
+			return StatusSuperseded
+		}
+		return StatusBehind
+	}
+	hasFragments := func(payload BatchPayload) bool { return len(payload.Fragments) > 0 }
+	if !request.Recovery && r.store.GetSpaceLevel() == kv.SpaceReserved && slices.ContainsFunc(request.Batches, hasFragments) {
+		return StatusNoSpace
+	}
+	return StatusOK
+}
+
+// storeBatch stores a batch that checkAccept allowed, and its fragments even if the batch is already present.
+func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, fragments [][]byte) history.Outcome {
+	if batch.Version <= r.GetCommitted().Version {
+		for i, fragment := range fragments {
+			r.storeMissingFragment(t, batch.InlineBlobs[i].ID, 0, fragment)
+		}
+		record, _ := history.LoadRecord(r.store, r.allocation, batch.Version)
+		return record.Outcome
+	}
+	entry := r.mergeBatch(t, batch)
+	for i, fragment := range fragments {
+		t.setKey(r.makeFragmentKey(batch.InlineBlobs[i].ID, 0), fragment)
+		entry.withoutFragments = false
+	}
+	return entry.effects.Outcome
+}
+
+// Certify stores a certificate for a batch of the history.
+func (r *Replica) Certify(request *Certify) *AcceptReply {
+	reply := &AcceptReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace()}
+	reply.Promised = r.header.Promised
+	if reply.Status != StatusOK {
+		return reply
+	}
+	if r.hasBatch(request.Head) {
+		r.storeCertificate(Certificate{Ballot: request.Ballot, Version: request.Head.Version})
+	} else {
+		reply.Status = StatusBehind
+	}
+	r.writeTransaction(r.beginTransaction())
+	return reply
+}
+
+// Commit records a decision. It returns false if the member lacks the decided batch, and so must catch up.
+func (r *Replica) Commit(decided history.Head) bool {
+	if decided.Version <= r.GetCommitted().Version {
+		return true
+	}
+	t := r.beginTransaction()
+	if !r.commitTail(t, decided) {
+		return false
+	}
+	r.writeTransaction(t)
+	return true
+}
+
+// CopyCommitted appends consecutive batches that a peer has committed. It needs
+// no ballot, and undoes the tail only where it conflicts.
+func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
+	if r.header.Installing {
+		return fmt.Errorf("allocation %v: a snapshot is being installed", r.allocation)
+	}
+	for _, encoded := range encodedBatches {
+		batch, err := history.ParseBatch(encoded)
+		if err != nil {
+			return fmt.Errorf("allocation %v: copied batch: %w", r.allocation, err)
+		}
+		committed := r.GetCommitted()
+		if batch.Version <= committed.Version {
+			continue
+		}
+		if getParent(batch) != committed {
+			return fmt.Errorf("allocation %v: copied version %d does not extend committed version %d", r.allocation, batch.Version, committed.Version)
+		}
+		t := r.beginTransaction()
+		r.mergeBatch(t, batch)
+		r.commitTail(t, batch.GetHead())
+		r.writeTransaction(t)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// Staging records which members acknowledged the stripes of a staged blob.
+type Staging struct {
+	// Epoch is that of the map that the stripes were sent with.
+	Epoch cluster.Epoch
+	// SlotSets has each distinct set of members that acknowledged a stripe.
+	SlotSets []cluster.SlotSet
+}
+
+// Code implements codec.Value.
+func (s *Staging) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Epoch)
+	codec.Slice(c, &s.SlotSets, func(slots *cluster.SlotSet, c *codec.Codec) { codec.Uint(c, slots) })
+}
+
+// IsDurable reports whether every stripe is on WriteQuorum members of group.
+func (s *Staging) IsDurable(group *cluster.Group) bool {
+	unchanged := group.GetSlotsJoinedBy(s.Epoch)
+	return s.Epoch <= group.Epoch && !slices.ContainsFunc(s.SlotSets, func(slots cluster.SlotSet) bool {
+		return (slots & unchanged).Count() < cluster.WriteQuorum
+	})
+}
+
+// Submission is one write. The coordinator owns it from Submit until it calls done or Withdraw returns.
+type Submission struct {
+	// Operation must be valid and have its ID. The coordinator assigns its inline blob IDs.
+	Operation history.Operation
+	// Payloads has the content of each inline blob, in order.
+	Payloads [][]byte
+	Staging  []Staging
+	// KnownVersionFixed and BaseVersionFixed say that the Operation's field of that name is
+	// final. The coordinator sets the others, and the flag once the value may no longer change.
+	KnownVersionFixed bool
+	BaseVersionFixed  bool
+	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
+	PreemptionLimit int
+
+	// done is nil once the submission has ended.
+	done        func(history.Result, error)
+	byteCount   int
+	submittedAt time.Duration
+	// isRecovery marks a submission without an operation, which only needs a batch of a new ballot to be decided.
+	isRecovery bool
+	// firstTerm is the first term whose Prepare was sent after the submission arrived.
+	firstTerm       uint64
+	preemptionCount int
+	// exposures has one element for each batch that the operation entered.
+	exposures []*exposure
+}
+
+// exposure counts the Accepts of one batch that a member may have stored.
+type exposure struct{ acceptCount int }
+
+// MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.
+func (s *Submission) MayBeApplied() bool {
+	return slices.ContainsFunc(s.exposures, func(e *exposure) bool { return e.acceptCount > 0 })
+}
+
+// endSubmission detaches s from the coordinator's state, so that its caller owns it again.
+func (c *Coordinator) endSubmission(s *Submission) {
+	if s.MayBeApplied() && !s.isRecovery {
+		s.exposures = append(s.exposures[:0], &certainExposure)
+	} else {
+		s.exposures = nil
+	}
+	s.done = nil
+	c.pendingCount--
+	c.pendingBytes -= s.byteCount
+}
+
+// certainExposure replaces the counters of an ended submission. It is never modified.
+var certainExposure = exposure{acceptCount: 1}
+
+func (c *Coordinator) completeSubmission(s *Submission, result history.Result, err error) {
+	c.completions = append(c.completions, completion{done: s.done, result: result, err: err})
+	c.endSubmission(s)
+}
+
+// failSubmission reports cause only if the operation can never be applied.
+func (c *Coordinator) failSubmission(s *Submission, cause error) {
+	if s.MayBeApplied() && !s.isRecovery {
+		// The text alone is kept, because cause would claim that the write was not applied.
+		cause = fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
+	}
+	c.completeSubmission(s, history.Result{}, cause)
+}
+
+// failQueued ends the queued submissions for which getCause returns an error.
+func (c *Coordinator) failQueued(getCause func(*Submission) error) {
+	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
+		cause := getCause(s)
+		if cause != nil {
+			c.failSubmission(s, cause)
+		}
+		return cause != nil
+	})
+}
