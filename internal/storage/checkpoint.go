@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// The index keeps its own state below firstUserKey.
+var (
+	checkpointKey   = []byte("\x00c")
+	liveBytesPrefix = []byte("\x00l")
+	firstUserKey    = []byte{1}
+
+	fragmentLowerBound = []byte{byte(kv.SpaceFragment)}
+	fragmentUpperBound = kv.GetPrefixEnd(fragmentLowerBound)
+)
+
+// checkpointState is the part of the log that a checkpoint covers.
+type checkpointState struct {
+	// replayStart is the start of the frame that was pending when the memtable was
+	// frozen. The index may have its first records, and applying them again is harmless.
+	replayStart address
+	// synced is the end of the last record in the index. The log cannot end before it.
+	synced address
+}
+
+// checkpointer mirrors the index's own state.
+type checkpointer struct {
+	wakeup chan struct{}
+	// runMutex serializes checkpoints and guards frozenState.
+	runMutex    sync.Mutex
+	frozenState checkpointState
+
+	// state and liveBytes change under both mutexes, and may be read under either.
+	stateMutex sync.Mutex
+	state      checkpointState
+	// liveBytes is exact: a segment is absent if and only if the index has no fragment in it.
+	liveBytes map[segmentID]int64
+}
+
+func (c *checkpointer) loadState(x *index) error {
+	c.state = checkpointState{firstLogSegment.getStart(), firstLogSegment.getStart()}
+	c.liveBytes = make(map[segmentID]int64)
+	iterator, err := x.db.NewIter(&pebble.IterOptions{UpperBound: firstUserKey})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if key, value := iterator.Key(), iterator.Value(); slices.Equal(key, checkpointKey) {
+			c.state = checkpointState{address(binary.BigEndian.Uint64(value)), address(binary.BigEndian.Uint64(value[8:]))}
+		} else {
+			c.liveBytes[segmentID(binary.BigEndian.Uint32(key[len(liveBytesPrefix):]))] = int64(binary.BigEndian.Uint64(value))
+		}
+	}
+	return iterator.Close()
+}
+
+// Checkpoint syncs all earlier writes and moves them into the index. The store
+// does this on its own; an explicit call only makes it happen now.
+func (s *Store) Checkpoint() error {
+	s.checkpointer.runMutex.Lock()
+	defer s.checkpointer.runMutex.Unlock()
+	// A failed checkpoint leaves its memtable frozen.
+	if err := s.ingestFrozenMemtable(); err != nil {
+		return err
+	}
+	// Syncing first leaves nothing to replay if no write follows.
+	_, end := s.log.getPendingRange()
+	if err := s.log.waitForSync(end); err != nil {
+		return err
+	}
+	s.freezeMemtable()
+	return s.ingestFrozenMemtable()
+}
+
+func (s *Store) freezeMemtable() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var state checkpointState
+	state.replayStart, state.synced = s.log.getPendingRange()
+	if s.memtables[0].appliedBytes > 0 || state != s.checkpointer.state {
+		s.checkpointer.frozenState = state
+		s.memtables = memtableStack{newMemtable(), s.memtables[0]}
+		s.memtableFrozen.Broadcast()
+	}
+}
+
+func (s *Store) ingestFrozenMemtable() error {
+	s.mutex.RLock()
+	memtables := s.memtables
+	s.mutex.RUnlock()
+	if len(memtables) == 1 {
+		return nil
+	}
+	c, frozen := &s.checkpointer, memtables[1]
+	if err := s.log.waitForSync(c.frozenState.synced); err != nil {
+		return err
+	}
+	changes := s.computeLiveByteChanges(frozen)
+	err := s.retryWhileDiskFull(func() error {
+		return s.index.ingestTable(func(add func(key, value []byte)) {
+			c.addStateEntries(changes, add)
+			frozen.tree.Ascend(func(item entry) bool {
+				add(item.getKey(), item.getValue())
+				return true
+			})
+		})
+	})
+	if errors.Is(err, errClosed) {
+		return err
+	} else if err != nil {
+		s.fail(fmt.Errorf("write a checkpoint: %w", err))
+	}
+	c.advanceState(changes)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.memtables = memtableStack{s.memtables[0]}
+	s.generation++
+	return nil
+}
+
+// computeLiveByteChanges compares the fragments of frozen with the index. Doing
+// that here, in key order, keeps a read of the old location out of Write.
+func (s *Store) computeLiveByteChanges(frozen *memtable) map[segmentID]int64 {
+	changes := make(map[segmentID]int64)
+	addChange := func(key, encoded []byte, sign int64) {
+		source := parseLocation(encoded)
+		changes[source.address.getSegment()] += sign * source.countLiveBytes(key)
+	}
+	iterator, err := s.index.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	s.checkIndexRead(err)
+	frozen.tree.AscendRange(newSearchEntry(fragmentLowerBound), newSearchEntry(fragmentUpperBound), func(item entry) bool {
+		// With Pebble's default comparer, the prefix is the whole key.
+		if iterator.SeekPrefixGE(item.getKey()) {
+			addChange(item.getKey(), iterator.Value(), -1)
+		}
+		s.checkIndexRead(iterator.Error())
+		if value := item.getValue(); value != nil {
+			addChange(item.getKey(), value, +1)
+		}
+		return true
+	})
+	s.checkIndexRead(iterator.Close())
+	return changes
+}
+
+func (c *checkpointer) addStateEntries(changes map[segmentID]int64, add func(key, value []byte)) {
+	replayStart := binary.BigEndian.AppendUint64(nil, uint64(c.frozenState.replayStart))
+	add(checkpointKey, binary.BigEndian.AppendUint64(replayStart, uint64(c.frozenState.synced)))
+	for _, id := range slices.Sorted(maps.Keys(changes)) {
+		var value []byte
+		if liveBytes := c.liveBytes[id] + changes[id]; liveBytes != 0 {
+			value = binary.BigEndian.AppendUint64(nil, uint64(liveBytes))
+		}
+		add(binary.BigEndian.AppendUint32(slices.Clone(liveBytesPrefix), uint32(id)), value)
+	}
+}
+
+func (c *checkpointer) advanceState(changes map[segmentID]int64) {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	c.state = c.frozenState
+	for id, change := range changes {
+		if c.liveBytes[id] += change; c.liveBytes[id] == 0 {
+			delete(c.liveBytes, id)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	blockCacheSize  = 96 << 20
+	bloomBitsPerKey = 10
+	// maxLevel0Sublevels bounds read amplification. Pebble stalls writes, but not ingestion.
+	maxLevel0Sublevels = 24
+	indexRetryDelay    = time.Second
+)
+
+// index is the Pebble database that holds the checkpoint. It receives only
+// complete tables, which bypass Pebble's WAL, memtable and flush.
+type index struct {
+	db        *pebble.DB
+	options   *pebble.Options
+	directory *directory
+	// isServing is false during Open, which returns errors instead of calling OnFatal.
+	isServing atomic.Bool
+}
+
+func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.Options {
+	filesystem := &backoffFS{FS: x.directory.fs}
+	options := &pebble.Options{
+		FS:                         filesystem,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		DisableWAL:                 true,
+		MemTableSize:               64 << 10,
+		CacheSize:                  blockCacheSize,
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              128 << 20,
+		MaxManifestFileSize:        4 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     pebbleLogger{logger, fail},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) && x.isServing.Load() {
+					fail(newLostStateError("compact the index: %w", err))
+				}
+				logger.Warn("index compaction failed", "error", err)
+				filesystem.hasFailed.Store(true)
+			},
+			// The failed read or compaction reports the error. The default handler is fatal.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	// The default scheduler is this one plus a 100 ms ticker, which only notices
+	// a higher concurrency limit before the running compaction ends.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].IndexBlockSize = 256 << 10
+	options.EnsureDefaults()
+	return options
+}
+
+// openIndex opens the index, and creates it if isNew. Pebble calls fail, which must not return, if it cannot continue.
+func openIndex(d *directory, isNew bool, logger *slog.Logger, fail func(error)) (*index, error) {
+	x := &index{directory: d}
+	err := d.retryWithReserve(func() (err error) {
+		x.options = x.newPebbleOptions(logger, fail)
+		x.options.ErrorIfNotExists = !isNew
+		x.db, err = pebble.Open(d.getPath(indexDirectoryName), x.options)
+		return err
+	})
+	if err != nil {
+		return nil, classifyReadError(fmt.Errorf("open the index: %w", err))
+	}
+	return x, nil
+}
+
+// ingestTable atomically and durably adds the entries that fill passes to add, in key order.
+func (x *index) ingestTable(fill func(add func(key, value []byte))) error {
+	path := x.directory.getPath(temporaryFileName)
+	file, err := x.directory.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Incremental write-back keeps the final sync from delaying the log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: x.options.BytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
+	fill(func(key, value []byte) {
+		switch {
+		case err != nil:
+		case value == nil:
+			err = writer.Delete(key)
+		default:
+			err = writer.Set(key, value)
+		}
+	})
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return errors.Join(err, x.directory.fs.Remove(path))
+	}
+	return x.db.Ingest(context.Background(), []string{path})
+}
+
+// loadEntry returns the entry of key in reader, which has no value if the key is absent.
+func loadEntry(reader pebble.Reader, key []byte) (entry, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return newEntry(key, nil), nil
+	} else if err != nil {
+		return entry{}, err
+	}
+	item := newEntry(key, value)
+	return item, closer.Close()
+}
+
+// backoffFS delays the creation of a file after a failed compaction, which Pebble retries at once.
+type backoffFS struct {
+	vfs.FS
+	hasFailed atomic.Bool
+}
+
+func (f *backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.hasFailed.Swap(false) {
+		time.Sleep(indexRetryDelay)
+	}
+	return f.FS.Create(name, category)
+}
+
+type pebbleLogger struct {
+	logger *slog.Logger
+	fail   func(error)
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("index", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("index", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.fail(fmt.Errorf("index: %s", fmt.Sprintf(format, arguments...)))
+}

@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// cursorBatchSize is the number of entries that a cursor copies for each acquisition of the lock.
+const cursorBatchSize = 8
+
+// memtableCursor walks a range of a memtable that may change between its steps.
+type memtableCursor struct {
+	table       *memtable
+	batch       [cursorBatchSize]entry
+	index, size int
+}
+
+func (c *memtableCursor) isValid() bool { return c.index < c.size }
+
+// loadBatch moves to the first key from start on. It requires the store's read lock.
+func (c *memtableCursor) loadBatch(start, upper entry, includeStart bool) {
+	c.index, c.size = 0, 0
+	c.table.tree.AscendRange(start, upper, func(item entry) bool {
+		if includeStart || c.size > 0 || isEntryLess(start, item) {
+			c.batch[c.size] = item
+			c.size++
+		}
+		return c.size < len(c.batch)
+	})
+}
+
+// mergingIterator overlays memtables on the index.
+type mergingIterator struct {
+	store   *Store
+	cursors []memtableCursor // newest first
+	base    *pebble.Iterator
+	lower   []byte
+	upper   entry
+	// key is nil when the iterator is not at a key.
+	key, value []byte
+}
+
+func newMergingIterator(store *Store, memtables memtableStack, reader pebble.Reader, lower, upper []byte) (*mergingIterator, error) {
+	if bytes.Compare(lower, firstUserKey) < 0 {
+		lower = firstUserKey
+	}
+	if bytes.Compare(upper, lower) < 0 {
+		upper = lower
+	}
+	base, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	cursors := make([]memtableCursor, len(memtables))
+	for i, table := range memtables {
+		cursors[i].table = table
+	}
+	return &mergingIterator{store: store, cursors: cursors, base: base, lower: lower, upper: newSearchEntry(upper)}, err
+}
+
+func (m *mergingIterator) SeekGE(key []byte) bool {
+	if bytes.Compare(key, m.lower) < 0 {
+		key = m.lower
+	}
+	m.store.mutex.RLock()
+	for i := range m.cursors {
+		m.cursors[i].loadBatch(newSearchEntry(key), m.upper, true)
+	}
+	m.store.mutex.RUnlock()
+	m.base.SeekGE(key)
+	return m.settle()
+}
+
+func (m *mergingIterator) Next() bool {
+	if m.key == nil {
+		return false
+	}
+	m.skipKey()
+	return m.settle()
+}
+
+// settle moves to the lowest key, at or after the sources' positions, that is not deleted.
+func (m *mergingIterator) settle() bool {
+	for {
+		m.key, m.value = nil, nil
+		if m.base.Valid() {
+			m.key, m.value = m.base.Key(), m.base.Value()
+		}
+		m.store.checkIndexRead(m.base.Error())
+		for i := len(m.cursors) - 1; i >= 0; i-- {
+			if cursor := &m.cursors[i]; cursor.isValid() {
+				if item := &cursor.batch[cursor.index]; m.key == nil || bytes.Compare(item.getKey(), m.key) <= 0 {
+					m.key, m.value = item.getKey(), item.getValue()
+				}
+			}
+		}
+		if m.key == nil || m.value != nil {
+			return m.key != nil
+		}
+		m.skipKey()
+	}
+}
+
+// skipKey advances every source that is at m.key. The base is last, because m.key may alias its buffer.
+func (m *mergingIterator) skipKey() {
+	for i := range m.cursors {
+		cursor := &m.cursors[i]
+		if !cursor.isValid() || !bytes.Equal(cursor.batch[cursor.index].getKey(), m.key) {
+			continue
+		}
+		if cursor.index++; cursor.index == cursorBatchSize {
+			m.store.mutex.RLock()
+			cursor.loadBatch(cursor.batch[cursorBatchSize-1], m.upper, false)
+			m.store.mutex.RUnlock()
+		}
+	}
+	if m.base.Valid() && bytes.Equal(m.base.Key(), m.key) {
+		m.base.Next()
+	}
+}
+
+func (m *mergingIterator) Key() []byte   { return m.key }
+func (m *mergingIterator) Value() []byte { return m.value }
+func (m *mergingIterator) Close()        { m.store.checkIndexRead(m.base.Close()) }

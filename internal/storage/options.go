@@ -1,0 +1,105 @@
+// Package storage is the durable kv.Store of a node.
+//
+// A write is appended to the log and applied to a memtable. Group commit syncs
+// the log. A checkpoint turns a frozen memtable into one table of the index
+// (Pebble), together with the log address at which replay must start. Fragments
+// stay in segment files, and the index holds their locations. Compaction copies
+// live fragments from sparse segments into pack segments.
+//
+// These invariants hold at every crash point:
+//   - A frame is written only after every earlier frame is synced.
+//   - The index refers only to synced bytes.
+//   - A segment is removed only when the checkpoint has no fragment in it and replay starts after it.
+//
+// docs/formats.md describes the files, and journal/node-storage.md the measurements.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrLostState is wrapped by errors which mean that synced writes are damaged
+	// or missing. The directory is usable again only after Erase.
+	ErrLostState = errors.New("stored state is lost")
+	// ErrUnsupportedFormat means that another release wrote the directory.
+	ErrUnsupportedFormat = errors.New("unsupported data directory format")
+
+	errClosed = errors.New("store is closed")
+)
+
+// Options configures a Store. The zero value is valid.
+type Options struct {
+	// FS carries all I/O. The default is the operating system's filesystem.
+	FS vfs.FS
+	// Capacity, if positive, is a quota in bytes that GetSpaceLevel applies besides the disk's free space.
+	Capacity int64
+	// OnFatal is called once, on any goroutine, when the store cannot continue:
+	// after a failed write or sync, or with an error that wraps ErrLostState. It
+	// must end the process; if it returns, the failed call blocks forever. The default panics.
+	OnFatal func(error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+
+	limits limits
+}
+
+// limits holds the sizes and delays that tests reduce.
+type limits struct {
+	// minSegmentSize is the size of a small store's segments. They grow with the store.
+	minSegmentSize int64
+	// memtableSize and replaySize each trigger a checkpoint, and so bound memory and start-up time.
+	memtableSize int64
+	replaySize   int64
+	// lazySyncDelay bounds how long a write stays unsynced if nothing waits for it.
+	lazySyncDelay time.Duration
+	// maintenanceInterval is the period of the timer that runs until the store is idle and checkpointed.
+	maintenanceInterval time.Duration
+}
+
+var defaultLimits = limits{
+	minSegmentSize:      4 << 20,
+	memtableSize:        32 << 20,
+	replaySize:          256 << 20,
+	lazySyncDelay:       50 * time.Millisecond,
+	maintenanceInterval: 5 * time.Second,
+}
+
+func (o Options) fillDefaults() Options {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.limits = cmp.Or(o.limits, defaultLimits)
+	if o.OnFatal == nil {
+		o.OnFatal = func(err error) { panic(err) }
+	}
+	return o
+}
+
+func newLostStateError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrLostState, fmt.Errorf(format, arguments...))
+}
+
+// classifyReadError wraps ErrLostState around a failure to load synced data,
+// unless the cause is in the environment, such as permissions, descriptors or free space.
+func classifyReadError(err error) error {
+	var errno syscall.Errno
+	var pathError *fs.PathError
+	isUnreadable := errors.As(err, &pathError) && pathError.Op == "read" &&
+		(errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG))
+	if errors.As(err, &errno) && errno != syscall.ENOENT && !isUnreadable {
+		return err
+	}
+	return newLostStateError("%w", err)
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

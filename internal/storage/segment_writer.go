@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// bulkSize is the size from which a write or a frame is bound by bandwidth instead of latency.
+	bulkSize        = 128 << 10
+	minZeroFillSize = 16 << 10
+	maxZeroFillSize = 512 << 10
+)
+
+var zeros [maxZeroFillSize]byte
+
+// segmentWriter appends synced frames to one segment. It is not safe for concurrent use.
+type segmentWriter struct {
+	segments *segmentSet
+	segment  *segment
+	file     vfs.File
+	salt     uint64
+	// retry runs a write, and may repeat it while the disk is full.
+	retry func(write func() error) error
+	// smallFrameBytes counts the bytes since the last bulk frame.
+	smallFrameBytes int64
+	sealBuffer      [frameHeaderSize]byte
+}
+
+// createSegment closes the present segment, if any, and continues in a new one.
+func (w *segmentWriter) createSegment(id segmentID) error {
+	if err := w.closeSegment(); err != nil {
+		return err
+	}
+	return w.retry(func() error {
+		file, err := w.segments.directory.createSegmentFile(id)
+		if err == nil {
+			w.file, w.segment = file, w.segments.addSegment(id)
+		}
+		return err
+	})
+}
+
+// closeSegment makes the final seal durable.
+func (w *segmentWriter) closeSegment() error {
+	file := w.file
+	if file == nil {
+		return nil
+	}
+	w.file = nil
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+func (w *segmentWriter) writeAt(data []byte, offset int64) error {
+	_, err := w.file.WriteAt(data, offset)
+	if isDiskFull(err) {
+		err = w.retry(func() error {
+			_, err := w.file.WriteAt(data, offset)
+			return err
+		})
+	}
+	if err == nil {
+		w.segments.growSegment(w.segment, offset+int64(len(data)))
+	}
+	return err
+}
+
+// commitFrame writes f, syncs it and seals it. The seal is not synced.
+func (w *segmentWriter) commitFrame(f *frame) error {
+	f.writeHeader(w.salt)
+	if err := w.writeAt(f.data, f.address.getOffset()); err != nil {
+		return err
+	}
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	return w.writeSeal(f.getEnd())
+}
+
+func (w *segmentWriter) writeSeal(start address) error {
+	seal := frame{start, w.sealBuffer[:]}
+	seal.writeHeader(w.salt)
+	return w.writeAt(seal.data, start.getOffset())
+}
+
+// zeroFillAfter extends the file with zeros beyond f, up to sizeLimit, if f would
+// grow it. A sync that overwrites allocated blocks writes no metadata and takes half the time;
+// fallocate does not have that effect. The extension is at most the volume of
+// recent small frames, so bulk data is not written twice and a new store stays small.
+func (w *segmentWriter) zeroFillAfter(f *frame, sizeLimit int64) error {
+	if len(f.data) >= bulkSize {
+		w.smallFrameBytes = 0
+		return nil
+	}
+	w.smallFrameBytes += int64(len(f.data))
+	end := f.getEnd().getOffset()
+	length := min(w.smallFrameBytes, maxZeroFillSize, sizeLimit-end)
+	if end+frameHeaderSize <= w.segment.size.Load() || length < minZeroFillSize {
+		return nil
+	}
+	return w.writeAt(zeros[:length], end)
+}

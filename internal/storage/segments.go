@@ -1,0 +1,197 @@
+package storage
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	maxOpenSegments = 1024
+	scanBufferSize  = 256 << 10
+)
+
+// segment is one file of frames.
+type segment struct {
+	id   segmentID
+	size atomic.Int64
+
+	// mutex is held for reading during I/O on file, and for writing to open or close it.
+	mutex   sync.RWMutex
+	file    vfs.File
+	removed bool
+}
+
+func (s *segment) closeFile(remove bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.file != nil {
+		err = s.file.Close()
+	}
+	s.file, s.removed = nil, s.removed || remove
+	return err
+}
+
+// segmentSet tracks the segment files and reads from them.
+type segmentSet struct {
+	directory *directory
+	totalSize atomic.Int64
+
+	mutex     sync.RWMutex
+	segments  map[segmentID]*segment
+	openOrder []*segment // oldest descriptor first
+}
+
+func (d *directory) getSegmentPath(id segmentID) string {
+	return d.getPath(segmentDirectoryName, id.getFileName())
+}
+
+// createSegmentFile creates an empty segment with a durable directory entry.
+func (d *directory) createSegmentFile(id segmentID) (vfs.File, error) {
+	file, err := d.fs.Create(d.getSegmentPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Without a journal, ext4 writes a new inode only when the file itself is synced.
+	if err := errors.Join(file.Sync(), d.syncDirectory(d.getPath(segmentDirectoryName))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func loadSegments(d *directory) (*segmentSet, error) {
+	names, err := d.fs.List(d.getPath(segmentDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	set := &segmentSet{directory: d, segments: make(map[segmentID]*segment)}
+	for _, name := range names {
+		if id, valid := parseSegmentFileName(name); valid {
+			info, err := d.fs.Stat(d.getSegmentPath(id))
+			if err != nil {
+				return nil, err
+			}
+			set.growSegment(set.addSegment(id), info.Size())
+		}
+	}
+	return set, nil
+}
+
+// isPristine reports whether nothing was ever written to the log.
+func (s *segmentSet) isPristine() bool {
+	segments := s.listSegments()
+	return len(segments) == 0 || len(segments) == 1 && segments[0].id == firstLogSegment && s.totalSize.Load() == 0
+}
+
+func (s *segmentSet) addSegment(id segmentID) *segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments[id] = &segment{id: id}
+	return s.segments[id]
+}
+
+// growSegment raises the recorded size. Only the segment's writer calls it.
+func (s *segmentSet) growSegment(target *segment, size int64) {
+	if growth := size - target.size.Load(); growth > 0 {
+		target.size.Store(size)
+		s.totalSize.Add(growth)
+	}
+}
+
+// getSegment returns nil if the segment does not exist.
+func (s *segmentSet) getSegment(id segmentID) *segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.segments[id]
+}
+
+func (s *segmentSet) listSegments() []*segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	segments := make([]*segment, 0, len(s.segments))
+	for _, segment := range s.segments {
+		segments = append(segments, segment)
+	}
+	return segments
+}
+
+// removeSegment needs no directory sync: a segment that reappears is still dead.
+func (s *segmentSet) removeSegment(target *segment) error {
+	if err := errors.Join(target.closeFile(true), s.directory.fs.Remove(s.directory.getSegmentPath(target.id))); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.segments, target.id)
+	s.totalSize.Add(-target.size.Load())
+	return nil
+}
+
+// readAt fills buffer from start. It fails with fs.ErrNotExist if the segment was removed.
+func (s *segmentSet) readAt(buffer []byte, start address) (int, error) {
+	source := s.getSegment(start.getSegment())
+	for source != nil {
+		source.mutex.RLock()
+		if source.file != nil {
+			defer source.mutex.RUnlock()
+			return source.file.ReadAt(buffer, start.getOffset())
+		}
+		source.mutex.RUnlock()
+		if err := s.openSegment(source); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("read at %v: %w", start, fs.ErrNotExist)
+}
+
+func (s *segmentSet) openSegment(target *segment) error {
+	s.mutex.Lock()
+	s.openOrder = append(s.openOrder, target)
+	var evicted *segment
+	if len(s.openOrder) > maxOpenSegments {
+		evicted, s.openOrder = s.openOrder[0], s.openOrder[1:]
+	}
+	s.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.closeFile(false) // the descriptor was only read
+	}
+
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.removed {
+		return fmt.Errorf("open %s: %w", target.id.getFileName(), fs.ErrNotExist)
+	}
+	if target.file != nil {
+		return nil
+	}
+	file, err := s.directory.fs.Open(s.directory.getSegmentPath(target.id))
+	if err == nil {
+		target.file = file
+	}
+	return err
+}
+
+// ReadAt implements io.ReaderAt over addresses.
+func (s *segmentSet) ReadAt(buffer []byte, start int64) (int, error) {
+	return s.readAt(buffer, address(start))
+}
+
+// newFrameReader reads the frames of source from the given file offset.
+func (s *segmentSet) newFrameReader(source *segment, offset int64, salt uint64) *frameReader {
+	start, size := source.id.getStart()+address(offset), source.size.Load()
+	input := io.NewSectionReader(s, int64(start), max(size-offset, 0))
+	return &frameReader{input: bufio.NewReaderSize(input, scanBufferSize), size: size, salt: salt, next: start}
+}
+
+func (s *segmentSet) closeFiles() (err error) {
+	for _, segment := range s.listSegments() {
+		err = errors.Join(err, segment.closeFile(true))
+	}
+	return err
+}
