@@ -1,0 +1,110 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	// parkTimeout bounds the wait of a Read for its MinVersion.
+	parkTimeout = 100 * time.Millisecond
+	// maxParkedReads applies to one replica. Further reads are answered at once.
+	maxParkedReads = 4096
+
+	// A FetchFragments beyond these limits is refused, because nil would mean that a fragment is absent.
+	maxFetchAddresses = 4096
+	maxFetchBytes     = 8 << 20
+)
+
+type parkedRead struct {
+	request   *protocol.Read
+	responder Responder
+	deadline  time.Duration
+}
+
+func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Responder) protocol.Status {
+	entry, status := n.lockReplica(request.Allocation, 0)
+	if status != protocol.StatusOK {
+		return status
+	}
+	// A reader must not be able to commit a batch that a recovery would roll back.
+	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version && sender.HasCachedGrant(request.Allocation, AccessWrite) {
+		n.commitOrCatchUp(entry, *request.Decided)
+	}
+	if request.MinVersion > entry.replica.GetCommitted().Version && len(entry.parkedReads) < maxParkedReads {
+		entry.parkedReads = append(entry.parkedReads, parkedRead{request, responder, n.env.Clock.GetElapsed() + parkTimeout})
+		n.scheduleParkTimeout(entry)
+		n.unlockReplica(entry)
+		return protocol.StatusOK
+	}
+	reply := entry.replica.Read(request)
+	n.unlockReplica(entry)
+	responder.Reply(reply)
+	return protocol.StatusOK
+}
+
+// scheduleParkTimeout keeps one timer for all of the entry's parked reads.
+func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
+	if entry.isTimerPending || len(entry.parkedReads) == 0 {
+		return
+	}
+	entry.isTimerPending = true
+	n.env.Clock.AfterFunc(entry.parkedReads[0].deadline-n.env.Clock.GetElapsed(), func() {
+		// An entry that was evicted meanwhile has no parked read, so nothing happens to it.
+		entry.mutex.Lock()
+		entry.isTimerPending = false
+		n.answerParkedReads(entry)
+		n.scheduleParkTimeout(entry)
+		n.unlockReplica(entry)
+	})
+}
+
+// answerParkedReads answers those whose version is committed or whose deadline has passed.
+func (n *Node) answerParkedReads(entry *cacheEntry) {
+	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
+	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read parkedRead) bool {
+		isDue := read.request.MinVersion <= committed || read.deadline <= now
+		if isDue {
+			read.responder.Reply(entry.replica.Read(read.request))
+		}
+		return isDue
+	})
+}
+
+// serveQuery answers with the result of query on the locked replica, without waiting for a sync.
+func (n *Node) serveQuery(allocation cluster.AllocationID, responder Responder, query func(*protocol.Replica) codec.Value) protocol.Status {
+	entry, status := n.lockReplica(allocation, 0)
+	if status != protocol.StatusOK {
+		return status
+	}
+	reply := query(entry.replica)
+	n.unlockReplica(entry)
+	responder.Reply(reply)
+	return protocol.StatusOK
+}
+
+// serveFetchFragments needs neither a membership nor a lock: fragments are immutable, and former members serve them too.
+func (n *Node) serveFetchFragments(request *protocol.FetchFragments, responder Responder) protocol.Status {
+	if len(request.Addresses) > maxFetchAddresses {
+		return protocol.StatusInvalid
+	}
+	reply, byteCount := &protocol.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
+	for i, address := range request.Addresses {
+		fragment, err := protocol.ReadFragment(n.store, request.Allocation, address)
+		if errors.Is(err, kv.ErrFragmentDamaged) {
+			n.WithReplica(request.Allocation, func(replica *protocol.Replica) { replica.ReportDamagedFragment(address) })
+		}
+		if byteCount += len(fragment); byteCount > maxFetchBytes {
+			return protocol.StatusInvalid
+		}
+		reply.Fragments[i] = fragment
+	}
+	responder.Reply(reply)
+	return protocol.StatusOK
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// serveWrite runs write on the locked replica, and sends its reply once all of the replica's writes are durable.
+func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write func(*protocol.Replica) codec.Value) protocol.Status {
+	entry, status := n.lockReplica(allocation, epoch)
+	if status != protocol.StatusOK {
+		return status
+	}
+	reply := write(entry.replica)
+	position := entry.replica.GetSyncPosition()
+	n.unlockReplica(entry)
+	n.store.AfterSync(position, func() { responder.Reply(reply) })
+	return protocol.StatusOK
+}
+
+func (n *Node) servePrepare(request *protocol.Prepare, responder Responder) protocol.Status {
+	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+		return replica.Prepare(request)
+	})
+}
+
+// serveAccept starts a catch-up if the member is behind. The coordinator
+// retries, so the member counts toward its quorum a round trip later.
+func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protocol.Status {
+	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+		reply := replica.Accept(request)
+		if reply.Status == protocol.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
+			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
+		}
+		return reply
+	})
+}
+
+func (n *Node) serveCertify(request *protocol.Certify, responder Responder) protocol.Status {
+	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+		reply := replica.Certify(request)
+		if reply.Status == protocol.StatusBehind {
+			// Certify names no decided version.
+			n.repairer.CatchUp(request.Allocation, 0)
+		}
+		return reply
+	})
+}
+
+func (n *Node) serveStage(request *protocol.Stage, responder Responder) protocol.Status {
+	return n.serveWrite(request.Allocation, request.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+		return &protocol.StatusReply{Status: replica.Stage(request)}
+	})
+}
+
+// successReply is shared, and never modified.
+var successReply = &protocol.StatusReply{}
+
+func (n *Node) serveCommit(request *protocol.Commit, responder Responder) protocol.Status {
+	entry, status := n.lockReplica(request.Allocation, 0)
+	if status != protocol.StatusOK {
+		return status
+	}
+	n.commitOrCatchUp(entry, request.Decided)
+	if request.Missed != 0 {
+		n.repairer.ReportMissed(request.Allocation, entry.group, entry.replica.GetHeader().Slot, request.Missed)
+	}
+	n.unlockReplica(entry)
+	// Commit has no reply, but a sender that awaits one must not hold a slot of its connection.
+	responder.Reply(successReply)
+	return protocol.StatusOK
+}
+
+func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head) {
+	if !entry.replica.Commit(decided) {
+		n.repairer.CatchUp(entry.allocation, decided.Version)
+	}
+}
+
+func (n *Node) serveRecover(request *protocol.Recover, responder Responder) protocol.Status {
+	entry, status := n.lockReplica(request.Allocation, 0)
+	if status != protocol.StatusOK {
+		return status
+	}
+	n.unlockReplica(entry)
+	n.repairer.ResolveTail(request.Allocation, func(err error) {
+		if err != nil {
+			responder.Reply(&protocol.StatusReply{Status: protocol.StatusNotReady})
+		} else {
+			responder.Reply(successReply)
+		}
+	})
+	return protocol.StatusOK
+}

@@ -1,0 +1,26 @@
+// Package nodeserver runs a storage node as a process. It connects the
+// deterministic packages node and repair to the disk, the network and the controllers.
+package nodeserver
+
+import "log/slog"
+
+// Config describes one node process.
+type Config struct {
+	// Name identifies the node in the cluster. A node that starts with an empty
+	// data directory under a known name rejoins as that node.
+	Name string
+	// DataDirectory is created if it does not exist.
+	DataDirectory string
+	// ListenAddress is the host:port to bind.
+	ListenAddress string
+	// AdvertiseAddress is the host:port that peers dial. The default is ListenAddress.
+	AdvertiseAddress string
+	// FailureDomain names what fails together with this node. The default is the host name.
+	FailureDomain string
+	// Controllers lists the host:port of each controller.
+	Controllers []string
+	// JoinToken authenticates the cluster and the node to each other.
+	JoinToken string
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}

@@ -1,0 +1,76 @@
+package nodeserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/node"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+const (
+	authorizationTimeout = 2 * time.Second
+	// maxAuthorizations bounds one connection's requests that wait for the controllers. Past it, the connection is not read.
+	maxAuthorizations = 256
+)
+
+// acceptConnection admits the cluster's processes, and access keys that the controllers know.
+func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState, _ protocol.TrafficClass) (rpc.Handler, error) {
+	peer, err := s.credentials.IdentifyPeer(state)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
+	}
+	if peer.Role == security.RoleAccessKey {
+		key, err := s.control.GetKey(ctx, peer.Name)
+		if err != nil && !errors.Is(err, control.ErrNotFound) {
+			return nil, err
+		}
+		if err != nil || !key.Authenticates(peer) {
+			return nil, fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
+		}
+	}
+	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
+	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
+		s.node.Handle(sender, kind, payload, responder)
+	}, nil
+}
+
+// sender implements node.Sender for one connection.
+type sender struct {
+	server         *server
+	peer           security.Peer
+	lifetime       context.Context
+	authorizations chan struct{}
+}
+
+var controlAccess = [...]control.Access{node.AccessRead: control.AccessRead, node.AccessWrite: control.AccessWrite}
+
+func (s *sender) IsNode() bool { return s.peer.Role == security.RoleNode }
+
+func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
+	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])
+}
+
+// Authorize uses a goroutine, so that a denial does not delay the connection's permitted requests.
+func (s *sender) Authorize(allocation cluster.AllocationID, access node.Access, done func(protocol.Status)) {
+	s.authorizations <- struct{}{}
+	go func() {
+		defer func() { <-s.authorizations }()
+		ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
+		defer cancel()
+		status := protocol.StatusNotReady
+		if err := s.server.control.AuthorizePeer(ctx, s.peer, allocation, controlAccess[access]); err == nil {
+			status = protocol.StatusOK
+		} else if errors.Is(err, control.ErrPermission) {
+			status = protocol.StatusDenied
+		}
+		s.server.gate.run(func() { done(status) })
+	}()
+}

@@ -1,0 +1,88 @@
+package nodeserver
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/storage"
+)
+
+// storeDirectoryName is the subdirectory of the data directory that holds the store.
+const storeDirectoryName = "store"
+
+var incarnationKey = append([]byte{byte(kv.SpaceNode)}, "incarnation"...)
+
+// disk owns the node's store, and implements control.Disk.
+type disk struct {
+	path    string
+	options storage.Options
+	// store is nil unless it is open.
+	store *storage.Store
+}
+
+func newDisk(config *Config, onFatal func(error)) *disk {
+	return &disk{
+		path:    filepath.Join(config.DataDirectory, storeDirectoryName),
+		options: storage.Options{OnFatal: onFatal, Logger: config.Logger},
+	}
+}
+
+// open opens the store, or an empty one if it is damaged.
+func (d *disk) open() (err error) {
+	if err := os.MkdirAll(filepath.Dir(d.path), 0o700); err != nil {
+		return err
+	}
+	if d.store, err = storage.Open(d.path, d.options); errors.Is(err, storage.ErrLostState) {
+		return d.replaceStore(err)
+	}
+	return err
+}
+
+// replaceStore renames the store, which cause makes unusable, and opens an empty
+// one. It deletes nothing, because the old store may have the last copy of some fragments.
+func (d *disk) replaceStore(cause error) (err error) {
+	if err := d.close(); err != nil {
+		return err
+	}
+	newPath := d.path + ".unusable-" + time.Now().UTC().Format("20060102T150405.000")
+	if err := os.Rename(d.path, newPath); err != nil {
+		return fmt.Errorf("set aside the unusable store (%w): %w", cause, err)
+	}
+	d.options.Logger.Error("starting with an empty store; delete the old one once the cluster is healthy", "old_store", newPath, "cause", cause)
+	d.store, err = storage.Open(d.path, d.options)
+	return err
+}
+
+func (d *disk) close() error {
+	store := d.store
+	if store == nil {
+		return nil
+	}
+	d.store = nil
+	return store.Close()
+}
+
+// flush returns once all earlier writes are durable.
+func (d *disk) flush() {
+	synced := make(chan struct{})
+	// An empty write stores nothing, and returns the position of the last write.
+	d.store.AfterSync(d.store.Write(nil), func() { close(synced) })
+	<-synced
+}
+
+// GetSyncedPosition implements control.Disk.
+func (d *disk) GetSyncedPosition() uint64 { return uint64(d.store.GetSyncedPosition()) }
+
+// LoadIncarnationRecord implements control.Disk.
+func (d *disk) LoadIncarnationRecord() []byte { return d.store.Get(incarnationKey) }
+
+// StoreIncarnationRecord implements control.Disk.
+func (d *disk) StoreIncarnationRecord(record []byte) error {
+	d.store.Write([]kv.Mutation{{Key: incarnationKey, Value: record}})
+	d.flush()
+	return nil
+}

@@ -1,0 +1,181 @@
+package nodeserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/node"
+	"github.com/picoleta/ostraka/internal/realtime"
+	"github.com/picoleta/ostraka/internal/repair"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// peerIdleTimeout is short, because a node has hundreds of peers and rarely talks to one.
+const peerIdleTimeout = 15 * time.Second
+
+// server holds the parts of a running node.
+type server struct {
+	config      Config
+	disk        *disk
+	credentials *security.Credentials
+	control     *control.NodeClient
+	node        *node.Node
+	gate        callbackGate
+}
+
+// Run serves until ctx ends or the node fails. It returns nil after a clean
+// shutdown. After an error the process must exit, because goroutines may remain.
+func Run(ctx context.Context, config Config) error {
+	// Listening first makes a port that is in use fail at once. Connections wait in the backlog until the node serves.
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := config.fillDefaults(listener); err != nil {
+		return err
+	}
+	// A store that has failed blocks its callers forever, so its error must not wait for the shutdown.
+	results := make(chan error, 2)
+	s := &server{config: config, disk: newDisk(&config, func(err error) { results <- fmt.Errorf("store failed: %w", err) })}
+	go func() { results <- s.run(ctx, listener) }()
+	return <-results
+}
+
+func (c *Config) fillDefaults(listener net.Listener) (err error) {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.AdvertiseAddress == "" {
+		address := listener.Addr().(*net.TCPAddr)
+		if address.IP.IsUnspecified() {
+			return fmt.Errorf("listen address %q names no host, so an advertise address is required", c.ListenAddress)
+		}
+		c.AdvertiseAddress = address.String()
+	}
+	if c.FailureDomain == "" {
+		c.FailureDomain, err = os.Hostname()
+	}
+	return err
+}
+
+func (s *server) run(ctx context.Context, listener net.Listener) (err error) {
+	// The store's lock comes first, because it keeps a second process out of the directory.
+	if err := s.disk.open(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.disk.close()) }()
+	if err := s.register(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer s.control.Close()
+	return s.serve(ctx, listener)
+}
+
+// register returns once the controllers have confirmed the disk, or have made the node a joining member.
+func (s *server) register(ctx context.Context) (err error) {
+	config := &s.config
+	s.credentials, err = control.LoadOrJoin(ctx, control.JoinConfig{
+		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode,
+		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	if err = s.connect(ctx); errors.Is(err, control.ErrForeignDisk) {
+		if err = s.disk.replaceStore(err); err == nil {
+			err = s.connect(ctx)
+		}
+	}
+	if err == nil && s.control.LostState {
+		config.Logger.Warn("the data directory is empty or old; the node rejoins its groups and rebuilds its data")
+	}
+	return err
+}
+
+func (s *server) connect(ctx context.Context) (err error) {
+	s.control, err = control.ConnectNode(ctx,
+		control.Config{Controllers: s.config.Controllers, Credentials: s.credentials, Logger: s.config.Logger},
+		control.NodeConfig{Address: s.config.AdvertiseAddress, FailureDomain: s.config.FailureDomain, CapacityBytes: s.disk.store.GetUsage().Capacity, Disk: s.disk})
+	return err
+}
+
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: s.resolvePeer, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	s.startNode(ctx, pool)
+	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
+	s.config.Logger.Info("node is serving", "name", s.config.Name, "id", s.credentials.Self.ID, "address", s.config.AdvertiseAddress)
+
+	var workers sync.WaitGroup
+	serveErrors := make(chan error, 1)
+	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
+	workers.Go(func() { s.followMap(ctx) })
+	workers.Go(func() { s.reportPositions(ctx) })
+	s.control.StartReporting(s.collectReport)
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-serveErrors:
+	case <-s.control.WatchSuperseded():
+		err = fmt.Errorf("another process has registered as node %q", s.config.Name)
+	}
+	cancel()
+	rpcServer.Close()
+	workers.Wait()
+	s.gate.close()
+	pool.Close()
+	s.node.GetRepairer().Close()
+	// The final report makes a copy of the disk from just before the shutdown count as old.
+	s.disk.flush()
+	s.control.NotifyPosition(s.disk.GetSyncedPosition())
+	return err
+}
+
+func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) {
+	id := cluster.NodeID(s.credentials.Self.ID)
+	env := realtime.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
+	env.Clock = gatedClock{env.Clock, &s.gate}
+	s.node = node.Start(node.Config{Config: repair.Config{
+		Node:        id,
+		Environment: env,
+		Store:       s.disk.store,
+		Catalog:     &catalog{lifetime: ctx, node: id, control: s.control.Client, gate: &s.gate},
+		Logger:      s.config.Logger,
+	}})
+}
+
+func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
+	address, isKnown := s.control.GetNodeAddress(id)
+	if !isKnown {
+		s.control.RequestRefresh()
+		return "", nil, fmt.Errorf("node ID %d is not in the cluster map", id)
+	}
+	return address, s.credentials.NewNodeClientConfig(id), nil
+}
+
+func (s *server) followMap(ctx context.Context) {
+	for {
+		_, replaced := s.control.WatchMap()
+		s.node.GetRepairer().HandleMapChange()
+		select {
+		case <-ctx.Done():
+			return
+		case <-replaced:
+		}
+	}
+}

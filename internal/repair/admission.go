@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// admissionDelay bounds a random delay that gives each joining member its own order
+// of allocations. It is also the time for which a member awaits its own recovery's Accept.
+const admissionDelay = 200 * time.Millisecond
+
+// runListing schedules the admission to each allocation that is older than the node's membership.
+// It uses the catalog, because peers know nothing of an allocation that was never written.
+func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
+	group, _ := r.findMembership(id)
+	if group == nil {
+		done(outcomeFinished)
+		return
+	}
+	r.Catalog.ListAllocations(id, func(allocations []cluster.AllocationID, err error) {
+		if err != nil {
+			r.Logger.Warn("cannot list the allocations of a group", "group", id, "error", err)
+			done(outcomeFailed)
+			return
+		}
+		joinEpoch := r.getJoinEpoch(group)
+		admitted := map[cluster.AllocationID]bool{}
+		snapshot := r.Store.NewSnapshot()
+		for allocation, header := range protocol.ScanReplicas(snapshot, id) {
+			admitted[allocation] = header.IsVoting(allocation, joinEpoch)
+		}
+		snapshot.Close()
+		for _, allocation := range allocations {
+			if allocation.CreationEpoch < joinEpoch && !admitted[allocation] {
+				r.admissions.add(allocation, drawDelay(r.Environment, admissionDelay))
+			}
+		}
+		done(outcomeFinished)
+	})
+}
+
+// runAdmission makes a joining member a voting one: it copies the history, and then runs a recovery.
+func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outcome)) {
+	if !r.isJoining(allocation) {
+		done(outcomeFinished)
+		return
+	}
+	r.requestCatchUp(allocation, catchUpRequest{waiters: []func(){func() {
+		// A writer's recovery may have admitted the node meanwhile, and should then keep its ballot.
+		if !r.isJoining(allocation) {
+			done(outcomeFinished)
+			return
+		}
+		r.runRecovery(allocation, func(err error) {
+			if err != nil {
+				r.Logger.Debug("recovery for admission failed", "allocation", allocation, "error", err)
+				done(outcomeFailed)
+			} else {
+				done(repeatAfter(admissionDelay))
+			}
+		})
+	}}})
+}
+
+func (r *Repairer) isJoining(allocation cluster.AllocationID) (isJoining bool) {
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { isJoining = !replica.IsVoting() })
+	return isJoining
+}

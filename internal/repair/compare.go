@@ -1,0 +1,107 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	// comparisonPageSize bounds the versions in one CompareReply, apart from its last bucket.
+	comparisonPageSize = 4096
+	// comparisonQuorum peers include one that stored any given decided batch,
+	// even if one member has lost its last writes undetected.
+	comparisonQuorum = cluster.MemberCount - cluster.WriteQuorum + 1
+
+	// tickInterval is the only periodic timer of an idle node. A pause of the
+	// process that exceeds tickInterval + pauseThreshold is always detected.
+	tickInterval   = 2 * time.Second
+	pauseThreshold = 500 * time.Millisecond
+	// periodicComparisonTicks is the mean number of ticks between comparisons without a cause.
+	periodicComparisonTicks = 5
+)
+
+// CompareAll compares each of the node's groups with its peers, and repairs what differs.
+func (r *Repairer) CompareAll() {
+	for _, group := range r.Catalog.GetGroups() {
+		r.comparisons.add(group.ID, 0)
+	}
+}
+
+// scheduleTick detects pauses of this process by the lateness of a timer, and
+// starts the periodic comparison that covers lost announcements.
+func (r *Repairer) scheduleTick() {
+	clock := r.Environment.Clock
+	due := clock.GetElapsed() + tickInterval
+	clock.AfterFunc(tickInterval, func() {
+		if clock.GetElapsed()-due > pauseThreshold {
+			r.CompareAll()
+		} else if r.Environment.Random()%periodicComparisonTicks == 0 {
+			r.compareWithRandomPeer()
+		}
+		r.scheduleTick()
+	})
+}
+
+// compareWithRandomPeer compares all groups that the node shares with one peer, which takes one connection.
+func (r *Repairer) compareWithRandomPeer() {
+	groups := r.Catalog.GetGroups()
+	if len(groups) == 0 {
+		return
+	}
+	peer := r.listPeers(groups[r.Environment.Random()%uint64(len(groups))])[0].Node
+	for _, group := range groups {
+		if _, isShared := group.FindSlot(peer); isShared {
+			r.compareWithPeer(group.ID, peer, 0, func(bool) {})
+		}
+	}
+}
+
+// runComparison compares one group with all of its other members. It is retried until comparisonQuorum answer.
+func (r *Repairer) runComparison(id cluster.GroupID, done func(outcome)) {
+	group, _ := r.findMembership(id)
+	if group == nil {
+		done(outcomeFinished)
+		return
+	}
+	peers := r.listPeers(group)
+	round := newRound(len(peers), func(successCount int) {
+		if successCount >= comparisonQuorum {
+			done(outcomeFinished)
+		} else {
+			done(outcomeFailed)
+		}
+	})
+	for _, peer := range peers {
+		r.compareWithPeer(id, peer.Node, 0, round.finishCall)
+	}
+}
+
+// compareWithPeer schedules a catch-up for each allocation in which peer is ahead.
+// It does not repeat while the digests differ, because those of a busy group always do.
+func (r *Repairer) compareWithPeer(id cluster.GroupID, peer cluster.NodeID, firstBucket uint16, done func(succeeded bool)) {
+	request := &Compare{Group: id, FirstBucket: firstBucket, Digests: r.inventory.getGroup(id).getDigests()}
+	reply := &CompareReply{}
+	r.callPeer(peer, protocol.ClassRepair, request, reply, func(err error) {
+		if err != nil || reply.Status != protocol.StatusOK || reply.NextBucket <= firstBucket {
+			done(false)
+			return
+		}
+		r.catchUpTo(reply.Versions)
+		if reply.NextBucket < bucketCount {
+			r.compareWithPeer(id, peer, reply.NextBucket, done)
+		} else {
+			done(true)
+		}
+	})
+}
+
+func (r *Repairer) serveCompare(request *Compare) *CompareReply {
+	if group, _ := r.findMembership(request.Group); group == nil {
+		return &CompareReply{Status: protocol.StatusNotMember}
+	}
+	reply := &CompareReply{}
+	reply.Versions, reply.NextBucket = r.inventory.getGroup(request.Group).listDifferences(&request.Digests, request.FirstBucket, comparisonPageSize)
+	return reply
+}

@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// After these timeouts, which are far below the transport's, another peer is asked.
+const (
+	foregroundPeerTimeout = 250 * time.Millisecond
+	backgroundPeerTimeout = time.Second
+)
+
+var errPeerTimeout = errors.New("peer did not reply in time")
+
+// findMembership returns the group and this node's slot in it, or nil if the node is not a member.
+func (r *Repairer) findMembership(id cluster.GroupID) (*cluster.Group, cluster.Slot) {
+	if group := r.Environment.Directory.GetGroup(id); group != nil {
+		if slot, isMember := group.FindSlot(r.Node); isMember {
+			return group, slot
+		}
+	}
+	return nil, 0
+}
+
+// listPeers returns the other members, starting at a random slot to spread the load.
+func (r *Repairer) listPeers(group *cluster.Group) []cluster.SlotHolder {
+	peers := make([]cluster.SlotHolder, 0, cluster.MemberCount+len(group.Former))
+	first := int(r.Environment.Random() % cluster.MemberCount)
+	for offset := range cluster.MemberCount {
+		slot := (first + offset) % cluster.MemberCount
+		if node := group.Members[slot].Node; node != r.Node {
+			peers = append(peers, cluster.SlotHolder{Node: node, Slot: cluster.Slot(slot)})
+		}
+	}
+	return peers
+}
+
+// sortByHealth moves slow and unreachable peers to the end, and keeps the order otherwise.
+func (r *Repairer) sortByHealth(peers []cluster.SlotHolder) []cluster.SlotHolder {
+	transport := r.Environment.Transport
+	slices.SortStableFunc(peers, func(a, b cluster.SlotHolder) int {
+		return cmp.Compare(transport.GetHealth(a.Node), transport.GetHealth(b.Node))
+	})
+	return peers
+}
+
+// callPeer is Transport.Call with a short timeout, so that a hung peer costs
+// little. After an error, the caller must not read reply.
+func (r *Repairer) callPeer(node cluster.NodeID, class protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+	timeout := backgroundPeerTimeout
+	if class == protocol.ClassForeground {
+		timeout = foregroundPeerTimeout
+	}
+	var finished atomic.Bool
+	timer := r.Environment.Clock.AfterFunc(timeout, func() {
+		if !finished.Swap(true) {
+			done(errPeerTimeout)
+		}
+	})
+	r.Environment.Transport.Call(node, class, request, reply, func(err error) {
+		if !finished.Swap(true) {
+			timer.Stop()
+			done(err)
+		}
+	})
+}
+
+// round waits for a number of concurrent calls.
+type round struct {
+	pendingCount, successCount atomic.Int32
+	done                       func(successCount int)
+}
+
+func newRound(callCount int, done func(successCount int)) *round {
+	r := &round{done: done}
+	r.pendingCount.Store(int32(callCount))
+	return r
+}
+
+func (r *round) finishCall(succeeded bool) {
+	if succeeded {
+		r.successCount.Add(1)
+	}
+	if r.pendingCount.Add(-1) == 0 {
+		r.done(int(r.successCount.Load()))
+	}
+}

@@ -1,0 +1,127 @@
+package repair
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// missingStripe is a stripe whose fragment this node lacks, with the verified fragments found so far.
+type missingStripe struct {
+	blob      cluster.UniqueID
+	index     uint32
+	size      int
+	fragments erasure.Fragments
+}
+
+// countNeeded returns how many more fragments it takes to obtain that of slot.
+func (s *missingStripe) countNeeded(slot cluster.Slot) int {
+	if s.fragments[slot] != nil {
+		return 0
+	}
+	neededCount := cluster.DataCount
+	for _, fragment := range s.fragments {
+		if fragment != nil {
+			neededCount--
+		}
+	}
+	return max(neededCount, 0)
+}
+
+// fragmentFetch gathers the input for rebuilding several stripes of one
+// allocation. It proceeds in rounds, with one request to each source, and each
+// round asks only for as many fragments as are still needed.
+type fragmentFetch struct {
+	repairer   *Repairer
+	allocation cluster.AllocationID
+	slot       cluster.Slot
+	// sources lists those that have not been asked, in order of preference.
+	sources []cluster.SlotHolder
+	// isRetry selects the transport's long timeout, so that a rebuild also finishes on a slow network.
+	isRetry bool
+	done    func()
+
+	// mutex guards the stripes' fragments during a round.
+	mutex   sync.Mutex
+	stripes []missingStripe
+}
+
+// listSources prefers a former member of slot, because a copy moves a sixth of the bytes of a rebuild.
+func (r *Repairer) listSources(group *cluster.Group, slot cluster.Slot) []cluster.SlotHolder {
+	var predecessors, others []cluster.SlotHolder
+	for _, former := range group.Former {
+		if former.Slot == slot {
+			predecessors = append(predecessors, former)
+		} else {
+			others = append(others, former)
+		}
+	}
+	return r.sortByHealth(append(append(predecessors, r.listPeers(group)...), others...))
+}
+
+// hasEnoughSources reports whether the sources that are not known to be down could supply a stripe.
+func (f *fragmentFetch) hasEnoughSources() bool {
+	var slots cluster.SlotSet
+	for _, source := range f.sources {
+		if f.repairer.Environment.Transport.GetHealth(source.Node) != protocol.HealthDown {
+			slots.Add(source.Slot)
+		}
+	}
+	return slots.Has(f.slot) || slots.Count() >= cluster.DataCount
+}
+
+// startRound calls done when no stripe needs a fragment, or no source is left.
+func (f *fragmentFetch) startRound() {
+	var incomplete []*missingStripe
+	sourceCount := 0
+	for i := range f.stripes {
+		if neededCount := f.stripes[i].countNeeded(f.slot); neededCount > 0 {
+			incomplete = append(incomplete, &f.stripes[i])
+			sourceCount = max(sourceCount, neededCount)
+		}
+	}
+	if sourceCount = min(sourceCount, len(f.sources)); sourceCount == 0 {
+		f.done()
+		return
+	}
+	if f.sources[0].Slot == f.slot {
+		sourceCount = 1
+	}
+	sources := f.sources[:sourceCount]
+	f.sources = f.sources[sourceCount:]
+	round := newRound(sourceCount, func(int) { f.startRound() })
+	for _, source := range sources {
+		f.askSource(source, incomplete, round)
+	}
+}
+
+func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingStripe, round *round) {
+	request := &protocol.FetchFragments{Allocation: f.allocation, Addresses: make([]protocol.FragmentAddress, len(stripes))}
+	for i, stripe := range stripes {
+		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob, Stripe: stripe.index, Slot: source.Slot}
+	}
+	reply := &protocol.FetchFragmentsReply{}
+	call := f.repairer.callPeer
+	if f.isRetry {
+		call = f.repairer.Environment.Transport.Call
+	}
+	call(source.Node, protocol.ClassRepair, request, reply, func(err error) {
+		succeeded := err == nil && len(reply.Fragments) == len(stripes)
+		if succeeded {
+			f.addFragments(source.Slot, stripes, reply.Fragments)
+		}
+		round.finishCall(succeeded)
+	})
+}
+
+func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe, fragments [][]byte) {
+	for i, stripe := range stripes {
+		if erasure.Verify(stripe.blob, stripe.index, slot, fragments[i]) {
+			f.mutex.Lock()
+			stripe.fragments[slot] = fragments[i]
+			f.mutex.Unlock()
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package repair brings one node's replicas up to date without a client. It
+// finds what the node lacks, copies committed history, rebuilds fragments,
+// resolves abandoned tails, and gets a joining member admitted.
+//
+// All work derives from durable state, so a restart loses none. Each kind of
+// work has its own queue, with its own concurrency and backoff. Like package
+// protocol, this package starts no goroutine and reads no clock of its own.
+package repair
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// The limits of the queues.
+const (
+	comparisonConcurrency   = 64
+	announcementConcurrency = 256
+	catchUpConcurrency      = 128
+	rebuildConcurrency      = 128
+	rollbackConcurrency     = 128
+	admissionConcurrency    = 64
+	listingConcurrency      = 2
+
+	// maxRollbackBackoff leaves time to resolve a tail within 10 s of a quorum's return.
+	maxRollbackBackoff = 4 * time.Second
+	maxBackoff         = 8 * time.Second
+)
+
+// Replicas gives access to the node's replicas.
+type Replicas interface {
+	// WithReplica calls use with the replica locked, and reports any change to
+	// ObserveReplica. It returns false, without the call, if the node is not a member.
+	WithReplica(allocation cluster.AllocationID, use func(*protocol.Replica)) bool
+}
+
+// Catalog is what repair needs from the controllers beyond protocol.Directory.
+type Catalog interface {
+	// GetGroups returns the groups of which the node is a member, in order of ID.
+	GetGroups() []*cluster.Group
+	// ListAllocations does not block, and later calls done with all of the group's allocations.
+	ListAllocations(group cluster.GroupID, done func([]cluster.AllocationID, error))
+}
+
+// Config holds the dependencies of a Repairer.
+type Config struct {
+	Node        cluster.NodeID
+	Environment *protocol.Environment
+	Store       kv.Store
+	Catalog     Catalog
+	Logger      *slog.Logger
+}
+
+// Repairer repairs one node. It is safe for concurrent use.
+type Repairer struct {
+	Config
+	replicas  Replicas
+	inventory inventory
+	hints     hints
+	snapshots snapshotSource
+	budget    budget
+
+	comparisons   *queue[cluster.GroupID]
+	announcements *queue[cluster.NodeID]
+	catchUps      *queue[cluster.AllocationID]
+	rebuilds      *queue[cluster.AllocationID]
+	rollbacks     *queue[cluster.AllocationID]
+	listings      *queue[cluster.GroupID]
+	admissions    *queue[cluster.AllocationID]
+
+	// mutex guards the fields below. No other lock is taken while it is held.
+	mutex           sync.Mutex
+	joinEpochs      map[cluster.GroupID]cluster.Epoch
+	catchUpRequests map[cluster.AllocationID]catchUpRequest
+	rebuildStates   map[cluster.AllocationID]*rebuildState
+	recoveryWaiters map[cluster.AllocationID][]func(error)
+}
+
+// New reads the header of each stored replica. Nothing may write to the store meanwhile.
+func New(config Config, replicas Replicas) *Repairer {
+	env := config.Environment
+	r := &Repairer{
+		Config:          config,
+		replicas:        replicas,
+		inventory:       inventory{groups: map[cluster.GroupID]*groupInventory{}},
+		hints:           hints{byPeer: map[cluster.NodeID]*peerHints{}},
+		snapshots:       snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
+		budget:          budget{available: rebuildBudgetBytes},
+		joinEpochs:      map[cluster.GroupID]cluster.Epoch{},
+		catchUpRequests: map[cluster.AllocationID]catchUpRequest{},
+		rebuildStates:   map[cluster.AllocationID]*rebuildState{},
+		recoveryWaiters: map[cluster.AllocationID][]func(error){},
+	}
+	r.comparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
+	r.announcements = newQueue(env, announcementConcurrency, maxBackoff, r.runAnnouncement)
+	r.catchUps = newQueue(env, catchUpConcurrency, maxBackoff, r.runCatchUp)
+	r.rebuilds = newQueue(env, rebuildConcurrency, maxBackoff, r.runRebuild)
+	r.rollbacks = newQueue(env, rollbackConcurrency, maxRollbackBackoff, r.runRollback)
+	r.listings = newQueue(env, listingConcurrency, maxBackoff, r.runListing)
+	r.admissions = newQueue(env, admissionConcurrency, maxBackoff, r.runAdmission)
+	for allocation, header := range protocol.ScanReplicas(config.Store, 0) {
+		summary := Summarize(header)
+		r.inventory.updateEntry(allocation, &summary, env.Clock.GetElapsed())
+	}
+	return r
+}
+
+// Start resumes the work that the stored replicas call for, and compares all groups with peers.
+func (r *Repairer) Start() {
+	r.HandleMapChange()
+	r.CompareAll()
+	r.scheduleTick()
+}
+
+// Close releases the open snapshots. No timer or callback of the environment may run any more.
+func (r *Repairer) Close() { r.snapshots.closeAll() }
+
+// HandleMapChange starts the repair of each group in which the node has a new membership.
+func (r *Repairer) HandleMapChange() {
+	for _, group := range r.Catalog.GetGroups() {
+		if r.isStarted(group) {
+			continue
+		}
+		r.inventory.getGroup(group.ID).visitEntries(r.resumeWork)
+		joinEpoch := r.getJoinEpoch(group)
+		// A member of the first epoch votes on every allocation from the start.
+		if joinEpoch > 1 {
+			r.comparisons.add(group.ID, 0)
+			r.listings.add(group.ID, 0)
+		}
+		r.mutex.Lock()
+		r.joinEpochs[group.ID] = joinEpoch
+		r.mutex.Unlock()
+	}
+}
+
+func (r *Repairer) getJoinEpoch(group *cluster.Group) cluster.Epoch {
+	slot, _ := group.FindSlot(r.Node)
+	return group.Members[slot].JoinEpoch
+}
+
+// isStarted reports whether HandleMapChange has scheduled the work for the node's membership in group.
+func (r *Repairer) isStarted(group *cluster.Group) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.joinEpochs[group.ID] >= r.getJoinEpoch(group)
+}
+
+func (r *Repairer) resumeWork(entry *inventoryEntry) {
+	if entry.isInstalling {
+		r.requestCatchUp(entry.allocation, catchUpRequest{})
+	}
+	if entry.hasTail {
+		r.rollbacks.add(entry.allocation, tailTimeout)
+	}
+	if entry.missingFragments > 0 {
+		r.rebuilds.add(entry.allocation, 0)
+	}
+}
+
+// ObserveReplica must be called, with the replica locked, whenever its Summary may have changed.
+func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summary) {
+	previous := r.inventory.updateEntry(allocation, summary, r.Environment.Clock.GetElapsed())
+	if summary.HasTail && !previous.hasTail {
+		r.rollbacks.add(allocation, tailTimeout)
+	}
+	// A commit may release one missing blob and name another.
+	if summary.MissingFragments > previous.missingFragments || summary.MissingFragments > 0 && summary.Committed.Version != previous.version {
+		r.rebuilds.add(allocation, timerResolution)
+	}
+}
+
+// IsCaughtUp reports whether no comparison or catch-up is pending, apart from those that wait for unreachable peers.
+func (r *Repairer) IsCaughtUp() bool {
+	// A comparison schedules its catch-ups before it ends, so the order of the two tests matters.
+	return r.comparisons.countProgressingTasks() == 0 && r.catchUps.countProgressingTasks() == 0
+}
+
+// Serve answers another node's request of this package.
+func (r *Repairer) Serve(kind protocol.Kind, payload []byte) (codec.Value, error) {
+	switch kind {
+	case KindCompare:
+		return decodeAndServe(payload, &Compare{}, r.serveCompare)
+	case KindAnnounce:
+		return decodeAndServe(payload, &Announce{}, r.serveAnnounce)
+	case KindFetchSnapshot:
+		return decodeAndServe(payload, &FetchSnapshot{}, r.serveFetchSnapshot)
+	default:
+		return nil, fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
+	}
+}
+
+func decodeAndServe[Request, Reply codec.Value](payload []byte, request Request, serve func(Request) Reply) (codec.Value, error) {
+	if err := codec.Decode(payload, request); err != nil {
+		return nil, err
+	}
+	return serve(request), nil
+}
