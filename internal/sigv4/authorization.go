@@ -1,0 +1,58 @@
+package sigv4
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Authorization is a parsed Authorization header.
+type Authorization struct {
+	AccessKey string
+	// Scope has the form DATE/REGION/s3/aws4_request.
+	Scope string
+	// SignedHeaders is a list of lowercase names, separated by semicolons.
+	SignedHeaders string
+	Signature     string
+}
+
+// maxScopeLength bounds what a server caches for each key; AWS's longest scope has under 50 bytes.
+const maxScopeLength = 128
+
+// ParseAuthorization parses the value of an Authorization header.
+func ParseAuthorization(header string) (Authorization, error) {
+	var parsed Authorization
+	components, found := strings.CutPrefix(header, Algorithm+" ")
+	if !found {
+		return parsed, errors.New("the Authorization header does not use " + Algorithm)
+	}
+	for component := range strings.SplitSeq(components, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(component), "="); name {
+		case "Credential":
+			parsed.AccessKey, parsed.Scope, _ = strings.Cut(value, "/")
+		case "SignedHeaders":
+			parsed.SignedHeaders = value
+		case "Signature":
+			parsed.Signature = value
+		default:
+			return parsed, fmt.Errorf("the Authorization header has the unknown component %q", name)
+		}
+	}
+	if parsed.AccessKey == "" || parsed.SignedHeaders == "" || parsed.Signature == "" {
+		return parsed, errors.New("the Authorization header requires Credential, SignedHeaders and Signature")
+	}
+	scope := parsed.Scope
+	if strings.IndexByte(scope, '/') != DateLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) || len(scope) > maxScopeLength {
+		return parsed, fmt.Errorf("credential scope %q is not DATE/REGION%s", scope, scopeSuffix)
+	}
+	return parsed, nil
+}
+
+// AppendAuthorization signs request and appends the value of its Authorization header.
+func (k *Key) AppendAuthorization(output []byte, accessKey string, request *Request) []byte {
+	signature := k.SignRequest(request)
+	output = append(append(output, Algorithm+" Credential="...), accessKey...)
+	output = append(append(output, '/'), k.scope...)
+	output = request.appendHeaderNames(append(output, ", SignedHeaders="...))
+	return append(append(output, ", Signature="...), signature[:]...)
+}
