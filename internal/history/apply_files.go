@@ -98,8 +98,8 @@ func (a *applier) applyRenamePrefix(change *Change) Status {
 // renameFiles deletes all sources before it writes any destination, because the two sets may overlap.
 func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix string) Status {
 	for _, file := range files {
-		if len(file.path)-len(sourcePrefix)+len(destinationPrefix) > MaxPathLength {
-			return StatusTooLarge
+		if length := len(file.path) - len(sourcePrefix) + len(destinationPrefix); length == 0 || length > MaxPathLength {
+			return StatusInvalidPath
 		}
 		a.retainExtents(file.current.Extents)
 		if status := a.checkWork(); status != StatusOK {

@@ -36,7 +36,7 @@ const (
 	StatusVersionInFuture
 	// StatusTooManyFiles: the operation exceeds MaxPrefixFiles, or the limit on metadata that it may access.
 	StatusTooManyFiles
-	// StatusTooLarge: the result would exceed MaxFileSize, MaxExtents, MaxPathLength or an attribute limit.
+	// StatusTooLarge: the result would exceed MaxFileSize, MaxExtents or an attribute limit.
 	StatusTooLarge
 	// StatusBatchFull: earlier operations used up the batch's work limit. The caller may submit it again with a new ID.
 	StatusBatchFull
@@ -50,6 +50,8 @@ const (
 	StatusPartTooSmall
 	// StatusInvalidRange: the range of ChangeCopyPart is not within the source.
 	StatusInvalidRange
+	// StatusInvalidPath: ChangeRenamePrefix would produce a path that is empty or exceeds MaxPathLength.
+	StatusInvalidPath
 )
 
 var statusTexts = [...]string{
@@ -65,13 +67,14 @@ var statusTexts = [...]string{
 	StatusVersionPruned:    "version is older than the retained history",
 	StatusVersionInFuture:  "version does not exist yet",
 	StatusTooManyFiles:     fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxPrefixFiles, maxWork>>20),
-	StatusTooLarge:         "result exceeds the limit on file size, extent count, path length or attributes",
+	StatusTooLarge:         "result exceeds the limit on file size, extent count or attributes",
 	StatusBatchFull:        "batch is full",
 	StatusNoSuchUpload:     "no such upload",
 	StatusInvalidPart:      "part is absent or has another ETag",
 	StatusInvalidPartOrder: "part numbers do not ascend",
 	StatusPartTooSmall:     fmt.Sprintf("part is smaller than %d MiB", MinPartSize>>20),
 	StatusInvalidRange:     "range is not within the source",
+	StatusInvalidPath:      fmt.Sprintf("a new path would be empty or longer than %d bytes", MaxPathLength),
 }
 
 func (s Status) String() string {
