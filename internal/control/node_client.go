@@ -152,7 +152,7 @@ func (n *NodeClient) WatchSuperseded() <-chan struct{} { return n.superseded }
 func (n *NodeClient) Close() {
 	ctx, cancel := context.WithTimeout(n.lifetime, positionInterval)
 	defer cancel()
-	if err := n.reportPosition(ctx); err != nil {
+	if err := n.FlushPosition(ctx); err != nil {
 		n.logger.Debug("final position report failed", "error", err)
 	}
 	n.Client.Close()
@@ -178,14 +178,15 @@ func (n *NodeClient) sendHeartbeat() error {
 func (n *NodeClient) runPositionReports() {
 	for receiveSignal(n.lifetime, n.positionChanged) {
 		start := time.Now()
-		if err := n.reportPosition(n.lifetime); isRetryable(err) {
+		if err := n.FlushPosition(n.lifetime); isRetryable(err) {
 			signal(n.positionChanged)
 		}
 		sleep(n.lifetime, positionInterval-time.Since(start))
 	}
 }
 
-func (n *NodeClient) reportPosition(ctx context.Context) error {
+// FlushPosition returns once the controllers have stored the last notified position.
+func (n *NodeClient) FlushPosition(ctx context.Context) error {
 	_, err := call(ctx, n.transport, ReportPositionEndpoint, &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()})
 	return err
 }

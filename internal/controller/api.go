@@ -1,0 +1,205 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+const (
+	maxRequestBytes = 2 << 20
+	// maxAnonymousRequestBytes is ample for a join.
+	maxAnonymousRequestBytes = 4 << 10
+)
+
+// audience is a set of the kinds of caller.
+type audience uint8
+
+const (
+	anonymous audience = 1 << iota
+	nodes
+	gateways
+	admins
+	users // access keys without admin rights
+
+	authenticated = nodes | gateways | admins | users
+)
+
+// consistency is what must hold before a handler runs.
+type consistency uint8
+
+const (
+	// linearizable requires a mirror with every committed write.
+	linearizable consistency = iota
+	// leaderOnly requires the leader, which has the writer and the soft state.
+	leaderOnly
+)
+
+// caller is an authenticated peer.
+type caller struct {
+	security.Peer
+	kind audience
+	// key is set for admins and users.
+	key *control.Key
+}
+
+func (c *controller) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	addRoute(c, mux, control.JoinEndpoint, anonymous, leaderOnly, c.joinCluster)
+	addRoute(c, mux, control.RegisterNodeEndpoint, nodes, leaderOnly, c.registerNode)
+	addRoute(c, mux, control.ReportPositionEndpoint, nodes, leaderOnly, c.recordPosition)
+	addRoute(c, mux, control.SubmitReportEndpoint, nodes, leaderOnly, c.recordReport)
+	addRoute(c, mux, control.RegisterGatewayEndpoint, gateways, leaderOnly, c.registerGateway)
+	addRoute(c, mux, control.GetMapEndpoint, authenticated, linearizable, c.getMap)
+	addRoute(c, mux, control.WatchMapEndpoint, admins|users, linearizable, c.watchMap)
+	addRoute(c, mux, control.HeartbeatEndpoint, nodes|gateways, leaderOnly, c.handleHeartbeat)
+	addRoute(c, mux, control.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
+	addRoute(c, mux, control.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
+	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
+	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways, leaderOnly, c.deleteAllocation)
+	addRoute(c, mux, control.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
+	addRoute(c, mux, control.GetKeyEndpoint, authenticated, linearizable, c.getKey)
+	addRoute(c, mux, control.ListKeysEndpoint, admins, linearizable, c.listKeys)
+	addRoute(c, mux, control.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
+	addRoute(c, mux, control.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)
+	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
+	return mux
+}
+
+func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint control.Endpoint[Request, Reply],
+	allowed audience, level consistency, handle func(context.Context, caller, *Request) (*Reply, error),
+) {
+	bodyLimit := int64(maxRequestBytes)
+	if allowed&anonymous != 0 {
+		bodyLimit = maxAnonymousRequestBytes
+	}
+	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
+		from, err := c.admitRequest(r, allowed, level)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, bodyLimit)).Decode(&request); err != nil {
+			writeError(w, control.NewError(control.ErrInvalidArgument, "decode request: %v", err))
+			return
+		}
+		reply, err := handle(r.Context(), from, &request)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		writeJSON(w, http.StatusOK, reply)
+	})
+}
+
+func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
+	peer, err := r.Context().Value(connectionKey{}).(*connection).identifyPeer(c.credentials, r)
+	if err != nil {
+		return caller{}, control.NewError(control.ErrPermission, "%v", err)
+	}
+	if err := c.checkReadiness(level); err != nil {
+		return caller{}, err
+	}
+	// An access key is checked against the latest state, so that its creation and revocation take effect at once.
+	if level == linearizable || peer.Role == security.RoleAccessKey {
+		if err := c.mirror.synchronize(r.Context()); err != nil {
+			return caller{}, err
+		}
+	}
+	if peer.Role == security.RoleAccessKey && !c.writer.isInitialized() {
+		// The first write of a new cluster stores the first admin key.
+		if err := c.writer.write(r.Context(), func(*transaction) error { return nil }); err != nil {
+			return caller{}, err
+		}
+	}
+	from, err := c.authenticatePeer(peer)
+	if err == nil && from.kind&allowed == 0 {
+		err = control.NewError(control.ErrPermission, "%s may not call %s", peer, r.URL.Path)
+	}
+	return from, err
+}
+
+func (c *controller) checkReadiness(level consistency) error {
+	if c.mirror.getRevision() == 0 {
+		return control.NewError(control.ErrUnavailable, "controller is starting, and needs a majority of the controllers")
+	}
+	if err := c.member.checkQuorum(); err != nil || level != leaderOnly {
+		return err
+	}
+	return c.member.checkLeader()
+}
+
+func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
+	switch peer.Role {
+	case security.RoleNode:
+		return caller{Peer: peer, kind: nodes}, nil
+	case security.RoleGateway:
+		return caller{Peer: peer, kind: gateways}, nil
+	case security.RoleAccessKey:
+		key := readState(c.mirror, func(s *state) *control.Key { return s.getKey(peer.Name) })
+		if key == nil || !key.Authenticates(peer) {
+			return caller{}, control.NewError(control.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
+		}
+		if key.Admin {
+			return caller{Peer: peer, kind: admins, key: key}, nil
+		}
+		return caller{Peer: peer, kind: users, key: key}, nil
+	default:
+		return caller{Peer: peer, kind: anonymous}, nil
+	}
+}
+
+// connection verifies a client's certificate once for all of its requests.
+type connection struct {
+	once sync.Once
+	peer security.Peer
+	err  error
+}
+
+type connectionKey struct{}
+
+func attachConnection(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connection{})
+}
+
+// identifyPeer returns the zero Peer for a client without a certificate.
+func (c *connection) identifyPeer(credentials *security.Credentials, r *http.Request) (security.Peer, error) {
+	c.once.Do(func() {
+		if len(r.TLS.PeerCertificates) > 0 {
+			c.peer, c.err = credentials.IdentifyPeer(*r.TLS)
+		}
+	})
+	return c.peer, c.err
+}
+
+var statusCodes = map[control.ErrorCode]int{
+	control.ErrNotFound:        http.StatusNotFound,
+	control.ErrAlreadyExists:   http.StatusConflict,
+	control.ErrPermission:      http.StatusForbidden,
+	control.ErrInvalidArgument: http.StatusBadRequest,
+	control.ErrUnavailable:     http.StatusServiceUnavailable,
+	control.ErrOutcomeUnknown:  http.StatusInternalServerError,
+	control.ErrTooFewNodes:     http.StatusServiceUnavailable,
+	control.ErrSuperseded:      http.StatusConflict,
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	var refusal *control.Error
+	if !errors.As(err, &refusal) {
+		refusal = control.NewError(control.ErrOutcomeUnknown, "%v", err)
+	}
+	writeJSON(w, statusCodes[refusal.Code], refusal)
+}
+
+func writeJSON(w http.ResponseWriter, statusCode int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(statusCode)
+	_ = json.NewEncoder(w).Encode(body) // The client retries after a broken response.
+}

@@ -1,0 +1,129 @@
+// Package controller is the control plane's server: the registry of nodes and
+// gateways, placement groups, the catalog, access keys and status.
+//
+// Each controller embeds a member of etcd, mirrors all of its keys in memory,
+// and serves reads from the mirror. The controller whose member leads etcd also
+// serves writes, heartbeats and status; the others refer clients to it. Safety
+// does not depend on there being one leader, because every write is a
+// compare-and-swap on the state that it was computed from.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// Config configures one controller.
+type Config struct {
+	// Name is this controller's key in Peers.
+	Name          string
+	DataDirectory string
+	// SecretsPath is the security.ControllerSecretsFileName file of the cluster.
+	SecretsPath string
+	// ListenAddress serves the API.
+	ListenAddress string
+	// AdvertiseAddress is where others reach the API. The default is ListenAddress.
+	AdvertiseAddress string
+	// Peers maps the name of every controller, this one included, to the host:port of its etcd peer listener.
+	Peers map[string]string
+	// PeerListenAddress serves etcd's peer traffic. The default is Peers[Name].
+	PeerListenAddress string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+func (c *Config) applyDefaults() {
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	c.PeerListenAddress = cmp.Or(c.PeerListenAddress, c.Peers[c.Name])
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+}
+
+func (c *Config) validate() error {
+	if c.DataDirectory == "" {
+		return errors.New("data directory is required")
+	}
+	if c.Peers[c.Name] == "" {
+		return fmt.Errorf("peers %v has no address for this controller's name %q", c.Peers, c.Name)
+	}
+	return validateAddress(c.AdvertiseAddress)
+}
+
+type controller struct {
+	secrets     *security.ControllerSecrets
+	credentials *security.Credentials
+	logger      *slog.Logger
+	member      *etcdMember
+	mirror      *mirror
+	writer      *writer
+	liveness    *liveness
+	reports     *reportCollector
+}
+
+// Run serves until ctx is canceled, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	secrets, err := security.LoadControllerSecrets(config.SecretsPath)
+	if err != nil {
+		return err
+	}
+	credentials, err := secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	member, err := startEtcd(config, credentials)
+	if err != nil {
+		return err
+	}
+	defer member.close()
+	mirror := newMirror(member)
+	c := &controller{
+		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, mirror: mirror,
+		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
+	}
+	if err := c.serve(ctx, listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// serve accepts requests at once. Until the mirror is loaded, they get ErrUnavailable and move on to another controller.
+func (c *controller) serve(ctx context.Context, listener net.Listener) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	server := &http.Server{
+		Handler:           c.newHandler(),
+		TLSConfig:         c.credentials.NewControllerServerConfig(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       attachConnection,
+		ReadHeaderTimeout: 10 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2000},
+		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
+	}
+	tasks.Go(func() error { return server.ServeTLS(listener, "", "") })
+	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
+	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
+	tasks.Go(func() error { return c.mirror.run(ctx) })
+	tasks.Go(func() error { return c.writer.run(ctx) })
+	tasks.Go(func() error { return c.monitorLiveness(ctx) })
+	c.logger.Info("controller started", "address", listener.Addr().String())
+	return tasks.Wait()
+}

@@ -1,0 +1,157 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// maxChangeCount bounds the change log. A client that is further behind gets a full map and clears its caches.
+const maxChangeCount = 1 << 16
+
+// change names one record that clients may have cached.
+type change struct {
+	revision int64
+	node     cluster.NodeID
+	gateway  cluster.GatewayID
+	group    cluster.GroupID
+	// groupNodes has the group's nodes before and after the change.
+	groupNodes        []cluster.NodeID
+	deletedAllocation *control.Allocation
+	keyID             string
+}
+
+// changeLog has every change above startRevision, in order.
+type changeLog struct {
+	startRevision int64
+	entries       []change
+}
+
+func (l *changeLog) append(entry change) {
+	if len(l.entries) == maxChangeCount {
+		l.startRevision = l.entries[maxChangeCount/2-1].revision
+		l.entries = slices.Delete(l.entries, 0, maxChangeCount/2)
+	}
+	l.entries = append(l.entries, entry)
+}
+
+func (l *changeLog) listAfter(revision int64) []change {
+	return l.entries[sort.Search(len(l.entries), func(index int) bool { return l.entries[index].revision > revision }):]
+}
+
+// buildDelta returns what the caller may see of the changes above revision.
+func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
+	delta := &control.MapDelta{Revision: s.revision}
+	if revision < s.changes.startRevision {
+		delta.ClearCaches = true
+		s.addFullMap(delta, from)
+		return delta
+	}
+	changes := s.changes.listAfter(revision)
+	addInvalidations(delta, from, changes)
+	if from.kind == nodes {
+		s.addChangesForNode(delta, from, changes)
+		return delta
+	}
+	for _, entry := range changes {
+		switch {
+		case entry.node != 0:
+			delta.Nodes = append(delta.Nodes, s.nodes[entry.node])
+		case entry.group != 0:
+			delta.Groups = append(delta.Groups, s.groups[entry.group])
+		case entry.gateway != 0:
+			delta.Gateways = append(delta.Gateways, *s.gateways[entry.gateway])
+		}
+	}
+	return delta
+}
+
+func (s *state) addFullMap(delta *control.MapDelta, from caller) {
+	delta.IsFull = true
+	if from.kind == nodes {
+		delta.Nodes = slices.Collect(maps.Values(s.getPeers(cluster.NodeID(from.ID))))
+		delta.Groups = slices.Collect(maps.Values(s.groupsByNode[cluster.NodeID(from.ID)]))
+		return
+	}
+	delta.Nodes, delta.Groups = slices.Collect(maps.Values(s.nodes)), slices.Collect(maps.Values(s.groups))
+	for _, gateway := range s.gateways {
+		delta.Gateways = append(delta.Gateways, *gateway)
+	}
+}
+
+// addChangesForNode resends the node's small map when one of its groups changes, which also drops groups that it has left.
+func (s *state) addChangesForNode(delta *control.MapDelta, from caller, changes []change) {
+	id := cluster.NodeID(from.ID)
+	if slices.ContainsFunc(changes, func(entry change) bool { return slices.Contains(entry.groupNodes, id) }) {
+		s.addFullMap(delta, from)
+		return
+	}
+	if !slices.ContainsFunc(changes, func(entry change) bool { return entry.node != 0 }) {
+		return
+	}
+	peers := s.getPeers(id)
+	for _, entry := range changes {
+		if peer := peers[entry.node]; peer != nil {
+			delta.Nodes = append(delta.Nodes, peer)
+		}
+	}
+}
+
+func addInvalidations(delta *control.MapDelta, from caller, changes []change) {
+	for _, entry := range changes {
+		switch deleted := entry.deletedAllocation; {
+		case entry.keyID != "" && from.kind != users:
+			delta.ChangedKeys = append(delta.ChangedKeys, entry.keyID)
+		case entry.keyID != "" && entry.keyID == from.Name:
+			// The user may have cached an allocation whose deletion it no longer sees.
+			delta.ClearCaches = true
+		case deleted != nil && from.kind != nodes && (from.kind != users || from.key.Allows(deleted.ID, control.AccessRead)):
+			delta.DeletedAllocations = append(delta.DeletedAllocations, deleted.Name)
+		}
+	}
+}
+
+func (c *controller) getMap(_ context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
+	return readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request.Revision) }), nil
+}
+
+func (c *controller) watchMap(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
+	return c.waitForDelta(ctx, from, *request, control.WatchMapEndpoint.Wait)
+}
+
+// waitForDelta returns the first delta that is not empty, or an empty one after timeout or a change of leader.
+func (c *controller) waitForDelta(ctx context.Context, from caller, request control.MapRequest, timeout time.Duration) (*control.MapDelta, error) {
+	expired, leaderChanged := time.After(timeout), c.member.etcd.Server.LeaderChangedNotify()
+	for isFinal := false; ; {
+		changed := c.mirror.changed.getChannel()
+		var roundStarted <-chan struct{}
+		var round uint64
+		if from.kind == nodes {
+			roundStarted = c.reports.roundStarted.getChannel()
+			round = c.reports.getOpenRound()
+		}
+		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request.Revision) })
+		if round != request.ReportRound {
+			delta.ReportRound = round
+		}
+		if isFinal || !delta.IsEmpty() {
+			return delta, nil
+		}
+		request.Revision = max(request.Revision, delta.Revision)
+		select {
+		case <-changed:
+		case <-roundStarted:
+		case <-leaderChanged:
+			isFinal = true
+		case <-expired:
+			isFinal = true
+		case <-ctx.Done():
+			return nil, control.NewError(control.ErrUnavailable, "poll was canceled")
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// etcdMember is the embedded etcd. It has no client port: only this process reads and writes it.
+type etcdMember struct {
+	etcd      *embed.Etcd
+	client    *clientv3.Client
+	isClosing atomic.Bool
+}
+
+func startEtcd(config Config, credentials *security.Credentials) (*etcdMember, error) {
+	etcdConfig, err := newEtcdConfig(config, credentials)
+	if err != nil {
+		return nil, err
+	}
+	member := &etcdMember{}
+	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(member.newLogger(config.Logger))
+	if member.etcd, err = embed.StartEtcd(etcdConfig); err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
+	}
+	member.client = v3client.New(member.etcd.Server)
+	return member, nil
+}
+
+func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Config, error) {
+	// etcd binds only to IP addresses.
+	peerListenAddress, err := net.ResolveTCPAddr("tcp", config.PeerListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("resolve peer listen address: %w", err)
+	}
+	if peerListenAddress.IP == nil {
+		peerListenAddress.IP = net.IPv4zero
+	}
+	var peers []string
+	for name, address := range config.Peers {
+		peers = append(peers, name+"=https://"+address)
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir = config.Name, filepath.Join(config.DataDirectory, "etcd")
+	c.InitialCluster, c.InitialClusterToken = strings.Join(peers, ","), credentials.GetClusterID()
+	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: peerListenAddress.String()}}
+	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.Peers[config.Name]}}
+	// etcd replicates each member's advertised client URL, which tells the others where the leader's API is.
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: "https", Host: config.AdvertiseAddress}}
+	c.MaxTxnOps, c.MaxRequestBytes = 1<<20, 4*maxBatchBytes
+	c.QuotaBackendBytes = 8 << 30
+	// Only the mirror reads old revisions, and it reloads if it falls behind a compaction.
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	tlsDirectory := filepath.Join(config.DataDirectory, "tls")
+	c.PeerTLSInfo = transport.TLSInfo{
+		TrustedCAFile: filepath.Join(tlsDirectory, "authority.pem"),
+		CertFile:      filepath.Join(tlsDirectory, "certificate.pem"),
+		KeyFile:       filepath.Join(tlsDirectory, "key.pem"),
+		// Both ends require the controller role in place of a host name. Nodes share the authority, and must not pass.
+		ClientCertAuth: true, SkipClientSANVerify: true,
+		ServerName: security.ControllerServerName, AllowedHostnames: []string{security.ControllerServerName},
+	}
+	c.TlsMinVersion = "TLS1.3"
+	return c, credentials.SavePEMFiles(c.PeerTLSInfo.TrustedCAFile, c.PeerTLSInfo.CertFile, c.PeerTLSInfo.KeyFile)
+}
+
+// newLogger forwards etcd's errors. Its warnings are left out because they quote
+// slow requests, and its shutdown because it reports closed listeners as errors.
+func (m *etcdMember) newLogger(logger *slog.Logger) *zap.Logger {
+	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
+	isEnabled := zap.LevelEnablerFunc(func(level zapcore.Level) bool {
+		return level > zapcore.ErrorLevel || level == zapcore.ErrorLevel && !m.isClosing.Load()
+	})
+	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), isEnabled))
+}
+
+func (m *etcdMember) close() {
+	m.isClosing.Store(true)
+	_ = m.client.Close() // An in-process client returns only its context's error.
+	m.etcd.Close()
+}
+
+func (m *etcdMember) waitForFailure(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-m.etcd.Server.StopNotify():
+		return errors.New("etcd stopped")
+	case err := <-m.etcd.Err():
+		return fmt.Errorf("etcd failed: %w", err)
+	}
+}
+
+// checkQuorum returns ErrUnavailable if the member knows of no leader.
+func (m *etcdMember) checkQuorum() error {
+	if m.etcd.Server.Lead() == 0 {
+		return control.NewError(control.ErrUnavailable, "controller is not connected to a majority of the controllers")
+	}
+	return nil
+}
+
+// checkLeader returns ErrUnavailable, with the leader's address if known, unless this member leads.
+func (m *etcdMember) checkLeader() error {
+	server := m.etcd.Server
+	if server.Leader() == server.MemberID() {
+		return nil
+	}
+	refusal := control.NewError(control.ErrUnavailable, "controller is not the leader")
+	if leader := server.Cluster().Member(server.Leader()); leader != nil && len(leader.ClientURLs) > 0 {
+		refusal.Leader = strings.TrimPrefix(leader.ClientURLs[0], "https://")
+	}
+	return refusal
+}

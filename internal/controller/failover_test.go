@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+func TestClusterServesWithAnyOneControllerDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startNodes(10)
+	for index := range c.configs {
+		c.stops[index]()
+		c.waitUntilHealthy()
+		c.createAllocation(fmt.Sprint("project-", index))
+		c.startController(index)
+		c.connectKey(c.secrets.AdminKey, c.addresses[index])
+	}
+	require.Equal(t, 3, c.waitUntilHealthy().Allocations)
+}
+
+func TestClientSkipsUnresponsiveController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	// Like a paused process, this listener completes TCP handshakes and never reads.
+	unresponsive := listenOnLoopback(t).Addr().String()
+	client, err := control.Connect(t.Context(), c.newKeyConfig(c.secrets.AdminKey, unresponsive, c.addresses[0]))
+	require.NoError(t, err)
+	client.Close()
+}
+
+func TestCachesServeWhileAllControllersAreDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	node, gateway, film := c.startNodes(10)[0], c.startGateway("gateway-0"), c.createAllocation("film")
+	key := c.createKey(control.KeyOptions{Grants: map[string]control.Access{"film": control.AccessWrite}})
+	peer := c.newKeyConfig(key).Credentials.Self
+	checkLookups := func() {
+		resolved, err := gateway.ResolveAllocation(t.Context(), "film")
+		require.NoError(t, err)
+		require.Equal(t, film, resolved)
+		require.NotNil(t, gateway.GetGroup(film.ID.Group))
+		require.NoError(t, getError(gateway.GetKey(t.Context(), key.ID)))
+		require.NoError(t, node.AuthorizePeer(t.Context(), peer, film.ID, control.AccessWrite))
+	}
+	checkLookups()
+	c.stopAllControllers()
+	checkLookups()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(gateway.ResolveAllocation(ctx, "uncached")), control.ErrUnavailable)
+	require.ErrorIs(t, getError(gateway.CreateAllocation(ctx, "new")), control.ErrUnavailable)
+
+	c.startAllControllers()
+	require.Equal(t, 1, c.waitUntilHealthy().Allocations)
+	require.Greater(t, c.createAllocation("after-restart").ID.Serial, film.ID.Serial)
+}

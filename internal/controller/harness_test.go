@@ -1,0 +1,228 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// testCluster runs controllers, with real etcd members, on loopback.
+type testCluster struct {
+	t         testing.TB
+	secrets   *security.ControllerSecrets
+	addresses []string
+	configs   []Config
+	stops     []func()
+	admin     *control.Client
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startCluster(t testing.TB, controllerCount int) *testCluster {
+	directory, peers := t.TempDir(), map[string]string{}
+	c := &testCluster{t: t, stops: make([]func(), controllerCount)}
+	var reservations []net.Listener
+	for index := range controllerCount {
+		api, peer, name := listenOnLoopback(t), listenOnLoopback(t), fmt.Sprint("controller-", index)
+		reservations, peers[name], c.addresses = append(reservations, api, peer), peer.Addr().String(), append(c.addresses, api.Addr().String())
+		c.configs = append(c.configs, Config{
+			Name: name, DataDirectory: filepath.Join(directory, name), SecretsPath: filepath.Join(directory, security.ControllerSecretsFileName),
+			ListenAddress: api.Addr().String(), Peers: peers, Logger: discardLogger,
+		})
+	}
+	var err error
+	c.secrets, err = security.InitializeCluster(directory, c.addresses)
+	require.NoError(t, err)
+	for _, listener := range reservations {
+		require.NoError(t, listener.Close())
+	}
+	c.startAllControllers()
+	t.Cleanup(c.stopAllControllers)
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	return c
+}
+
+func (c *testCluster) startController(index int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, c.configs[index]) }()
+	c.stops[index] = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; err != nil {
+			c.t.Errorf("controller %d: %v", index, err)
+		}
+	})
+}
+
+func (c *testCluster) startAllControllers() {
+	for index := range c.configs {
+		c.startController(index)
+	}
+}
+
+func (c *testCluster) stopAllControllers() {
+	var stopping sync.WaitGroup
+	for _, stop := range c.stops {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+}
+
+func (c *testCluster) newKeyConfig(key security.AccessKey, addresses ...string) control.Config {
+	credentials, err := key.NewCredentials(c.secrets.Authority.GetCertificatePEM())
+	require.NoError(c.t, err)
+	return control.Config{Controllers: addresses, Credentials: credentials, Logger: discardLogger}
+}
+
+func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) (client *control.Client) {
+	config := c.newKeyConfig(key, addresses...)
+	waitUntil(c.t, func() bool {
+		client, _ = control.Connect(c.t.Context(), config)
+		return client != nil
+	})
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *testCluster) joinCluster(role security.Role, name, directory string) (control.Config, error) {
+	credentials, err := control.LoadOrJoin(c.t.Context(), control.JoinConfig{
+		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.JoinToken.Encode(), Logger: discardLogger,
+	})
+	return control.Config{Controllers: c.addresses, Credentials: credentials, Logger: discardLogger}, err
+}
+
+func (c *testCluster) startGateway(name string) *control.Client {
+	config, err := c.joinCluster(security.RoleGateway, name, c.t.TempDir())
+	require.NoError(c.t, err)
+	client, err := control.ConnectGateway(c.t.Context(), config, name+".invalid:1")
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *testCluster) createAllocation(name string) control.Allocation {
+	allocation, err := c.admin.CreateAllocation(c.t.Context(), name)
+	require.NoError(c.t, err)
+	return allocation
+}
+
+func (c *testCluster) createKey(options control.KeyOptions) security.AccessKey {
+	key, err := c.admin.CreateKey(c.t.Context(), options)
+	require.NoError(c.t, err)
+	return security.AccessKey{ID: key.ID, Secret: key.Secret}
+}
+
+func (c *testCluster) getStatus() *control.Status {
+	status, err := c.admin.GetStatus(c.t.Context())
+	require.NoError(c.t, err)
+	return status
+}
+
+func (c *testCluster) waitUntilHealthy() *control.Status {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	status, err := c.admin.WaitUntilHealthy(ctx)
+	require.NoError(c.t, err, "last status: %+v", status)
+	return status
+}
+
+// memoryDisk is a control.Disk. A copy of it is a disk image.
+type memoryDisk struct {
+	position uint64
+	record   []byte
+}
+
+func (d *memoryDisk) GetSyncedPosition() uint64     { return d.position }
+func (d *memoryDisk) LoadIncarnationRecord() []byte { return d.record }
+
+func (d *memoryDisk) StoreIncarnationRecord(record []byte) error {
+	d.record = record
+	d.position++
+	return nil
+}
+
+// testNode is the control-plane side of a node. Nothing dials its address.
+type testNode struct {
+	*control.NodeClient
+	name, directory string
+	disk            memoryDisk
+
+	mutex  sync.Mutex
+	report control.GroupReport // for every group
+}
+
+func (c *testCluster) startNodes(count int) []*testNode {
+	var starting errgroup.Group
+	nodes := make([]*testNode, count)
+	for index := range nodes {
+		node := &testNode{name: fmt.Sprint("node-", index), directory: c.t.TempDir()}
+		nodes[index] = node
+		starting.Go(func() error { return c.startNode(c.t.Context(), node) })
+	}
+	require.NoError(c.t, starting.Wait())
+	return nodes
+}
+
+func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
+	config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
+	if err != nil {
+		return err
+	}
+	client, err := control.ConnectNode(ctx, config, control.NodeConfig{Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk})
+	if err != nil {
+		return err
+	}
+	node.NodeClient = client
+	c.t.Cleanup(client.Client.Close)
+	client.StartReporting(func() control.NodeReport { return node.buildReport(client.GetMap()) })
+	return nil
+}
+
+func (n *testNode) buildReport(clusterMap *cluster.Map) (result control.NodeReport) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for group := range maps.Values(clusterMap.Groups) {
+		report := n.report
+		report.Group, report.Epoch = group.ID, group.Epoch
+		result.Groups = append(result.Groups, report)
+	}
+	return result
+}
+
+func (n *testNode) setReport(report control.GroupReport) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.report = report
+}
+
+func (n *testNode) advancePosition() {
+	n.disk.position += 100
+	n.NotifyPosition(n.disk.position)
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "condition is still false at the deadline")
+	}
+}

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+const maxKeyNameLength = 256
+
+func newKeyRecord(accessKey security.AccessKey, options control.KeyOptions) keyRecord {
+	return keyRecord{Key: control.Key{
+		ID: accessKey.ID, Secret: accessKey.Secret, PublicKey: accessKey.DerivePublicKey(),
+		Name: options.Name, Admin: options.Admin, Grants: []control.Grant{}, CreatedAt: getTimestamp(),
+	}}
+}
+
+func removeSecret(key control.Key) control.Key {
+	key.Secret = ""
+	return key
+}
+
+func (c *controller) createKey(ctx context.Context, _ caller, request *control.KeyCreation) (*control.Key, error) {
+	if err := request.Validate(); err != nil {
+		return nil, control.NewError(control.ErrInvalidArgument, "%v", err)
+	}
+	if len(request.Name) > maxKeyNameLength || strings.ContainsFunc(request.Name, unicode.IsControl) {
+		return nil, control.NewError(control.ErrInvalidArgument, "key name %.80q must have at most %d bytes and no control character", request.Name, maxKeyNameLength)
+	}
+	record := newKeyRecord(request.AccessKey, request.KeyOptions)
+	return writeWithReply(ctx, c.writer, func(t *transaction) (_ control.Key, err error) {
+		if existing := t.keys.get(record.ID); existing != nil {
+			if existing.Secret.Equals(record.Secret) {
+				return existing.Key, nil
+			}
+			return control.Key{}, control.NewError(control.ErrAlreadyExists, "access key %s", record.ID)
+		}
+		if record.Grants, err = t.mergeGrants(nil, request.Grants); err != nil {
+			return control.Key{}, err
+		}
+		t.keys.put(record.ID, record)
+		return record.Key, nil
+	})
+}
+
+// mergeGrants applies updates to grants, and drops the grants on deleted allocations.
+func (t *transaction) mergeGrants(grants []control.Grant, updates map[string]control.Access) ([]control.Grant, error) {
+	merged := []control.Grant{}
+	for _, grant := range grants {
+		if allocation := t.allocations.get(grant.Name); allocation != nil && allocation.ID == grant.Allocation && updates[grant.Name] == "" {
+			merged = append(merged, grant)
+		}
+	}
+	for name, access := range updates {
+		switch allocation := t.allocations.get(name); {
+		case access != control.AccessNone && access != control.AccessRead && access != control.AccessWrite:
+			return nil, control.NewError(control.ErrInvalidArgument, "access to %.80q is %.40q, expected none, read or write", name, access)
+		case allocation == nil:
+			// This also holds for a removal, because a mistyped name would leave the intended grant in force.
+			return nil, control.NewError(control.ErrNotFound, "allocation %.80q", name)
+		case access != control.AccessNone:
+			merged = append(merged, control.Grant{Name: name, Allocation: allocation.ID, Access: access})
+		}
+	}
+	if len(merged) > control.MaxGrantCount {
+		return nil, control.NewError(control.ErrInvalidArgument, "key would have %d grants, and the limit is %d", len(merged), control.MaxGrantCount)
+	}
+	slices.SortFunc(merged, func(a, b control.Grant) int { return a.Allocation.Compare(b.Allocation) })
+	return merged, nil
+}
+
+func (c *controller) updateGrants(ctx context.Context, _ caller, request *control.GrantUpdate) (*control.Key, error) {
+	return writeWithReply(ctx, c.writer, func(t *transaction) (_ control.Key, err error) {
+		stored := t.keys.get(request.KeyID)
+		if stored == nil || stored.IsRevoked {
+			return control.Key{}, newKeyNotFoundError(request.KeyID)
+		}
+		updated := *stored
+		if updated.Grants, err = t.mergeGrants(stored.Grants, request.Grants); err != nil {
+			return control.Key{}, err
+		}
+		t.keys.put(updated.ID, updated)
+		return removeSecret(updated.Key), nil
+	})
+}
+
+func (c *controller) revokeKey(ctx context.Context, _ caller, id *string) (*control.Empty, error) {
+	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
+		stored := t.keys.get(*id)
+		if stored == nil {
+			return newKeyNotFoundError(*id)
+		}
+		if stored.Admin && !t.hasOtherAdmin(*id) {
+			return control.NewError(control.ErrInvalidArgument, "access key %s is the last admin key; create another first", *id)
+		}
+		t.keys.put(*id, keyRecord{Key: control.Key{ID: *id, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
+		return nil
+	})
+}
+
+func (t *transaction) hasOtherAdmin(id string) bool {
+	for key := range t.base.scanKeys("") {
+		if key.Admin && key.ID != id && !t.keys.get(key.ID).IsRevoked {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *controller) getKey(_ context.Context, from caller, id *string) (*control.Key, error) {
+	if from.kind == users && *id != from.Name {
+		return nil, control.NewError(control.ErrPermission, "access key %s may read only itself", from.Name)
+	}
+	key := readState(c.mirror, func(s *state) *control.Key { return s.getKey(*id) })
+	if key == nil {
+		return nil, newKeyNotFoundError(*id)
+	}
+	if from.kind == gateways {
+		return key, nil
+	}
+	return new(removeSecret(*key)), nil
+}
+
+func (c *controller) listKeys(_ context.Context, _ caller, query *control.KeyQuery) (*control.Page[control.Key], error) {
+	return readState(c.mirror, func(s *state) *control.Page[control.Key] {
+		publicKeys := func(yield func(control.Key) bool) {
+			s.scanKeys(query.After)(func(key *control.Key) bool { return yield(removeSecret(*key)) })
+		}
+		return collectPage(publicKeys, query.Limit, func(key control.Key) string { return key.ID })
+	}), nil
+}
+
+func newKeyNotFoundError(id string) error {
+	return control.NewError(control.ErrNotFound, "access key %.20q is unknown or revoked", id)
+}

@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+func TestStartupProof(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	node, groupID := nodes[0], c.createAllocation("film").ID.Group
+	expectedEpoch := cluster.Epoch(1)
+	startAndCheck := func(description string, expectedLostState bool) {
+		require.NoError(t, c.startNode(t.Context(), node), description)
+		require.Equal(t, expectedLostState, node.LostState, description)
+		if expectedLostState {
+			expectedEpoch++
+		}
+		group := node.GetGroup(groupID)
+		require.Equal(t, expectedEpoch, group.Epoch, description)
+		for _, member := range group.Members {
+			if node.GetMap().Nodes[member.Node].Name == node.name {
+				require.Equal(t, expectedEpoch, member.JoinEpoch, description)
+			} else {
+				require.Equal(t, cluster.Epoch(1), member.JoinEpoch, description)
+			}
+		}
+	}
+	stopAfterWrite := func() {
+		node.advancePosition()
+		require.NoError(t, node.FlushPosition(t.Context()))
+		node.Close()
+	}
+
+	stopAfterWrite()
+	earlierImage := node.disk
+	startAndCheck("current disk", false)
+
+	runningImage := node.disk
+	stopAfterWrite()
+	node.disk = runningImage
+	startAndCheck("image from the same incarnation", true)
+
+	stopAfterWrite()
+	node.disk = earlierImage
+	node.disk.position += 1000000
+	startAndCheck("image from an earlier incarnation", true)
+
+	stopAfterWrite()
+	node.disk, node.directory = memoryDisk{}, t.TempDir()
+	startAndCheck("empty data directory", true)
+
+	runningImage = node.disk
+	stopAfterWrite()
+	node.disk = runningImage
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, c.startNode(canceled, node), context.Canceled)
+	node.disk.position += 1000000
+	startAndCheck("old image whose position rose in a start without controllers", true)
+
+	stopAfterWrite()
+	ownDisk := node.disk
+	node.disk = nodes[1].disk
+	require.ErrorIs(t, c.startNode(t.Context(), node), control.ErrForeignDisk)
+	node.disk = ownDisk
+	startAndCheck("current disk after lost state", false)
+
+	waitUntil(t, func() bool { return nodes[1].GetGroup(groupID).Epoch == expectedEpoch })
+}
+
+// interruptedDisk fails to store the confirmation, like a node that crashes just after it registered.
+type interruptedDisk struct {
+	*memoryDisk
+	storeCount int
+}
+
+var errInterrupted = errors.New("interrupted")
+
+func (d *interruptedDisk) StoreIncarnationRecord(record []byte) error {
+	if d.storeCount++; d.storeCount > 1 {
+		return errInterrupted
+	}
+	return d.memoryDisk.StoreIncarnationRecord(record)
+}
+
+func TestCrashDuringRegistrationKeepsDiskCurrent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.startNodes(1)[0]
+	node.Close()
+	config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
+	require.NoError(t, err)
+	_, err = control.ConnectNode(t.Context(), config, control.NodeConfig{Address: "node.invalid:1", FailureDomain: "rack", CapacityBytes: 1, Disk: &interruptedDisk{memoryDisk: &node.disk}})
+	require.ErrorIs(t, err, errInterrupted)
+	require.NoError(t, c.startNode(t.Context(), node))
+	require.False(t, node.LostState)
+}
+
+func TestSecondProcessSupersedesTheFirst(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.startNodes(1)[0]
+	require.NoError(t, c.startNode(t.Context(), &testNode{name: first.name, directory: first.directory, disk: first.disk}))
+	<-first.WatchSuperseded()
+}
+
+func TestJoinChecksTokenAndStoredIdentity(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	directory := t.TempDir()
+	first, err := c.joinCluster(security.RoleNode, "node-0", directory)
+	require.NoError(t, err)
+	config := control.JoinConfig{Controllers: c.addresses, DataDirectory: directory, Role: security.RoleNode, Name: "node-0", Logger: discardLogger}
+	loaded, err := control.LoadOrJoin(t.Context(), config)
+	require.NoError(t, err)
+	require.Equal(t, first.Credentials.Self, loaded.Self)
+
+	config.Name = "node-1"
+	require.ErrorContains(t, getError(control.LoadOrJoin(t.Context(), config)), `belongs to node "node-0"`)
+	config.JoinToken = security.JoinToken{ClusterID: c.secrets.JoinToken.ClusterID, Secret: security.GenerateAccessKey().Secret}.Encode()
+	require.ErrorIs(t, getError(control.LoadOrJoin(t.Context(), config)), control.ErrPermission)
+	require.ErrorIs(t, getError(c.joinCluster(security.RoleController, "controller-9", t.TempDir())), control.ErrPermission)
+
+	second, err := c.joinCluster(security.RoleNode, "node-1", directory)
+	require.NoError(t, err)
+	require.NotEqual(t, first.Credentials.Self.ID, second.Credentials.Self.ID)
+}
+
+func TestMapFollowsLiveness(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, gateway := c.startNodes(25), c.startGateway("gateway-0")
+	group := c.createAllocation("film").ID.Group
+	require.Equal(t, 25, c.waitUntilHealthy().NodesUp)
+	for _, node := range nodes {
+		if node.GetGroup(group) != nil {
+			require.Len(t, node.GetMap().Nodes, cluster.MemberCount)
+		} else {
+			require.Len(t, node.GetMap().Nodes, 1)
+		}
+	}
+	require.NoError(t, c.admin.Refresh(t.Context()))
+	clusterMap, replaced := c.admin.WatchMap()
+	require.Equal(t, []cluster.Gateway{{ID: 1, Name: "gateway-0", Address: "gateway-0.invalid:1", Up: true}}, clusterMap.Gateways)
+	gateway.Close()
+	<-replaced
+	waitUntil(t, func() bool { return !c.admin.GetMap().Gateways[0].Up })
+	c.startGateway("gateway-0")
+	waitUntil(t, func() bool { return c.admin.GetMap().Gateways[0].Up })
+}

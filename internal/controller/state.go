@@ -1,0 +1,232 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/google/btree"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// An etcd key is TABLE/KEY, and its value is the record in JSON.
+const (
+	headerKey       = "header"
+	nameTable       = "name" // ROLE/NAME to ID
+	nodeTable       = "node"
+	diskTable       = "disk"
+	gatewayTable    = "gateway"
+	groupTable      = "group"
+	allocationTable = "allocation"
+	keyTable        = "key"
+
+	formatVersion = 1
+	btreeDegree   = 32
+)
+
+// header is written by every transaction, so its revision identifies the whole state.
+type header struct {
+	FormatVersion int               `json:"format_version"`
+	LastNodeID    cluster.NodeID    `json:"last_node_id"`
+	LastGatewayID cluster.GatewayID `json:"last_gateway_id"`
+	LastSerial    uint64            `json:"last_serial"`
+}
+
+type allocationRecord struct {
+	control.Allocation
+	RequestID uint64 `json:"request_id"`
+}
+
+// keyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
+type keyRecord struct {
+	control.Key
+	IsRevoked bool `json:"is_revoked,omitempty"`
+}
+
+// state is the content of etcd at one revision. Its records are immutable.
+type state struct {
+	revision       int64
+	header         header
+	headerRevision int64
+
+	ids      map[string]*uint32
+	nodes    map[cluster.NodeID]*cluster.Node
+	disks    map[cluster.NodeID]*control.DiskPosition
+	gateways map[cluster.GatewayID]*cluster.Gateway
+	groups   map[cluster.GroupID]*cluster.Group
+	// groupsByNode includes the groups in which a node is a former member.
+	groupsByNode       index[cluster.NodeID, cluster.GroupID, *cluster.Group]
+	allocations        *btree.BTreeG[*allocationRecord]
+	allocationsByGroup index[cluster.GroupID, cluster.AllocationID, *allocationRecord]
+	keys               *btree.BTreeG[*keyRecord]
+
+	changes changeLog
+}
+
+// index is a two-level map.
+type index[Outer, Inner comparable, Value any] map[Outer]map[Inner]Value
+
+func (i index[Outer, Inner, Value]) insert(outer Outer, inner Inner, value Value) {
+	if i[outer] == nil {
+		i[outer] = map[Inner]Value{}
+	}
+	i[outer][inner] = value
+}
+
+func newState() *state {
+	return &state{
+		ids: map[string]*uint32{}, nodes: map[cluster.NodeID]*cluster.Node{}, disks: map[cluster.NodeID]*control.DiskPosition{},
+		gateways: map[cluster.GatewayID]*cluster.Gateway{}, groups: map[cluster.GroupID]*cluster.Group{},
+		groupsByNode:       index[cluster.NodeID, cluster.GroupID, *cluster.Group]{},
+		allocations:        btree.NewG(btreeDegree, func(a, b *allocationRecord) bool { return a.Name < b.Name }),
+		allocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *allocationRecord]{},
+		keys:               btree.NewG(btreeDegree, func(a, b *keyRecord) bool { return a.ID < b.ID }),
+	}
+}
+
+func newAllocationPivot(name string) *allocationRecord {
+	return &allocationRecord{Allocation: control.Allocation{Name: name}}
+}
+
+func newKeyPivot(id string) *keyRecord { return &keyRecord{Key: control.Key{ID: id}} }
+
+func (s *state) getAllocation(name string) *allocationRecord {
+	record, _ := s.allocations.Get(newAllocationPivot(name))
+	return record
+}
+
+func (s *state) getAllocationByID(id cluster.AllocationID) *allocationRecord {
+	return s.allocationsByGroup[id.Group][id]
+}
+
+func (s *state) countAllocations(id cluster.GroupID) int { return len(s.allocationsByGroup[id]) }
+
+func (s *state) getKeyRecord(id string) *keyRecord {
+	record, _ := s.keys.Get(newKeyPivot(id))
+	return record
+}
+
+// getKey returns nil for an unknown or revoked key.
+func (s *state) getKey(id string) *control.Key {
+	if record := s.getKeyRecord(id); record != nil && !record.IsRevoked {
+		return &record.Key
+	}
+	return nil
+}
+
+// scanKeys iterates over the keys that are not revoked, and whose ID is above after.
+func (s *state) scanKeys(after string) iter.Seq[*control.Key] {
+	return func(yield func(*control.Key) bool) {
+		s.keys.AscendGreaterOrEqual(newKeyPivot(after), func(record *keyRecord) bool {
+			return record.IsRevoked || record.ID == after || yield(&record.Key)
+		})
+	}
+}
+
+// getPeers returns the node and all that share a group with it.
+func (s *state) getPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
+	peers := map[cluster.NodeID]*cluster.Node{}
+	if self := s.nodes[id]; self != nil {
+		peers[id] = self
+	}
+	for group := range maps.Values(s.groupsByNode[id]) {
+		for _, peer := range group.GetNodes() {
+			peers[peer] = s.nodes[peer]
+		}
+	}
+	return peers
+}
+
+// applyRecord applies one etcd key. An empty value is a deletion, which only allocations have.
+func (s *state) applyRecord(key string, value []byte, revision int64) error {
+	s.revision = max(s.revision, revision)
+	switch table, name, _ := strings.Cut(key, "/"); table {
+	case headerKey:
+		s.headerRevision = revision
+		if err := json.Unmarshal(value, &s.header); err != nil || s.header.FormatVersion == formatVersion {
+			return err
+		}
+		return fmt.Errorf("format version is %d, expected %d", s.header.FormatVersion, formatVersion)
+	case nameTable:
+		return decodeRecord(value, func(id *uint32) { s.ids[name] = id })
+	case nodeTable:
+		return decodeRecord(value, s.applyNode)
+	case diskTable:
+		id, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			return err
+		}
+		return decodeRecord(value, func(disk *control.DiskPosition) { s.disks[cluster.NodeID(id)] = disk })
+	case gatewayTable:
+		return decodeRecord(value, s.applyGateway)
+	case groupTable:
+		return decodeRecord(value, s.applyGroup)
+	case allocationTable:
+		if s.removeAllocation(name); len(value) == 0 {
+			return nil
+		}
+		return decodeRecord(value, s.insertAllocation)
+	case keyTable:
+		return decodeRecord(value, s.applyKey)
+	default:
+		return fmt.Errorf("table %q is unknown", table)
+	}
+}
+
+func decodeRecord[Record any](value []byte, apply func(*Record)) error {
+	record := new(Record)
+	if err := json.Unmarshal(value, record); err != nil {
+		return err
+	}
+	apply(record)
+	return nil
+}
+
+func (s *state) applyNode(node *cluster.Node) {
+	s.nodes[node.ID] = node
+	s.changes.append(change{revision: s.revision, node: node.ID})
+}
+
+func (s *state) applyGateway(gateway *cluster.Gateway) {
+	s.gateways[gateway.ID] = gateway
+	s.changes.append(change{revision: s.revision, gateway: gateway.ID})
+}
+
+func (s *state) applyGroup(group *cluster.Group) {
+	var previousNodes []cluster.NodeID
+	if previous := s.groups[group.ID]; previous != nil {
+		previousNodes = previous.GetNodes()
+	}
+	for _, id := range previousNodes {
+		delete(s.groupsByNode[id], group.ID)
+	}
+	for _, id := range group.GetNodes() {
+		s.groupsByNode.insert(id, group.ID, group)
+	}
+	s.groups[group.ID] = group
+	s.changes.append(change{revision: s.revision, group: group.ID, groupNodes: append(previousNodes, group.GetNodes()...)})
+}
+
+func (s *state) insertAllocation(record *allocationRecord) {
+	s.allocations.ReplaceOrInsert(record)
+	s.allocationsByGroup.insert(record.ID.Group, record.ID, record)
+}
+
+func (s *state) removeAllocation(name string) {
+	if record, isFound := s.allocations.Delete(newAllocationPivot(name)); isFound {
+		delete(s.allocationsByGroup[record.ID.Group], record.ID)
+		s.changes.append(change{revision: s.revision, deletedAllocation: &record.Allocation})
+	}
+}
+
+func (s *state) applyKey(record *keyRecord) {
+	// Clients cache no negative results, so a new key invalidates nothing.
+	if _, isReplaced := s.keys.ReplaceOrInsert(record); isReplaced {
+		s.changes.append(change{revision: s.revision, keyID: record.ID})
+	}
+}

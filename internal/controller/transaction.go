@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/placement"
+)
+
+// transaction is a state with the pending writes of one batch over it.
+type transaction struct {
+	base   *state
+	header header
+	// writes maps etcd keys to values. An empty value is a deletion.
+	writes    map[string]string
+	byteCount int
+	// planner is nil until it is needed, and again after a node changes.
+	planner *placement.Planner
+
+	ids         overlay[string, uint32]
+	nodes       overlay[cluster.NodeID, cluster.Node]
+	disks       overlay[cluster.NodeID, control.DiskPosition]
+	gateways    overlay[cluster.GatewayID, cluster.Gateway]
+	groups      overlay[cluster.GroupID, cluster.Group]
+	allocations overlay[string, allocationRecord]
+	keys        overlay[string, keyRecord]
+}
+
+// overlay is one table of a transaction.
+type overlay[Key comparable, Record any] struct {
+	transaction *transaction
+	table       string
+	getStored   func(Key) *Record
+	pending     map[Key]*Record
+}
+
+func newTransaction(base *state, planner *placement.Planner) *transaction {
+	t := &transaction{base: base, header: base.header, writes: map[string]string{}, planner: planner}
+	t.ids = newOverlay(t, nameTable, newMapGetter(base.ids))
+	t.nodes = newOverlay(t, nodeTable, newMapGetter(base.nodes))
+	t.disks = newOverlay(t, diskTable, newMapGetter(base.disks))
+	t.gateways = newOverlay(t, gatewayTable, newMapGetter(base.gateways))
+	t.groups = newOverlay(t, groupTable, newMapGetter(base.groups))
+	t.allocations = newOverlay(t, allocationTable, base.getAllocation)
+	t.keys = newOverlay(t, keyTable, base.getKeyRecord)
+	return t
+}
+
+func newOverlay[Key comparable, Record any](t *transaction, table string, getStored func(Key) *Record) overlay[Key, Record] {
+	return overlay[Key, Record]{transaction: t, table: table, getStored: getStored, pending: map[Key]*Record{}}
+}
+
+func newMapGetter[Key comparable, Record any](records map[Key]*Record) func(Key) *Record {
+	return func(key Key) *Record { return records[key] }
+}
+
+// get returns nil if the record is absent. The caller must not modify the result.
+func (o *overlay[Key, Record]) get(key Key) *Record {
+	if record, isPending := o.pending[key]; isPending {
+		return record
+	}
+	return o.getStored(key)
+}
+
+func (o *overlay[Key, Record]) put(key Key, record Record) {
+	o.pending[key] = &record
+	o.transaction.addWrite(fmt.Sprintf("%s/%v", o.table, key), encodeRecord(record))
+}
+
+func (o *overlay[Key, Record]) remove(key Key) {
+	o.pending[key] = nil
+	o.transaction.addWrite(fmt.Sprintf("%s/%v", o.table, key), "")
+}
+
+// scan iterates over the pending records, and over those in stored that they do not replace.
+func (o *overlay[Key, Record]) scan(stored map[Key]*Record) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, record := range o.pending {
+			if record != nil && !yield(record) {
+				return
+			}
+		}
+		for key, record := range stored {
+			if _, isPending := o.pending[key]; !isPending && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+func (t *transaction) addWrite(key, value string) {
+	t.writes[key] = value
+	t.byteCount += len(key) + len(value)
+}
+
+func encodeRecord(record any) string {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("encode record of type %T: %v", record, err))
+	}
+	return string(encoded)
+}
+
+func (t *transaction) putNode(node cluster.Node) {
+	if stored := t.nodes.get(node.ID); stored == nil || *stored != node {
+		t.nodes.put(node.ID, node)
+		t.planner = nil
+	}
+}
+
+func (t *transaction) getPlanner() *placement.Planner {
+	if t.planner == nil {
+		var nodes []cluster.Node
+		for node := range t.nodes.scan(t.base.nodes) {
+			nodes = append(nodes, *node)
+		}
+		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+		t.planner = placement.NewPlanner(nodes, slices.Collect(t.groups.scan(t.base.groups)), t.base.countAllocations, random)
+	}
+	return t.planner
+}
