@@ -46,7 +46,7 @@ type checkpointer struct {
 	liveBytes map[segmentID]int64
 }
 
-func (c *checkpointer) loadState(x *index) error {
+func (c *checkpointer) loadState(x *index, segments *segmentSet) error {
 	c.state = checkpointState{firstLogSegment.getStart(), firstLogSegment.getStart()}
 	c.liveBytes = make(map[segmentID]int64)
 	iterator, err := x.db.NewIter(&pebble.IterOptions{UpperBound: firstUserKey})
@@ -60,7 +60,16 @@ func (c *checkpointer) loadState(x *index) error {
 			c.liveBytes[segmentID(binary.BigEndian.Uint32(key[len(liveBytesPrefix):]))] = int64(binary.BigEndian.Uint64(value))
 		}
 	}
-	return iterator.Close()
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	// Pebble reads a damaged manifest as an older one, whose segments may since have been removed.
+	for id := range c.liveBytes {
+		if segments.getSegment(id) == nil {
+			return fmt.Errorf("segment %s has live fragments but is missing", id.getFileName())
+		}
+	}
+	return nil
 }
 
 // Checkpoint syncs all earlier writes and moves them into the index. The store
@@ -105,7 +114,7 @@ func (s *Store) ingestFrozenMemtable() error {
 		return err
 	}
 	changes := s.computeLiveByteChanges(frozen)
-	err := s.retryWhileDiskFull(func() error {
+	err := retryWhileDiskFull(s.waitForSpace, func() error {
 		return s.index.ingestTable(func(add func(key, value []byte)) {
 			c.addStateEntries(changes, add)
 			frozen.tree.Ascend(func(item entry) bool {

@@ -33,7 +33,7 @@ type compactor struct {
 	wakeup chan struct{}
 	// mutex serializes compactions and guards the fields below.
 	mutex sync.Mutex
-	// lastPack is the highest pack ID seen. Reuse could misdirect a read that is in progress.
+	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
 	lastPack segmentID
 	// attempted holds the victims that still exist: they have a live fragment that could not be read.
 	attempted map[segmentID]bool
@@ -132,19 +132,8 @@ func (s *Store) listClosedSegments() (closed []segmentUsage) {
 		if segment.id.isPack() || segment.id < c.state.replayStart.getSegment() {
 			closed = append(closed, segmentUsage{segment, c.liveBytes[segment.id]})
 		}
-		s.compactor.notePack(segment.id)
-	}
-	// The index may refer to a pack whose file is missing.
-	for id := range c.liveBytes {
-		s.compactor.notePack(id)
 	}
 	return closed
-}
-
-func (c *compactor) notePack(id segmentID) {
-	if id.isPack() {
-		c.lastPack = max(c.lastPack, id)
-	}
 }
 
 // removeDeadSegments returns the closed segments that remain.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ type index struct {
 }
 
 func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.Options {
-	filesystem := &backoffFS{FS: x.directory.fs}
+	filesystem := &indexFS{FS: x.directory.fs, directory: x.directory}
 	options := &pebble.Options{
 		FS:                         filesystem,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
@@ -74,13 +75,10 @@ func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.
 // openIndex opens the index, and creates it if isNew. Pebble calls fail, which must not return, if it cannot continue.
 func openIndex(d *directory, isNew bool, logger *slog.Logger, fail func(error)) (*index, error) {
 	x := &index{directory: d}
-	err := d.retryWithReserve(func() (err error) {
-		x.options = x.newPebbleOptions(logger, fail)
-		x.options.ErrorIfNotExists = !isNew
-		x.db, err = pebble.Open(d.getPath(indexDirectoryName), x.options)
-		return err
-	})
-	if err != nil {
+	x.options = x.newPebbleOptions(logger, fail)
+	x.options.ErrorIfNotExists = !isNew
+	var err error
+	if x.db, err = pebble.Open(d.getPath(indexDirectoryName), x.options); err != nil {
 		return nil, classifyReadError(fmt.Errorf("open the index: %w", err))
 	}
 	return x, nil
@@ -123,15 +121,24 @@ func loadEntry(reader pebble.Reader, key []byte) (entry, error) {
 	return item, closer.Close()
 }
 
-// backoffFS delays the creation of a file after a failed compaction, which Pebble retries at once.
-type backoffFS struct {
+// indexFS corrects two behaviors of Pebble.
+type indexFS struct {
 	vfs.FS
+	directory *directory
 	hasFailed atomic.Bool
 }
 
-func (f *backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble retries a failed compaction at once.
 	if f.hasFailed.Swap(false) {
 		time.Sleep(indexRetryDelay)
+	}
+	// Pebble creates the marker that names a new manifest before the manifest's
+	// directory entry is synced. A power cut could keep only the marker.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		if err := f.directory.syncDirectory(f.PathDir(name)); err != nil {
+			return nil, err
+		}
 	}
 	return f.FS.Create(name, category)
 }

@@ -38,11 +38,11 @@ type relocation struct {
 }
 
 func (s *Store) relocateSegments(victims []*segment, getPolicy func() compactionPolicy) error {
-	s.compactor.lastPack = max(s.compactor.lastPack, firstPackSegment).getNext()
+	s.compactor.lastPack = s.compactor.lastPack.getNext()
 	r := &relocation{
 		store:     s,
 		getPolicy: getPolicy,
-		writer:    segmentWriter{segments: s.segments, salt: s.salt, retry: func(write func() error) error { return write() }},
+		writer:    segmentWriter{segments: s.segments, salt: s.salt},
 		frame:     newFrame(s.compactor.lastPack.getStart(), nil),
 		workStart: time.Now(),
 	}

@@ -19,12 +19,7 @@ type logTail struct {
 
 // replayLog applies the frames after the checkpoint to the memtable, and returns the tail of the last segment.
 func (s *Store) replayLog(state checkpointState) (logTail, error) {
-	lastID := state.replayStart.getSegment()
-	for _, segment := range s.segments.listSegments() {
-		if !segment.id.isPack() {
-			lastID = max(lastID, segment.id)
-		}
-	}
+	lastID := s.segments.findLastID(state.replayStart.getSegment())
 	for start := state.replayStart; ; start = start.getSegment().getNext().getStart() {
 		tail, err := s.replaySegment(start)
 		switch {
@@ -98,7 +93,7 @@ func (s *Store) reopenTail(tail logTail) (*segmentWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &segmentWriter{segments: s.segments, segment: tail.segment, file: file, salt: s.salt, retry: s.directory.retryWithReserve}
+	writer := &segmentWriter{segments: s.segments, segment: tail.segment, file: file, salt: s.salt}
 	if tail.end.getOffset() == 0 {
 		// The segment is new, or the previous process may have ended before it synced the creation.
 		err = errors.Join(file.Sync(), s.directory.syncDirectory(s.directory.getPath(segmentDirectoryName)))
@@ -109,7 +104,7 @@ func (s *Store) reopenTail(tail logTail) (*segmentWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	writer.retry = s.retryWhileDiskFull
+	writer.waitForSpace = s.waitForSpace
 	return writer, nil
 }
 

@@ -21,8 +21,8 @@ type segmentWriter struct {
 	segment  *segment
 	file     vfs.File
 	salt     uint64
-	// retry runs a write, and may repeat it while the disk is full.
-	retry func(write func() error) error
+	// waitForSpace, if set, makes writes wait on a full disk instead of failing.
+	waitForSpace func() error
 	// smallFrameBytes counts the bytes since the last bulk frame.
 	smallFrameBytes int64
 	sealBuffer      [frameHeaderSize]byte
@@ -33,7 +33,7 @@ func (w *segmentWriter) createSegment(id segmentID) error {
 	if err := w.closeSegment(); err != nil {
 		return err
 	}
-	return w.retry(func() error {
+	return retryWhileDiskFull(w.waitForSpace, func() error {
 		file, err := w.segments.directory.createSegmentFile(id)
 		if err == nil {
 			w.file, w.segment = file, w.segments.addSegment(id)
@@ -53,13 +53,10 @@ func (w *segmentWriter) closeSegment() error {
 }
 
 func (w *segmentWriter) writeAt(data []byte, offset int64) error {
-	_, err := w.file.WriteAt(data, offset)
-	if isDiskFull(err) {
-		err = w.retry(func() error {
-			_, err := w.file.WriteAt(data, offset)
-			return err
-		})
-	}
+	err := retryWhileDiskFull(w.waitForSpace, func() error {
+		_, err := w.file.WriteAt(data, offset)
+		return err
+	})
 	if err == nil {
 		w.segments.growSegment(w.segment, offset+int64(len(data)))
 	}

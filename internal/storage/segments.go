@@ -121,6 +121,17 @@ func (s *segmentSet) listSegments() []*segment {
 	return segments
 }
 
+// findLastID returns the highest of first and the IDs of the segments of its kind.
+func (s *segmentSet) findLastID(first segmentID) segmentID {
+	last := first
+	for _, segment := range s.listSegments() {
+		if segment.id.isPack() == first.isPack() {
+			last = max(last, segment.id)
+		}
+	}
+	return last
+}
+
 // removeSegment needs no directory sync: a segment that reappears is still dead.
 func (s *segmentSet) removeSegment(target *segment) error {
 	if err := errors.Join(target.closeFile(true), s.directory.fs.Remove(s.directory.getSegmentPath(target.id))); err != nil {

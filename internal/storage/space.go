@@ -27,7 +27,7 @@ const (
 	segmentGrowthDivisor = 16
 
 	spaceSampleInterval = 100 * time.Millisecond
-	diskFullRetryDelay  = 250 * time.Millisecond
+	diskFullRetryDelay  = time.Second
 )
 
 var processStart = time.Now()
@@ -107,32 +107,31 @@ func (s *Store) getSegmentSize() int64 {
 	return min(max(usage.Used/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, usage.Capacity/minSegmentCount)
 }
 
-// retryWhileDiskFull repeats write until the disk has room. Meanwhile reads work, and writes stay unacknowledged.
-func (s *Store) retryWhileDiskFull(write func() error) error {
-	err := s.directory.retryWithReserve(write)
-	if isDiskFull(err) {
-		s.options.Logger.Warn("writes are stalled until the disk has free space", "error", err)
-	}
-	for isDiskFull(err) {
-		if closed := s.sleep(diskFullRetryDelay); closed != nil {
+// retryWhileDiskFull runs write and, unless waitForSpace is nil, repeats it until the disk has room.
+func retryWhileDiskFull(waitForSpace, write func() error) error {
+	for {
+		err := write()
+		if waitForSpace == nil || !isDiskFull(err) {
+			return err
+		}
+		if closed := waitForSpace(); closed != nil {
 			return errors.Join(closed, err)
 		}
-		err = write()
 	}
-	return err
 }
 
-// retryWithReserve runs write and, if the disk is full, runs it again without the reserve file.
-func (d *directory) retryWithReserve(write func() error) error {
-	if err := write(); !isDiskFull(err) {
-		return err
+// waitForSpace frees the reserve file, or else pauses. Meanwhile reads work, and writes stay unacknowledged.
+func (s *Store) waitForSpace() error {
+	if s.directory.releaseReserve() {
+		return nil
 	}
-	d.releaseReserve()
-	return write()
+	s.options.Logger.Warn("writes are stalled until the disk has free space")
+	return s.sleep(diskFullRetryDelay)
 }
 
-func (d *directory) releaseReserve() {
-	_ = d.fs.Remove(d.getPath(reserveFileName)) // it may be absent, and the caller's next write shows the effect
+// releaseReserve reports whether it removed the reserve file.
+func (d *directory) releaseReserve() bool {
+	return d.fs.Remove(d.getPath(reserveFileName)) == nil
 }
 
 // createReserve allocates the reserve file unless it exists.

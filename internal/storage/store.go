@@ -73,6 +73,8 @@ func Open(path string, options Options) (*Store, error) {
 }
 
 func (s *Store) recoverState() (err error) {
+	// Recovery writes a little, also on a full disk. The compactor restores the reserve.
+	s.directory.releaseReserve()
 	var isNew bool
 	if s.salt, isNew, err = s.directory.loadFormat(); err != nil {
 		return err
@@ -83,7 +85,7 @@ func (s *Store) recoverState() (err error) {
 	if s.index, err = openIndex(s.directory, isNew, s.options.Logger, s.fail); err != nil {
 		return err
 	}
-	if err := s.checkpointer.loadState(s.index); err != nil {
+	if err := s.checkpointer.loadState(s.index, s.segments); err != nil {
 		return classifyReadError(err)
 	}
 	tail, err := s.replayLog(s.checkpointer.state)
@@ -127,8 +129,6 @@ func (s *Store) releaseResources() (err error) {
 // fail reports a fatal error and does not return.
 func (s *Store) fail(err error) {
 	s.failOnce.Do(func() {
-		// The marker or the restart may need the space.
-		s.directory.releaseReserve()
 		if errors.Is(err, ErrLostState) {
 			err = errors.Join(err, s.directory.markLost(err))
 		}

@@ -66,9 +66,9 @@ func TestConformance(t *testing.T) {
 	for name, limits := range map[string]limits{"SmallLimits": smallLimits, "DefaultLimits": defaultLimits} {
 		t.Run(name, func(t *testing.T) {
 			kvtest.Run(t, func(t *testing.T) kvtest.Subject {
-				filesystem := vfs.NewCrashableMem()
+				filesystem := newCrashableFS()
 				restart := func() kv.Store {
-					filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{})
+					filesystem = filesystem.cutPower(0, 0)
 					return openTestStore(t, newTestOptions(filesystem, limits))
 				}
 				return kvtest.Subject{Store: restart(), Restart: restart}
