@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -29,10 +30,20 @@ type Codec struct {
 	err      error
 }
 
+// codecs recycles Codecs, which escape to the heap through the call of Value.Code.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func (c *Codec) release() {
+	*c = Codec{}
+	codecs.Put(c)
+}
+
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	c := Codec{buffer: buffer}
-	value.Code(&c)
+	c := codecs.Get().(*Codec)
+	defer c.release()
+	c.buffer = buffer
+	value.Code(c)
 	return c.buffer
 }
 
@@ -43,8 +54,10 @@ func Encode(value Value) []byte {
 
 // Decode fills the zero value from all of data. Decoded byte slices alias data.
 func Decode(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
-	value.Code(&c)
+	c := codecs.Get().(*Codec)
+	defer c.release()
+	c.buffer, c.decoding = data, true
+	value.Code(c)
 	if len(c.buffer) != 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
 	}
