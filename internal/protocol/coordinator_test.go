@@ -194,7 +194,7 @@ func TestFullDisksRefuseDataAndAllowDeletes(t *testing.T) {
 
 func TestStagingOnReplacedMemberDoesNotCount(t *testing.T) {
 	s := newScenario(t)
-	submission, _ := stageBlob(s, firstSeven, "x", "X")
+	submission, _ := stageBlob(s, "x", "X")
 	s.replaceMembers("0")
 	client := s.newClient()
 	write := client.submit(submission)

@@ -102,24 +102,24 @@ func TestMissingIsNotCovered(t *testing.T) {
 	s.requireContent(allMembers, "x", "X")
 }
 
-// stageBlob stores a staged blob on slots, and returns the write that names it.
-func stageBlob(s *scenario, slots, path, content string) (*Submission, cluster.UniqueID) {
+// stageBlob stores a staged blob on the first seven members, and returns the write that names it.
+func stageBlob(s *scenario, path, content string) (*Submission, cluster.UniqueID) {
 	blob := history.Blob{ID: cluster.UniqueID{Origin: s.random.Uint64(), Sequence: 1}, Size: int64(len(content))}
 	fragments := erasure.Encode(blob.ID, 0, []byte(content))
-	for slot := range parseSlots(slots).All() {
+	for slot := range parseSlots(firstSeven).All() {
 		request := &Stage{Epoch: s.group.Epoch, Address: FragmentAddress{Blob: blob.ID, Slot: slot}, Fragment: fragments[slot]}
 		require.Equal(s.t, StatusOK, s.getMember(slot).replica.Stage(request))
 	}
 	submission := makeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
-	submission.Staging = []Staging{{Epoch: s.group.Epoch, SlotSets: []cluster.SlotSet{parseSlots(slots)}}}
+	submission.Staging = []Staging{{Epoch: s.group.Epoch, SlotSets: []cluster.SlotSet{parseSlots(firstSeven)}}}
 	return submission, blob.ID
 }
 
 func TestStagedBlobExpires(t *testing.T) {
 	s := newScenario(t)
 	client := s.newClient()
-	named, namedBlob := stageBlob(s, firstSeven, "named", "N")
-	abandoned, abandonedBlob := stageBlob(s, firstSeven, "abandoned", "A")
+	named, namedBlob := stageBlob(s, "named", "N")
+	abandoned, abandonedBlob := stageBlob(s, "abandoned", "A")
 	client.submit(named)
 	client.submit(makeChange(history.Change{Kind: history.ChangeAbortBlob, Blob: namedBlob}))
 	client.submit(makeChange(history.Change{Kind: history.ChangeAbortBlob, Blob: abandonedBlob}))
@@ -134,7 +134,7 @@ func TestStagedBlobExpires(t *testing.T) {
 func TestStagedBlobCollectedWithBatch(t *testing.T) {
 	s := newScenario(t)
 	first := s.newClient()
-	submission, blob := stageBlob(s, firstSeven, "x", "X")
+	submission, blob := stageBlob(s, "x", "X")
 	write := first.submit(submission)
 	first.prepare(allMembers)
 	first.deliver(KindAccept, "012")

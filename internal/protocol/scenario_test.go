@@ -355,8 +355,8 @@ func (c *testClient) submit(submission *Submission) *testWrite {
 func (c *testClient) put(path, content string) *testWrite { return c.submit(makePut(path, content)) }
 
 // putEmpty writes a batch without inline fragments.
-func (c *testClient) putEmpty(path string) *testWrite {
-	return c.submit(makeChange(history.Change{Kind: history.ChangePut, Path: path}))
+func (c *testClient) putEmpty(path string) {
+	c.submit(makeChange(history.Change{Kind: history.ChangePut, Path: path}))
 }
 
 func (w *testWrite) requireStatus(expected history.Status) {
