@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// AllocationInfo is an entry of the catalog.
+type AllocationInfo struct {
+	Name      string    `json:"name"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+func makeAllocationInfo(entry control.Allocation) AllocationInfo {
+	return AllocationInfo{Name: entry.Name, CreatedAt: entry.CreatedAt}
+}
+
+// CreateAllocation adds an empty allocation, or returns ErrAllocationExists. It needs an admin key.
+func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationInfo, error) {
+	entry, err := c.control.CreateAllocation(ctx, name)
+	if errors.Is(err, control.ErrAlreadyExists) && c.finishInterruptedDeletion(ctx, name) {
+		entry, err = c.control.CreateAllocation(ctx, name)
+	}
+	return makeAllocationInfo(entry), c.Allocation(name).wrapError("create allocation", "", err)
+}
+
+// finishInterruptedDeletion removes a catalog entry whose final batch is committed, and reports whether it did.
+func (c *Client) finishInterruptedDeletion(ctx context.Context, name string) bool {
+	entry, err := c.resolveName(ctx, name)
+	if err != nil {
+		return false
+	}
+	_, err = c.readAllocation(ctx, entry.ID, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	return errors.Is(err, ErrAllocationNotFound) && c.control.DeleteAllocation(ctx, entry) == nil
+}
+
+// StatAllocation returns the catalog entry of name, or ErrAllocationNotFound. It may answer from a cache that follows the controllers.
+func (c *Client) StatAllocation(ctx context.Context, name string) (AllocationInfo, error) {
+	entry, err := c.resolveName(ctx, name)
+	return makeAllocationInfo(entry), c.Allocation(name).wrapError("stat allocation", "", err)
+}
+
+// ListAllocations iterates over the allocations that the key may read, in order of name, and ends after an error.
+func (c *Client) ListAllocations(ctx context.Context) iter.Seq2[AllocationInfo, error] {
+	return func(yield func(AllocationInfo, error) bool) {
+		for entry, err := range c.control.ScanAllocations(ctx, control.AllocationQuery{}) {
+			if !yield(makeAllocationInfo(entry), translateError(err)) {
+				return
+			}
+		}
+	}
+}
+
+// DeleteAllocationOptions are the optional parameters of DeleteAllocation.
+type DeleteAllocationOptions struct {
+	// Force deletes an allocation that has files. Without it, that is ErrAllocationNotEmpty.
+	Force bool
+}
+
+// DeleteAllocation permanently removes an allocation and its history. It needs an admin key.
+// After ErrOutcomeUnknown, repeat the call.
+func (c *Client) DeleteAllocation(ctx context.Context, name string, options DeleteAllocationOptions) error {
+	return c.Allocation(name).wrapError("delete allocation", "", c.deleteAllocation(ctx, name, options))
+}
+
+// deleteAllocation commits the final batch first, so that no client with a cached ID can write after the name is free.
+func (c *Client) deleteAllocation(ctx context.Context, name string, options DeleteAllocationOptions) error {
+	// Nodes accept the final batch from any key that may write, but only an admin could then free the name.
+	if err := c.requireAdmin(ctx); err != nil {
+		return err
+	}
+	c.control.InvalidateAllocation(name)
+	entry, err := c.resolveName(ctx, name)
+	if err != nil {
+		return err
+	}
+	m := mutation{operation: history.Operation{Author: c.credentials.Self.Name}}
+	m.addChange(history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: !options.Force})
+	if _, err := c.commitTo(ctx, entry.ID, &m); err != nil && !errors.Is(err, ErrAllocationNotFound) {
+		return err
+	}
+	if err := c.control.DeleteAllocation(ctx, entry); err != nil {
+		// The text alone is kept, because err would claim that nothing was applied.
+		return fmt.Errorf("%w: the files are deleted, but the name may remain: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return nil
+}
+
+func (c *Client) requireAdmin(ctx context.Context) error {
+	self := c.credentials.Self
+	if self.Role != security.RoleAccessKey {
+		return nil
+	}
+	key, err := c.control.GetKey(ctx, self.Name)
+	if errors.Is(err, control.ErrNotFound) || err == nil && !key.Admin {
+		return fmt.Errorf("%w: access key %s is not an admin key", ErrPermission, self.Name)
+	}
+	return err
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// EmbeddedConfig configures the client of one of Ostraka's own processes. Applications use Config.
+type EmbeddedConfig struct {
+	// Control stays open when the client closes.
+	Control *control.Client
+	// Credentials has the process's cluster certificate. With a gateway's, writes go to each allocation's home gateway.
+	Credentials *security.Credentials
+	// CacheBytes bounds the cache of small files, and 0 turns it off.
+	CacheBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// OpenEmbedded is for Ostraka's own processes. The client has access to every allocation, unless a handle is restricted by WithKey.
+func OpenEmbedded(config EmbeddedConfig) *Client {
+	return newClient(config.Control, config.Credentials, config.CacheBytes, config.Logger)
+}
+
+// ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends.
+func (c *Client) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {
+	server := rpc.NewServer(rpc.ServerConfig{TLS: c.credentials.NewServerConfig(), Accept: c.acceptForwarder, Logger: c.logger})
+	defer server.Close()
+	defer context.AfterFunc(ctx, server.Close)()
+	return server.Serve(listener)
+}
+
+func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState, _ protocol.TrafficClass) (rpc.Handler, error) {
+	peer, err := c.credentials.IdentifyPeer(state)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
+	}
+	return forward.NewHandler(ctx, peer, c.control, c.coordinators)
+}
+
+// WithKey is for Ostraka's gateway. It returns a handle that acts for key, which the caller has authenticated:
+// the history attributes writes to it, and each call checks its grant on the allocation that the name then has.
+func (a *Allocation) WithKey(key *Key) *Allocation {
+	return &Allocation{client: a.client, name: a.name, author: key.ID, key: key}
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/transfer"
+)
+
+// File reads one immutable version of a file, and returns only verified data. ReadAt and
+// WriteRangeTo are safe for concurrent use. Read, Seek, WriteTo and Close share a position, and are not.
+type File struct {
+	ctx        context.Context
+	allocation *Allocation
+	snapshot   snapshot
+	info       FileInfo
+	isClosed   atomic.Bool
+
+	position int64
+	// download is nil, or continues after unread, which starts at position.
+	download *transfer.Download
+	unread   []byte
+}
+
+// GetInfo describes the version that the File reads.
+func (f *File) GetInfo() FileInfo { return f.info }
+
+func (f *File) wrapError(err error) error { return f.allocation.wrapError("read", f.info.Path, err) }
+
+// clipRange returns the part of length that lies within the file.
+func (f *File) clipRange(offset, length int64) (int64, error) {
+	if f.isClosed.Load() {
+		return 0, f.wrapError(fs.ErrClosed)
+	}
+	if offset < 0 || length < 0 {
+		return 0, f.wrapError(makeInvalidError("range has offset %d and length %d", offset, length))
+	}
+	return max(min(length, f.info.Size-offset), 0), nil
+}
+
+func (f *File) startDownload(offset, length int64, mayStopEarly bool) *transfer.Download {
+	extents := history.SliceExtents(f.snapshot.answer.File.Extents, offset, length)
+	return transfer.NewDownload(f.ctx, f.allocation.client.env, f.snapshot.allocation, extents, mayStopEarly)
+}
+
+func (f *File) stopDownload() {
+	if f.download != nil {
+		f.download.Close()
+	}
+	f.download, f.unread = nil, nil
+}
+
+// Read implements io.Reader. Sequential reads fetch ahead.
+func (f *File) Read(buffer []byte) (int, error) {
+	remaining, err := f.clipRange(f.position, f.info.Size)
+	switch {
+	case err != nil || len(buffer) == 0:
+		return 0, err
+	case remaining == 0:
+		return 0, io.EOF
+	case f.snapshot.data != nil:
+		f.unread = f.snapshot.data[f.position:]
+	case len(f.unread) == 0:
+		if f.download == nil {
+			f.download = f.startDownload(f.position, remaining, true)
+		}
+		if f.unread, err = f.download.ReadSegment(); err != nil {
+			f.stopDownload()
+			return 0, f.wrapError(err)
+		}
+	}
+	readCount := copy(buffer, f.unread)
+	f.unread = f.unread[readCount:]
+	f.position += int64(readCount)
+	return readCount, nil
+}
+
+// Seek implements io.Seeker. It performs no I/O.
+func (f *File) Seek(offset int64, whence int) (int64, error) {
+	switch whence {
+	case io.SeekStart:
+	case io.SeekCurrent:
+		offset += f.position
+	case io.SeekEnd:
+		offset += f.info.Size
+	default:
+		return 0, f.wrapError(makeInvalidError("whence is %d", whence))
+	}
+	if _, err := f.clipRange(offset, 0); err != nil {
+		return 0, err
+	}
+	if distance := offset - f.position; distance >= 0 && distance <= int64(len(f.unread)) {
+		f.unread = f.unread[distance:]
+	} else {
+		f.stopDownload()
+	}
+	f.position = offset
+	return offset, nil
+}
+
+// ReadAt implements io.ReaderAt. It fetches only the 256 KiB fragments that cover the range.
+func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
+	output := sliceWriter(buffer)
+	readCount, err := f.WriteRangeTo(&output, offset, int64(len(buffer)))
+	if err == nil && int(readCount) < len(buffer) {
+		err = io.EOF
+	}
+	return int(readCount), err
+}
+
+// sliceWriter is the part of a buffer that is not written yet.
+type sliceWriter []byte
+
+func (w *sliceWriter) Write(data []byte) (int, error) {
+	writtenCount := copy(*w, data)
+	*w = (*w)[writtenCount:]
+	return writtenCount, nil
+}
+
+// WriteTo implements io.WriterTo, which makes io.Copy fetch ahead at once and saves it a copy.
+func (f *File) WriteTo(output io.Writer) (int64, error) {
+	f.stopDownload()
+	writtenCount, err := f.WriteRangeTo(output, f.position, f.info.Size)
+	f.position += writtenCount
+	return writtenCount, err
+}
+
+// WriteRangeTo writes length bytes from offset, or fewer if the file ends first, and fetches
+// nothing beyond them. It returns an error of output unchanged.
+func (f *File) WriteRangeTo(output io.Writer, offset, length int64) (int64, error) {
+	length, err := f.clipRange(offset, length)
+	if length == 0 {
+		return 0, err
+	}
+	if data := f.snapshot.data; data != nil {
+		return writeFully(output, data[offset:offset+length])
+	}
+	download := f.startDownload(offset, length, false)
+	defer download.Close()
+	var totalCount int64
+	for totalCount < length {
+		data, err := download.ReadSegment()
+		if err != nil {
+			return totalCount, f.wrapError(err)
+		}
+		writtenCount, err := writeFully(output, data)
+		if totalCount += writtenCount; err != nil {
+			return totalCount, err
+		}
+	}
+	return totalCount, nil
+}
+
+func writeFully(output io.Writer, data []byte) (int64, error) {
+	writtenCount, err := output.Write(data)
+	if err == nil && writtenCount < len(data) {
+		err = io.ErrShortWrite
+	}
+	return int64(writtenCount), err
+}
+
+// Close abandons the read-ahead. Later reads return fs.ErrClosed.
+func (f *File) Close() error {
+	f.isClosed.Store(true)
+	f.stopDownload()
+	return nil
+}

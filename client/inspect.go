@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// inspectTimeout is the time after which a silent member counts as down.
+const inspectTimeout = 2 * time.Second
+
+// Inspection is each member's own account of an allocation, by slot.
+type Inspection struct {
+	Members []MemberReport `json:"members"`
+}
+
+// MemberReport describes one member's replica.
+type MemberReport struct {
+	Node string `json:"node"`
+	// State is "voting", "joining" or "down".
+	State string `json:"state"`
+	// Version and HistoryHash are those of the committed history.
+	Version          uint64 `json:"version"`
+	HistoryHash      string `json:"history_hash"`
+	TentativeBatches uint64 `json:"tentative_batches"`
+	MissingFragments uint64 `json:"missing_fragments"`
+	// Error says why a member is down.
+	Error string `json:"error,omitempty"`
+}
+
+// Inspect asks each member directly. It changes nothing, and needs no quorum.
+func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
+	inspection, err := a.inspectMembers(ctx)
+	return inspection, a.wrapError("inspect", "", err)
+}
+
+type memberReply struct {
+	slot  int
+	reply protocol.InspectReply
+	err   error
+}
+
+func (a *Allocation) inspectMembers(ctx context.Context) (Inspection, error) {
+	id, err := a.resolveID(ctx, AccessRead)
+	if err != nil {
+		return Inspection{}, err
+	}
+	clusterMap := a.client.control.GetMap()
+	group := clusterMap.Groups[id.Group]
+	if group == nil {
+		return Inspection{}, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
+	}
+	members, replies := make([]MemberReport, cluster.MemberCount), make(chan *memberReply, cluster.MemberCount)
+	for slot, member := range group.Members {
+		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})
+		members[slot] = MemberReport{Node: node.Name, State: "down", Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
+		received := &memberReply{slot: slot}
+		a.client.nodes.Call(member.Node, protocol.ClassForeground, &protocol.Inspect{Allocation: id}, &received.reply, func(err error) {
+			received.err = protocol.GetReplyError(received.reply.Status, err)
+			replies <- received
+		})
+	}
+	if err := collectReports(ctx, members, replies); err != nil {
+		return Inspection{}, err
+	}
+	return Inspection{Members: members}, nil
+}
+
+func collectReports(ctx context.Context, members []MemberReport, replies <-chan *memberReply) error {
+	timeout, deniedCount := time.After(inspectTimeout), 0
+	for range members {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timeout:
+			return nil
+		case received := <-replies:
+			if errors.Is(received.err, protocol.ErrPermission) {
+				if deniedCount++; deniedCount > cluster.MemberCount-cluster.DataCount {
+					return received.err
+				}
+			}
+			members[received.slot] = makeMemberReport(members[received.slot].Node, received)
+		}
+	}
+	return nil
+}
+
+func makeMemberReport(node string, received *memberReply) MemberReport {
+	if received.err != nil {
+		return MemberReport{Node: node, State: "down", Error: received.err.Error()}
+	}
+	reply, state := &received.reply, "joining"
+	if reply.Voting {
+		state = "voting"
+	}
+	return MemberReport{
+		Node: node, State: state, Version: reply.Committed.Version, HistoryHash: reply.Committed.Hash.String(),
+		TentativeBatches: reply.TentativeBatches, MissingFragments: reply.MissingFragments,
+	}
+}

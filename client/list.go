@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// MaxPageSize is the largest page of a listing.
+const MaxPageSize = 1000
+
+// ListOptions selects paths, which are listed in byte order.
+type ListOptions struct {
+	Prefix string
+	// Delimiter groups the paths that contain it after Prefix into one entry for each common prefix.
+	Delimiter string
+	// StartAfter excludes the entries, also common prefixes, that do not sort after it.
+	StartAfter string
+	// PageSize bounds the entries of a page. 0 selects MaxPageSize.
+	PageSize int
+	// WithAttributes fills FileInfo.Attributes.
+	WithAttributes bool
+}
+
+// Entry is a file or a common prefix. Of a prefix, only Path is set, and it ends with the delimiter.
+type Entry struct {
+	FileInfo
+	IsPrefix bool `json:"is_prefix,omitempty"`
+}
+
+// Page is a part of a listing, at one version of the allocation.
+type Page struct {
+	Entries []Entry
+	Version uint64
+	// Next is the StartAfter of the next page, or empty on the last page.
+	Next string
+}
+
+// ListPage returns one page. A page that is not the last may have fewer than PageSize entries, but is never empty.
+func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, error) {
+	if options.PageSize <= 0 {
+		options.PageSize = MaxPageSize
+	}
+	answer, err := a.runQuery(ctx, history.Query{
+		Kind: history.QueryList, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
+		Limit: uint32(min(options.PageSize, MaxPageSize)), WithoutAttributes: !options.WithAttributes,
+	})
+	if err != nil {
+		return Page{}, a.wrapError("list", options.Prefix, err)
+	}
+	page := Page{Version: answer.Version, Entries: make([]Entry, len(answer.Entries))}
+	for index := range answer.Entries {
+		entry := &answer.Entries[index]
+		if entry.IsPrefix {
+			page.Entries[index] = Entry{FileInfo: FileInfo{Path: entry.Path}, IsPrefix: true}
+		} else {
+			page.Entries[index].FileInfo = makeFileInfo(entry.Path, &entry.File)
+		}
+		if answer.Truncated {
+			page.Next = entry.Path
+		}
+	}
+	return page, nil
+}
+
+// List iterates over all pages, and ends after an error. Each page shows the then current
+// version, so a path that exists throughout the iteration appears exactly once.
+func (a *Allocation) List(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for options := options; ; {
+			page, err := a.ListPage(ctx, options)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if options.StartAfter = page.Next; page.Next == "" {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// maxPreallocation keeps the stated size of a file from allocating memory before its data has arrived.
+const maxPreallocation = 1 << 30
+
+// FileInfo describes one version of a file.
+type FileInfo struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Version is the allocation's version that last changed the path.
+	Version uint64 `json:"version"`
+	// ETag has no quotation marks. It is the content's MD5 in hexadecimal, unless it ends with "-N".
+	ETag string `json:"etag"`
+	// ModTime is when the path last changed.
+	ModTime    time.Time         `json:"mod_time"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+func makeFileInfo(path string, file *history.File) FileInfo {
+	info := FileInfo{Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(), ModTime: time.Unix(0, file.Time).UTC()}
+	if len(file.Attributes) > 0 {
+		info.Attributes = make(map[string]string, len(file.Attributes))
+		for _, attribute := range file.Attributes {
+			info.Attributes[attribute.Key] = attribute.Value
+		}
+	}
+	return info
+}
+
+// Stat describes the current version of a file, or returns ErrNotFound.
+func (a *Allocation) Stat(ctx context.Context, path string) (FileInfo, error) {
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path})
+	if err != nil {
+		return FileInfo{}, a.wrapError("stat", path, err)
+	}
+	return makeFileInfo(path, answer.File), nil
+}
+
+// Open returns the current version of a file. Later writes do not change what it reads, as long as the
+// allocation retains that version. A small file arrives in the same round trip. ctx governs all reads of the File.
+func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
+	result, err := a.readSnapshot(ctx, AccessRead, protocol.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path}, WithData: true})
+	if err == nil {
+		err = convertStatus(result.answer.Status)
+	}
+	if err != nil {
+		return nil, a.wrapError("open", path, err)
+	}
+	return &File{ctx: ctx, allocation: a, snapshot: result, info: makeFileInfo(path, result.answer.File)}, nil
+}
+
+// Get returns the whole content of a file. Use Open for one that may not fit in memory.
+func (a *Allocation) Get(ctx context.Context, path string) ([]byte, FileInfo, error) {
+	return a.GetRange(ctx, path, 0, history.MaxFileSize)
+}
+
+// GetRange returns length bytes from offset, or fewer if the file ends first.
+func (a *Allocation) GetRange(ctx context.Context, path string, offset, length int64) ([]byte, FileInfo, error) {
+	file, err := a.Open(ctx, path)
+	if err != nil {
+		return nil, FileInfo{}, err
+	}
+	if length, err = file.clipRange(offset, length); err != nil {
+		return nil, FileInfo{}, err
+	}
+	if data := file.snapshot.data; int64(len(data)) == length && length == file.info.Size && !file.snapshot.isDataShared {
+		return data, file.info, nil
+	}
+	output := bytes.NewBuffer(make([]byte, 0, min(length, maxPreallocation)))
+	if _, err := file.WriteRangeTo(output, offset, length); err != nil {
+		return nil, FileInfo{}, err
+	}
+	return output.Bytes(), file.info, nil
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// Settings are the replicated options of an allocation.
+type Settings struct {
+	// LastWriterWins turns ErrConcurrentWrite off. Conditions still apply.
+	LastWriterWins bool `json:"last_writer_wins"`
+	// QuotaBytes is 0 for no limit.
+	QuotaBytes int64 `json:"quota_bytes"`
+	// Retention is how long overwritten and deleted versions stay readable.
+	Retention time.Duration `json:"retention"`
+}
+
+// SettingsUpdate changes the settings whose fields are not nil.
+type SettingsUpdate struct {
+	LastWriterWins *bool
+	QuotaBytes     *int64
+	Retention      *time.Duration
+}
+
+// Summary is the state of an allocation at one version.
+type Summary struct {
+	Version   uint64   `json:"version"`
+	FileCount int64    `json:"files"`
+	ByteCount int64    `json:"bytes"`
+	Settings  Settings `json:"settings"`
+}
+
+// GetSummary returns the allocation's version, usage and settings.
+func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryState})
+	if err != nil {
+		return Summary{}, a.wrapError("read the state of", "", err)
+	}
+	state := answer.State
+	settings := Settings{LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention()}
+	return Summary{Version: answer.Version, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings}, nil
+}
+
+// GetVersion returns the latest acknowledged version of the allocation, or a newer one.
+func (a *Allocation) GetVersion(ctx context.Context) (uint64, error) {
+	summary, err := a.GetSummary(ctx)
+	return summary.Version, err
+}
+
+// UpdateSettings commits update as a version of the allocation.
+func (a *Allocation) UpdateSettings(ctx context.Context, update SettingsUpdate) error {
+	var m mutation
+	m.addChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate(update)})
+	_, err := a.commitMutation(ctx, &m)
+	return a.wrapError("update the settings of", "", err)
+}

@@ -1,0 +1,78 @@
+package forward
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// checkInterval is how often a waiting write checks its gateway. The first check sends a probe.
+	checkInterval = 16 * time.Millisecond
+	// minSilentChecks further checks without any reply make the gateway suspected: 48 ms in all.
+	minSilentChecks = 2
+	// maxProbeLatency separates overload, which raises the timeout, from a pause, which does not.
+	maxProbeLatency = 500 * time.Millisecond
+	// latencyHalfLife is the rate at which the timeout falls again after an overload.
+	latencyHalfLife = 5 * time.Second
+	// retryProbeInterval paces the probes of a gateway whose connection fails.
+	retryProbeInterval = 100 * time.Millisecond
+)
+
+// liveness tells a hung gateway from a busy one. A slow write proves nothing, because
+// the allocation's nodes may be slow, and a takeover would only add to their load.
+// A gateway is suspected only when it answers nothing, not even a probe, for
+// several times its recent probe latency.
+type liveness struct {
+	replyCount  atomic.Uint64
+	isSuspected atomic.Bool
+
+	mutex       sync.Mutex
+	isProbing   bool
+	probeSentAt time.Duration
+	// peakLatency is the highest recent probe latency, as of peakAt.
+	peakLatency, peakAt time.Duration
+}
+
+func (l *liveness) recordReply() {
+	l.replyCount.Add(1)
+	if l.isSuspected.Load() {
+		l.isSuspected.Store(false)
+	}
+}
+
+// beginProbe reports whether the caller must send a probe, and then call endProbe.
+func (l *liveness) beginProbe(now time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isProbing || l.isSuspected.Load() && now-l.probeSentAt < retryProbeInterval {
+		return false
+	}
+	l.isProbing, l.probeSentAt = true, now
+	return true
+}
+
+func (l *liveness) endProbe(now time.Duration, isAnswered bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isProbing = false
+	if !isAnswered {
+		return
+	}
+	l.recordReply()
+	if latency := now - l.probeSentAt; latency <= maxProbeLatency && latency > l.getPeakLatency(now) {
+		l.peakLatency, l.peakAt = latency, now
+	}
+}
+
+// getPeakLatency requires mutex.
+func (l *liveness) getPeakLatency(now time.Duration) time.Duration {
+	return l.peakLatency >> uint((now-l.peakAt)/latencyHalfLife)
+}
+
+// getSilenceLimit returns the number of consecutive checks after a probe that may pass without a reply.
+func (l *liveness) getSilenceLimit(now time.Duration) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(minSilentChecks, int(3*l.getPeakLatency(now)/checkInterval))
+}

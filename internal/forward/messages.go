@@ -1,0 +1,150 @@
+package forward
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	kindWrite = protocol.KindForwardBase + iota
+	kindProbe
+)
+
+// probe is answered with an empty reply, which is also a probe.
+type probe struct{}
+
+func (*probe) GetKind() protocol.Kind { return kindProbe }
+func (*probe) Code(*codec.Codec)      {}
+
+// writeRequest asks a gateway to coordinate one operation, whose ID and KnownVersion are final.
+type writeRequest struct {
+	Allocation cluster.AllocationID
+	Submission *protocol.Submission
+	// MayRefuseVersion lets the gateway answer errVersionBehind.
+	MayRefuseVersion bool
+}
+
+func (*writeRequest) GetKind() protocol.Kind { return kindWrite }
+
+func (m *writeRequest) Code(c *codec.Codec) {
+	if c.IsDecoding() {
+		m.Submission = &protocol.Submission{KnownVersionFixed: true}
+	}
+	m.Allocation.Code(c)
+	c.Bool(&m.MayRefuseVersion)
+	c.Bool(&m.Submission.BaseVersionFixed)
+	m.Submission.Operation.Code(c)
+	c.ByteSlices(&m.Submission.Payloads)
+	codec.Slice(c, &m.Submission.Staging, (*protocol.Staging).Code)
+}
+
+// validate establishes what the coordinator assumes of a submission.
+func (m *writeRequest) validate() error {
+	operation := &m.Submission.Operation
+	if err := operation.Validate(); err != nil {
+		return err
+	}
+	if operation.ID.IsZero() {
+		return errors.New("operation ID is zero")
+	}
+	blobs, payloads := operation.AppendInlineBlobs(nil), m.Submission.Payloads
+	if !slices.EqualFunc(blobs, payloads, func(blob history.Blob, payload []byte) bool { return blob.Size == int64(len(payload)) }) {
+		return fmt.Errorf("%d payloads do not match the count and sizes of %d inline blobs", len(payloads), len(blobs))
+	}
+	if byteCount := countPayloadBytes(m.Submission); byteCount > MaxPayloadBytes {
+		return fmt.Errorf("payloads have %d bytes, above the limit of %d", byteCount, MaxPayloadBytes)
+	}
+	return nil
+}
+
+// MaxPayloadBytes limits the inline content of one operation.
+const MaxPayloadBytes = 8 << 20
+
+func countPayloadBytes(submission *protocol.Submission) (byteCount int) {
+	for _, payload := range submission.Payloads {
+		byteCount += len(payload)
+	}
+	return byteCount
+}
+
+// errVersionBehind refuses a write, before any member sees it, because its KnownVersion may be stale.
+var errVersionBehind = errors.New("known version is far behind")
+
+// wireErrors lists the errors of a writeReply by code, starting at 1. Codes never change.
+// The first match counts, and the last element stands for any other error.
+var wireErrors = []error{
+	errVersionBehind,
+	protocol.ErrOutcomeUnknown,
+	protocol.ErrStagingLost,
+	protocol.ErrPermission,
+	protocol.ErrNoSpace,
+	protocol.ErrOverloaded,
+	protocol.ErrUnavailable,
+}
+
+// remoteError is a gateway's error, with its text and class.
+type remoteError struct {
+	text  string
+	class error
+}
+
+func (e *remoteError) Error() string { return e.text }
+func (e *remoteError) Unwrap() error { return e.class }
+
+// attempt is the outcome of giving an operation to one coordinator.
+type attempt struct {
+	result history.Result
+	err    error
+	// hasUnresolvedCopy means that members may hold a copy of the operation that result does not describe.
+	hasUnresolvedCopy bool
+}
+
+func makeAttempt(submission *protocol.Submission, result history.Result, err error) attempt {
+	if err != nil {
+		return attempt{err: err, hasUnresolvedCopy: submission.MayBeApplied()}
+	}
+	return attempt{result: result, hasUnresolvedCopy: result.Status == history.StatusStale}
+}
+
+// writeReply answers writeRequest.
+type writeReply struct {
+	attempt
+	// knownVersion is the highest version that the gateway knows to be decided.
+	knownVersion uint64
+}
+
+func (r *writeReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.knownVersion)
+	c.Bool(&r.hasUnresolvedCopy)
+	code := getErrorCode(r.err)
+	codec.Uint(c, &code)
+	switch {
+	case code == 0:
+		r.result.Code(c)
+	case !c.IsDecoding():
+		text := r.err.Error()
+		c.String(&text)
+	case int(code) > len(wireErrors):
+		c.Fail("unknown error code %d", code)
+	default:
+		decoded := &remoteError{class: wireErrors[code-1]}
+		c.String(&decoded.text)
+		r.err = decoded
+	}
+}
+
+func getErrorCode(err error) uint8 {
+	if err == nil {
+		return 0
+	}
+	if index := slices.IndexFunc(wireErrors, func(class error) bool { return errors.Is(err, class) }); index >= 0 {
+		return uint8(index + 1)
+	}
+	return uint8(len(wireErrors))
+}

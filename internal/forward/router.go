@@ -1,0 +1,184 @@
+// Package forward chooses the coordinator of each write: this process, or the
+// allocation's home gateway. Ballots make any choice safe; the affinity to one
+// gateway lets concurrent writes share batches instead of preempting each other.
+//
+// It is the one layer that repeats a write. An operation's ID and KnownVersion
+// do not change while members may hold a copy, so it applies at most once.
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	// preemptionLimit allows one lost ballot, which only shows that someone else wrote last.
+	preemptionLimit = 2
+	// handoverPeriod is how long a client forwards after the last sign of other writers.
+	handoverPeriod = 10 * time.Second
+	// fallbackPeriod is the time within which a gateway's "unavailable" leads to a local attempt,
+	// because that gateway alone may be cut off. It admits a coordinator's early refusal, but not its timeout.
+	fallbackPeriod = 1500 * time.Millisecond
+	maxRepeatCount = 8
+)
+
+// GatewayCaller is the part of rpc.Pool[cluster.GatewayID] that a Router uses.
+type GatewayCaller interface {
+	Call(gateway cluster.GatewayID, class protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error))
+}
+
+// RouterConfig configures a Router.
+type RouterConfig struct {
+	Environment  *protocol.Environment
+	Coordinators *coordinators.Table
+	Gateways     GatewayCaller
+	GetMap       func() *cluster.Map
+	// Self is the ID of this gateway, which always forwards. If it is 0, the process forwards only under contention.
+	Self cluster.GatewayID
+}
+
+// Router commits writes. It is safe for concurrent use.
+type Router struct {
+	config   RouterConfig
+	liveness sync.Map // cluster.GatewayID to *liveness
+}
+
+// NewRouter returns a router, which needs no cleanup.
+func NewRouter(config RouterConfig) *Router { return &Router{config: config} }
+
+func (r *Router) getElapsed() time.Duration { return r.config.Environment.Clock.GetElapsed() }
+
+// Write is one operation with its data.
+type Write struct {
+	Allocation cluster.AllocationID
+	// Submission has a valid operation. The router sets its ID, KnownVersion and PreemptionLimit.
+	Submission protocol.Submission
+	// Restage makes the staged blobs durable on the current members. It is required if Submission.Staging is set.
+	Restage func(context.Context) ([]protocol.Staging, error)
+}
+
+// routedWrite is the state of a Write across its attempts.
+type routedWrite struct {
+	Write
+	router *Router
+	entry  *coordinators.Entry
+	// hasUnresolvedCopy means that members may hold, or may yet receive, a copy whose result is unknown.
+	hasUnresolvedCopy bool
+}
+
+// Commit returns the operation's decided result, whose status is neither StatusStale nor
+// StatusBatchFull. After any error but protocol.ErrOutcomeUnknown, the operation was not applied and never will be.
+func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
+	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
+	w.assignID()
+	for range maxRepeatCount {
+		result, err := w.routeWrite(ctx)
+		switch {
+		case errors.Is(err, protocol.ErrStagingLost):
+			if w.Submission.Staging, err = w.Restage(ctx); err != nil {
+				return history.Result{}, w.qualifyError(ctx, err)
+			}
+		case err != nil:
+			return history.Result{}, w.qualifyError(ctx, err)
+		case result.Status == history.StatusStale && w.hasUnresolvedCopy:
+			return history.Result{}, w.qualifyError(ctx, errors.New("members no longer have the result of an earlier attempt"))
+		case result.Status == history.StatusStale, result.Status == history.StatusBatchFull:
+			w.assignID()
+		case result.Status == history.StatusDeleted && w.hasUnresolvedCopy:
+			// The caller would repeat the write on a new allocation of the same name.
+			return history.Result{}, w.qualifyError(ctx, errors.New("the allocation was deleted after an earlier attempt"))
+		default:
+			return result, nil
+		}
+	}
+	return history.Result{}, w.qualifyError(ctx, fmt.Errorf("%w: write was refused %d times", protocol.ErrUnavailable, maxRepeatCount))
+}
+
+// assignID makes the write a new operation. No copy with an earlier ID may be able to apply.
+func (w *routedWrite) assignID() {
+	s := &w.Submission
+	*s = protocol.Submission{Operation: s.Operation, Payloads: s.Payloads, Staging: s.Staging, BaseVersionFixed: s.BaseVersionFixed}
+	s.Operation.ID = w.router.config.Environment.IDs.NewID()
+	w.hasUnresolvedCopy = false
+}
+
+// qualifyError returns cause only if the write can never be applied.
+func (w *routedWrite) qualifyError(ctx context.Context, cause error) error {
+	switch {
+	case !w.hasUnresolvedCopy, errors.Is(cause, protocol.ErrOutcomeUnknown):
+		return cause
+	case errors.Is(cause, ctx.Err()):
+		return fmt.Errorf("%w: %w", protocol.ErrOutcomeUnknown, ctx.Err())
+	default:
+		// The text alone is kept, because cause would claim that the write was not applied.
+		return fmt.Errorf("%w: %s", protocol.ErrOutcomeUnknown, cause.Error())
+	}
+}
+
+// routeWrite tries coordinators until one of them answers.
+func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return history.Result{}, err
+	}
+	config := &w.router.config
+	startedAt := w.router.getElapsed()
+	if config.Self == 0 && int64(startedAt) >= w.entry.ForwardUntil.Load() {
+		if result, err := w.coordinateLocally(ctx, preemptionLimit); !errors.Is(err, protocol.ErrContended) {
+			return result, err
+		}
+		w.extendHandover()
+	}
+	for gateway := range rankGateways(config.GetMap().Gateways, config.Self, w.Allocation) {
+		if gateway == config.Self {
+			break
+		}
+		if !w.router.isResponsive(gateway) {
+			continue
+		}
+		knownVersion := w.entry.GetKnownVersion()
+		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway))
+		if errors.Is(err, errBypassed) {
+			continue
+		}
+		if isUnreachable(err) && w.router.getElapsed()-startedAt < fallbackPeriod {
+			break
+		}
+		if config.Self == 0 && result.Version > knownVersion+1 {
+			w.extendHandover()
+		}
+		return result, err
+	}
+	return w.coordinateLocally(ctx, 0)
+}
+
+// isUnreachable excludes overload, which a takeover would make worse.
+func isUnreachable(err error) bool {
+	return errors.Is(err, protocol.ErrUnavailable) && !errors.Is(err, protocol.ErrOverloaded)
+}
+
+func (w *routedWrite) extendHandover() {
+	w.entry.ForwardUntil.Store(int64(w.router.getElapsed() + handoverPeriod))
+}
+
+func (w *routedWrite) coordinateLocally(ctx context.Context, preemptionLimit int) (history.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return history.Result{}, err
+	}
+	w.Submission.KnownVersionFixed, w.Submission.PreemptionLimit = w.hasUnresolvedCopy, preemptionLimit
+	result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
+	return w.recordAttempt(makeAttempt(&w.Submission, result, err))
+}
+
+func (w *routedWrite) recordAttempt(ended attempt) (history.Result, error) {
+	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
+	return ended.result, ended.err
+}

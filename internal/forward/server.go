@@ -1,0 +1,103 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// Authorizer is the part of control.Client that checks keys and grants.
+type Authorizer interface {
+	GetKey(ctx context.Context, keyID string) (*control.Key, error)
+	HasCachedGrant(peer security.Peer, allocation cluster.AllocationID, access control.Access) bool
+	AuthorizePeer(ctx context.Context, peer security.Peer, allocation cluster.AllocationID, access control.Access) error
+}
+
+// connection serves one peer. It coordinates each write itself, so gateways with different maps form no loop.
+type connection struct {
+	ctx          context.Context
+	peer         security.Peer
+	authorizer   Authorizer
+	coordinators *coordinators.Table
+}
+
+// NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
+func NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer, table *coordinators.Table) (rpc.Handler, error) {
+	if peer.Role == security.RoleAccessKey {
+		key, err := authorizer.GetKey(ctx, peer.Name)
+		if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
+			return nil, fmt.Errorf("%w: access key is unknown or revoked", protocol.ErrPermission)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return (&connection{ctx: ctx, peer: peer, authorizer: authorizer, coordinators: table}).handleRequest, nil
+}
+
+func (c *connection) handleRequest(kind protocol.Kind, payload []byte, responder rpc.Responder) {
+	switch kind {
+	case kindProbe:
+		responder.Reply(&probe{})
+	case kindWrite:
+		c.handleWrite(payload, responder)
+	default:
+		responder.Fail(fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind))
+	}
+}
+
+func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
+	request, err := decodeWrite(payload)
+	if err != nil {
+		responder.Fail(err)
+		return
+	}
+	if c.peer.Role == security.RoleAccessKey {
+		request.Submission.Operation.Author = c.peer.Name
+	}
+	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, control.AccessWrite) {
+		c.submitWrite(request, responder)
+		return
+	}
+	go func() {
+		switch err := c.authorizer.AuthorizePeer(c.ctx, c.peer, request.Allocation, control.AccessWrite); {
+		case err == nil:
+			c.submitWrite(request, responder)
+		case errors.Is(err, control.ErrPermission):
+			responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrPermission}})
+		default:
+			responder.Reply(&writeReply{attempt: attempt{err: err}})
+		}
+	}()
+}
+
+func decodeWrite(payload []byte) (*writeRequest, error) {
+	request := new(writeRequest)
+	if err := codec.Decode(payload, request); err != nil {
+		return nil, err
+	}
+	if err := request.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	return request, nil
+}
+
+func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder) {
+	entry, submission := c.coordinators.GetEntry(request.Allocation), request.Submission
+	if version := entry.GetKnownVersion(); request.MayRefuseVersion && history.MayBeStale(submission.Operation.KnownVersion, version) {
+		responder.Reply(&writeReply{attempt: attempt{err: errVersionBehind}, knownVersion: version})
+		return
+	}
+	entry.Submit(submission, func(result history.Result, err error) {
+		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), knownVersion: entry.GetKnownVersion()})
+	})
+}

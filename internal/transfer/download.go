@@ -1,0 +1,150 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
+type Download struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	env        *protocol.Environment
+	allocation cluster.AllocationID
+	// unrequested has the bytes that no segment covers yet.
+	unrequested []history.Extent
+	inFlight    []*segment
+	// current holds the buffer that ReadSegment returned last.
+	current *segment
+	window  int
+}
+
+// segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
+type segment struct {
+	blob       history.Blob
+	stripe     uint32
+	start, end int // within the stripe
+
+	isFetched chan struct{}
+	buffer    *[]byte
+	data      []byte
+	err       error
+}
+
+// NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
+func NewDownload(ctx context.Context, env *protocol.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool) *Download {
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: maxWindow}
+	if mayStopEarly {
+		d.window = 1
+	}
+	d.ctx, d.cancel = context.WithCancel(ctx)
+	return d
+}
+
+// ReadSegment returns the next verified bytes, which are valid until the next call or Close, or io.EOF. An error is final.
+func (d *Download) ReadSegment() ([]byte, error) {
+	d.releaseCurrent()
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 {
+		next := d.takeSegment()
+		d.inFlight = append(d.inFlight, next)
+		go d.fetchSegment(next)
+	}
+	d.window = min(2*d.window, maxWindow)
+	if len(d.inFlight) == 0 {
+		return nil, io.EOF
+	}
+	oldest := d.inFlight[0]
+	if <-oldest.isFetched; oldest.err != nil {
+		return nil, oldest.err
+	}
+	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
+	return oldest.data, nil
+}
+
+// Close abandons the read-ahead.
+func (d *Download) Close() {
+	d.cancel()
+	d.releaseCurrent()
+}
+
+func (d *Download) releaseCurrent() {
+	if d.current != nil {
+		stripeBuffers.releaseBuffer(d.current.buffer)
+		d.current = nil
+	}
+}
+
+func (d *Download) takeSegment() *segment {
+	extent := &d.unrequested[0]
+	start := extent.Offset % erasure.StripeSize
+	length := min(extent.Length, erasure.StripeSize-start)
+	taken := &segment{
+		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
+		start: int(start), end: int(start + length), isFetched: make(chan struct{}),
+	}
+	extent.Offset += length
+	if extent.Length -= length; extent.Length == 0 {
+		d.unrequested = d.unrequested[1:]
+	}
+	return taken
+}
+
+func (d *Download) fetchSegment(s *segment) {
+	defer close(s.isFetched)
+	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
+	shardSize := erasure.GetShardSize(stripeSize)
+	request := protocol.StripeRequest{Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: protocol.ClassBulk}
+	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
+		request.Needed.Add(cluster.Slot(slot))
+	}
+	if request.Needed.Count() == cluster.DataCount {
+		request.Needed = 0
+	}
+	fragments, err := fetchFragments(d.ctx, d.env, request)
+	if s.err = err; err != nil {
+		return
+	}
+	s.buffer = stripeBuffers.acquireBuffer()
+	if !copyShards(*s.buffer, fragments, request.Needed, stripeSize) {
+		if _, err := erasure.Decode((*s.buffer)[:0], fragments, stripeSize); err != nil {
+			s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", protocol.ErrUnavailable, s.stripe, s.blob.ID, err)
+		}
+	}
+	s.data = (*s.buffer)[s.start:s.end]
+}
+
+// copyShards copies the data shards of slots to their offsets in stripe, and reports whether that was possible.
+func copyShards(stripe []byte, fragments *erasure.Fragments, slots cluster.SlotSet, stripeSize int) bool {
+	for slot := range slots.All() {
+		if len(fragments[slot]) != erasure.GetFragmentSize(stripeSize) {
+			return false
+		}
+		copy(stripe[int(slot)*erasure.GetShardSize(stripeSize):], erasure.GetShard(fragments[slot]))
+	}
+	return slots != 0
+}
+
+// fetchFragments is protocol.FetchStripe until ctx ends.
+func fetchFragments(ctx context.Context, env *protocol.Environment, request protocol.StripeRequest) (*erasure.Fragments, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var fragments *erasure.Fragments
+	done := make(chan error, 1)
+	protocol.FetchStripe(env, request, func(fetched *erasure.Fragments, err error) {
+		fragments = fetched
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return fragments, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

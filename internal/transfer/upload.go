@@ -1,0 +1,136 @@
+package transfer
+
+import (
+	"context"
+	"crypto/md5"
+	"io"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// uploadStripe is one stripe in the pipeline.
+type uploadStripe struct {
+	index  uint32
+	buffer *[]byte
+	data   []byte
+	// receipt is valid once isStaged is closed, unless the upload has failed.
+	receipt  *stripeReceipt
+	isStaged chan struct{}
+	// isEncoded is closed when the encoder no longer reads data.
+	isEncoded chan struct{}
+}
+
+// upload is a pipeline: the caller reads, one goroutine for each stripe encodes and sends, and one hashes in order.
+type upload struct {
+	blob    *StagedBlob
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+	// inFlight has the stripes without a receipt in blob, oldest first.
+	inFlight []*uploadStripe
+	unhashed chan *uploadStripe
+}
+
+// Upload stages body until io.EOF, and returns when each stripe is durable on a write quorum.
+// Any other error of body, including io.ErrUnexpectedEOF, fails the upload.
+// The ETag is the content's MD5 if computeMD5 is set. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
+func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool) (history.ETag, error) {
+	b.uploader.uploadCount.Add(1)
+	defer b.uploader.uploadCount.Add(-1)
+	u := &upload{blob: b, unhashed: make(chan *uploadStripe, 2)}
+	u.ctx, u.cancel = context.WithCancelCause(ctx)
+	defer u.cancel(nil)
+
+	var etag history.ETag
+	u.workers.Go(func() { etag = u.hashStripes(computeMD5) })
+	if err := u.readStripes(body); err != nil {
+		u.cancel(err)
+	}
+	close(u.unhashed)
+	u.collectReceipts(0)
+	u.workers.Wait()
+	return etag, context.Cause(u.ctx)
+}
+
+func (u *upload) readStripes(body io.Reader) error {
+	for index := uint32(0); u.ctx.Err() == nil; index++ {
+		buffer := stripeBuffers.acquireBuffer()
+		length, isLast, err := FillBuffer(body, *buffer)
+		if err != nil || length == 0 {
+			stripeBuffers.releaseBuffer(buffer)
+			return err
+		}
+		u.blob.Size += int64(length)
+		u.collectReceipts(u.blob.uploader.getWindow() - 1)
+		stripe := &uploadStripe{index: index, buffer: buffer, data: (*buffer)[:length], isStaged: make(chan struct{}), isEncoded: make(chan struct{})}
+		u.inFlight = append(u.inFlight, stripe)
+		u.workers.Go(func() { u.sendStripe(stripe) })
+		u.unhashed <- stripe
+		if isLast {
+			break
+		}
+	}
+	return nil
+}
+
+// collectReceipts waits until at most inFlightLimit stripes are in flight.
+func (u *upload) collectReceipts(inFlightLimit int) {
+	for ; len(u.inFlight) > inFlightLimit; u.inFlight = u.inFlight[1:] {
+		<-u.inFlight[0].isStaged
+		u.blob.receipts = append(u.blob.receipts, u.inFlight[0].receipt)
+		u.inFlight[0] = nil
+	}
+}
+
+func (u *upload) sendStripe(stripe *uploadStripe) {
+	defer close(stripe.isStaged)
+	buffer := fragmentBuffers.acquireBuffer()
+	defer fragmentBuffers.releaseBuffer(buffer)
+	fragments := erasure.EncodeInto(*buffer, u.blob.ID, stripe.index, stripe.data)
+	close(stripe.isEncoded)
+	err := context.Cause(u.ctx)
+	if err == nil {
+		stripe.receipt, err = u.blob.stageStripe(u.ctx, stripe.index, &fragments)
+	}
+	if err != nil {
+		u.cancel(err)
+	}
+}
+
+// hashStripes also releases each stripe's buffer.
+func (u *upload) hashStripes(computeMD5 bool) history.ETag {
+	digest := md5.New()
+	for stripe := range u.unhashed {
+		if computeMD5 {
+			digest.Write(stripe.data)
+		} else {
+			checksum := xxh3.Hash128(stripe.data).Bytes()
+			digest.Write(checksum[:])
+		}
+		<-stripe.isEncoded
+		stripeBuffers.releaseBuffer(stripe.buffer)
+	}
+	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
+	if !computeMD5 {
+		etag.PartCount = 1
+	}
+	return etag
+}
+
+// FillBuffer reads until buffer is full or reader returns io.EOF. Unlike io.ReadFull, it tells a
+// regular end from a reader's own io.ErrUnexpectedEOF, and keeps an error that arrives with the last bytes.
+func FillBuffer(reader io.Reader, buffer []byte) (length int, isEOF bool, err error) {
+	for length < len(buffer) && err == nil {
+		var readCount int
+		readCount, err = reader.Read(buffer[length:])
+		length += readCount
+	}
+	if err == io.EOF { //nolint:errorlint // Only io.EOF itself is a regular end; a wrapped one reports a truncation.
+		return length, true, nil
+	}
+	return length, false, err
+}
