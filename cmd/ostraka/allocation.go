@@ -1,0 +1,139 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// The values of --conflict-mode.
+const (
+	conflictModeStrict         = "strict"
+	conflictModeLastWriterWins = "last-writer-wins"
+)
+
+func newAllocationCommand() *cobra.Command {
+	return newParentCommand("allocation", "Manage allocations (S3 buckets)",
+		&cobra.Command{Use: "create NAME", Short: "Create an allocation", Args: cobra.ExactArgs(1), RunE: createAllocation},
+		&cobra.Command{Use: "list", Short: "List the allocations that the key may use", Args: cobra.NoArgs, RunE: listAllocations},
+		&cobra.Command{Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1), RunE: inspectAllocation},
+		newAllocationDeleteCommand(),
+		newAllocationSetCommand(),
+	)
+}
+
+func createAllocation(command *cobra.Command, arguments []string) error {
+	return useClient(command, func(connection *client.Client) error {
+		info, err := connection.CreateAllocation(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, info, func(output io.Writer) { fmt.Fprintf(output, "created allocation %s\n", escapeText(info.Name)) })
+	})
+}
+
+func listAllocations(command *cobra.Command, _ []string) error {
+	return useClient(command, func(connection *client.Client) error {
+		return printSequence(command, connection.ListAllocations(command.Context()), func(output io.Writer, info client.AllocationInfo) {
+			fmt.Fprintf(output, "%s  %s\n", formatTime(info.CreatedAt), escapeText(info.Name))
+		})
+	})
+}
+
+func inspectAllocation(command *cobra.Command, arguments []string) error {
+	return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
+		inspection, err := allocation.Inspect(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, inspection, func(output io.Writer) {
+			fmt.Fprintln(output, "SLOT\tNODE\tSTATE\tVERSION\tHISTORY HASH\tTENTATIVE BATCHES\tMISSING FRAGMENTS")
+			for slot, member := range inspection.Members {
+				fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%d\t%d\n", slot, escapeText(member.Node), member.State,
+					member.Version, abbreviateHash(member.HistoryHash), member.TentativeBatches, member.MissingFragments)
+			}
+		})
+	})
+}
+
+func newAllocationDeleteCommand() *cobra.Command {
+	var options client.DeleteAllocationOptions
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete an allocation and its history",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				name := arguments[0]
+				if err := connection.DeleteAllocation(command.Context(), name, options); err != nil {
+					return err
+				}
+				return printResult(command, map[string]string{"name": name}, func(output io.Writer) {
+					fmt.Fprintf(output, "deleted allocation %s\n", escapeText(name))
+				})
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.Force, "force", false, "delete the allocation even if it has files")
+	return command
+}
+
+func newAllocationSetCommand() *cobra.Command {
+	var conflictMode string
+	var quota int64
+	var retention time.Duration
+	command := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Change the settings of an allocation",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var update client.SettingsUpdate
+			if command.Flags().Changed("conflict-mode") {
+				if conflictMode != conflictModeStrict && conflictMode != conflictModeLastWriterWins {
+					return newUsageError("--conflict-mode %q is neither %s nor %s", conflictMode, conflictModeStrict, conflictModeLastWriterWins)
+				}
+				update.LastWriterWins = new(conflictMode == conflictModeLastWriterWins)
+			}
+			if command.Flags().Changed("quota") {
+				update.QuotaBytes = &quota
+			}
+			if command.Flags().Changed("retention") {
+				update.Retention = &retention
+			}
+			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
+				if err := allocation.UpdateSettings(command.Context(), update); err != nil {
+					return err
+				}
+				return printAllocationSummary(command, allocation)
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&conflictMode, "conflict-mode", "", "`mode` for overlapping writes to one path: strict (one gets a conflict error) or last-writer-wins")
+	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
+	flags.DurationVar(&retention, "retention", 0, "how long earlier versions are kept")
+	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention")
+	return command
+}
+
+func printAllocationSummary(command *cobra.Command, allocation *client.Allocation) error {
+	summary, err := allocation.GetSummary(command.Context())
+	if err != nil {
+		return err
+	}
+	conflictMode, quota := conflictModeStrict, "none"
+	if summary.Settings.LastWriterWins {
+		conflictMode = conflictModeLastWriterWins
+	}
+	if summary.Settings.QuotaBytes > 0 {
+		quota = (*byteSize)(&summary.Settings.QuotaBytes).String()
+	}
+	return printResult(command, summary, func(output io.Writer) {
+		fmt.Fprintf(output, "allocation:\t%s\nversion:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
+			escapeText(allocation.GetName()), summary.Version, summary.FileCount, summary.ByteCount, conflictMode, quota, summary.Settings.Retention)
+	})
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// The exit codes. Scripts depend on their values.
+const (
+	exitSuccess = iota
+	exitFailure
+	exitUsage
+	exitConflict
+	exitUnavailable
+	exitOutcomeUnknown
+	exitNotFound
+)
+
+// usageError marks a mistake in the command line.
+type usageError struct{ error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+// errorClasses is searched in order. An unknown outcome comes first, because
+// every other code tells a script that the write was not applied.
+var errorClasses = []struct {
+	target   error
+	exitCode int
+	advice   string
+}{
+	{client.ErrOutcomeUnknown, exitOutcomeUnknown, "The write may have been applied. Check with 'ostraka stat' or 'ostraka log' before you repeat it."},
+	{client.ErrConditionFailed, exitConflict, "The write was not applied. 'ostraka stat' shows the file's current version."},
+	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
+	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files."},
+	{client.ErrConflict, exitConflict, ""},
+	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
+	{client.ErrAllocationNotFound, exitNotFound, "'ostraka allocation list' shows the allocations, and 'ostraka allocation create NAME' creates one."},
+	{client.ErrNotFound, exitNotFound, ""},
+	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
+	{client.ErrQuotaExceeded, exitFailure, "Delete files, or raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
+	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
+	{client.ErrInvalid, exitUsage, ""},
+}
+
+// classifyError returns the exit code for err, and what the user can do next.
+func classifyError(command *cobra.Command, err error) (exitCode int, advice string) {
+	if errors.As(err, new(usageError)) {
+		return exitUsage, fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+	}
+	for _, class := range errorClasses {
+		if errors.Is(err, class.target) {
+			return class.exitCode, class.advice
+		}
+	}
+	return exitFailure, ""
+}
+
+// reportError prints err to standard error and returns its exit code.
+func reportError(command *cobra.Command, err error) int {
+	exitCode, advice := classifyError(command, err)
+	command.PrintErrln("ostraka: " + escapeLines(err.Error()))
+	if advice != "" {
+		command.PrintErrln(advice)
+	}
+	return exitCode
+}

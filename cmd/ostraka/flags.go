@@ -1,0 +1,70 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentAnnotation = "environment"
+
+// bindEnvironment makes flag default to its OSTRAKA_* variable: --data-dir to OSTRAKA_DATA_DIR.
+func bindEnvironment(flag *pflag.Flag) {
+	variable := "OSTRAKA_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+	if flag.Annotations == nil {
+		flag.Annotations = map[string][]string{}
+	}
+	flag.Annotations[environmentAnnotation] = []string{variable}
+	flag.Usage += " [$" + variable + "]"
+}
+
+// applyEnvironment sets the bound flags that the command line omits.
+func applyEnvironment(command *cobra.Command) (err error) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		for _, variable := range flag.Annotations[environmentAnnotation] {
+			value := os.Getenv(variable)
+			if value == "" || flag.Changed {
+				continue
+			}
+			if setErr := command.Flags().Set(flag.Name, value); setErr != nil {
+				err = fmt.Errorf("%s: %w", variable, setErr)
+			}
+		}
+	})
+	return err
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err) // The command does not define the flag.
+		}
+	}
+}
+
+// byteSize is a flag value such as 4096, 64KiB or 10GB.
+type byteSize int64
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return errors.New("expected a size such as 4096, 64KiB or 10GB")
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+func (*byteSize) Type() string { return "size" }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	config := gateway.Config{CacheBytes: client.DefaultCacheBytes}
+	command := &cobra.Command{Use: "gateway", Short: "Run an S3 gateway"}
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "`name` of the gateway, unique in the cluster")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the gateway's certificate")
+	flags.StringVar(&config.ListenAddress, "listen", "", "`address` of the S3 endpoint, as HOST:PORT")
+	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "", "`address` to bind for writes that other gateways and Go clients forward")
+	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cache of decoded files; 0 turns it off")
+	requireFlags(command, "name", "data-dir", "listen", "forward-listen")
+	addJoinFlags(command, &config.Controllers, &config.JoinToken)
+	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
+		config.Logger = logger
+		return gateway.Run(ctx, config)
+	})
+}

@@ -1,0 +1,92 @@
+// Command ostraka is the command-line client of an Ostraka cluster, and each of its servers.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	os.Exit(execute(newRootCommand(), os.Args[1:]))
+}
+
+// execute runs the command that arguments select, and returns the exit code.
+func execute(root *cobra.Command, arguments []string) int {
+	// Cobra does not classify its errors, but all of them arise before the command runs.
+	isParsed := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := validateFlags(command)
+		isParsed = err == nil
+		return err
+	}
+	root.SetArgs(arguments)
+	command, err := root.ExecuteC()
+	if err == nil {
+		return exitSuccess
+	}
+	if !isParsed {
+		err = usageError{err}
+	}
+	return reportError(command, err)
+}
+
+func validateFlags(command *cobra.Command) error {
+	if err := applyEnvironment(command); err != nil {
+		return err
+	}
+	if err := command.ValidateRequiredFlags(); err != nil {
+		return err
+	}
+	return command.ValidateFlagGroups()
+}
+
+func newRootCommand() *cobra.Command {
+	root := newParentCommand("ostraka", "An erasure-coded file store")
+	root.Long = `Ostraka is an erasure-coded file store. A remote path is ALLOCATION/PATH.
+
+Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
+4 unavailable (certainly not applied), 5 outcome unknown, 6 not found.`
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().String(configFlag, "", "client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
+	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
+
+	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newMoveCommand(), newLogCommand())
+	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(), newBenchCommand())
+	addCommandGroup(root, "Servers", newDevCommand(), newClusterCommand(), newControllerCommand(), newNodeCommand(), newGatewayCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands. An unknown subcommand is a usage error.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// cancelOnSignal returns a context that SIGINT, SIGTERM or a closed terminal cancels, for a command that must clean up.
+// A second signal ends the process at once.
+func cancelOnSignal(parent context.Context) (context.Context, context.CancelFunc) {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // Handling it would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(parent, signals...)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}

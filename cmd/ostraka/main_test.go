@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// runInProcess runs root without a configured cluster, and returns the exit code and standard error.
+func runInProcess(t *testing.T, root *cobra.Command, arguments ...string) (int, string) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv(configVariable, "")
+	var stderr strings.Builder
+	root.SetOut(io.Discard)
+	root.SetErr(&stderr)
+	return execute(root, arguments), stderr.String()
+}
+
+func TestUsageErrorsExitWithCode2(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"frobnicate":                  "unknown command",
+		"dev sideways":                "unknown command",
+		"ls --colour":                 "unknown flag",
+		"put only-one":                "accepts 2 arg(s)",
+		"put - /absolute":             "ALLOCATION/PATH",
+		"put - s3://film/a":           "ALLOCATION/PATH",
+		"put . film/a":                "use -r",
+		"put - film/a --if-version 0": "--if-absent",
+		"put - film/a --if-version 1 --if-absent": "if-absent",
+		"get -r film -":                             "needs a directory",
+		"allocation set film":                       "at least one",
+		"allocation set film --quota lots":          "such as",
+		"allocation set film --conflict-mode loose": "last-writer-wins",
+		"dev up --nodes 9":                          "below 10",
+		"dev up --port-base 65530":                  "65535",
+		"node --name a":                             "required flag",
+		"bench --concurrency 0":                     "concurrency",
+		"bench --pprof-listen :6060":                "loopback",
+	} {
+		exitCode, stderr := runInProcess(t, newRootCommand(), strings.Fields(commandLine)...)
+		require.Equal(t, exitUsage, exitCode, "%s: %s", commandLine, stderr)
+		require.Contains(t, stderr, expected, commandLine)
+	}
+}
+
+func TestMissingConfigurationSaysWhatToDo(t *testing.T) {
+	exitCode, stderr := runInProcess(t, newRootCommand(), "status")
+	require.Equal(t, exitFailure, exitCode)
+	require.Contains(t, stderr, "ostraka dev up")
+}
+
+func TestExitCodeOfEachErrorClass(t *testing.T) {
+	for err, expected := range map[error]int{
+		errors.New("other"): 1, client.ErrPermission: 1, client.ErrNoSpace: 1, client.ErrConditionFailed: 3, client.ErrConcurrentWrite: 3,
+		client.ErrUnavailable: 4, client.ErrOutcomeUnknown: 5, client.ErrNotFound: 6, client.ErrAllocationNotFound: 6,
+		errors.Join(client.ErrUnavailable, client.ErrOutcomeUnknown): 5,
+	} {
+		exitCode, _ := classifyError(newRootCommand(), fmt.Errorf("wrapped: %w", err))
+		require.Equal(t, expected, exitCode, err)
+	}
+}
+
+func TestServerFlagsOverrideTheEnvironment(t *testing.T) {
+	var name, dataDirectory string
+	server := &cobra.Command{Use: "server"}
+	server.Flags().StringVar(&name, "name", "", "")
+	server.Flags().StringVar(&dataDirectory, "data-dir", "", "")
+	requireFlags(server, "name", "data-dir")
+	root := newParentCommand("ostraka", "", finishServerCommand(server, func(context.Context, *slog.Logger) error { return nil }))
+	t.Setenv("OSTRAKA_NAME", "from the environment")
+	t.Setenv("OSTRAKA_DATA_DIR", "/data")
+
+	exitCode, stderr := runInProcess(t, root, "server", "--name", "from the flag")
+	require.Equal(t, exitSuccess, exitCode, stderr)
+	require.Equal(t, []string{"from the flag", "/data"}, []string{name, dataDirectory})
+
+	t.Setenv("OSTRAKA_LOG_LEVEL", "loud")
+	exitCode, stderr = runInProcess(t, root, "server")
+	require.Equal(t, exitUsage, exitCode)
+	require.Contains(t, stderr, "OSTRAKA_LOG_LEVEL")
+}
+
+func TestEscapedTextIsInertAndValidJSON(t *testing.T) {
+	const name = "é 日本\x1b[2J\n\t\u009b\u202e\x7f"
+	require.Equal(t, `é 日本\u001b[2J\u000a\u0009\u009b\u202e\u007f`, escapeText(name))
+
+	encoded, err := json.Marshal(name)
+	require.NoError(t, err)
+	var decoded string
+	require.NoError(t, json.Unmarshal([]byte(escapeText(string(encoded))), &decoded))
+	require.Equal(t, name, decoded)
+}
+
+func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "file")
+	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	writeThenReturn := func(err error) func(io.Writer) error {
+		return func(output io.Writer) error {
+			_, writeErr := io.WriteString(output, "next")
+			return errors.Join(writeErr, err)
+		}
+	}
+	requireOnlyFile := func(expected string) {
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), info.Mode())
+	}
+
+	require.ErrorIs(t, replaceFileIn(directory, "file", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	require.ErrorIs(t, replaceFileIn(directory, "new", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	requireOnlyFile("previous")
+	require.NoError(t, replaceFileIn(directory, "file", writeThenReturn(nil)))
+	requireOnlyFile("next")
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+)
+
+const jsonFlag = "json"
+
+func isJSONRequested(command *cobra.Command) bool {
+	isRequested, _ := command.Flags().GetBool(jsonFlag) // The root command defines the flag.
+	return isRequested
+}
+
+// printResult prints value as JSON if --json is set, and otherwise calls writeText, aligning its tab-separated columns.
+func printResult(command *cobra.Command, value any, writeText func(io.Writer)) error {
+	if isJSONRequested(command) {
+		encoded, err := json.MarshalIndent(value, "", "  ")
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), escapeLines(string(encoded)))
+		return err
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	writeText(table)
+	return table.Flush()
+}
+
+// printSequence streams items in constant memory: as a JSON array if --json is set, and otherwise through writeText.
+// After an error the array stays open, so that no parser takes it for the complete result.
+func printSequence[T any](command *cobra.Command, items iter.Seq2[T, error], writeText func(io.Writer, T)) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	var err error
+	if isJSONRequested(command) {
+		err = writeJSONArray(output, items)
+	} else {
+		for item, itemErr := range items {
+			if err = itemErr; err != nil {
+				break
+			}
+			writeText(output, item)
+		}
+	}
+	if flushErr := output.Flush(); err == nil {
+		return flushErr
+	}
+	return err
+}
+
+func writeJSONArray[T any](output io.Writer, items iter.Seq2[T, error]) error {
+	separator, terminator := "[\n", "[]\n"
+	for item, err := range items {
+		if err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(item)
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(output, separator, "  ", escapeText(string(encoded)))
+		separator, terminator = ",\n", "\n]\n"
+	}
+	_, err := io.WriteString(output, terminator)
+	return err
+}
+
+// escapeText replaces each character that a terminal would interpret with \uXXXX, which is also valid inside a JSON string.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.In(character, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
+}
+
+// escapeLines is escapeText for text whose line breaks are the program's own.
+func escapeLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for index, line := range lines {
+		lines[index] = escapeText(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func formatTime(instant time.Time) string { return instant.Local().Format(time.DateTime) }
+
+// abbreviateHash keeps enough of a history hash to compare it by eye.
+func abbreviateHash(hash string) string { return hash[:min(len(hash), 12)] }

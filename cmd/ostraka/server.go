@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// finishServerCommand makes command run serve until a signal arrives. It adds
+// the flags that all servers share, and binds every flag to the environment.
+func finishServerCommand(command *cobra.Command, serve func(context.Context, *slog.Logger) error) *cobra.Command {
+	var logLevel slog.Level
+	var profilerAddress string
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "`level` of the log on standard error: debug, info, warn or error")
+	addProfilerFlag(command.Flags(), &profilerAddress)
+	command.Flags().VisitAll(bindEnvironment)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		slog.SetDefault(logger)
+		ctx, stop := cancelOnSignal(command.Context())
+		defer stop()
+		if err := startProfiler(profilerAddress, logger); err != nil {
+			return err
+		}
+		return serve(ctx, logger)
+	}
+	return command
+}
+
+func addProfilerFlag(flags *pflag.FlagSet, address *string) {
+	flags.StringVar(address, "pprof-listen", "", "loopback `address` on which to serve /debug/pprof, such as 127.0.0.1:0 (the log names the port)")
+}
+
+// startProfiler serves net/http/pprof until the process exits, unless address is empty.
+// Only loopback is allowed, because the profiler has no authentication.
+func startProfiler(address string, logger *slog.Logger) error {
+	if address == "" {
+		return nil
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || !resolved.IP.IsLoopback() {
+		return newUsageError("--pprof-listen %q is not a loopback address with a port, such as 127.0.0.1:6060", address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return fmt.Errorf("--pprof-listen: %w", err)
+	}
+	// The cmdline handler is left out, because the command line may hold the join token.
+	handler := http.NewServeMux()
+	handler.HandleFunc("/debug/pprof/", pprof.Index)
+	handler.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	handler.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	logger.Info("serving pprof", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+	go func() { logger.Error("pprof server stopped", "error", server.Serve(listener)) }()
+	return nil
+}
+
+// addJoinFlags adds the flags with which a node or a gateway finds its cluster and authenticates to it.
+func addJoinFlags(command *cobra.Command, controllers *[]string, joinToken *string) {
+	var tokenFile string
+	flags := command.Flags()
+	flags.StringSliceVar(controllers, "controllers", nil, "comma-separated `addresses` of the controllers")
+	flags.StringVar(&tokenFile, "join-token-file", "", "`file` with the join token that 'ostraka cluster init' wrote")
+	flags.StringVar(joinToken, "join-token", "", "the join `token` itself; other users can see a command line, so prefer the variable")
+	requireFlags(command, "controllers")
+	command.MarkFlagsOneRequired("join-token-file", "join-token")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if tokenFile == "" {
+			return nil
+		}
+		content, err := os.ReadFile(tokenFile)
+		*joinToken = strings.TrimSpace(string(content))
+		return err
+	}
+}

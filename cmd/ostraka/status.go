@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+const healthPollInterval = 200 * time.Millisecond
+
+func newStatusCommand() *cobra.Command {
+	var mustBeHealthy bool
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the cluster, from new reports of all nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			command.SetContext(ctx)
+			fetch := fetchStatus
+			if mustBeHealthy {
+				fetch = waitUntilHealthy
+			}
+			status, err := fetch(command)
+			if status == nil {
+				return err
+			}
+			return errors.Join(err, printResult(command, status, func(output io.Writer) { writeStatus(output, status) }))
+		},
+	}
+	command.Flags().BoolVar(&mustBeHealthy, "wait-healthy", false, "wait until every node is up and every file has all its fragments")
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "fail after this time")
+	return command
+}
+
+func fetchStatus(command *cobra.Command) (status *client.Status, err error) {
+	err = useClient(command, func(connection *client.Client) error {
+		status, err = connection.GetStatus(command.Context())
+		return err
+	})
+	return status, err
+}
+
+// waitUntilHealthy also waits for controllers that are down. At the timeout, it returns the last status, if any, with an error.
+func waitUntilHealthy(command *cobra.Command) (last *client.Status, _ error) {
+	ctx := command.Context()
+	for {
+		status, err := fetchStatus(command)
+		switch {
+		case err == nil && status.Health == client.HealthHealthy:
+			return status, nil
+		case err == nil:
+			last = status
+		case ctx.Err() == nil && !errors.Is(err, client.ErrUnavailable):
+			return nil, err
+		}
+		select {
+		case <-time.After(healthPollInterval):
+		case <-ctx.Done():
+			if last == nil {
+				return nil, err
+			}
+			return last, fmt.Errorf("the cluster is still %s after --timeout %s", last.Health, command.Flag("timeout").Value)
+		}
+	}
+}
+
+func writeStatus(output io.Writer, status *client.Status) {
+	fmt.Fprintf(output, "health:\t%s\n", status.Health)
+	for _, cause := range status.Causes {
+		fmt.Fprintf(output, "cause:\t%s\n", escapeText(cause))
+	}
+	fmt.Fprintf(output, "nodes:\t%d of %d up\n", status.NodesUp, status.NodesTotal)
+	if len(status.DownNodes) > 0 {
+		fmt.Fprintf(output, "down:\t%s\n", escapeText(strings.Join(status.DownNodes, " ")))
+	}
+	fmt.Fprintf(output, "gateways:\t%d of %d up\n", status.GatewaysUp, status.GatewaysTotal)
+	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
+	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
+	fmt.Fprintf(output, "space:\t%s of %s used\n", humanize.IBytes(uint64(status.UsedBytes)), humanize.IBytes(uint64(status.CapacityBytes)))
+	fmt.Fprintf(output, "failure domains:\tone holds up to %d of an allocation's 10 members\n", status.MaxMembersPerDomain)
+}
