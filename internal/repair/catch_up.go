@@ -113,31 +113,31 @@ func (c *catchUp) fetchHistory(after uint64) {
 	if c.isUrgent {
 		class = protocol.ClassForeground
 	}
-	reply := &protocol.FetchHistoryReply{}
-	c.repairer.callPeer(c.peers[0].Node, class, &protocol.FetchHistory{Allocation: c.allocation, After: after}, reply, func(err error) {
-		if err != nil || reply.Status != protocol.StatusOK {
-			c.skipPeer(true)
-			return
-		}
-		c.hasAnswer = true
+	peer, reply := c.peers[0].Node, &protocol.FetchHistoryReply{}
+	proceed := c.repairer.addTimeout(class, func(err error) {
+		c.hasAnswer = c.hasAnswer || err == nil
 		switch {
-		case len(reply.Batches) > 0:
-			c.copyBatches(reply)
-		case reply.Pruned:
+		case err == nil && len(reply.Batches) > 0:
+			c.advance(reply.Committed)
+		case err == nil && reply.Pruned:
 			c.fetchSnapshot(&FetchSnapshot{Allocation: c.allocation})
 		default:
-			c.skipPeer(false)
+			c.skipPeer(err != nil)
 		}
+	})
+	c.repairer.Environment.Transport.Call(peer, class, &protocol.FetchHistory{Allocation: c.allocation, After: after}, reply, func(err error) {
+		// A late reply is copied too, or a large batch could never cross a slow network.
+		if err = protocol.GetReplyError(reply.Status, err); err == nil && len(reply.Batches) > 0 {
+			err = c.repairer.copyBatches(c.allocation, peer, reply.Batches)
+		}
+		proceed(err)
 	})
 }
 
-func (c *catchUp) copyBatches(reply *protocol.FetchHistoryReply) {
-	var err error
-	c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) { err = replica.CopyCommitted(reply.Batches) })
+func (r *Repairer) copyBatches(allocation cluster.AllocationID, peer cluster.NodeID, batches [][]byte) (err error) {
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { err = replica.CopyCommitted(batches) })
 	if err != nil {
-		c.repairer.Logger.Error("cannot copy committed history", "peer", c.peers[0].Node, "error", err)
-		c.skipPeer(true)
-		return
+		r.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
 	}
-	c.advance(reply.Committed)
+	return err
 }

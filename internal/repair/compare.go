@@ -53,7 +53,7 @@ func (r *Repairer) compareWithRandomPeer() {
 	peer := r.listPeers(groups[r.Environment.Random()%uint64(len(groups))])[0].Node
 	for _, group := range groups {
 		if _, isShared := group.FindSlot(peer); isShared {
-			r.compareWithPeer(group.ID, peer, 0, func(bool) {})
+			r.compareWithPeer(group.ID, peer, 0, func(error) {})
 		}
 	}
 }
@@ -74,25 +74,25 @@ func (r *Repairer) runComparison(id cluster.GroupID, done func(outcome)) {
 		}
 	})
 	for _, peer := range peers {
-		r.compareWithPeer(id, peer.Node, 0, round.finishCall)
+		r.compareWithPeer(id, peer.Node, 0, r.addTimeout(protocol.ClassRepair, round.finishCall))
 	}
 }
 
 // compareWithPeer schedules a catch-up for each allocation in which peer is ahead.
 // It does not repeat while the digests differ, because those of a busy group always do.
-func (r *Repairer) compareWithPeer(id cluster.GroupID, peer cluster.NodeID, firstBucket uint16, done func(succeeded bool)) {
+func (r *Repairer) compareWithPeer(id cluster.GroupID, peer cluster.NodeID, firstBucket uint16, done func(error)) {
 	request := &Compare{Group: id, FirstBucket: firstBucket, Digests: r.inventory.getGroup(id).getDigests()}
 	reply := &CompareReply{}
-	r.callPeer(peer, protocol.ClassRepair, request, reply, func(err error) {
-		if err != nil || reply.Status != protocol.StatusOK || reply.NextBucket <= firstBucket {
-			done(false)
+	r.Environment.Transport.Call(peer, protocol.ClassRepair, request, reply, func(err error) {
+		if err = protocol.GetReplyError(reply.Status, err); err != nil {
+			done(err)
 			return
 		}
 		r.catchUpTo(reply.Versions)
 		if reply.NextBucket < bucketCount {
 			r.compareWithPeer(id, peer, reply.NextBucket, done)
 		} else {
-			done(true)
+			done(nil)
 		}
 	})
 }

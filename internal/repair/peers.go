@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -52,25 +51,25 @@ func (r *Repairer) sortByHealth(peers []cluster.SlotHolder) []cluster.SlotHolder
 	return peers
 }
 
-// callPeer is Transport.Call with a short timeout, so that a hung peer costs
-// little. After an error, the caller must not read reply.
-func (r *Repairer) callPeer(node cluster.NodeID, class protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+// addTimeout returns a function that passes its error to done, unless the class's timeout
+// has already called done. A hung peer thus costs little, and the caller can still use a late reply.
+func (r *Repairer) addTimeout(class protocol.TrafficClass, done func(error)) func(error) {
 	timeout := backgroundPeerTimeout
 	if class == protocol.ClassForeground {
 		timeout = foregroundPeerTimeout
 	}
-	var finished atomic.Bool
+	var isFinished atomic.Bool
 	timer := r.Environment.Clock.AfterFunc(timeout, func() {
-		if !finished.Swap(true) {
+		if !isFinished.Swap(true) {
 			done(errPeerTimeout)
 		}
 	})
-	r.Environment.Transport.Call(node, class, request, reply, func(err error) {
-		if !finished.Swap(true) {
+	return func(err error) {
+		if !isFinished.Swap(true) {
 			timer.Stop()
 			done(err)
 		}
-	})
+	}
 }
 
 // round waits for a number of concurrent calls.
@@ -85,8 +84,8 @@ func newRound(callCount int, done func(successCount int)) *round {
 	return r
 }
 
-func (r *round) finishCall(succeeded bool) {
-	if succeeded {
+func (r *round) finishCall(err error) {
+	if err == nil {
 		r.successCount.Add(1)
 	}
 	if r.pendingCount.Add(-1) == 0 {

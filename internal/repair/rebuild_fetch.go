@@ -103,17 +103,16 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob, Stripe: stripe.index, Slot: source.Slot}
 	}
 	reply := &protocol.FetchFragmentsReply{}
-	call := f.repairer.callPeer
-	if f.isRetry {
-		call = f.repairer.Environment.Transport.Call
-	}
-	call(source.Node, protocol.ClassRepair, request, reply, func(err error) {
-		succeeded := err == nil && len(reply.Fragments) == len(stripes)
-		if succeeded {
+	done := func(err error) {
+		if err == nil && len(reply.Fragments) == len(stripes) {
 			f.addFragments(source.Slot, stripes, reply.Fragments)
 		}
-		round.finishCall(succeeded)
-	})
+		round.finishCall(err)
+	}
+	if !f.isRetry {
+		done = f.repairer.addTimeout(protocol.ClassRepair, done)
+	}
+	f.repairer.Environment.Transport.Call(source.Node, protocol.ClassRepair, request, reply, done)
 }
 
 func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe, fragments [][]byte) {
