@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/sigv4"
+)
+
+// maxClockSkew is S3's limit on the difference between a request's timestamp and the server's clock.
+const maxClockSkew = 15 * time.Minute
+
+// identity is the result of authentication, with what is needed to verify the body.
+type identity struct {
+	accessKey   *control.Key
+	signingKey  *sigv4.Key
+	signature   sigv4.Signature
+	timestamp   string
+	payloadHash string
+}
+
+func (h *handler) authenticate(r *request) error {
+	authorization, err := parseAuthorization(r)
+	if err != nil {
+		return err
+	}
+	if r.timestamp, err = parseTimestamp(r, authorization.Scope); err != nil {
+		return err
+	}
+	if r.payloadHash = r.getHeader("X-Amz-Content-Sha256"); r.payloadHash == "" {
+		return newBadRequest("InvalidRequest", "header x-amz-content-sha256 is required")
+	}
+	headers, err := appendSignedHeaders(make([]sigv4.Field, 0, 16), r, authorization.SignedHeaders)
+	if err != nil {
+		return err
+	}
+	r.accessKey, err = h.control.GetKey(r.Context(), authorization.AccessKey)
+	if errors.Is(err, control.ErrNotFound) {
+		return newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist or is revoked")
+	} else if err != nil {
+		return err
+	}
+	var isCached bool
+	if r.signingKey, isCached = h.signingKeys.find(r.accessKey.ID, authorization.Scope); !isCached {
+		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
+	}
+	r.signature = r.signingKey.SignRequest(&sigv4.Request{
+		Method: r.Method, Path: r.URL.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp,
+	})
+	if !r.signature.Matches(authorization.Signature) {
+		return errSignatureMismatch
+	}
+	if !isCached {
+		h.signingKeys.store(r.accessKey.ID, r.signingKey)
+	}
+	return nil
+}
+
+func parseAuthorization(r *request) (authorization sigv4.Authorization, err error) {
+	switch header := r.getHeader("Authorization"); {
+	case header != "":
+		if authorization, err = sigv4.ParseAuthorization(header); err != nil {
+			err = newBadRequest("AuthorizationHeaderMalformed", "%v", err)
+		}
+	case r.hasParameter("X-Amz-Signature") || r.hasParameter("Signature"):
+		err = newNotImplemented("a presigned URL")
+	default:
+		err = newError(http.StatusForbidden, "AccessDenied", "the request has no Authorization header")
+	}
+	return authorization, err
+}
+
+// parseTimestamp returns the request's time in the signature's format.
+func parseTimestamp(r *request, scope string) (string, error) {
+	timestamp := r.getHeader("X-Amz-Date")
+	if date, found := parseTimeHeader(r, "Date"); found && timestamp == "" {
+		timestamp = date.UTC().Format(sigv4.TimestampLayout)
+	}
+	signedTime, err := time.Parse(sigv4.TimestampLayout, timestamp)
+	switch {
+	case err != nil:
+		return "", newError(http.StatusForbidden, "AccessDenied", "x-amz-date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
+	case time.Since(signedTime).Abs() > maxClockSkew:
+		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v", timestamp, maxClockSkew)
+	case scope[:sigv4.DateLength] != timestamp[:sigv4.DateLength]:
+		return "", newBadRequest("AuthorizationHeaderMalformed", "the date of credential scope %q is not that of request time %s", scope, timestamp)
+	}
+	return timestamp, nil
+}
+
+// canonicalHeaderNames saves an allocation for each of the headers that nearly every client signs.
+var canonicalHeaderNames = map[string]string{
+	"x-amz-date": "X-Amz-Date", "x-amz-content-sha256": "X-Amz-Content-Sha256", "x-amz-checksum-mode": "X-Amz-Checksum-Mode",
+	"amz-sdk-invocation-id": "Amz-Sdk-Invocation-Id", "amz-sdk-request": "Amz-Sdk-Request",
+}
+
+// appendSignedHeaders requires that the host and every x-amz-* header are signed, so that none can be added in transit.
+func appendSignedHeaders(headers []sigv4.Field, r *request, names string) ([]sigv4.Field, error) {
+	for name := range strings.SplitSeq(names, ";") {
+		// The order also keeps a repeated name from multiplying the size of the canonical request.
+		if len(headers) > 0 && name <= headers[len(headers)-1].Name || name != strings.ToLower(name) {
+			return nil, newBadRequest("AuthorizationHeaderMalformed", "SignedHeaders is not a sorted list of distinct lowercase names at %q", name)
+		}
+		headers = append(headers, sigv4.Field{Name: name, Value: getSignedHeader(r, name)})
+	}
+	isSigned := func(name string) bool {
+		return slices.ContainsFunc(headers, func(field sigv4.Field) bool {
+			return len(field.Name) == len(name) && strings.EqualFold(field.Name, name)
+		})
+	}
+	if !isSigned("host") {
+		return nil, newError(http.StatusForbidden, "AccessDenied", "header host is not signed")
+	}
+	for name := range r.Header {
+		// The payload hash is a part of the canonical request in any case.
+		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256" && !isSigned(name) {
+			return nil, newError(http.StatusForbidden, "AccessDenied", "header %s is not signed", strings.ToLower(name))
+		}
+	}
+	return headers, nil
+}
+
+// getSignedHeader includes the headers that net/http moves out of Request.Header.
+func getSignedHeader(r *request, name string) string {
+	if canonical, found := canonicalHeaderNames[name]; found {
+		return r.getHeader(canonical)
+	}
+	switch name {
+	case "host":
+		return r.Host
+	case "transfer-encoding":
+		return strings.Join(r.TransferEncoding, ",")
+	case "content-length":
+		return strconv.FormatInt(r.ContentLength, 10)
+	}
+	return r.getHeader(http.CanonicalHeaderKey(name))
+}
+
+// signingKeyCache holds the signing key of each access key's latest valid request. A key's secret never changes,
+// and the cache is consulted only for keys that are not revoked.
+type signingKeyCache struct{ keys sync.Map }
+
+func (c *signingKeyCache) find(accessKey, scope string) (*sigv4.Key, bool) {
+	stored, _ := c.keys.Load(accessKey)
+	key, found := stored.(*sigv4.Key)
+	return key, found && key.GetScope() == scope
+}
+
+func (c *signingKeyCache) store(accessKey string, key *sigv4.Key) { c.keys.Store(accessKey, key) }

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// parseWriteCondition converts If-Match and If-None-Match, which the members evaluate at the write's position in the history.
+func parseWriteCondition(r *request) (condition client.Condition, err error) {
+	if _, found := r.Header["If-None-Match"]; found {
+		if r.getHeader("If-None-Match") != "*" {
+			return condition, newNotImplemented("If-None-Match other than * on a write")
+		}
+		condition.IfAbsent = true
+	}
+	if _, found := r.Header["If-Match"]; !found {
+		return condition, nil
+	}
+	switch value := r.getHeader("If-Match"); {
+	case strings.Contains(value, ","):
+		return condition, newNotImplemented("If-Match with several ETags on a write")
+	case condition.IfAbsent || strings.Trim(value, `"`) == "":
+		return condition, errPreconditionFailed
+	case value == "*":
+		condition.IfExists = true
+	default:
+		condition.IfETag = strings.Trim(value, `"`)
+	}
+	return condition, nil
+}
+
+// evaluateReadConditions returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
+func evaluateReadConditions(r *request, info *client.FileInfo) int {
+	if list := r.getHeader("If-Match"); list != "" {
+		if !containsETag(list, info.ETag, false) {
+			return http.StatusPreconditionFailed
+		}
+	} else if limit, found := parseTimeHeader(r, "If-Unmodified-Since"); found && info.ModTime.Unix() > limit.Unix() {
+		return http.StatusPreconditionFailed
+	}
+	if list := r.getHeader("If-None-Match"); list != "" {
+		if containsETag(list, info.ETag, true) {
+			return http.StatusNotModified
+		}
+	} else if limit, found := parseTimeHeader(r, "If-Modified-Since"); found && info.ModTime.Unix() <= limit.Unix() {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+// containsETag also accepts ETags without quotation marks, as S3 does.
+func containsETag(list, etag string, allowsWeak bool) bool {
+	for item := range strings.SplitSeq(list, ",") {
+		if item = strings.TrimSpace(item); allowsWeak {
+			item = strings.TrimPrefix(item, "W/")
+		}
+		if item == "*" || strings.Trim(item, `"`) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// parseTimeHeader treats an invalid date as absent, as HTTP requires.
+func parseTimeHeader(r *request, name string) (time.Time, bool) {
+	text := r.getHeader(name)
+	if text == "" {
+		return time.Time{}, false
+	}
+	parsed, err := http.ParseTime(text)
+	return parsed, err == nil
+}
+
+// byteRange is the part of a file that a response carries.
+type byteRange struct {
+	offset, length int64
+	isPartial      bool
+}
+
+// selectRange applies Range and If-Range. A date in If-Range selects the whole file, because two versions can share a second.
+func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
+	text, validator := r.getHeader("Range"), r.getHeader("If-Range")
+	if text == "" || validator != "" && strings.Trim(validator, `"`) != info.ETag {
+		return byteRange{length: info.Size}, nil
+	}
+	return parseRange(text, info.Size)
+}
+
+func parseRange(text string, size int64) (byteRange, error) {
+	if strings.Contains(text, ",") {
+		return byteRange{}, newNotImplemented("a Range with several parts")
+	}
+	specification, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(specification, "-")
+	first, firstError := strconv.ParseUint(firstText, 10, 64)
+	last, lastError := strconv.ParseUint(lastText, 10, 64)
+	end := uint64(size)
+	switch {
+	case hasUnit && firstText == "" && lastError == nil:
+		first = end - min(last, end)
+	case hasUnit && hasDash && firstError == nil && lastText == "":
+	case hasUnit && firstError == nil && lastError == nil && first <= last:
+		end = min(min(last, end)+1, end)
+	default:
+		return byteRange{}, newBadRequest("InvalidArgument", "Range %q is not bytes=FIRST-LAST, bytes=FIRST- or bytes=-COUNT", text)
+	}
+	if first >= end {
+		return byteRange{}, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "Range %q selects none of the object's %d bytes", text, size)
+	}
+	return byteRange{int64(first), int64(end - first), true}, nil
+}

@@ -1,0 +1,24 @@
+package gateway
+
+import "log/slog"
+
+// Config configures one gateway process.
+type Config struct {
+	// Name is unique in the cluster, such as "gateway-0".
+	Name string
+	// DataDirectory holds the certificate that the gateway obtains when it joins.
+	DataDirectory string
+	// Controllers are host:port addresses.
+	Controllers []string
+	JoinToken   string
+	// ListenAddress is the host:port of the S3 endpoint.
+	ListenAddress string
+	// ForwardListenAddress is the host:port on which other gateways and Go clients hand over writes.
+	ForwardListenAddress string
+	// ForwardAdvertiseAddress is the address that they dial. The default is ForwardListenAddress.
+	ForwardAdvertiseAddress string
+	// CacheBytes bounds the cache of decoded files. Zero turns it off.
+	CacheBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}

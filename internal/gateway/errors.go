@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// apiError is an S3 error response.
+type apiError struct {
+	status  int
+	code    string
+	message string
+}
+
+func (e *apiError) Error() string { return e.code + ": " + e.message }
+
+func newError(status int, code, format string, arguments ...any) error {
+	return &apiError{status, code, fmt.Sprintf(format, arguments...)}
+}
+
+func newBadRequest(code, format string, arguments ...any) error {
+	return newError(http.StatusBadRequest, code, format, arguments...)
+}
+
+func newNotImplemented(format string, arguments ...any) error {
+	return newError(http.StatusNotImplemented, "NotImplemented", format+" is not supported", arguments...)
+}
+
+var (
+	errNoSuchKey          = &apiError{http.StatusNotFound, "NoSuchKey", "the specified key does not exist"}
+	errPreconditionFailed = &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "a precondition of the request does not hold"}
+	errAdminRequired      = &apiError{http.StatusForbidden, "AccessDenied", "this call requires an admin key"}
+	errSignatureMismatch  = &apiError{http.StatusForbidden, "SignatureDoesNotMatch", "the signature does not match; check the secret key and the signing method"}
+)
+
+// clientErrors maps the client's errors, each specific cause before its class. An empty message selects the error's own.
+var clientErrors = []struct {
+	cause    error
+	response *apiError
+}{
+	{client.ErrOutcomeUnknown, &apiError{http.StatusInternalServerError, "InternalError", ""}},
+	{client.ErrAllocationNotFound, &apiError{http.StatusNotFound, "NoSuchBucket", "the specified bucket does not exist"}},
+	{client.ErrNotFound, errNoSuchKey},
+	{client.ErrConditionFailed, errPreconditionFailed},
+	{client.ErrAllocationExists, &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket already exists"}},
+	{client.ErrAllocationNotEmpty, &apiError{http.StatusConflict, "BucketNotEmpty", "the bucket is not empty"}},
+	{client.ErrConflict, &apiError{http.StatusConflict, "OperationAborted", "another write changed this key while this one was in progress; " +
+		"repeat the request, or enable the allocation's last-writer-wins setting (ostraka allocation set)"}},
+	{client.ErrPermission, &apiError{http.StatusForbidden, "AccessDenied", ""}},
+	{client.ErrQuotaExceeded, &apiError{http.StatusForbidden, "QuotaExceeded", ""}},
+	{client.ErrNoSpace, &apiError{http.StatusInsufficientStorage, "InsufficientStorage", ""}},
+	{client.ErrSizeMismatch, &apiError{http.StatusBadRequest, "IncompleteBody", ""}},
+	{client.ErrInvalid, &apiError{http.StatusBadRequest, "InvalidArgument", ""}},
+	{client.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
+	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
+	{context.DeadlineExceeded, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
+	{context.Canceled, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
+}
+
+func convertError(err error) *apiError {
+	if response, found := errors.AsType[*apiError](err); found {
+		return response
+	}
+	for _, mapping := range clientErrors {
+		switch {
+		case !errors.Is(err, mapping.cause):
+		case mapping.response.message == "":
+			return &apiError{mapping.response.status, mapping.response.code, err.Error()}
+		default:
+			return mapping.response
+		}
+	}
+	return &apiError{http.StatusInternalServerError, "InternalError", err.Error()}
+}
+
+func (r *request) sendError(response *apiError) {
+	document := newDocument("Error", "")
+	document.addText("Code", response.code)
+	document.addText("Message", response.message)
+	r.sendDocument(response.status, document)
+}

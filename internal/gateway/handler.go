@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// maxHeaderCount bounds the work on a request that is not yet authenticated.
+const maxHeaderCount = 256
+
+var serverName = []string{"Ostraka"}
+
+// handler serves S3 with the gateway's own identity, which may access every allocation. It enforces the grants itself.
+type handler struct {
+	control     *control.Client
+	store       *client.Client
+	signingKeys signingKeyCache
+	logger      *slog.Logger
+	// logLimiter keeps an outage from producing a log line for each request.
+	logLimiter *rate.Limiter
+}
+
+func newHandler(controlClient *control.Client, store *client.Client, logger *slog.Logger) *handler {
+	return &handler{control: controlClient, store: store, logger: logger, logLimiter: rate.NewLimiter(1, 20)}
+}
+
+func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Request) {
+	r := &request{Request: httpRequest, response: response, progressTime: time.Now()}
+	response.Header()["Server"] = serverName
+	if err := h.serve(r); err != nil {
+		failure := convertError(err)
+		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
+			h.logFailure(r, err)
+		}
+		r.sendError(failure)
+	}
+}
+
+func (h *handler) serve(r *request) error {
+	if len(r.Header) > maxHeaderCount {
+		return newBadRequest("RequestHeaderSectionTooLarge", "the request has %d headers; the limit is %d", len(r.Header), maxHeaderCount)
+	}
+	if err := r.parseTarget(); err != nil {
+		return err
+	}
+	if err := h.authenticate(r); err != nil {
+		return err
+	}
+	route, err := findRoute(r)
+	if err != nil {
+		return err
+	}
+	switch route.permission {
+	case readBucket:
+		err = h.authorize(r, control.AccessRead)
+	case writeBucket:
+		err = h.authorize(r, control.AccessWrite)
+	case administer:
+		if !r.accessKey.Admin {
+			err = errAdminRequired
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return route.serve(h, r)
+}
+
+// authorize sets r.allocation. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
+func (h *handler) authorize(r *request, access control.Access) error {
+	// The handle checks the key again, in case the name comes to mean another allocation.
+	r.allocation = h.store.Allocation(r.bucket).WithKey(r.accessKey)
+	if r.accessKey.Admin {
+		return nil
+	}
+	entry, err := h.control.ResolveAllocation(r.Context(), r.bucket)
+	if err == nil {
+		err = h.control.AuthorizeKey(r.Context(), r.accessKey, entry.ID, access)
+	}
+	if errors.Is(err, control.ErrNotFound) || errors.Is(err, control.ErrPermission) || errors.Is(err, control.ErrInvalidArgument) {
+		return newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, r.bucket)
+	}
+	return err
+}
+
+func (h *handler) logFailure(r *request, err error) {
+	if r.Context().Err() == nil && h.logLimiter.Allow() {
+		h.logger.Warn("request failed", "method", r.Method, "bucket", r.bucket, "key", r.key, "error", err)
+	}
+}

@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"net/http"
+	"strconv"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/sigv4"
+)
+
+// listing holds the parameters that both versions of ListObjects share.
+type listing struct {
+	options       client.ListOptions
+	isURLEncoded  bool
+	includesOwner bool
+}
+
+func parseListing(r *request) (*listing, error) {
+	l := &listing{options: client.ListOptions{Prefix: r.getParameter("prefix"), Delimiter: r.getParameter("delimiter"), PageSize: client.MaxPageSize}}
+	if text, found := r.findParameter("max-keys"); found {
+		count, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return nil, newBadRequest("InvalidArgument", "max-keys %q is not a non-negative integer", text)
+		}
+		l.options.PageSize = int(min(count, client.MaxPageSize))
+	}
+	encoding := r.getParameter("encoding-type")
+	if l.isURLEncoded = encoding == "url"; encoding != "" && !l.isURLEncoded {
+		return nil, newBadRequest("InvalidArgument", `encoding-type %q is not "url"`, encoding)
+	}
+	return l, nil
+}
+
+func (h *handler) listObjectsV2(r *request) error {
+	if version := r.getParameter("list-type"); version != "2" {
+		return newNotImplemented("list-type %q", version)
+	}
+	l, err := parseListing(r)
+	if err != nil {
+		return err
+	}
+	l.includesOwner, l.options.StartAfter = r.getParameter("fetch-owner") == "true", r.getParameter("start-after")
+	token := r.getParameter("continuation-token")
+	if token != "" {
+		position, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return newBadRequest("InvalidArgument", "continuation-token %q was not issued by a listing", token)
+		}
+		l.options.StartAfter = string(position)
+	}
+	page, err := h.fetchPage(r, l.options)
+	if err != nil {
+		return err
+	}
+	document := l.beginDocument(r.bucket, &page)
+	document.addInteger("KeyCount", int64(len(page.Entries)))
+	document.addOptionalText("StartAfter", l.encodeKey(r.getParameter("start-after")))
+	document.addOptionalText("ContinuationToken", token)
+	document.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.Next)))
+	l.addEntries(document, page.Entries)
+	r.sendDocument(http.StatusOK, document)
+	return nil
+}
+
+func (h *handler) fetchPage(r *request, options client.ListOptions) (client.Page, error) {
+	if options.PageSize == 0 {
+		return client.Page{}, h.headBucket(r)
+	}
+	return r.allocation.ListPage(r.Context(), options)
+}
+
+func (l *listing) beginDocument(bucket string, page *client.Page) *document {
+	document := newDocument("ListBucketResult", s3Namespace)
+	document.addText("Name", bucket)
+	document.addText("Prefix", l.encodeKey(l.options.Prefix))
+	document.addOptionalText("Delimiter", l.encodeKey(l.options.Delimiter))
+	document.addInteger("MaxKeys", int64(l.options.PageSize))
+	document.addText("IsTruncated", strconv.FormatBool(page.Next != ""))
+	if l.isURLEncoded {
+		document.addText("EncodingType", "url")
+	}
+	return document
+}
+
+func (l *listing) addEntries(document *document, entries []client.Entry) {
+	for index := range entries {
+		if entry := &entries[index]; !entry.IsPrefix {
+			document.openElement("Contents")
+			document.addText("Key", l.encodeKey(entry.Path))
+			document.addTime("LastModified", entry.ModTime)
+			document.addETag(entry.ETag)
+			document.addInteger("Size", entry.Size)
+			document.addText("StorageClass", "STANDARD")
+			if l.includesOwner {
+				addOwner(document)
+			}
+			document.closeElement("Contents")
+		}
+	}
+	for index := range entries {
+		if entry := &entries[index]; entry.IsPrefix {
+			document.openElement("CommonPrefixes")
+			document.addText("Prefix", l.encodeKey(entry.Path))
+			document.closeElement("CommonPrefixes")
+		}
+	}
+}
+
+func (l *listing) encodeKey(key string) string {
+	if !l.isURLEncoded {
+		return key
+	}
+	return string(sigv4.AppendEscapedPath(make([]byte, 0, 256), key))
+}
+
+// addOwner names the cluster, because files and allocations have no individual owner.
+func addOwner(document *document) {
+	document.openElement("Owner")
+	document.addText("ID", "ostraka")
+	document.addText("DisplayName", "ostraka")
+	document.closeElement("Owner")
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func (h *handler) headObject(r *request) error {
+	info, err := r.allocation.Stat(r.Context(), r.key)
+	if err != nil {
+		return err
+	}
+	response, err := newObjectResponse(r, info)
+	if err != nil {
+		return err
+	}
+	response.sendHeader()
+	return nil
+}
+
+func (h *handler) getObject(r *request) error {
+	file, err := r.allocation.Open(r.Context(), r.key)
+	if err != nil {
+		return err
+	}
+	defer io.Closer(file).Close()
+	response, err := newObjectResponse(r, file.GetInfo())
+	if err != nil {
+		return err
+	}
+	if response.selected.length > 0 {
+		_, err = file.WriteRangeTo(response, response.selected.offset, response.selected.length)
+	}
+	if err != nil && response.isHeaderSent {
+		if !response.isPeerGone {
+			h.logFailure(r, err)
+		}
+		// Only a closed connection tells the receiver that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	if err == nil {
+		response.sendHeader()
+	}
+	return err
+}
+
+func (h *handler) getObjectTagging(r *request) error {
+	if _, err := r.allocation.Stat(r.Context(), r.key); err != nil {
+		return err
+	}
+	document := newDocument("Tagging", s3Namespace)
+	document.addText("TagSet", "")
+	r.sendDocument(http.StatusOK, document)
+	return nil
+}
+
+// objectResponse sends its header with the first data, so that a failure before that still gets an error response.
+type objectResponse struct {
+	request      *request
+	info         client.FileInfo
+	status       int
+	selected     byteRange
+	isHeaderSent bool
+	isPeerGone   bool
+}
+
+func newObjectResponse(r *request, info client.FileInfo) (response *objectResponse, err error) {
+	response = &objectResponse{request: r, info: info, status: evaluateReadConditions(r, &info)}
+	switch response.status {
+	case http.StatusPreconditionFailed:
+		return nil, errPreconditionFailed
+	case http.StatusOK:
+		if response.selected, err = selectRange(r, &info); response.selected.isPartial {
+			response.status = http.StatusPartialContent
+		}
+	}
+	return response, err
+}
+
+var acceptRanges = []string{"bytes"}
+
+func (o *objectResponse) sendHeader() {
+	if o.isHeaderSent {
+		return
+	}
+	o.isHeaderSent = true
+	header, selected := o.request.response.Header(), o.selected
+	values := []string{quoteETag(o.info.ETag), o.info.ModTime.UTC().Format(http.TimeFormat), strconv.FormatInt(selected.length, 10)}
+	header["ETag"], header["Last-Modified"], header["Content-Length"], header["Accept-Ranges"] = values[:1], values[1:2], values[2:], acceptRanges
+	if selected.isPartial {
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, o.info.Size))
+	}
+	o.request.setAttributeHeaders(o.info.Attributes, o.status == http.StatusOK)
+	o.request.response.WriteHeader(o.status)
+}
+
+func (o *objectResponse) Write(data []byte) (int, error) {
+	o.sendHeader()
+	count, err := o.request.writeBody(data)
+	o.isPeerGone = err != nil
+	return count, err
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/picoleta/ostraka/internal/sigv4"
+)
+
+// payload reads a request's decoded body. Nothing may be committed before verify succeeds.
+type payload struct {
+	source io.Reader
+	// size is -1 if the request does not declare it.
+	size      int64
+	readCount int64
+	isEnded   bool
+
+	sha256         hash.Hash
+	expectedSHA256 []byte
+	expectedMD5    []byte
+	checksum       checksum
+	chunks         *chunkReader
+}
+
+func openPayload(r *request) (p *payload, err error) {
+	p = &payload{source: &bodyReader{request: r}, size: r.ContentLength}
+	if p.checksum, err = parseChecksum(r); err != nil {
+		return nil, err
+	}
+	if _, found := r.Header["Content-Md5"]; found {
+		text := r.getHeader("Content-Md5")
+		if p.expectedMD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(p.expectedMD5) != md5.Size {
+			return nil, newBadRequest("InvalidDigest", "Content-MD5 %q is not %d bytes in base64", text, md5.Size)
+		}
+	}
+	switch r.payloadHash {
+	case sigv4.SignedChunks, sigv4.SignedChunksAndTrailer, sigv4.UnsignedChunksAndTrailer:
+		return p, p.decodeChunks(r)
+	case sigv4.UnsignedPayload:
+	default:
+		if p.expectedSHA256, err = hex.DecodeString(r.payloadHash); err != nil || len(p.expectedSHA256) != sha256.Size {
+			return nil, newBadRequest("InvalidArgument", "x-amz-content-sha256 %q is neither a SHA-256 nor a supported payload form", r.payloadHash)
+		}
+		p.sha256 = sha256.New()
+	}
+	// Storing the framing as content would corrupt the file.
+	if r.getHeader("X-Amz-Trailer") != "" || strings.Contains(r.getHeader("Content-Encoding"), awsChunked) {
+		return nil, newBadRequest("InvalidRequest", "aws-chunked encoding and x-amz-trailer require a STREAMING value of x-amz-content-sha256")
+	}
+	return p, nil
+}
+
+func (p *payload) decodeChunks(r *request) error {
+	p.size = -1
+	if text := r.getHeader("X-Amz-Decoded-Content-Length"); text != "" {
+		size, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a size", text)
+		}
+		p.size = int64(size)
+	}
+	p.chunks = newChunkReader(p.source, &r.identity, strings.ToLower(r.getHeader("X-Amz-Trailer")))
+	p.source = p.chunks
+	return nil
+}
+
+func (p *payload) Read(output []byte) (int, error) {
+	count, err := p.source.Read(output)
+	p.readCount += int64(count)
+	p.isEnded = err == io.EOF
+	if p.sha256 != nil {
+		p.sha256.Write(output[:count])
+	}
+	if p.checksum.hash != nil {
+		p.checksum.hash.Write(output[:count])
+	}
+	return count, err
+}
+
+// verify checks everything that the request declared about its body. The caller supplies the MD5, which it needs for the ETag.
+func (p *payload) verify(actualMD5 []byte) error {
+	switch {
+	case !p.isEnded || p.size >= 0 && p.readCount != p.size:
+		return newBadRequest("IncompleteBody", "the body has %d bytes, expected %d", p.readCount, p.size)
+	case p.sha256 != nil && !bytes.Equal(p.sha256.Sum(nil), p.expectedSHA256):
+		return newBadRequest("XAmzContentSHA256Mismatch", "x-amz-content-sha256 is %x, but the body has %x", p.expectedSHA256, p.sha256.Sum(nil))
+	case p.expectedMD5 != nil && !bytes.Equal(actualMD5, p.expectedMD5):
+		return newBadRequest("BadDigest", "Content-MD5 is %x, but the body has %x", p.expectedMD5, actualMD5)
+	}
+	if p.chunks != nil && p.chunks.trailerName != "" {
+		p.checksum.expected = p.chunks.trailerValue
+	}
+	return p.checksum.verify()
+}
+
+// readDocument returns a verified body of at most limit bytes.
+func readDocument(r *request, limit int64) ([]byte, error) {
+	body, err := openPayload(r)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(body, limit+1))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) > limit {
+		return nil, newBadRequest("MaxMessageLengthExceeded", "the body exceeds %d bytes", limit)
+	}
+	sum := md5.Sum(data)
+	return data, body.verify(sum[:])
+}
+
+// bodyReader reads the HTTP body under the stall timeout, and attributes failures to the sender.
+type bodyReader struct {
+	request *request
+	isEnded bool
+}
+
+func (b *bodyReader) Read(output []byte) (int, error) {
+	b.request.extendDeadlines(!b.isEnded && b.request.ContentLength != 0)
+	count, err := b.request.Body.Read(output)
+	b.isEnded = err != nil
+	switch {
+	case err == nil || err == io.EOF:
+		return count, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return count, newBadRequest("RequestTimeout", "no part of the body arrived for %v", stallTimeout)
+	default:
+		return count, newBadRequest("IncompleteBody", "read the body: %v", err)
+	}
+}

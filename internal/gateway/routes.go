@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+)
+
+type resourceKind int
+
+const (
+	serviceResource resourceKind = iota
+	bucketResource
+	objectResource
+)
+
+// permission is what a route requires of the access key.
+type permission int
+
+const (
+	// authenticated leaves any further check to the route.
+	authenticated permission = iota
+	readBucket
+	writeBucket
+	administer
+)
+
+// route is one S3 call. It lists the options that it implements, so that every other one is refused, not ignored.
+type route struct {
+	method   string
+	resource resourceKind
+	// subresource is the query parameter that selects the route, if any. Such routes precede the plain one.
+	subresource string
+	permission  permission
+	serve       func(*handler, *request) error
+	parameters  []string
+	// headers lists the accepted option headers (see isOptionHeader). A name that ends in "-" is a prefix.
+	headers []string
+}
+
+var (
+	payloadHeaders = []string{"X-Amz-Checksum-", "X-Amz-Sdk-Checksum-Algorithm", "X-Amz-Decoded-Content-Length", "X-Amz-Trailer"}
+	putHeaders     = slices.Concat(payloadHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Meta-"})
+	getHeaders     = []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "X-Amz-Checksum-Mode", "X-Amz-Te"}
+	getParameters  = []string{
+		"response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+	listParameters = []string{"prefix", "delimiter", "max-keys", "start-after", "continuation-token", "encoding-type", "fetch-owner"}
+)
+
+var routes = []route{
+	{http.MethodGet, objectResource, "tagging", readBucket, (*handler).getObjectTagging, nil, nil},
+	{http.MethodGet, objectResource, "", readBucket, (*handler).getObject, getParameters, getHeaders},
+	{http.MethodHead, objectResource, "", readBucket, (*handler).headObject, getParameters, getHeaders},
+	{http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
+	{http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"If-Match"}},
+	{http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listParameters, nil},
+	{http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
+	{http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
+	{http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
+	{http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
+	{http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
+	{http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, nil, nil},
+}
+
+// commonHeaders are accepted on every route.
+var commonHeaders = []string{"X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-User-Agent"}
+
+// defaultHeaderValues are accepted on every route, because they ask for what the gateway does anyway.
+var defaultHeaderValues = map[string][]string{
+	"X-Amz-Acl":                         {"private", "bucket-owner-full-control"},
+	"X-Amz-Storage-Class":               {"STANDARD"},
+	"X-Amz-Object-Annotation-Directive": {"EXCLUDE"},
+	"X-Amz-Object-Ownership":            {"BucketOwnerEnforced"},
+	"X-Amz-Bucket-Object-Lock-Enabled":  {"false", "False"},
+}
+
+// isOptionHeader reports whether a header can change the meaning of a request.
+func isOptionHeader(name string) bool {
+	return strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") || name == "Content-Range"
+}
+
+func findRoute(r *request) (*route, error) {
+	resource := objectResource
+	if r.bucket == "" {
+		resource = serviceResource
+	} else if r.key == "" {
+		resource = bucketResource
+	}
+	for index := range routes {
+		candidate := &routes[index]
+		if candidate.resource == resource && candidate.method == r.Method && (candidate.subresource == "" || r.hasParameter(candidate.subresource)) {
+			return candidate, candidate.checkOptions(r)
+		}
+	}
+	return nil, newNotImplemented("the call %s %q", r.Method, r.URL.RequestURI())
+}
+
+func (t *route) checkOptions(r *request) error {
+	for _, field := range r.query {
+		if field.Name != t.subresource && field.Name != "x-id" && !slices.Contains(t.parameters, field.Name) {
+			return newNotImplemented("%s with query parameter %q", r.Method, field.Name)
+		}
+	}
+	for name := range r.Header {
+		if isOptionHeader(name) && !t.acceptsHeader(name) && !slices.Contains(defaultHeaderValues[name], r.getHeader(name)) {
+			return newNotImplemented("%s with this value of header %s", r.Method, strings.ToLower(name))
+		}
+	}
+	return nil
+}
+
+func (t *route) acceptsHeader(name string) bool {
+	return slices.Contains(commonHeaders, name) || slices.ContainsFunc(t.headers, func(accepted string) bool {
+		return name == accepted || strings.HasSuffix(accepted, "-") && strings.HasPrefix(name, accepted)
+	})
+}

@@ -1,0 +1,105 @@
+// Package gateway serves the S3 API. A bucket is an allocation, and the gateway keeps no state of its own.
+//
+// A request is parsed (request.go), authenticated (authentication.go), matched to a route that lists the options it
+// implements (routes.go), authorized (handler.go), and then served through the embedded Go client.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+const (
+	idleTimeout    = 5 * time.Minute
+	maxHeaderBytes = 32 << 10
+	// shutdownTimeout is how long requests in progress may continue once the gateway is told to stop.
+	shutdownTimeout = 10 * time.Second
+)
+
+// Run joins the cluster and serves S3 until ctx ends. It then lets the requests in progress finish, and returns nil.
+func Run(ctx context.Context, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s3Listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for S3: %w", err)
+	}
+	defer s3Listener.Close()
+	forwardListener, err := net.Listen("tcp", config.ForwardListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for forwarded writes: %w", err)
+	}
+	defer forwardListener.Close()
+	if address, _ := forwardListener.Addr().(*net.TCPAddr); config.ForwardAdvertiseAddress == "" && address.IP.IsUnspecified() {
+		return fmt.Errorf("forward listen address %q is a wildcard, so a forward advertise address is required", config.ForwardListenAddress)
+	}
+	config.ForwardAdvertiseAddress = cmp.Or(config.ForwardAdvertiseAddress, forwardListener.Addr().String())
+	if err := joinAndServe(ctx, &config, s3Listener, forwardListener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func joinAndServe(ctx context.Context, config *Config, s3Listener, forwardListener net.Listener) error {
+	credentials, err := control.LoadOrJoin(ctx, control.JoinConfig{
+		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleGateway,
+		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("join the cluster: %w", err)
+	}
+	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Logger: config.Logger}
+	controlClient, err := control.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
+	if err != nil {
+		return fmt.Errorf("register with the controllers: %w", err)
+	}
+	defer controlClient.Close()
+	store := client.OpenEmbedded(client.EmbeddedConfig{
+		Control: controlClient, Credentials: credentials, CacheBytes: config.CacheBytes, Logger: config.Logger,
+	})
+	config.Logger.Info("gateway is serving", "s3_address", s3Listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return store.ServeForwardedWrites(ctx, forwardListener) })
+	group.Go(func() error {
+		return serveHTTP(ctx, s3Listener, newHandler(controlClient, store, config.Logger), config.Logger)
+	})
+	return errors.Join(group.Wait(), store.Close())
+}
+
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler:     handler,
+		ConnContext: storeConnection,
+		// A transfer that makes progress extends these two.
+		ReadTimeout:    stallTimeout,
+		WriteTimeout:   stallTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(coalescingListener{listener}) }()
+	select {
+	case err := <-failure:
+		return errors.Join(fmt.Errorf("serve S3: %w", err), server.Close())
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); err != nil {
+		logger.Warn("aborting requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
+		return server.Close()
+	}
+	return nil
+}

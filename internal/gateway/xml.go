@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"strconv"
+	"sync"
+	"time"
+)
+
+const s3Namespace = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+
+// document builds an XML response. encoding/xml is too slow for listings, and replaces control characters in keys.
+type document struct {
+	root string
+	data []byte
+}
+
+var documentPool = sync.Pool{New: func() any { return new(document) }}
+
+func newDocument(root, attributes string) *document {
+	d := documentPool.Get().(*document)
+	d.root, d.data = root, append(d.data[:0], `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...)
+	d.data = append(append(append(d.data, root...), attributes...), '>')
+	return d
+}
+
+func (d *document) openElement(name string) {
+	d.data = append(append(append(d.data, '<'), name...), '>')
+}
+
+func (d *document) closeElement(name string) {
+	d.data = append(append(append(d.data, "</"...), name...), '>')
+}
+
+func (d *document) addText(name, text string) {
+	d.openElement(name)
+	d.appendEscaped(text)
+	d.closeElement(name)
+}
+
+func (d *document) addOptionalText(name, text string) {
+	if text != "" {
+		d.addText(name, text)
+	}
+}
+
+func (d *document) addInteger(name string, value int64) {
+	d.openElement(name)
+	d.data = strconv.AppendInt(d.data, value, 10)
+	d.closeElement(name)
+}
+
+// addTime writes whole seconds, as S3 does, so that a listing agrees with Last-Modified.
+func (d *document) addTime(name string, value time.Time) {
+	d.openElement(name)
+	d.data = value.UTC().AppendFormat(d.data, time.RFC3339)
+	d.data = append(d.data[:len(d.data)-1], ".000Z"...)
+	d.closeElement(name)
+}
+
+func (d *document) addETag(etag string) {
+	d.data = append(d.data, "<ETag>&quot;"...)
+	d.appendEscaped(etag)
+	d.data = append(d.data, "&quot;</ETag>"...)
+}
+
+// appendEscaped writes control characters as references, as S3 does. Clients avoid them with encoding-type=url.
+func (d *document) appendEscaped(text string) {
+	start := 0
+	for index := range len(text) {
+		if c := text[index]; c < ' ' || c == '&' || c == '<' || c == '>' {
+			d.data = append(append(d.data, text[start:index]...), "&#"...)
+			d.data = append(strconv.AppendInt(d.data, int64(c), 10), ';')
+			start = index + 1
+		}
+	}
+	d.data = append(d.data, text[start:]...)
+}
+
+var xmlContentType = []string{"application/xml"}
+
+// sendDocument completes the response and releases d.
+func (r *request) sendDocument(status int, d *document) {
+	d.closeElement(d.root)
+	header := r.response.Header()
+	header["Content-Type"] = xmlContentType
+	header["Content-Length"] = []string{strconv.Itoa(len(d.data))}
+	r.response.WriteHeader(status)
+	_, _ = r.writeBody(d.data) // the peer is gone, and net/http closes the connection
+	documentPool.Put(d)
+}
