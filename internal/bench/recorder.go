@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// recorder builds a Report from concurrent workers.
+type recorder struct {
+	config *Config
+
+	mutex   sync.Mutex
+	report  *Report
+	windows [][operationCount]Statistics
+}
+
+func newRecorder(config *Config) *recorder {
+	report := newReport(config)
+	return &recorder{config: config, report: report, windows: make([][operationCount]Statistics, len(report.Windows))}
+}
+
+// recordUntimed counts the failure, if any, of an operation outside the load.
+func (r *recorder) recordUntimed(result outcome) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.countFailure(&Statistics{}, result.err)
+}
+
+// recordTimed records an operation of the load, which ends now.
+func (r *recorder) recordTimed(operation Operation, intendedTime, sendTime time.Time, result outcome) {
+	endTime := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index, found := r.findWindow(endTime); found && result.err == nil {
+		statistics, seconds := &r.windows[index][operation], r.report.Windows[index].DurationSeconds
+		statistics.OperationsPerSecond += 1 / seconds
+		statistics.MiBPerSecond += float64(result.byteCount) / (1 << 20) / seconds
+	}
+	index, found := r.findWindow(intendedTime)
+	if !found {
+		r.countFailure(&Statistics{}, result.err)
+		return
+	}
+	statistics, latency := &r.windows[index][operation], endTime.Sub(intendedTime)
+	if r.countFailure(statistics, result.err) {
+		latency = max(latency, r.config.Timeout)
+	} else if result.isAbsent && result.err == nil {
+		statistics.AbsentCount++
+	}
+	statistics.Count++
+	statistics.RetryCount += int64(result.retryCount)
+	statistics.Latency.record(latency)
+	r.report.SendDelay.record(sendTime.Sub(intendedTime))
+}
+
+func (r *recorder) findWindow(instant time.Time) (int, bool) {
+	offset := instant.Sub(r.config.StartTime) - r.config.WarmUp
+	return int(offset / r.config.Window), offset >= 0 && offset < r.config.Duration
+}
+
+// countFailure counts err, and reports whether the operation got no answer.
+func (r *recorder) countFailure(statistics *Statistics, err error) bool {
+	if err == nil {
+		return false
+	}
+	if wrong, isViolation := errors.AsType[*violation](err); isViolation {
+		statistics.WrongAnswerCount++
+		r.report.WrongAnswerCount++
+		r.report.WrongAnswersByKind[string(wrong.kind)]++
+		r.report.WrongAnswerExamples = appendExamples(r.report.WrongAnswerExamples, err.Error())
+		return false
+	}
+	if errors.Is(err, client.ErrConflict) {
+		statistics.ConflictCount++
+		return false
+	}
+	statistics.ErrorCount++
+	r.report.ErrorCount++
+	r.report.ErrorExamples = appendExamples(r.report.ErrorExamples, err.Error())
+	return true
+}
+
+// finishReport is called once, after the workers have stopped.
+func (r *recorder) finishReport() *Report {
+	r.report.Generators = []Config{*r.config}
+	for index := range r.windows {
+		for operation, weight := range r.config.Mix {
+			if weight > 0 {
+				r.report.addToWindow(index, Operation(operation).String(), &r.windows[index][operation])
+				r.report.addToWindow(index, allOperations, &r.windows[index][operation])
+			}
+		}
+	}
+	return r.report
+}
