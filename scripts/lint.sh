@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Runs the static checks. The linters that are missing are installed into .tools.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+golangci_lint_version=v2.15.0
+golangci_lint_directory=$PWD/.tools/golangci-lint-$golangci_lint_version
+if [[ ! -x $golangci_lint_directory/golangci-lint ]]; then
+	GOBIN=$golangci_lint_directory go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$golangci_lint_version"
+fi
+
+PATH=$PATH:$PWD/.tools/shellcheck/bin
+if ! command -v shellcheck >/dev/null; then
+	if ! command -v micromamba >/dev/null; then
+		echo "shellcheck is not installed: install it with your package manager, or install micromamba" >&2
+		exit 1
+	fi
+	micromamba create --quiet --yes --prefix "$PWD/.tools/shellcheck" --channel conda-forge shellcheck
+fi
+
+git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+go vet ./...
+"$golangci_lint_directory/golangci-lint" run --allow-parallel-runners ./...

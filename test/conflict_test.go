@@ -1,0 +1,164 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+// startWriters runs write for writers 0 and 1 at once, and returns a function that waits for their results.
+func startWriters(write func(writerIndex int) error) (wait func() [2]error) {
+	var results [2]error
+	var group sync.WaitGroup
+	for index := range results {
+		group.Go(func() { results[index] = write(index) })
+	}
+	return func() [2]error {
+		group.Wait()
+		return results
+	}
+}
+
+// requireOneWinner requires that one writer succeeded, that the other got a conflict, and that path has the winner's content.
+func requireOneWinner(t *testing.T, allocation *client.Allocation, path string, results [2]error) {
+	t.Helper()
+	winner := 0
+	if results[0] != nil {
+		winner = 1
+	}
+	require.NoError(t, results[winner], "%s: %v", path, results)
+	require.ErrorIs(t, results[1-winner], client.ErrConflict, "%s: %v", path, results)
+	actual, _, err := allocation.Get(t.Context(), path)
+	require.NoError(t, err)
+	requireContent(t, makeWriterContent(path, winner), actual, path)
+}
+
+func makeWriterContent(path string, writerIndex int) []byte {
+	return makeContent(fmt.Sprint(path, " by ", writerIndex), inlineSize)
+}
+
+func TestRacingWritersWithTheSameCondition(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Gateways: 2})
+	allocation := createAllocation(t, c, "film")
+	goFrontend, cliFrontend, s3Frontend := newGoFrontend(t, c, "film"), newCLIFrontend(c, "film"), newS3Frontend(t, c, "film", 0)
+	pairs := [][2]frontend{
+		{goFrontend, newGoFrontend(t, c, "film")}, {s3Frontend, newS3Frontend(t, c, "film", 1)}, {cliFrontend, cliFrontend}, {goFrontend, s3Frontend},
+	}
+	clients := [2]*client.Allocation{allocation, c.NewClient().Allocation("film")}
+
+	for round := range 10 {
+		for pairIndex, pair := range pairs {
+			path := fmt.Sprintf("if-absent/%d/%d", round, pairIndex)
+			wait := startWriters(func(index int) error { return pair[index].put(path, makeWriterContent(path, index), true) })
+			requireOneWinner(t, allocation, path, wait())
+		}
+		path := fmt.Sprint("if-version/", round)
+		options := client.PutOptions{Condition: client.Condition{IfVersion: putFile(t, allocation, path, []byte("base")).Version}}
+		wait := startWriters(func(index int) error {
+			_, err := clients[index].PutBytes(t.Context(), path, makeWriterContent(path, index), options)
+			return err
+		})
+		requireOneWinner(t, allocation, path, wait())
+	}
+}
+
+func TestOverlappingWritesWithoutACondition(t *testing.T) {
+	t.Parallel()
+	// overlapTime lets both writes reach their coordinators, and is well below the time after which a write gives up.
+	const overlapTime = time.Second
+	c := clustertest.Start(t, clustertest.Options{Gateways: 2})
+	allocation := createAllocation(t, c, "film")
+	members, shared := getMembers(t, allocation), newGoFrontend(t, c, "film")
+	pairs := map[string][2]frontend{
+		"one client":   {shared, shared},
+		"two clients":  {newGoFrontend(t, c, "film"), newGoFrontend(t, c, "film")},
+		"two gateways": {newS3Frontend(t, c, "film", 0), newS3Frontend(t, c, "film", 1)},
+	}
+	for path, pair := range pairs {
+		for _, writer := range pair {
+			require.NoError(t, writer.put(path, []byte("base"), false))
+		}
+		c.WaitHealthy()
+		// Without a quorum, neither write can end before the other has begun.
+		c.Pause(members[:4]...)
+		wait := startWriters(func(index int) error { return pair[index].put(path, makeWriterContent(path, index), false) })
+		time.Sleep(overlapTime)
+		c.Resume(members[:4]...)
+		requireOneWinner(t, allocation, path, wait())
+	}
+}
+
+// eofHook runs a function when it is read, and then ends.
+type eofHook func()
+
+func (h eofHook) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
+}
+
+func TestWriteDuringALargeUploadMakesItConflict(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	allocation := createAllocation(t, c, "film")
+	other := newGoFrontend(t, c, "film")
+
+	var results [2]error
+	body := io.MultiReader(newContentReader("large", 20*stagedSize), eofHook(func() { results[1] = other.put("file", makeWriterContent("file", 1), false) }))
+	_, results[0] = allocation.Put(t.Context(), "file", body, client.PutOptions{})
+	requireOneWinner(t, allocation, "file", results)
+}
+
+func TestSequentialWritesThroughDifferentGatewaysNeverConflict(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Gateways: 3})
+	createAllocation(t, c, "film")
+	// The Go client takes the ballot away from the gateways in each round.
+	frontends := []frontend{newS3Frontend(t, c, "film", 0), newS3Frontend(t, c, "film", 1), newS3Frontend(t, c, "film", 2), newGoFrontend(t, c, "film")}
+
+	for index := range 120 {
+		writer, reader := frontends[index%len(frontends)], frontends[(index+2)%len(frontends)]
+		content := makeWriterContent("file", index)
+		require.NoError(t, writer.put("file", content, false), "write %d through %s", index, writer.name)
+		if index%3 == 0 {
+			actual, err := reader.get("file")
+			require.NoError(t, err)
+			requireContent(t, content, actual, fmt.Sprintf("write %d through %s", index, reader.name))
+		}
+	}
+}
+
+func TestIndependentClientsWriteDifferentPaths(t *testing.T) {
+	t.Parallel()
+	const clientCount, writeCount = 64, 5
+	c := clustertest.Start(t, clustertest.Options{})
+	allocation := createAllocation(t, c, "film")
+
+	files, start := map[string][]byte{}, make(chan struct{})
+	var group errgroup.Group
+	for clientIndex := range clientCount {
+		writer, path := newGoFrontend(t, c, "film"), fmt.Sprint("client-", clientIndex)
+		files[path] = makeWriterContent(path, writeCount-1)
+		group.Go(func() error {
+			<-start
+			for index := range writeCount {
+				if err := writer.put(path, makeWriterContent(path, index), false); err != nil {
+					return fmt.Errorf("write %d of %s: %w", index, path, err)
+				}
+			}
+			return nil
+		})
+	}
+	close(start)
+	require.NoError(t, group.Wait())
+	requireFiles(t, c, "film", files)
+	waitUntilConverged(t, allocation, 1)
+}
