@@ -46,7 +46,7 @@ func TestDeletedNameIsCreatedWithNewID(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.startNodes(10)
-	gateway, first := c.startGateway("gateway-0"), c.createAllocation("film")
+	gateway, first := c.startGateway(), c.createAllocation("film")
 	_, err := gateway.ResolveAllocation(t.Context(), "film")
 	require.NoError(t, err)
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,6 +22,8 @@ import (
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/security"
 )
+
+const leaderTransferTimeout = time.Second
 
 // etcdMember is the embedded etcd. It has no client port: only this process reads and writes it.
 type etcdMember struct {
@@ -93,6 +96,9 @@ func (m *etcdMember) newLogger(logger *slog.Logger) *zap.Logger {
 func (m *etcdMember) close() {
 	m.isClosing.Store(true)
 	_ = m.client.Close() // An in-process client returns only its context's error.
+	// A leader first hands over. When all controllers stop together, etcd would wait 7 s for a successor.
+	timer := time.AfterFunc(leaderTransferTimeout, m.etcd.Server.HardStop)
+	defer timer.Stop()
 	m.etcd.Close()
 }
 

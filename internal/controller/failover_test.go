@@ -38,7 +38,7 @@ func TestClientSkipsUnresponsiveController(t *testing.T) {
 func TestCachesServeWhileAllControllersAreDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	node, gateway, film := c.startNodes(10)[0], c.startGateway("gateway-0"), c.createAllocation("film")
+	node, gateway, film := c.startNodes(10)[0], c.startGateway(), c.createAllocation("film")
 	key := c.createKey(control.KeyOptions{Grants: map[string]control.Access{"film": control.AccessWrite}})
 	peer := c.newKeyConfig(key).Credentials.Self
 	checkLookups := func() {

@@ -111,7 +111,8 @@ func (c *testCluster) joinCluster(role security.Role, name, directory string) (c
 	return control.Config{Controllers: c.addresses, Credentials: credentials, Logger: discardLogger}, err
 }
 
-func (c *testCluster) startGateway(name string) *control.Client {
+func (c *testCluster) startGateway() *control.Client {
+	const name = "gateway-0"
 	config, err := c.joinCluster(security.RoleGateway, name, c.t.TempDir())
 	require.NoError(c.t, err)
 	client, err := control.ConnectGateway(c.t.Context(), config, name+".invalid:1")

@@ -20,7 +20,7 @@ func TestUserKeySeesOnlyItsAllocations(t *testing.T) {
 	user, ctx := c.connectKey(key, c.addresses...), t.Context()
 
 	require.Equal(t, []string{"own"}, listNames(t, user, control.AllocationQuery{VisibleTo: c.secrets.AdminKey.ID}))
-	require.Equal(t, []string{"own"}, listNames(t, c.startGateway("gateway-0"), control.AllocationQuery{VisibleTo: key.ID}))
+	require.Equal(t, []string{"own"}, listNames(t, c.startGateway(), control.AllocationQuery{VisibleTo: key.ID}))
 	_, err := user.ResolveAllocation(ctx, "own")
 	require.NoError(t, err)
 
@@ -48,7 +48,7 @@ func TestOnlyGatewaysReceiveSecrets(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	key := c.createKey(control.KeyOptions{Name: "editor"})
-	for client, expected := range map[*control.Client]security.Secret{c.startGateway("gateway-0"): key.Secret, c.startNodes(1)[0].Client: "", c.admin: ""} {
+	for client, expected := range map[*control.Client]security.Secret{c.startGateway(): key.Secret, c.startNodes(1)[0].Client: "", c.admin: ""} {
 		record, err := client.GetKey(t.Context(), key.ID)
 		require.NoError(t, err)
 		require.Equal(t, expected, record.Secret)

@@ -138,7 +138,7 @@ func TestJoinChecksTokenAndStoredIdentity(t *testing.T) {
 func TestMapFollowsLiveness(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes, gateway := c.startNodes(25), c.startGateway("gateway-0")
+	nodes, gateway := c.startNodes(25), c.startGateway()
 	group := c.createAllocation("film").ID.Group
 	require.Equal(t, 25, c.waitUntilHealthy().NodesUp)
 	for _, node := range nodes {
@@ -154,6 +154,6 @@ func TestMapFollowsLiveness(t *testing.T) {
 	gateway.Close()
 	<-replaced
 	waitUntil(t, func() bool { return !c.admin.GetMap().Gateways[0].Up })
-	c.startGateway("gateway-0")
+	c.startGateway()
 	waitUntil(t, func() bool { return c.admin.GetMap().Gateways[0].Up })
 }

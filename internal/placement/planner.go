@@ -19,7 +19,8 @@ const (
 	// targetGroupCount is the number of groups of a node with the mean capacity.
 	targetGroupCount = 24
 	// maxGroupCount bounds the groups of a very large node, or of one in a small failure domain.
-	maxGroupCount = 64
+	// Only the first group of a node that joins later may exceed it.
+	maxGroupCount = 56
 	// choiceCount is the number of random groups among which an allocation takes the least loaded.
 	choiceCount = 4
 )

@@ -110,7 +110,8 @@ func TestPlacementIsBalancedAndBounded(t *testing.T) {
 }
 
 func TestGradualRegistrationUsesEveryNode(t *testing.T) {
-	for _, test := range []struct{ step, nodesPerDomain int }{{1, 1}, {10, 10}, {50, 1000}} {
+	// While there are fewer than ten domains, every group needs a node of the first, which costs those nodes more peers.
+	for _, test := range []struct{ step, nodesPerDomain, maxPeerCount int }{{1, 1, 60}, {10, 10, 72}, {50, 1000, 60}} {
 		t.Run(fmt.Sprintf("%d nodes at a time", test.step), func(t *testing.T) {
 			c := newTestCluster(t)
 			c.addNodes(10, test.nodesPerDomain, 1000)
@@ -121,8 +122,8 @@ func TestGradualRegistrationUsesEveryNode(t *testing.T) {
 			c.placeAllocations(20000)
 			result := c.summarize()
 			require.Positive(t, result.allocations.minimum)
-			require.LessOrEqual(t, result.groups.maximum, maxGroupCount)
-			require.LessOrEqual(t, result.peers.maximum, 64)
+			require.LessOrEqual(t, result.groups.maximum, 64)
+			require.LessOrEqual(t, result.peers.maximum, test.maxPeerCount)
 		})
 	}
 }

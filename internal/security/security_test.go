@@ -1,0 +1,131 @@
+package security
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func initializeTestCluster(t *testing.T) (*ControllerSecrets, string) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	secrets, err := InitializeCluster(directory, []string{"controller.invalid:1"})
+	require.NoError(t, err)
+	return secrets, directory
+}
+
+func issueCredentials(t *testing.T, secrets *ControllerSecrets, role Role, id uint32) *Credentials {
+	credentials, err := secrets.Authority.IssueCredentials(role, id, fmt.Sprintf("%s-%d", role, id))
+	require.NoError(t, err)
+	return credentials
+}
+
+// runHandshake returns the server's view of the connection, and the client's error.
+func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (tls.ConnectionState, error) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	clientErrors := make(chan error, 1)
+	go func() {
+		connection, err := (&tls.Dialer{Config: clientConfig}).DialContext(t.Context(), "tcp", listener.Addr().String())
+		if err == nil {
+			_ = connection.Close()
+		}
+		clientErrors <- err
+	}()
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	server := tls.Server(connection, serverConfig)
+	defer func() { _ = server.Close() }()
+	_ = server.HandshakeContext(t.Context())
+	return server.ConnectionState(), <-clientErrors
+}
+
+func TestClientAcceptsOnlyTheIntendedServer(t *testing.T) {
+	secrets, _ := initializeTestCluster(t)
+	foreignSecrets, _ := initializeTestCluster(t)
+	gateway, node := issueCredentials(t, secrets, RoleGateway, 3), issueCredentials(t, secrets, RoleNode, 7)
+
+	state, err := runHandshake(t, gateway.NewNodeClientConfig(7), node.NewServerConfig())
+	require.NoError(t, err)
+	peer, err := node.IdentifyPeer(state)
+	require.NoError(t, err)
+	require.Equal(t, Peer{Role: RoleGateway, ID: 3, Name: "gateway-3", PublicKey: gateway.Self.PublicKey}, peer)
+
+	for _, config := range []*tls.Config{gateway.NewNodeClientConfig(8), gateway.NewGatewayClientConfig(7), gateway.NewControllerClientConfig()} {
+		_, err := runHandshake(t, config, node.NewServerConfig())
+		require.Error(t, err, config.ServerName)
+	}
+	_, err = runHandshake(t, gateway.NewNodeClientConfig(7), issueCredentials(t, foreignSecrets, RoleNode, 7).NewServerConfig())
+	require.Error(t, err)
+}
+
+func TestRoleRequiresTheClustersAuthority(t *testing.T) {
+	secrets, _ := initializeTestCluster(t)
+	foreignSecrets, _ := initializeTestCluster(t)
+	node, foreignNode := issueCredentials(t, secrets, RoleNode, 1), issueCredentials(t, foreignSecrets, RoleNode, 2)
+	config := foreignNode.NewNodeClientConfig(1)
+	config.RootCAs = node.roots
+	state, err := runHandshake(t, config, node.NewServerConfig())
+	require.NoError(t, err)
+	_, err = node.IdentifyPeer(state)
+	require.ErrorContains(t, err, "unknown authority")
+}
+
+func TestAccessKeyProvesItsDerivedPublicKey(t *testing.T) {
+	secrets, directory := initializeTestCluster(t)
+	config, err := LoadClientConfig(filepath.Join(directory, ClientConfigFileName))
+	require.NoError(t, err)
+	credentials, err := config.NewCredentials()
+	require.NoError(t, err)
+	node := issueCredentials(t, secrets, RoleNode, 1)
+	state, err := runHandshake(t, credentials.NewNodeClientConfig(1), node.NewServerConfig())
+	require.NoError(t, err)
+	peer, err := node.IdentifyPeer(state)
+	require.NoError(t, err)
+	require.Equal(t, Peer{Role: RoleAccessKey, Name: secrets.AdminKey.ID, PublicKey: [32]byte(secrets.AdminKey.DerivePublicKey())}, peer)
+}
+
+func TestJoinTokenPinsTheControllers(t *testing.T) {
+	secrets, directory := initializeTestCluster(t)
+	foreignSecrets, _ := initializeTestCluster(t)
+	content, err := os.ReadFile(filepath.Join(directory, JoinTokenFileName))
+	require.NoError(t, err)
+	token, err := ParseJoinToken(Secret(content))
+	require.NoError(t, err)
+
+	_, err = runHandshake(t, token.NewClientConfig(), issueCredentials(t, secrets, RoleController, 0).NewControllerServerConfig())
+	require.NoError(t, err)
+	_, err = runHandshake(t, token.NewClientConfig(), issueCredentials(t, foreignSecrets, RoleController, 0).NewControllerServerConfig())
+	require.ErrorIs(t, err, ErrForeignCluster)
+	_, err = runHandshake(t, token.NewClientConfig(), issueCredentials(t, secrets, RoleNode, 1).NewControllerServerConfig())
+	require.ErrorContains(t, err, ControllerServerName)
+}
+
+func TestClusterFilesArePrivateAndNeverOverwritten(t *testing.T) {
+	secrets, directory := initializeTestCluster(t)
+	_, err := InitializeCluster(directory, []string{"controller.invalid:1"})
+	require.ErrorIs(t, err, os.ErrExist)
+	for _, name := range []string{".", ControllerSecretsFileName, JoinTokenFileName, ClientConfigFileName} {
+		info, err := os.Stat(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Zero(t, info.Mode().Perm()&0o077, name)
+	}
+	loaded, err := LoadControllerSecrets(filepath.Join(directory, ControllerSecretsFileName))
+	require.NoError(t, err)
+	require.Equal(t, secrets, loaded)
+}
+
+func TestSecretsAreRedactedInLogs(t *testing.T) {
+	key := GenerateAccessKey()
+	var output bytes.Buffer
+	slog.New(slog.NewTextHandler(&output, nil)).Info(fmt.Sprintf("%v %+v %#v %q", key, key, key, key.Secret), "key", key, "secret", key.Secret)
+	require.Contains(t, output.String(), key.ID)
+	require.NotContains(t, output.String(), key.Secret.Reveal())
+}

@@ -1,0 +1,64 @@
+# Control plane
+
+## Problem
+
+Three controllers must create 5,000 allocations a second, know each of 600 nodes' log position within a second, revoke a key within
+seconds, and report health without overstating it. They must stay off the data path. Alternatives below were rejected by reasoning
+unless they have a figure.
+
+## Decisions
+
+**One compare-and-swap for each batch of writes.** The leader runs the waiting requests against its in-memory mirror, and commits them as one
+etcd transaction that is conditional on the revision of one header key. Every rule (unique names, serial numbers, the last admin
+key, epochs) is then sequential code, and a deposed leader can only lose the comparison. One transaction for each request would need
+a comparison on everything that it read, and would contend on the serial number.
+
+**Writes, heartbeats and status go to etcd's leader.** Three writers would lose each other's comparisons, and liveness and reports would
+have to be exchanged or stored. Followers refer clients to the leader, whose address etcd replicates as its advertised client URL. Any
+controller serves reads, after a read index. The cost: a node that reaches only followers counts as down.
+
+**The heartbeat is the long poll for map deltas**, held for 3 s. An idle node sends nothing else. A closed connection marks a process
+down after 1 s, and silence after 8 s. A node's map has only its groups and peers.
+
+**Reports are gathered on demand.** Periodic reports would be stale by their period, so `status` would say "healthy" just after a kill.
+Each request starts a numbered round, which the held heartbeats deliver at once. A node that has not answered in 1.5 s counts as down.
+So there is no separate fresh mode, and no comparison of clocks.
+
+**Negative lookups are paced, not cached.** With a negative cache, "not found" on gateway A, create on B, put on A fails until the entry
+expires. Instead, callers share the next lookup that is sent after they arrive, and one name is looked up about 10 times a second at most.
+A denial likewise asks the controllers first, so a new grant works at once.
+
+**The start-up proof has two phases.** A counter that the node increments at each start is unsafe: an old image that restarts often
+enough while the controllers are down passes the recorded incarnation and position. So the incarnation is random, and the node stores
+(previous incarnation, new incarnation, position at open) before it sends them, and resends the same record after a crash. The controller accepts
+either incarnation at a position no lower than it recorded. Anything else raises the epochs, in the same transaction that records the
+new incarnation. Positions are sent at most every 500 ms, and wait up to 200 ms to share a commit.
+
+**Identity is a DNS name in the certificate** (`node-7.ostraka.internal`), so the standard host name check verifies the node ID, whatever
+the address. etcd's peer port requires the controller name from both ends, because nodes share the authority. There is no etcd client port.
+
+## Measured
+
+One run on a shared 32-core VM under other load: 3 controller processes, with 600 node clients and 128 callers in a fourth, on loopback with
+TLS and fsync. The nodes' reports were synthetic. `BenchmarkCreateAllocation`, which has everything in one process, gave 6,500 creations/s.
+
+| Measure | Result |
+|---|---|
+| First start to first answer | 2.6 s |
+| 600 nodes join and register | 0.95 s |
+| 80,000 creations, with 1,470 groups formed | 7,000/s |
+| Status at 600 nodes and 80,000 allocations | 35 ms |
+| CPU of each controller, no nodes | 33-38 ms/s |
+| CPU of the leader / a follower, 600 idle nodes | 93 / 32 ms/s |
+| The same while every node's position changes | 380 / 55 ms/s |
+| Leader paused: first creation / healthy again (three pauses) | 2.0 s / 5.0 s; no node was marked down |
+
+When all controllers stopped together, the leader waited 7 s to hand over to a member that was gone. The handover now has 1 s.
+
+## Limits
+
+- Digests are compared at one instant, so a group that is being written shows as lagging, and a busy cluster as degraded. An exact test needs
+  two rounds: each member's version in the second is at least the highest in the first.
+- One join token admits nodes and gateways, and a gateway may read every secret. A node needs the token only while its data directory is empty.
+- Certificates neither expire nor can be revoked. A process cut off from the controllers honours a revoked key until it reconnects.
+- A controller with an empty data directory does not rejoin by itself.
