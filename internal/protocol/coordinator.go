@@ -141,7 +141,9 @@ func (c *Coordinator) Withdraw(s *Submission) bool {
 	if c.term != nil {
 		for _, entry := range c.term.chain {
 			if i := slices.Index(entry.submissions, s); i >= 0 {
+				// The batch stays in the chain, so it may still be sent even if it has not been.
 				entry.submissions[i] = nil
+				entry.exposure.acceptCount++
 			}
 		}
 	}

@@ -247,3 +247,13 @@ func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
 	requireConverged(s)
 	s.requireContent("456789", "x", "X")
 }
+
+func TestWithdrawnWriteInUnsentBatchMayBeApplied(t *testing.T) {
+	s := newScenario(t)
+	client, write := s.startWrite("", "x", "X")
+	for _, message := range client.takeMessages(KindAccept, allMembers) {
+		message.done(ErrNotSent)
+	}
+	require.True(t, client.Withdraw(write.submission))
+	require.True(t, write.submission.MayBeApplied())
+}

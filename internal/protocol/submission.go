@@ -57,30 +57,37 @@ type Submission struct {
 	preemptionCount int
 	// exposures has one element for each batch that the operation entered.
 	exposures []*exposure
+	// settledCopyCount replaces exposures, which the coordinator still changes, when the submission ends.
+	settledCopyCount int
 }
 
 // exposure counts the Accepts of one batch that a member may have stored.
 type exposure struct{ acceptCount int }
 
-// MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.
-func (s *Submission) MayBeApplied() bool {
-	return slices.ContainsFunc(s.exposures, func(e *exposure) bool { return e.acceptCount > 0 })
+// countCopies returns the number of batches with the operation that a member may hold.
+func (s *Submission) countCopies() int {
+	count := s.settledCopyCount
+	for _, e := range s.exposures {
+		if e.acceptCount > 0 {
+			count++
+		}
+	}
+	return count
 }
+
+// MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.
+func (s *Submission) MayBeApplied() bool { return s.countCopies() > 0 }
+
+// IsRepeated reports whether members may hold several copies of the operation, so that
+// history.StatusStale does not rule out an earlier one. It is valid once the submission has ended.
+func (s *Submission) IsRepeated() bool { return s.countCopies() > 1 }
 
 // endSubmission detaches s from the coordinator's state, so that its caller owns it again.
 func (c *Coordinator) endSubmission(s *Submission) {
-	if s.MayBeApplied() && !s.isRecovery {
-		s.exposures = append(s.exposures[:0], &certainExposure)
-	} else {
-		s.exposures = nil
-	}
-	s.done = nil
+	s.settledCopyCount, s.exposures, s.done = s.countCopies(), nil, nil
 	c.pendingCount--
 	c.pendingBytes -= s.byteCount
 }
-
-// certainExposure replaces the counters of an ended submission. It is never modified.
-var certainExposure = exposure{acceptCount: 1}
 
 func (c *Coordinator) completeSubmission(s *Submission, result history.Result, err error) {
 	c.completions = append(c.completions, completion{done: s.done, result: result, err: err})
@@ -89,7 +96,7 @@ func (c *Coordinator) completeSubmission(s *Submission, result history.Result, e
 
 // failSubmission reports cause only if the operation can never be applied.
 func (c *Coordinator) failSubmission(s *Submission, cause error) {
-	if s.MayBeApplied() && !s.isRecovery {
+	if s.MayBeApplied() {
 		// The text alone is kept, because cause would claim that the write was not applied.
 		cause = fmt.Errorf("%w: %s", ErrOutcomeUnknown, cause.Error())
 	}
