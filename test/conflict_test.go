@@ -87,6 +87,11 @@ func TestOverlappingWritesWithoutACondition(t *testing.T) {
 		for _, writer := range pair {
 			require.NoError(t, writer.put(path, []byte("base"), false))
 		}
+		if path == "two clients" {
+			// A ballot holder's Accept could reach all six running members before the other writer's Prepare. The other
+			// could not tell that from a write that was acknowledged before it began, so a third client takes the ballot.
+			putFile(t, allocation, path, []byte("base"))
+		}
 		c.WaitHealthy()
 		// Without a quorum, neither write can end before the other has begun.
 		c.Pause(members[:4]...)

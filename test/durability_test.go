@@ -13,10 +13,10 @@ import (
 func TestFileReadsBackThroughEveryInterfaceAndAfterSIGKILL(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	c.MustRun("allocation", "create", "film")
+	c.MustRun("allocation", "create", "archive")
 	files := map[string][]byte{}
 	writeFiles := func(directory string) {
-		for _, writer := range newFrontends(t, c, "film") {
+		for _, writer := range newFrontends(t, c, "archive") {
 			for _, size := range []int64{0, 1, inlineSize, erasure.InlineLimit, erasure.InlineLimit + 1, stagedSize} {
 				path := fmt.Sprintf("%s/%s/%d bytes é+%%", directory, writer.name, size)
 				files[path] = makeContent(path, size)
@@ -25,7 +25,7 @@ func TestFileReadsBackThroughEveryInterfaceAndAfterSIGKILL(t *testing.T) {
 		}
 	}
 	readFiles := func() {
-		for _, reader := range newFrontends(t, c, "film") {
+		for _, reader := range newFrontends(t, c, "archive") {
 			for path, expected := range files {
 				actual, err := reader.get(path)
 				require.NoError(t, err, "%s through %s", path, reader.name)
