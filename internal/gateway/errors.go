@@ -57,7 +57,7 @@ var clientErrors = []struct {
 	{client.ErrSizeMismatch, &apiError{http.StatusBadRequest, "IncompleteBody", ""}},
 	{client.ErrInvalid, &apiError{http.StatusBadRequest, "InvalidArgument", ""}},
 	{client.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
-	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
+	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "no controller answered"}},
 	{context.DeadlineExceeded, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 	{context.Canceled, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 }
