@@ -63,8 +63,9 @@ func (m *writeRequest) validate() error {
 	return nil
 }
 
-// MaxPayloadBytes limits the inline content of one operation.
-const MaxPayloadBytes = 8 << 20
+// MaxPayloadBytes limits the inline content of one operation. Unlike staged content, it must
+// reach a quorum within the coordinator's timeout as a whole, which at this size takes 7 Mbit/s.
+const MaxPayloadBytes = 2 << 20
 
 func countPayloadBytes(submission *protocol.Submission) (byteCount int) {
 	for _, payload := range submission.Payloads {
@@ -109,7 +110,7 @@ func makeAttempt(submission *protocol.Submission, result history.Result, err err
 	if err != nil {
 		return attempt{err: err, hasUnresolvedCopy: submission.MayBeApplied()}
 	}
-	return attempt{result: result, hasUnresolvedCopy: result.Status == history.StatusStale}
+	return attempt{result: result, hasUnresolvedCopy: submission.IsRepeated()}
 }
 
 // writeReply answers writeRequest.

@@ -88,9 +88,13 @@ func (u *upload) collectReceipts(inFlightLimit int) {
 
 func (u *upload) sendStripe(stripe *uploadStripe) {
 	defer close(stripe.isStaged)
-	buffer := fragmentBuffers.acquireBuffer()
-	defer fragmentBuffers.releaseBuffer(buffer)
-	fragments := erasure.EncodeInto(*buffer, u.blob.ID, stripe.index, stripe.data)
+	var buffer []byte // A small stripe gets an allocation of its own size: a batch stages many at once.
+	if len(stripe.data) > erasure.InlineLimit {
+		pooled := fragmentBuffers.acquireBuffer()
+		defer fragmentBuffers.releaseBuffer(pooled)
+		buffer = *pooled
+	}
+	fragments := erasure.EncodeInto(buffer, u.blob.ID, stripe.index, stripe.data)
 	close(stripe.isEncoded)
 	err := context.Cause(u.ctx)
 	if err == nil {
@@ -129,7 +133,7 @@ func FillBuffer(reader io.Reader, buffer []byte) (length int, isEOF bool, err er
 		readCount, err = reader.Read(buffer[length:])
 		length += readCount
 	}
-	if err == io.EOF { //nolint:errorlint // Only io.EOF itself is a regular end; a wrapped one reports a truncation.
+	if err == io.EOF { // Only io.EOF itself is a regular end; a wrapped one reports a truncation.
 		return length, true, nil
 	}
 	return length, false, err

@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/erasure"
+)
+
+func TestTransfersWithFailedNodes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	inspection, err := f.Inspect(t.Context())
+	require.NoError(t, err)
+	var nodes []string
+	for _, member := range inspection.Members {
+		nodes = append(nodes, member.Node)
+	}
+
+	content := makeContent("content", 12*erasure.StripeSize)
+	failNodes := makeHookReader(func() {
+		f.cluster.Kill(nodes[0])
+		f.cluster.Pause(nodes[1], nodes[2])
+	})
+	body := io.MultiReader(bytes.NewReader(content[:stagedSize]), failNodes, bytes.NewReader(content[stagedSize:]))
+	_, err = f.Put(t.Context(), "file", body, client.PutOptions{})
+	require.NoError(t, err)
+	f.requireFile("file", content)
+	actual, _, err := f.GetRange(t.Context(), "file", 10, 100)
+	require.NoError(t, err)
+	require.Equal(t, content[10:110], actual)
+
+	inspection, err = f.Inspect(t.Context())
+	require.NoError(t, err)
+	for slot, member := range inspection.Members {
+		require.Equal(t, slot < 3, member.State == "down", "%+v", member)
+	}
+
+	f.cluster.Kill(nodes[3])
+	_, err = f.PutBytes(t.Context(), "refused", content, client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "needs 7 of 10 nodes")
+}
+
+func TestUploadSurvivesAMemberThatLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	f.cluster.Kill("node-0", "node-1", "node-2")
+	content := makeContent("content", stagedSize)
+	// Each stripe is then on 6 current members, which is too few to commit.
+	_, err := f.PutBytes(t.Context(), "file", content, client.PutOptions{BeforeCommit: func(*client.Content) error {
+		f.cluster.Wipe("node-3")
+		f.cluster.Up()
+		f.cluster.WaitHealthy()
+		return nil
+	}})
+	require.NoError(t, err)
+	f.requireFile("file", content)
+}
+
+func TestContendingClientsSurviveFailedGateways(t *testing.T) {
+	t.Parallel()
+	const clientCount, writeCount = 6, 20
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 2}), "film")
+	var group errgroup.Group
+	for clientIndex := range clientCount {
+		allocation := f.openOtherHandle()
+		group.Go(func() error {
+			for writeIndex := range writeCount {
+				if clientIndex == 0 && writeIndex == writeCount/2 {
+					f.cluster.Pause("gateway-0")
+					f.cluster.Kill("gateway-1")
+				}
+				// A write that applied twice would fail its own condition.
+				options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+				if _, err := allocation.PutBytes(t.Context(), fmt.Sprint(clientIndex, "/", writeIndex), []byte("content"), options); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	f.cluster.Resume("gateway-0")
+	summary, err := f.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, clientCount*writeCount, summary.FileCount)
+}

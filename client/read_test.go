@@ -1,0 +1,173 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"testing"
+	"testing/fstest"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/erasure"
+)
+
+func testRoundTrip(t *testing.T, f *fixture) {
+	attributes := map[string]string{"content-type": "image/x-exr", "": "empty key"}
+	for _, size := range []int{0, 1, 8192, 8193, erasure.InlineLimit, erasure.InlineLimit + 1, erasure.StripeSize, stagedSize} {
+		path, content := fmt.Sprint("size/\xff %", size), makeContent("content", size)
+		for _, options := range []client.PutOptions{{}, {Size: int64(size), ComputeMD5: true}} {
+			options.Attributes = attributes
+			// The wrappers hide the length, and return io.EOF together with the last bytes.
+			result, err := f.Put(t.Context(), path, iotest.DataErrReader(iotest.HalfReader(bytes.NewReader(content))), options)
+			require.NoError(t, err)
+			if size <= erasure.InlineLimit || options.ComputeMD5 {
+				require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), result.ETag)
+			} else {
+				require.Regexp(t, "^[0-9a-f]{32}-1$", result.ETag)
+			}
+			info := f.requireFile(path, content)
+			require.Equal(t, client.FileInfo{
+				Path: path, Size: int64(size), Version: result.Version, ETag: result.ETag, ModTime: info.ModTime, Attributes: attributes,
+			}, info)
+		}
+	}
+}
+
+func testRanges(t *testing.T, f *fixture) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{0, 1000, stagedSize} {
+		content := makeContent("content", size)
+		f.putFile("file", content)
+		file, err := f.Open(t.Context(), "file")
+		require.NoError(t, err)
+		for range 20 {
+			offset, length := random.IntN(size+2), random.IntN(size>>random.IntN(12)+2)
+			expected := content[min(offset, size):min(offset+length, size)]
+			actual, _, err := f.GetRange(t.Context(), "file", int64(offset), int64(length))
+			require.NoError(t, err)
+			requireBytes(t, expected, actual)
+
+			buffer := make([]byte, length)
+			readCount, err := file.ReadAt(buffer, int64(offset))
+			require.Equal(t, len(expected) < length, errors.Is(err, io.EOF), "error: %v", err)
+			requireBytes(t, expected, buffer[:readCount])
+
+			_, err = file.Seek(int64(offset), io.SeekStart)
+			require.NoError(t, err)
+			actual, err = io.ReadAll(io.LimitReader(file, int64(length)))
+			require.NoError(t, err)
+			requireBytes(t, expected, actual)
+		}
+		require.NoError(t, file.Close())
+		_, err = file.Read(make([]byte, 1))
+		require.ErrorIs(t, err, fs.ErrClosed)
+	}
+}
+
+func testOpenKeepsItsVersion(t *testing.T, f *fixture) {
+	content := makeContent("first", stagedSize)
+	f.putFile("file", content)
+	file, err := f.Open(t.Context(), "file")
+	require.NoError(t, err)
+	defer file.Close()
+	var output bytes.Buffer
+	_, err = io.CopyN(&output, file, 100)
+	require.NoError(t, err)
+
+	f.putFile("file", makeContent("second", stagedSize))
+	_, err = f.Delete(t.Context(), "file", client.DeleteOptions{})
+	require.NoError(t, err)
+	_, err = file.WriteTo(&output)
+	require.NoError(t, err)
+	requireBytes(t, content, output.Bytes())
+}
+
+func testCacheIsNeverStale(t *testing.T, f *fixture) {
+	writer := f.openOtherHandle()
+	for round := range 5 {
+		content := makeContent(fmt.Sprint(round), 1000)
+		_, err := writer.PutBytes(t.Context(), "file", content, client.PutOptions{})
+		require.NoError(t, err)
+		for range 3 {
+			actual, _, err := f.Get(t.Context(), "file")
+			require.NoError(t, err)
+			require.Equal(t, content, actual)
+			clear(actual) // The caller owns the result.
+		}
+	}
+	_, err := writer.Delete(t.Context(), "file", client.DeleteOptions{})
+	require.NoError(t, err)
+	_, _, err = f.Get(t.Context(), "file")
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func testList(t *testing.T, f *fixture) {
+	for _, path := range []string{"a.txt", "a/1", "a/2", "a/b/3", "b", "c/4"} {
+		f.putFile(path, []byte(path))
+	}
+	for _, test := range []struct {
+		options  client.ListOptions
+		expected []string
+	}{
+		{client.ListOptions{}, []string{"a.txt", "a/1", "a/2", "a/b/3", "b", "c/4"}},
+		{client.ListOptions{Delimiter: "/"}, []string{"a.txt", "a/", "b", "c/"}},
+		{client.ListOptions{Prefix: "a/", Delimiter: "/"}, []string{"a/1", "a/2", "a/b/"}},
+		{client.ListOptions{StartAfter: "a/2"}, []string{"a/b/3", "b", "c/4"}},
+		{client.ListOptions{Prefix: "d"}, nil},
+	} {
+		for test.options.PageSize = range 3 {
+			var actual []string
+			for entry, err := range f.List(t.Context(), test.options) {
+				require.NoError(t, err)
+				require.Equal(t, entry.IsPrefix, entry.Size == 0)
+				actual = append(actual, entry.Path)
+			}
+			require.Equal(t, test.expected, actual, "%+v", test.options)
+		}
+	}
+}
+
+func testLog(t *testing.T, f *fixture) {
+	const writeCount = 260 // more than one page
+	for index := range writeCount {
+		f.putFile(fmt.Sprint(index), nil)
+	}
+	var paths []string
+	var child client.LogRecord
+	for record, err := range f.Log(t.Context()) {
+		require.NoError(t, err)
+		if child.Version != 0 {
+			require.Equal(t, child.Version-1, record.Version)
+			require.Equal(t, child.ParentHash, record.Hash)
+		}
+		child = record
+		for _, operation := range record.Operations {
+			if operation.Result == "applied" {
+				require.Equal(t, f.cluster.GetManifest().AccessKey, operation.Author)
+				paths = append(paths, operation.Changes[0].Path)
+			}
+		}
+	}
+	require.EqualValues(t, 1, child.Version)
+	require.Len(t, paths, writeCount)
+	require.Equal(t, fmt.Sprint(writeCount-1), paths[0])
+}
+
+func testFileSystem(t *testing.T, f *fixture) {
+	expected := []string{"a.txt", "a/1", "a/b/2", "empty-file", "hides"}
+	for _, path := range append([]string{"hides/directory", "marker/", "/absolute", "a//3", "a/../4", "\xff"}, expected...) {
+		f.putFile(path, []byte(path))
+	}
+	f.putFile("empty-file", nil)
+	view := f.FS(t.Context())
+	require.NoError(t, fstest.TestFS(view, append(expected, "marker")...))
+	_, err := view.Open("absent")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

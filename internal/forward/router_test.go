@@ -1,0 +1,264 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+)
+
+// bubbleClock measures the virtual time of a synctest bubble.
+type bubbleClock struct {
+	realtime.Clock
+	start time.Time
+}
+
+func (c bubbleClock) GetElapsed() time.Duration { return time.Since(c.start) }
+
+// fakeGateway answers after its latencies. A test sets the fields only while no call is in progress.
+type fakeGateway struct {
+	writeLatency, probeLatency time.Duration
+	callError                  error
+	// replies answer the first writes. Later ones succeed.
+	replies []writeReply
+
+	requests []*writeRequest
+}
+
+// testbed is a router whose fake gateways are listed in the allocation's rendezvous order.
+type testbed struct {
+	t        *testing.T
+	router   *Router
+	mutex    sync.Mutex
+	order    []cluster.GatewayID
+	gateways [3]fakeGateway
+	calls    sync.WaitGroup
+}
+
+var testAllocation = cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 7}
+
+const hungLatency = 10 * time.Second
+
+// runTestbed runs test in virtual time, so that it can check timeouts exactly.
+func runTestbed(t *testing.T, test func(*testbed)) {
+	synctest.Test(t, func(t *testing.T) {
+		clusterMap := &cluster.Map{Gateways: []cluster.Gateway{{ID: 1, Up: true}, {ID: 2, Up: true}, {ID: 3, Up: true}}}
+		b := &testbed{t: t, order: slices.Collect(rankGateways(clusterMap.Gateways, 0, testAllocation))}
+		env := realtime.NewEnvironment(nil, b)
+		env.Clock = bubbleClock{start: time.Now()}
+		b.router = NewRouter(RouterConfig{
+			Environment: env, Coordinators: coordinators.NewTable(env, 1), Gateways: b, Self: 4,
+			GetMap: func() *cluster.Map { return clusterMap },
+		})
+		test(b)
+		b.calls.Wait()
+	})
+}
+
+// GetGroup has no group, which makes the local coordinator unavailable.
+func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
+func (*testbed) RequestRefresh()                         {}
+
+func (b *testbed) Call(id cluster.GatewayID, _ protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	gateway := &b.gateways[slices.Index(b.order, id)]
+	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&probe{})
+	if request.GetKind() == kindWrite {
+		decoded, err := decodeWrite(codec.Encode(request))
+		require.NoError(b.t, err)
+		latency, answer = gateway.writeLatency, &writeReply{attempt: attempt{result: history.Result{Version: 1}}}
+		if index := len(gateway.requests); index < len(gateway.replies) {
+			answer = &gateway.replies[index]
+		}
+		gateway.requests = append(gateway.requests, decoded)
+	}
+	b.calls.Go(func() {
+		time.Sleep(latency)
+		done(errors.Join(callError, codec.Decode(codec.Encode(answer), reply)))
+	})
+}
+
+func makeTestWrite() Write {
+	change := history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: 4}}
+	submission := protocol.Submission{Operation: history.Operation{Changes: []history.Change{change}}, Payloads: [][]byte{[]byte("data")}}
+	return Write{Allocation: testAllocation, Submission: submission}
+}
+
+// commitWrite returns the virtual time that a write took.
+func (b *testbed) commitWrite() (time.Duration, error) {
+	start := time.Now()
+	_, err := b.router.Commit(b.t.Context(), makeTestWrite())
+	return time.Since(start), err
+}
+
+func (b *testbed) requireCommit() time.Duration {
+	b.t.Helper()
+	duration, err := b.commitWrite()
+	require.NoError(b.t, err)
+	return duration
+}
+
+func (b *testbed) getOperation(rank, index int) history.Operation {
+	return b.gateways[rank].requests[index].Submission.Operation
+}
+
+func (b *testbed) requireRequestCounts(expected ...int) {
+	b.t.Helper()
+	for rank := range b.gateways {
+		require.Len(b.t, b.gateways[rank].requests, expected[rank], "gateway of rank %d", rank)
+	}
+}
+
+func makeStatusReply(status history.Status) writeReply {
+	return writeReply{attempt: attempt{result: history.Result{Status: status}}, knownVersion: 9000}
+}
+
+func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0] = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+		require.Equal(b.t, 48*time.Millisecond, b.requireCommit())
+		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(1, 0))
+		require.False(b.t, b.gateways[1].requests[0].MayRefuseVersion)
+		require.Zero(b.t, b.requireCommit(), "a suspected gateway costs no further time")
+		b.requireRequestCounts(1, 2, 0)
+
+		b.calls.Wait()
+		require.Equal(b.t, 48*time.Millisecond, b.requireCommit(), "a long pause does not raise the timeout")
+		b.requireRequestCounts(2, 3, 0)
+	})
+}
+
+func TestSlowWriteOfAResponsiveHomeIsNotBypassed(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0] = fakeGateway{writeLatency: 3 * time.Second, probeLatency: 10 * time.Millisecond}
+		b.requireCommit()
+		b.requireRequestCounts(1, 0, 0)
+	})
+}
+
+func TestOverloadedHomeIsBypassedOnlyOnce(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0] = fakeGateway{writeLatency: 300 * time.Millisecond, probeLatency: 200 * time.Millisecond}
+		for range 50 {
+			b.requireCommit()
+			b.calls.Wait()
+		}
+		b.requireRequestCounts(50, 1, 0)
+	})
+}
+
+func TestRefusalIsFinalOnlyWithoutAnEarlierCopy(t *testing.T) {
+	for homeError, expected := range map[error]error{
+		fmt.Errorf("%w: connection refused", protocol.ErrNotSent): protocol.ErrNoSpace,
+		errors.New("connection reset"):                            protocol.ErrOutcomeUnknown,
+	} {
+		runTestbed(t, func(b *testbed) {
+			b.gateways[0].callError = homeError
+			b.gateways[1].replies = []writeReply{{attempt: attempt{err: protocol.ErrNoSpace}}}
+			_, err := b.commitWrite()
+			require.ErrorIs(b.t, err, expected)
+			require.NotEqual(b.t, errors.Is(err, protocol.ErrNoSpace), errors.Is(err, protocol.ErrOutcomeUnknown))
+		})
+	}
+}
+
+func TestOverloadRefusalCausesNoTakeover(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].replies = []writeReply{{attempt: attempt{err: protocol.ErrOverloaded}}}
+		duration, err := b.commitWrite()
+		require.ErrorIs(b.t, err, protocol.ErrUnavailable)
+		require.Zero(b.t, duration)
+		b.requireRequestCounts(1, 0, 0)
+	})
+}
+
+func TestRefusedVersionIsReplaced(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].replies = []writeReply{{attempt: attempt{err: errVersionBehind}, knownVersion: 9000}}
+		b.requireCommit()
+		require.EqualValues(b.t, 9000, b.getOperation(0, 1).KnownVersion)
+		require.False(b.t, b.gateways[0].requests[1].MayRefuseVersion)
+	})
+}
+
+func TestStaleOnlyCopyIsRepeatedWithANewID(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].replies = []writeReply{makeStatusReply(history.StatusStale)}
+		b.requireCommit()
+		require.NotEqual(b.t, b.getOperation(0, 0).ID, b.getOperation(0, 1).ID)
+		require.EqualValues(b.t, 9000, b.getOperation(0, 1).KnownVersion)
+	})
+}
+
+func TestResultThatCannotExcludeAnEarlierCopyIsUnknown(t *testing.T) {
+	for _, status := range []history.Status{history.StatusStale, history.StatusDeleted} {
+		runTestbed(t, func(b *testbed) {
+			b.gateways[0].callError = errors.New("connection reset")
+			b.gateways[1].replies = []writeReply{makeStatusReply(status)}
+			_, err := b.commitWrite()
+			require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
+			b.requireRequestCounts(1, 1, 0)
+		})
+	}
+}
+
+func TestLostStagingIsRestoredUnderTheSameID(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].replies = []writeReply{{attempt: attempt{err: protocol.ErrStagingLost, hasUnresolvedCopy: true}, knownVersion: 9000}}
+		write, staging := makeTestWrite(), []protocol.Staging{{Epoch: 2, SlotSets: []cluster.SlotSet{cluster.AllSlots}}}
+		write.Restage = func(context.Context) ([]protocol.Staging, error) { return staging, nil }
+		_, err := b.router.Commit(b.t.Context(), write)
+		require.NoError(b.t, err)
+		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(0, 1))
+		require.Equal(b.t, staging, b.gateways[0].requests[1].Submission.Staging)
+	})
+}
+
+func TestCancellationIsUnknownOnlyAfterSending(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].writeLatency = time.Second
+		ctx, cancel := context.WithTimeout(b.t.Context(), time.Millisecond)
+		defer cancel()
+		for _, isSent := range []bool{true, false} {
+			_, err := b.router.Commit(ctx, makeTestWrite())
+			require.ErrorIs(b.t, err, context.DeadlineExceeded)
+			require.Equal(b.t, isSent, errors.Is(err, protocol.ErrOutcomeUnknown))
+		}
+	})
+}
+
+func TestRendezvousIsBalancedAndMovesOnlyTheLostGatewaysAllocations(t *testing.T) {
+	const gatewayCount, allocationCount = 8, 8000
+	var gateways []cluster.Gateway
+	for id := range cluster.GatewayID(gatewayCount) {
+		gateways = append(gateways, cluster.Gateway{ID: id + 1, Up: true})
+	}
+	reduced := slices.Clone(gateways)
+	reduced[0].Up = false
+	homeCounts := map[cluster.GatewayID]int{}
+	for serial := range uint64(allocationCount) {
+		allocation := cluster.AllocationID{Serial: serial + 1}
+		order := slices.Collect(rankGateways(gateways, 0, allocation))
+		require.Len(t, order, gatewayCount)
+		homeCounts[order[0]]++
+		expected := slices.DeleteFunc(order, func(id cluster.GatewayID) bool { return id == 1 })
+		require.Equal(t, expected, slices.Collect(rankGateways(reduced, 0, allocation)))
+	}
+	for _, gateway := range gateways {
+		require.InEpsilon(t, allocationCount/gatewayCount, homeCounts[gateway.ID], 0.1)
+	}
+}

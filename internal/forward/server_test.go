@@ -1,0 +1,128 @@
+package forward
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+func makeTestRequest() *writeRequest {
+	write := makeTestWrite()
+	write.Submission.Operation.ID = cluster.UniqueID{Origin: 1, Sequence: 1}
+	return &writeRequest{Allocation: write.Allocation, Submission: &write.Submission, MayRefuseVersion: true}
+}
+
+func TestInconsistentRequestIsRefused(t *testing.T) {
+	for name, modify := range map[string]func(*protocol.Submission){
+		"no ID":         func(s *protocol.Submission) { s.Operation.ID = cluster.UniqueID{} },
+		"no change":     func(s *protocol.Submission) { s.Operation.Changes, s.Payloads = nil, nil },
+		"no payload":    func(s *protocol.Submission) { s.Payloads = nil },
+		"short payload": func(s *protocol.Submission) { s.Payloads[0] = s.Payloads[0][1:] },
+	} {
+		request := makeTestRequest()
+		modify(request.Submission)
+		_, err := decodeWrite(codec.Encode(request))
+		require.ErrorIs(t, err, codec.ErrMalformed, name)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(codec.Encode(makeTestRequest()))
+	f.Add(codec.Encode(&writeReply{attempt: attempt{err: protocol.ErrNoSpace}}))
+	f.Fuzz(func(_ *testing.T, payload []byte) {
+		_, _ = decodeWrite(payload)
+		_ = codec.Decode(payload, new(writeReply))
+	})
+}
+
+// singleKeyAuthorizer knows one key, and caches nothing.
+type singleKeyAuthorizer struct{ key control.Key }
+
+func (a *singleKeyAuthorizer) GetKey(_ context.Context, keyID string) (*control.Key, error) {
+	if keyID != a.key.ID {
+		return nil, control.ErrNotFound
+	}
+	return &a.key, nil
+}
+
+func (*singleKeyAuthorizer) HasCachedGrant(security.Peer, cluster.AllocationID, control.Access) bool {
+	return false
+}
+
+func (a *singleKeyAuthorizer) AuthorizePeer(_ context.Context, _ security.Peer, allocation cluster.AllocationID, access control.Access) error {
+	if !a.key.Allows(allocation, access) {
+		return control.ErrPermission
+	}
+	return nil
+}
+
+func TestServerChecksKeyGrantAndVersion(t *testing.T) {
+	authority, err := security.GenerateAuthority()
+	require.NoError(t, err)
+	gatewayCredentials, err := authority.IssueCredentials(security.RoleGateway, 1, "gateway-0")
+	require.NoError(t, err)
+	key, readOnly := security.GenerateAccessKey(), cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 8}
+	authorizer := &singleKeyAuthorizer{control.Key{ID: key.ID, PublicKey: key.DerivePublicKey(), Grants: []control.Grant{
+		{Allocation: testAllocation, Access: control.AccessWrite}, {Allocation: readOnly, Access: control.AccessRead},
+	}}}
+	table := coordinators.NewTable(realtime.NewEnvironment(nil, new(testbed)), 10)
+	table.GetEntry(testAllocation).ObserveVersion(history.DuplicateWindow)
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := rpc.NewServer(rpc.ServerConfig{
+		TLS: gatewayCredentials.NewServerConfig(),
+		Accept: func(ctx context.Context, state tls.ConnectionState, _ protocol.TrafficClass) (rpc.Handler, error) {
+			peer, err := gatewayCredentials.IdentifyPeer(state)
+			if err != nil {
+				return nil, err
+			}
+			return NewHandler(ctx, peer, authorizer, table)
+		},
+	})
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+
+	sendWrite := func(key security.AccessKey, allocation cluster.AllocationID) (writeReply, error) {
+		credentials, err := key.NewCredentials(authority.GetCertificatePEM())
+		require.NoError(t, err)
+		pool := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: func(id cluster.GatewayID) (string, *tls.Config, error) {
+			return listener.Addr().String(), credentials.NewGatewayClientConfig(id), nil
+		}})
+		defer pool.Close()
+		request, reply, done := makeTestRequest(), new(writeReply), make(chan error, 1)
+		request.Allocation = allocation
+		pool.Call(1, protocol.ClassForeground, request, reply, func(err error) { done <- err })
+		err = <-done
+		return *reply, err
+	}
+
+	reply, err := sendWrite(key, testAllocation)
+	require.NoError(t, err)
+	require.ErrorIs(t, reply.err, errVersionBehind)
+	require.EqualValues(t, history.DuplicateWindow, reply.knownVersion)
+
+	reply, err = sendWrite(key, readOnly)
+	require.NoError(t, err)
+	require.ErrorIs(t, reply.err, protocol.ErrPermission)
+	require.False(t, reply.hasUnresolvedCopy)
+
+	otherKey := security.GenerateAccessKey()
+	for _, refusedKey := range []security.AccessKey{otherKey, {ID: key.ID, Secret: otherKey.Secret}} {
+		_, err = sendWrite(refusedKey, testAllocation)
+		require.ErrorIs(t, err, protocol.ErrPermission)
+	}
+}

@@ -1,0 +1,261 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+)
+
+const (
+	serviceTime = time.Millisecond
+	hungTime    = time.Hour
+)
+
+// fakeNode serves its requests one at a time.
+type fakeNode struct {
+	serviceTime time.Duration
+	status      protocol.Status
+	callError   error
+
+	busyUntil     time.Time
+	fragments     map[protocol.FragmentAddress][]byte
+	fetchCount    int
+	backlog, peak int
+}
+
+// fakeGroup is the transport, directory and clock of a group whose node IDs start as the slots. It runs in a synctest bubble.
+type fakeGroup struct {
+	realtime.Clock
+	t        *testing.T
+	start    time.Time
+	env      *protocol.Environment
+	uploader *Uploader
+	calls    sync.WaitGroup
+
+	mutex sync.Mutex
+	group *cluster.Group
+	nodes [2 * cluster.MemberCount]fakeNode
+}
+
+func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &fakeGroup{t: t, start: time.Now(), group: &cluster.Group{Epoch: 1}}
+		for id := range g.nodes {
+			g.nodes[id] = fakeNode{serviceTime: serviceTime, fragments: map[protocol.FragmentAddress][]byte{}}
+		}
+		for slot := range g.group.Members {
+			g.group.Members[slot] = cluster.Member{Node: cluster.NodeID(slot), JoinEpoch: 1}
+		}
+		g.env = realtime.NewEnvironment(g, g)
+		g.env.Clock = g
+		g.uploader = NewUploader(g.env)
+		test(t, g)
+		g.calls.Wait()
+	})
+}
+
+func (g *fakeGroup) GetElapsed() time.Duration                                  { return time.Since(g.start) }
+func (*fakeGroup) Send(cluster.NodeID, protocol.TrafficClass, protocol.Request) {}
+func (*fakeGroup) GetHealth(cluster.NodeID) protocol.Health                     { return protocol.HealthUp }
+func (*fakeGroup) GetHedgeDelay() time.Duration                                 { return 5 * time.Millisecond }
+func (*fakeGroup) RequestRefresh()                                              {}
+
+func (g *fakeGroup) GetGroup(cluster.GroupID) *cluster.Group {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.group
+}
+
+func (g *fakeGroup) Call(id cluster.NodeID, _ protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	node := &g.nodes[id]
+	switch request := request.(type) {
+	case *protocol.Stage:
+		if reply.(*protocol.StatusReply).Status = node.status; node.status == protocol.StatusOK && node.callError == nil {
+			node.fragments[request.Address] = bytes.Clone(request.Fragment)
+		}
+	case *protocol.FetchFragments:
+		node.fetchCount++
+		reply.(*protocol.FetchFragmentsReply).Fragments = [][]byte{node.fragments[request.Addresses[0]]}
+	}
+	delay := max(time.Until(node.busyUntil), 0) + node.serviceTime
+	node.busyUntil = time.Now().Add(delay)
+	node.backlog++
+	node.peak = max(node.peak, node.backlog)
+	g.calls.Go(func() {
+		time.Sleep(delay)
+		g.mutex.Lock()
+		node.backlog--
+		err := node.callError
+		g.mutex.Unlock()
+		done(err)
+	})
+}
+
+func (g *fakeGroup) modifyNodes(count int, modify func(*fakeNode)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for id := range count {
+		modify(&g.nodes[id])
+	}
+}
+
+func (g *fakeGroup) replaceMembers(slots ...cluster.Slot) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	group := *g.group
+	group.Epoch++
+	for _, slot := range slots {
+		group.Members[slot] = cluster.Member{Node: cluster.MemberCount + cluster.NodeID(slot), JoinEpoch: group.Epoch}
+	}
+	g.group = &group
+}
+
+func makeContent(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	return content
+}
+
+func (g *fakeGroup) uploadContent(content []byte) (*StagedBlob, error) {
+	blob := g.uploader.NewBlob(cluster.AllocationID{})
+	_, err := blob.Upload(g.t.Context(), bytes.NewReader(content), false)
+	return blob, err
+}
+
+func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, err error) {
+	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, true)
+	defer download.Close()
+	for {
+		data, err := download.ReadSegment()
+		if errors.Is(err, io.EOF) {
+			return content, nil
+		} else if err != nil {
+			return content, err
+		}
+		content = append(content, data...)
+	}
+}
+
+func (g *fakeGroup) isDurable(blob *StagedBlob) bool {
+	return !slices.ContainsFunc(blob.AppendStaging(nil), func(staging protocol.Staging) bool { return !staging.IsDurable(g.GetGroup(0)) })
+}
+
+func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 80
+		g.nodes[0].serviceTime, g.nodes[1].serviceTime, g.nodes[2].serviceTime = hungTime, 20*serviceTime, serviceTime*3/2
+		blob, err := g.uploadContent(make([]byte, stripeCount*erasure.StripeSize))
+		require.NoError(t, err)
+		require.Equal(t, stripeCount*serviceTime, g.GetElapsed())
+		require.True(t, g.isDurable(blob))
+
+		g.calls.Wait()
+		for id := range cluster.MemberCount {
+			require.LessOrEqual(t, g.nodes[id].peak, minBacklogLimit+2*maxWindow)
+			require.Equal(t, id >= 2, len(g.nodes[id].fragments) == stripeCount, "node %d", id)
+		}
+	})
+}
+
+func TestUploadWithoutAQuorumFailsInTime(t *testing.T) {
+	for _, test := range []struct {
+		modify      func(*fakeNode)
+		expected    error
+		maxDuration time.Duration
+	}{
+		{func(n *fakeNode) { n.serviceTime = hungTime }, protocol.ErrUnavailable, 5 * time.Second},
+		{func(n *fakeNode) { n.callError = protocol.ErrNotSent }, protocol.ErrUnavailable, 2 * time.Second},
+		{func(n *fakeNode) { n.status = protocol.StatusNoSpace }, protocol.ErrNoSpace, time.Second},
+		{func(n *fakeNode) { n.status = protocol.StatusDenied }, protocol.ErrPermission, time.Second},
+	} {
+		runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+			g.modifyNodes(4, test.modify)
+			_, err := g.uploadContent(makeContent(1000))
+			require.ErrorIs(t, err, test.expected)
+			require.Less(t, g.GetElapsed(), test.maxDuration)
+		})
+	}
+}
+
+func TestUploadOutlastsASlowLink(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = stallTimeout / 2 })
+		_, err := g.uploadContent(make([]byte, 4*erasure.StripeSize))
+		require.NoError(t, err)
+	})
+}
+
+func TestUploadFollowsANewerMap(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		g.modifyNodes(4, func(n *fakeNode) { n.status = protocol.StatusNotMember })
+		time.AfterFunc(time.Second, func() { g.replaceMembers(0, 1, 2, 3) })
+		blob, err := g.uploadContent(makeContent(1000))
+		require.NoError(t, err)
+		require.True(t, g.isDurable(blob))
+	})
+}
+
+func TestRestageRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		blob, err := g.uploadContent(makeContent(erasure.StripeSize + 1000))
+		require.NoError(t, err)
+		g.calls.Wait()
+		g.replaceMembers(0, 1, 2, 9)
+		require.False(t, g.isDurable(blob))
+
+		require.NoError(t, blob.Restage(t.Context()))
+		require.True(t, g.isDurable(blob))
+		g.calls.Wait()
+		for _, slot := range []int{0, 1, 2, 9} {
+			require.Equal(t, g.nodes[slot].fragments, g.nodes[cluster.MemberCount+slot].fragments)
+		}
+	})
+}
+
+func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		content := makeContent(2*erasure.StripeSize + 7)
+		blob, err := g.uploadContent(content)
+		require.NoError(t, err)
+		requireRanges := func(ranges ...[2]int64) {
+			var extents []history.Extent
+			var expected []byte
+			for _, bounds := range ranges {
+				extents = append(extents, history.Extent{Blob: blob.Blob, Offset: bounds[0], Length: bounds[1] - bounds[0]})
+				expected = append(expected, content[bounds[0]:bounds[1]]...)
+			}
+			actual, err := g.downloadExtents(extents...)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, actual), "ranges %v", ranges)
+		}
+		requireRanges([2]int64{erasure.ShardSize, erasure.ShardSize + 10})
+		for id := range cluster.MemberCount {
+			require.Equal(t, id == 1, g.nodes[id].fetchCount > 0, "node %d", id)
+		}
+
+		for _, lostCount := range []int{0, 4} {
+			g.modifyNodes(lostCount, func(n *fakeNode) { clear(n.fragments) })
+			requireRanges([2]int64{0, blob.Size}, [2]int64{5, 6}, [2]int64{erasure.StripeSize - 1, blob.Size - 2})
+		}
+		g.modifyNodes(5, func(n *fakeNode) { clear(n.fragments) })
+		_, err = g.downloadExtents(history.Extent{Blob: blob.Blob, Length: 1})
+		require.ErrorIs(t, err, protocol.ErrUnavailable)
+	})
+}
