@@ -2,47 +2,53 @@ package storage
 
 import (
 	"bytes"
-	"hash/maphash"
 	"sync/atomic"
 )
 
-const (
-	cacheSlotCount     = 1 << 17
-	maxCachedEntrySize = 512
-)
+const maxCachedEntrySize = 384
 
 // entryCache is a direct-mapped cache of current entries, including absent keys.
-// A hit costs a hash and a comparison instead of a search in each memtable and level.
+// A hit costs one comparison instead of a search in each memtable and level.
 // Reading and filling require the store's read lock, and updating its write lock.
-type entryCache struct {
-	seed  maphash.Seed
-	slots []atomic.Pointer[entry]
+type entryCache []atomic.Pointer[cachedEntry]
+
+type cachedEntry struct {
+	key, value []byte
+	// isReferenced lets an entry that had a hit survive one miss, so that rare keys do not evict hot ones.
+	isReferenced atomic.Bool
 }
 
-func newEntryCache() entryCache {
-	return entryCache{maphash.MakeSeed(), make([]atomic.Pointer[entry], cacheSlotCount)}
+func (c entryCache) getSlot(hash keyHash) *atomic.Pointer[cachedEntry] {
+	return &c[hash%keyHash(len(c))]
 }
 
-// findEntry returns the slot of key, and its entry if that is cached.
-func (c *entryCache) findEntry(key []byte) (*atomic.Pointer[entry], *entry) {
-	slot := &c.slots[maphash.Bytes(c.seed, key)%cacheSlotCount]
-	if item := slot.Load(); item != nil && bytes.Equal(item.getKey(), key) {
-		return slot, item
+func (c entryCache) findValue(key []byte, hash keyHash) (value []byte, found bool) {
+	cached := c.getSlot(hash).Load()
+	if cached == nil || !bytes.Equal(cached.key, key) {
+		return nil, false
 	}
-	return slot, nil
+	if !cached.isReferenced.Load() {
+		cached.isReferenced.Store(true)
+	}
+	return cached.value, true
+}
+
+// offerEntry may cache an entry that a read did not find.
+func (c entryCache) offerEntry(item *entry, hash keyHash) {
+	slot := c.getSlot(hash)
+	if cached := slot.Load(); len(item.data) <= maxCachedEntrySize && (cached == nil || !cached.isReferenced.Swap(false)) {
+		slot.Store(&cachedEntry{key: item.getKey(), value: item.getValue()})
+	}
 }
 
 // updateEntry replaces a cached entry. It adds none, so keys that are never read evict nothing.
-func (c *entryCache) updateEntry(item entry) {
-	if slot, cached := c.findEntry(item.getKey()); cached != nil {
-		fillCacheSlot(slot, item)
-	}
-}
-
-func fillCacheSlot(slot *atomic.Pointer[entry], item entry) {
-	if len(item.data) > maxCachedEntrySize {
+func (c entryCache) updateEntry(item *entry, hash keyHash) {
+	slot := c.getSlot(hash)
+	switch cached := slot.Load(); {
+	case cached == nil || !bytes.Equal(cached.key, item.getKey()):
+	case len(item.data) > maxCachedEntrySize:
 		slot.Store(nil)
-	} else {
-		slot.Store(&item)
+	default:
+		cached.key, cached.value = item.getKey(), item.getValue()
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -21,7 +19,6 @@ const (
 	bloomBitsPerKey = 10
 	// maxLevel0Sublevels bounds read amplification. Pebble stalls writes, but not ingestion.
 	maxLevel0Sublevels = 24
-	indexRetryDelay    = time.Second
 )
 
 // index is the Pebble database that holds the checkpoint. It receives only
@@ -92,7 +89,7 @@ func (x *index) ingestTable(fill func(add func(key, value []byte))) error {
 		return err
 	}
 	// Incremental write-back keeps the final sync from delaying the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: x.options.BytesPerSync})
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: x.options.BytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.db.TableFormat()))
 	fill(func(key, value []byte) {
 		switch {
@@ -119,28 +116,6 @@ func loadEntry(reader pebble.Reader, key []byte) (entry, error) {
 	}
 	item := newEntry(key, value)
 	return item, closer.Close()
-}
-
-// indexFS corrects two behaviors of Pebble.
-type indexFS struct {
-	vfs.FS
-	directory *directory
-	hasFailed atomic.Bool
-}
-
-func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble retries a failed compaction at once.
-	if f.hasFailed.Swap(false) {
-		time.Sleep(indexRetryDelay)
-	}
-	// Pebble creates the marker that names a new manifest before the manifest's
-	// directory entry is synced. A power cut could keep only the marker.
-	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
-		if err := f.directory.syncDirectory(f.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	return f.FS.Create(name, category)
 }
 
 type pebbleLogger struct {

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
+	"slices"
 
 	"github.com/google/btree"
 )
@@ -11,7 +13,20 @@ const (
 	memtableDegree = 16
 	// entryOverhead approximates the memory of an entry besides its key and value.
 	entryOverhead = 64
+	// filterWordCount gives about 16 bits for each key of a full memtable.
+	filterWordCount = 1 << 15
 )
+
+var hashSeed = maphash.MakeSeed()
+
+// keyHash selects a key's cache slot and filter bits.
+type keyHash uint64
+
+func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(hashSeed, key)) }
+
+func (h keyHash) getFilterBits() (wordIndex int, mask uint64) {
+	return int(h % filterWordCount), 1<<(h>>40%64) | 1<<(h>>46%64) | 1<<(h>>52%64)
+}
 
 // entry is an immutable key with its value. An empty value means that the key is deleted or absent.
 type entry struct {
@@ -24,9 +39,12 @@ type entry struct {
 
 // newSearchEntry returns an entry without value that aliases key.
 func newSearchEntry(key []byte) entry {
-	var padded [24]byte
-	copy(padded[:], key)
-	prefix := [3]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
+	padded := key
+	if len(key) < 24 {
+		padded = make([]byte, 24)
+		copy(padded, key)
+	}
+	prefix := [3]uint64{binary.BigEndian.Uint64(padded), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
 	return entry{prefix, key, len(key)}
 }
 
@@ -60,6 +78,8 @@ func isEntryLess(a, b entry) bool {
 // is overwritten many times reaches the index once.
 type memtable struct {
 	tree *btree.BTreeG[entry]
+	// filter is a Bloom filter of the keys. It is nil while the tree is empty.
+	filter []uint64
 	// appliedBytes includes overwritten entries, because replay has to apply them.
 	appliedBytes int64
 	logBytes     int64
@@ -69,9 +89,19 @@ func newMemtable() *memtable {
 	return &memtable{tree: btree.NewG(memtableDegree, isEntryLess)}
 }
 
-func (m *memtable) setEntry(item entry) {
+func (m *memtable) setEntry(item entry, hash keyHash) {
+	if m.filter == nil {
+		m.filter = make([]uint64, filterWordCount)
+	}
+	wordIndex, mask := hash.getFilterBits()
+	m.filter[wordIndex] |= mask
 	m.tree.ReplaceOrInsert(item)
 	m.appliedBytes += int64(len(item.data)) + entryOverhead
+}
+
+// clone returns a copy that later writes to m do not affect.
+func (m *memtable) clone() *memtable {
+	return &memtable{tree: m.tree.Clone(), filter: slices.Clone(m.filter)}
 }
 
 // exceedsLimits reports whether the memtable has reached factor times the size that triggers a checkpoint.
@@ -82,10 +112,13 @@ func (m *memtable) exceedsLimits(limits *limits, factor int64) bool {
 // memtableStack lists memtables from newest to oldest.
 type memtableStack []*memtable
 
-func (s memtableStack) findEntry(key []byte) (entry, bool) {
-	search := newSearchEntry(key)
+func (s memtableStack) findEntry(key []byte, hash keyHash) (entry, bool) {
+	wordIndex, mask := hash.getFilterBits()
 	for _, table := range s {
-		if item, found := table.tree.Get(search); found {
+		if table.filter == nil || table.filter[wordIndex]&mask != mask {
+			continue
+		}
+		if item, found := table.tree.Get(newSearchEntry(key)); found {
 			return item, true
 		}
 	}

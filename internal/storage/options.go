@@ -57,8 +57,9 @@ type limits struct {
 	// minSegmentSize is the size of a small store's segments. They grow with the store.
 	minSegmentSize int64
 	// memtableSize and replaySize each trigger a checkpoint, and so bound memory and start-up time.
-	memtableSize int64
-	replaySize   int64
+	memtableSize   int64
+	replaySize     int64
+	cacheSlotCount int
 	// lazySyncDelay bounds how long a write stays unsynced if nothing waits for it.
 	lazySyncDelay time.Duration
 	// maintenanceInterval is the period of the timer that runs until the store is idle and checkpointed.
@@ -69,6 +70,7 @@ var defaultLimits = limits{
 	minSegmentSize:      4 << 20,
 	memtableSize:        32 << 20,
 	replaySize:          256 << 20,
+	cacheSlotCount:      1 << 18,
 	lazySyncDelay:       50 * time.Millisecond,
 	maintenanceInterval: 5 * time.Second,
 }

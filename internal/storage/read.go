@@ -18,15 +18,15 @@ func (s *Store) checkIndexRead(err error) {
 
 // Get implements kv.Reader.
 func (s *Store) Get(key []byte) []byte {
+	hash := hashKey(key)
 	s.mutex.RLock()
-	slot, cached := s.cache.findEntry(key)
-	if cached != nil {
+	if value, found := s.cache.findValue(key, hash); found {
 		s.mutex.RUnlock()
-		return cached.getValue()
+		return value
 	}
-	item, found := s.memtables.findEntry(key)
+	item, found := s.memtables.findEntry(key, hash)
 	if found {
-		fillCacheSlot(slot, item)
+		s.cache.offerEntry(&item, hash)
 		s.mutex.RUnlock()
 		return item.getValue()
 	}
@@ -37,8 +37,8 @@ func (s *Store) Get(key []byte) []byte {
 	s.checkIndexRead(err)
 
 	s.mutex.RLock()
-	if _, isChanged := s.memtables.findEntry(key); !isChanged && generation == s.generation {
-		fillCacheSlot(slot, item)
+	if _, isChanged := s.memtables.findEntry(key, hash); !isChanged && generation == s.generation {
+		s.cache.offerEntry(&item, hash)
 	}
 	s.mutex.RUnlock()
 	return item.getValue()
@@ -83,7 +83,7 @@ func (s *Store) NewSnapshot() kv.Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	memtables := slices.Clone(s.memtables)
-	memtables[0] = &memtable{tree: memtables[0].tree.Clone()}
+	memtables[0] = memtables[0].clone()
 	return &snapshot{store: s, memtables: memtables, base: s.index.db.NewSnapshot()}
 }
 
@@ -94,7 +94,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) Get(key []byte) []byte {
-	item, found := s.memtables.findEntry(key)
+	item, found := s.memtables.findEntry(key, hashKey(key))
 	if !found {
 		var err error
 		item, err = loadEntry(s.base, key)

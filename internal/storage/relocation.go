@@ -143,7 +143,7 @@ func (r *relocation) flushFrame() error {
 // isCurrentLocation bypasses the cache, which a scan would flush.
 func (s *Store) isCurrentLocation(key []byte, source location) (generation uint64, isCurrent bool) {
 	s.mutex.RLock()
-	item, found := s.memtables.findEntry(key)
+	item, found := s.memtables.findEntry(key, hashKey(key))
 	generation = s.generation
 	s.mutex.RUnlock()
 	if !found {
@@ -161,7 +161,7 @@ func (s *Store) installMoves(moves []move) (undecided []move) {
 	defer s.mutex.Unlock()
 	for _, move := range moves {
 		// A memtable never has a location in a victim, because victims precede the checkpoint.
-		if _, isChanged := s.memtables.findEntry(move.key); isChanged {
+		if _, isChanged := s.memtables.findEntry(move.key, hashKey(move.key)); isChanged {
 			continue
 		}
 		if move.generation == s.generation {

@@ -64,7 +64,7 @@ func (s *Store) replaySegment(start address) (logTail, error) {
 func (s *Store) checkTail(tail logTail) (isClean bool, err error) {
 	isClean = tail.stopReason == nil
 	fileEnd := tail.segment.id.getStart() + address(tail.segment.size.Load())
-	buffer := make([]byte, scanBufferSize+frameHeaderSize)
+	buffer := make([]byte, min(scanBufferSize+frameHeaderSize, fileEnd-tail.end))
 	for start := tail.end + frameHeaderSize; start < fileEnd; start += scanBufferSize {
 		chunk := buffer[:min(address(len(buffer)), fileEnd-start)]
 		if _, err := s.segments.readAt(chunk, start); err != nil {

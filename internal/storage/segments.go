@@ -196,8 +196,8 @@ func (s *segmentSet) ReadAt(buffer []byte, start int64) (int, error) {
 // newFrameReader reads the frames of source from the given file offset.
 func (s *segmentSet) newFrameReader(source *segment, offset int64, salt uint64) *frameReader {
 	start, size := source.id.getStart()+address(offset), source.size.Load()
-	input := io.NewSectionReader(s, int64(start), max(size-offset, 0))
-	return &frameReader{input: bufio.NewReaderSize(input, scanBufferSize), size: size, salt: salt, next: start}
+	input := io.NewSectionReader(s, int64(start), size-offset)
+	return &frameReader{input: bufio.NewReaderSize(input, int(min(input.Size(), scanBufferSize))), size: size, salt: salt, next: start}
 }
 
 func (s *segmentSet) closeFiles() (err error) {

@@ -60,7 +60,7 @@ func Open(path string, options Options) (*Store, error) {
 		options:   options,
 		directory: d,
 		memtables: memtableStack{newMemtable()},
-		cache:     newEntryCache(),
+		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
 	s.memtableFrozen.L = &s.mutex
@@ -137,7 +137,8 @@ func (s *Store) fail(err error) {
 	select {}
 }
 
-// Write implements kv.Store. It blocks while the log or the checkpoint is too far behind.
+// Write implements kv.Store. It blocks while the log or the checkpoint is too far
+// behind. Without mutations, it stores nothing and returns the position of the last write.
 func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	size := 0
 	for _, mutation := range mutations {
@@ -184,8 +185,9 @@ func (s *Store) setLocation(key []byte, source location) {
 }
 
 func (s *Store) setEntry(item entry) {
-	s.memtables[0].setEntry(item)
-	s.cache.updateEntry(item)
+	hash := hashKey(item.getKey())
+	s.memtables[0].setEntry(item, hash)
+	s.cache.updateEntry(&item, hash)
 }
 
 // AfterSync implements kv.Store. Callbacks that had to wait run one at a time, in order of sync.

@@ -22,12 +22,12 @@ const (
 var (
 	// smallLimits make rotations, checkpoints and compactions frequent.
 	smallLimits = limits{
-		minSegmentSize: 32 << 10, memtableSize: 16 << 10, replaySize: 64 << 10,
+		minSegmentSize: 32 << 10, memtableSize: 16 << 10, replaySize: 64 << 10, cacheSlotCount: 64,
 		lazySyncDelay: time.Millisecond, maintenanceInterval: 10 * time.Millisecond,
 	}
 	// manualLimits leave syncs, checkpoints and compactions to the test.
 	manualLimits = limits{
-		minSegmentSize: 32 << 10, memtableSize: 1 << 30, replaySize: 1 << 30,
+		minSegmentSize: 32 << 10, memtableSize: 1 << 30, replaySize: 1 << 30, cacheSlotCount: 64,
 		lazySyncDelay: time.Hour, maintenanceInterval: time.Hour,
 	}
 )
@@ -100,6 +100,7 @@ func TestWriteWithoutWaiterIsSyncedAndNotified(t *testing.T) {
 	store := openTestStore(t, newTestOptions(vfs.NewMem(), defaultLimits))
 	for range 2 {
 		position := store.Write([]kv.Mutation{{Key: []byte("f"), Value: []byte("value")}})
+		require.Equal(t, position, store.Write(nil))
 		<-store.GetSyncNotifications()
 		require.Equal(t, position, store.GetSyncedPosition())
 	}

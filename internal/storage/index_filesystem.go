@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	indexRetryDelay = time.Second
+	tableBufferSize = 64 << 10
+)
+
+// indexFS is the filesystem as Pebble sees it.
+type indexFS struct {
+	vfs.FS
+	directory *directory
+	hasFailed atomic.Bool
+}
+
+func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble retries a failed compaction at once.
+	if f.hasFailed.Swap(false) {
+		time.Sleep(indexRetryDelay)
+	}
+	// Pebble creates the marker that names a new manifest before the manifest's
+	// directory entry is synced. A power cut could keep only the marker.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		if err := f.directory.syncDirectory(f.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	file, err := f.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		file = newBufferedFile(file)
+	}
+	return file, err
+}
+
+// bufferedFile collects the writes of a table, which Pebble would issue 4 KiB at a time.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func newBufferedFile(file vfs.File) vfs.File {
+	return bufferedFile{file, bufio.NewWriterSize(file, tableBufferSize)}
+}
+
+func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f bufferedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f bufferedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
