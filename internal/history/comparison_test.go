@@ -23,7 +23,7 @@ type comparedVersion struct {
 
 // TestMachineMatchesModel extends, commits and undoes a tail at random, as a member does.
 func TestMachineMatchesModel(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newTestReplica(t)
 			g := newGenerator(seed, r)

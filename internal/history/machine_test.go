@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func TestVersionConditionNeverMatchesAnotherWritersContent(t *testing.T) {
 	require.Len(t, effects.Named, 1)
 	require.Len(t, effects.Released, 3)
 
-	results := append(effects.Outcome.Results, r.commitOperation(first))
+	results := append(slices.Clone(effects.Outcome.Results), r.commitOperation(first))
 	for index, expected := range map[int]Status{0: StatusConditionFailed, 2: StatusConditionFailed, 3: StatusOK, 4: StatusConditionFailed} {
 		update := r.newOperation(makePut("a", "3"))
 		update.Conditions = []Condition{{Kind: ConditionVersion, Path: "a", Version: results[index].GetFileVersion()}}
