@@ -13,7 +13,7 @@ type Config struct {
 	DataDirectory string
 	// ListenAddress is the host:port to bind.
 	ListenAddress string
-	// AdvertiseAddress is the host:port that peers dial. The default is ListenAddress.
+	// AdvertiseAddress is the host:port that peers dial. The default is the address that is bound.
 	AdvertiseAddress string
 	// FailureDomain names what fails together with this node. The default is the host name.
 	FailureDomain string

@@ -54,11 +54,16 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 			return
 		}
 		r.runRecovery(allocation, func(err error) {
-			if err != nil {
+			switch {
+			case err != nil:
 				r.Logger.Debug("recovery for admission failed", "allocation", allocation, "error", err)
 				done(outcomeFailed)
-			} else {
+			case r.isJoining(allocation):
+				// The quorum did not need this node. Checking again must not wait behind the whole backlog.
+				r.Environment.Clock.AfterFunc(admissionDelay, func() { r.admissions.add(allocation, urgent) })
 				done(repeatAfter(admissionDelay))
+			default:
+				done(outcomeFinished)
 			}
 		})
 	}}})

@@ -26,6 +26,11 @@ func (r *Repairer) CatchUp(allocation cluster.AllocationID, version uint64) {
 	r.requestCatchUp(allocation, catchUpRequest{version: version, isUrgent: true})
 }
 
+// hasMetadataBacklog reports whether other work should yield, because metadata lets the member accept writes again.
+func (r *Repairer) hasMetadataBacklog() bool {
+	return r.catchUps.countProgressingTasks() > 2*catchUpConcurrency
+}
+
 // catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node.
 func (r *Repairer) catchUpTo(versions []AllocationVersion) {
 	for _, peer := range versions {
@@ -109,12 +114,12 @@ func (c *catchUp) finish(result outcome) {
 }
 
 func (c *catchUp) fetchHistory(after uint64) {
-	class := protocol.ClassRepair
+	class, timeout := protocol.ClassRepair, backgroundPeerTimeout
 	if c.isUrgent {
-		class = protocol.ClassForeground
+		class, timeout = protocol.ClassForeground, foregroundPeerTimeout
 	}
 	peer, reply := c.peers[0].Node, &protocol.FetchHistoryReply{}
-	proceed := c.repairer.addTimeout(class, func(err error) {
+	proceed := c.repairer.addTimeout(timeout, func(err error) {
 		c.hasAnswer = c.hasAnswer || err == nil
 		switch {
 		case err == nil && len(reply.Batches) > 0:

@@ -12,7 +12,8 @@ const (
 	comparisonPageSize = 4096
 	// comparisonQuorum peers include one that stored any given decided batch,
 	// even if one member has lost its last writes undetected.
-	comparisonQuorum = cluster.MemberCount - cluster.WriteQuorum + 1
+	comparisonQuorum    = cluster.MemberCount - cluster.WriteQuorum + 1
+	backlogPollInterval = 100 * time.Millisecond
 
 	// tickInterval is the only periodic timer of an idle node. A pause of the
 	// process that exceeds tickInterval + pauseThreshold is always detected.
@@ -37,7 +38,7 @@ func (r *Repairer) scheduleTick() {
 	clock.AfterFunc(tickInterval, func() {
 		if clock.GetElapsed()-due > pauseThreshold {
 			r.CompareAll()
-		} else if r.Environment.Random()%periodicComparisonTicks == 0 {
+		} else if r.Environment.Random()%periodicComparisonTicks == 0 && !r.hasMetadataBacklog() {
 			r.compareWithRandomPeer()
 		}
 		r.scheduleTick()
@@ -59,13 +60,20 @@ func (r *Repairer) compareWithRandomPeer() {
 }
 
 // runComparison compares one group with all of its other members. It is retried until comparisonQuorum answer.
+//
+// One peer goes first. If that reveals a backlog, the others would only list
+// the same allocations again, so they are asked once it has been worked off.
 func (r *Repairer) runComparison(id cluster.GroupID, done func(outcome)) {
 	group, _ := r.findMembership(id)
 	if group == nil {
 		done(outcomeFinished)
 		return
 	}
-	peers := r.listPeers(group)
+	if r.hasMetadataBacklog() {
+		done(repeatAfter(backlogPollInterval))
+		return
+	}
+	peers := r.sortByHealth(r.listPeers(group))
 	round := newRound(len(peers), func(successCount int) {
 		if successCount >= comparisonQuorum {
 			done(outcomeFinished)
@@ -73,9 +81,16 @@ func (r *Repairer) runComparison(id cluster.GroupID, done func(outcome)) {
 			done(outcomeFailed)
 		}
 	})
-	for _, peer := range peers {
-		r.compareWithPeer(id, peer.Node, 0, r.addTimeout(protocol.ClassRepair, round.finishCall))
-	}
+	r.compareWithPeer(id, peers[0].Node, 0, r.addTimeout(foregroundPeerTimeout, func(err error) {
+		if r.hasMetadataBacklog() {
+			done(repeatAfter(backlogPollInterval))
+			return
+		}
+		round.finishCall(err)
+		for _, peer := range peers[1:] {
+			r.compareWithPeer(id, peer.Node, 0, r.addTimeout(backgroundPeerTimeout, round.finishCall))
+		}
+	}))
 }
 
 // compareWithPeer schedules a catch-up for each allocation in which peer is ahead.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // After these timeouts, which are far below the transport's, another peer is asked.
@@ -51,13 +50,9 @@ func (r *Repairer) sortByHealth(peers []cluster.SlotHolder) []cluster.SlotHolder
 	return peers
 }
 
-// addTimeout returns a function that passes its error to done, unless the class's timeout
-// has already called done. A hung peer thus costs little, and the caller can still use a late reply.
-func (r *Repairer) addTimeout(class protocol.TrafficClass, done func(error)) func(error) {
-	timeout := backgroundPeerTimeout
-	if class == protocol.ClassForeground {
-		timeout = foregroundPeerTimeout
-	}
+// addTimeout returns a function that passes its error to done, unless timeout has
+// already called done. A hung peer thus costs little, and the caller can still use a late reply.
+func (r *Repairer) addTimeout(timeout time.Duration, done func(error)) func(error) {
 	var isFinished atomic.Bool
 	timer := r.Environment.Clock.AfterFunc(timeout, func() {
 		if !isFinished.Swap(true) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -12,6 +13,8 @@ const (
 	// timerResolution rounds deadlines up, so that tasks share timer wake-ups.
 	timerResolution = 20 * time.Millisecond
 	initialBackoff  = 50 * time.Millisecond
+	// throttledConcurrency is above 0, so throttled work still finishes, and its completions notice the end of the throttling.
+	throttledConcurrency = 2
 	// urgent is a delay that orders a task before those that are already due.
 	urgent = -24 * time.Hour
 )
@@ -37,6 +40,8 @@ type queue[K comparable] struct {
 	env         *protocol.Environment
 	concurrency int
 	maxBackoff  time.Duration
+	// isThrottled, if set, lowers the concurrency to throttledConcurrency. It is called with the mutex held.
+	isThrottled func() bool
 	// run must call done exactly once.
 	run func(key K, done func(outcome))
 
@@ -88,13 +93,15 @@ func (q *queue[K]) add(key K, delay time.Duration) {
 	q.armTimer(now)
 }
 
-// addKeysTo inserts the keys of the waiting and running tasks into keys.
-func (q *queue[K]) addKeysTo(keys map[K]bool) {
+// countTasksByGroup counts the waiting and running tasks.
+func (q *queue[K]) countTasksByGroup(getGroup func(K) cluster.GroupID) map[cluster.GroupID]int {
+	counts := map[cluster.GroupID]int{}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for key := range q.tasks {
-		keys[key] = true
+		counts[getGroup(key)]++
 	}
+	return counts
 }
 
 // countProgressingTasks counts the waiting and running tasks, except those whose last run failed.
@@ -110,8 +117,15 @@ func (q *queue[K]) pushTask(t *task[K], due time.Duration) {
 	heap.Push(&q.waiting, t)
 }
 
+func (q *queue[K]) hasCapacity() bool {
+	if q.isThrottled != nil && q.isThrottled() {
+		return q.runningCount < throttledConcurrency
+	}
+	return q.runningCount < q.concurrency
+}
+
 func (q *queue[K]) armTimer(now time.Duration) {
-	if len(q.waiting) == 0 || q.runningCount >= q.concurrency {
+	if len(q.waiting) == 0 || !q.hasCapacity() {
 		return
 	}
 	due := now
@@ -134,7 +148,7 @@ func (q *queue[K]) startDueTasks() {
 	var started []*task[K]
 	q.mutex.Lock()
 	q.timerArmed = false
-	for len(q.waiting) > 0 && q.runningCount < q.concurrency && q.waiting[0].due <= now {
+	for len(q.waiting) > 0 && q.waiting[0].due <= now && q.hasCapacity() {
 		q.runningCount++
 		started = append(started, heap.Pop(&q.waiting).(*task[K]))
 	}

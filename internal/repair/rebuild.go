@@ -60,9 +60,6 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 	switch pass := state.pass; {
 	case now < pass.startAt:
 		done(repeatAfter(pass.startAt - now))
-	case r.catchUps.countProgressingTasks() > 2*catchUpConcurrency:
-		// Metadata comes first, because it lets the member accept writes again.
-		done(repeatAfter(rebuildGracePeriod))
 	case pass.isScanned:
 		done(repeatAfter(r.endPass(state, entry.version, now)))
 	default:
@@ -119,10 +116,8 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		position, succeeded := r.storeStripes(allocation, group.Epoch, slot, fetch.stripes)
 		pass.hasFailed = pass.hasFailed || !succeeded
 		// Holding the budget until the sync keeps repair from outrunning the disk.
-		r.Store.AfterSync(position, func() {
-			r.budget.release(byteCount)
-			done()
-		})
+		r.Store.AfterSync(position, func() { r.budget.release(byteCount) })
+		done()
 	}
 	r.budget.acquire(byteCount, fetch.startRound)
 }

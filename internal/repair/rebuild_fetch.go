@@ -110,7 +110,7 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 		round.finishCall(err)
 	}
 	if !f.isRetry {
-		done = f.repairer.addTimeout(protocol.ClassRepair, done)
+		done = f.repairer.addTimeout(backgroundPeerTimeout, done)
 	}
 	f.repairer.Environment.Transport.Call(source.Node, protocol.ClassRepair, request, reply, done)
 }

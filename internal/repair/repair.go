@@ -24,9 +24,9 @@ const (
 	comparisonConcurrency   = 64
 	announcementConcurrency = 256
 	catchUpConcurrency      = 128
-	rebuildConcurrency      = 128
+	rebuildConcurrency      = 256
 	rollbackConcurrency     = 128
-	admissionConcurrency    = 64
+	admissionConcurrency    = 256
 	listingConcurrency      = 2
 
 	// maxRollbackBackoff leaves time to resolve a tail within 10 s of a quorum's return.
@@ -102,6 +102,7 @@ func New(config Config, replicas Replicas) *Repairer {
 	r.announcements = newQueue(env, announcementConcurrency, maxBackoff, r.runAnnouncement)
 	r.catchUps = newQueue(env, catchUpConcurrency, maxBackoff, r.runCatchUp)
 	r.rebuilds = newQueue(env, rebuildConcurrency, maxBackoff, r.runRebuild)
+	r.rebuilds.isThrottled = r.hasMetadataBacklog
 	r.rollbacks = newQueue(env, rollbackConcurrency, maxRollbackBackoff, r.runRollback)
 	r.listings = newQueue(env, listingConcurrency, maxBackoff, r.runListing)
 	r.admissions = newQueue(env, admissionConcurrency, maxBackoff, r.runAdmission)

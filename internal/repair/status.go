@@ -10,7 +10,7 @@ type GroupStatus struct {
 	Digest uint64
 	// AllocationCount counts the replicas with a committed batch.
 	AllocationCount int
-	// LaggingCount counts the allocations in which the node is known to be behind, or is joining.
+	// LaggingCount is the number of allocations in which the node is behind, or of those in which it is joining, whichever is higher.
 	LaggingCount         int
 	TentativeCount       int
 	MissingFragmentCount int
@@ -20,25 +20,21 @@ type GroupStatus struct {
 
 // GetStatus returns an element for each of the node's groups. It reads only memory.
 func (r *Repairer) GetStatus() []GroupStatus {
-	// Work moves from the group queues to the allocation queues, so this order overlooks none.
 	groups := r.Catalog.GetGroups()
-	unverified, lagging := map[cluster.GroupID]bool{}, map[cluster.AllocationID]bool{}
-	for _, group := range groups {
-		unverified[group.ID] = !r.isStarted(group)
-	}
-	r.comparisons.addKeysTo(unverified)
-	r.listings.addKeysTo(unverified)
-	r.admissions.addKeysTo(lagging)
-	r.catchUps.addKeysTo(lagging)
-	laggingCounts := map[cluster.GroupID]int{}
-	for allocation := range lagging {
-		laggingCounts[allocation.Group]++
-	}
-
 	statuses := make([]GroupStatus, len(groups))
 	for i, group := range groups {
-		statuses[i] = GroupStatus{Group: group.ID, Epoch: group.Epoch, LaggingCount: laggingCounts[group.ID], IsUnverified: unverified[group.ID]}
-		r.inventory.getGroup(group.ID).visitEntries(statuses[i].addEntry)
+		statuses[i] = GroupStatus{Group: group.ID, Epoch: group.Epoch, IsUnverified: !r.isStarted(group)}
+	}
+	// Work moves from the group queues to the allocation queues and then into the inventory, so this order overlooks none.
+	getID := func(id cluster.GroupID) cluster.GroupID { return id }
+	getGroup := func(allocation cluster.AllocationID) cluster.GroupID { return allocation.Group }
+	comparisons, listings := r.comparisons.countTasksByGroup(getID), r.listings.countTasksByGroup(getID)
+	admissions, catchUps := r.admissions.countTasksByGroup(getGroup), r.catchUps.countTasksByGroup(getGroup)
+	for i := range statuses {
+		status := &statuses[i]
+		status.IsUnverified = status.IsUnverified || comparisons[status.Group]+listings[status.Group] > 0
+		status.LaggingCount = max(admissions[status.Group], catchUps[status.Group])
+		r.inventory.getGroup(status.Group).visitEntries(status.addEntry)
 	}
 	return statuses
 }
