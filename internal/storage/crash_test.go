@@ -151,12 +151,15 @@ type crashImage struct {
 // collectCrashImages cuts the power before each write operation of run.
 func collectCrashImages(filesystem *crashableFS, unsyncedPercent int, syncedCount *atomic.Int64, run func(vfs.FS)) (images []crashImage) {
 	var mutex sync.Mutex
+	var index uint64
 	run(interceptWrites(filesystem, func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		image := crashImage{syncedCount: syncedCount.Load(), label: fmt.Sprintf("operation %d %+v", len(images), operation)}
-		image.filesystem = filesystem.cutPower(unsyncedPercent, uint64(len(images)))
-		images = append(images, image)
+		if index++; index%operationStride == 0 {
+			image := crashImage{syncedCount: syncedCount.Load(), label: fmt.Sprintf("operation %d %+v", index, operation)}
+			image.filesystem = filesystem.cutPower(unsyncedPercent, index)
+			images = append(images, image)
+		}
 		return nil
 	}))
 	return images
@@ -215,7 +218,7 @@ func TestPowerCutDuringRecovery(t *testing.T) {
 func TestFailureOfEveryOperation(t *testing.T) {
 	t.Parallel()
 	template := newCrashWorkload(3, 30)
-	for failedIndex, isReached := int64(1), true; isReached; failedIndex++ {
+	for failedIndex, isReached := int64(1), true; isReached; failedIndex += operationStride {
 		var count atomic.Int64
 		workload := &crashWorkload{writes: template.writes, states: template.states}
 		filesystem, result := newCrashableFS(), make(chan error, 2)

@@ -132,7 +132,7 @@ func TestDamagedManifestNeverHidesWrites(t *testing.T) {
 	}
 }
 
-func TestDamagedIndexAtRunTimeIsFatalUntilErase(t *testing.T) {
+func TestDamagedIndexAtRunTimeIsFatalAndMarked(t *testing.T) {
 	filesystem, generator := newCrashableFS(), kvtest.NewGenerator(1)
 	generator.KeyCount = 1000
 	store := openTestStore(t, newTestOptions(filesystem, manualLimits))
@@ -151,10 +151,7 @@ func TestDamagedIndexAtRunTimeIsFatalUntilErase(t *testing.T) {
 	}()
 	require.ErrorIs(t, <-fatalErrors, ErrLostState)
 
-	image = image.cutPower(0, 0)
-	requireLostState(t, image, "marker")
-	require.NoError(t, Erase(testPath, Options{FS: image}))
-	require.Empty(t, kvtest.LoadModel(t, openTestStore(t, newTestOptions(image, manualLimits))))
+	requireLostState(t, image.cutPower(0, 0), "marker")
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {

@@ -153,23 +153,3 @@ func (d *directory) writeFormat(salt uint64) error {
 	}
 	return d.syncDirectory(d.path)
 }
-
-// Erase deletes the store in path, so that the next Open creates an empty one.
-// If it is interrupted, Open returns ErrLostState.
-func Erase(path string, options Options) (err error) {
-	d, err := lockDirectory(options.fillDefaults().FS, path)
-	if err != nil {
-		return fmt.Errorf("erase the store in %s: %w", path, err)
-	}
-	defer func() { err = errors.Join(err, d.lock.Close()) }()
-	d.releaseReserve()
-	if err := d.markLost(errors.New("erasure is incomplete")); err != nil {
-		return err
-	}
-	for _, name := range []string{segmentDirectoryName, indexDirectoryName, formatFileName, lostMarkerFileName} {
-		if err := errors.Join(d.fs.RemoveAll(d.getPath(name)), d.syncDirectory(d.path)); err != nil {
-			return err
-		}
-	}
-	return nil
-}

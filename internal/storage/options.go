@@ -28,7 +28,7 @@ import (
 
 var (
 	// ErrLostState is wrapped by errors which mean that synced writes are damaged
-	// or missing. The directory is usable again only after Erase.
+	// or missing. The node must start again with an empty directory.
 	ErrLostState = errors.New("stored state is lost")
 	// ErrUnsupportedFormat means that another release wrote the directory.
 	ErrUnsupportedFormat = errors.New("unsupported data directory format")
