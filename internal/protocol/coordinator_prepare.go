@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 )
 
 const (
@@ -22,6 +23,9 @@ type preparation struct {
 	startedAt, retryAt       time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
+	// highestVersion is the highest PrepareReply.HeadVersion of versionReporters.
+	highestVersion   uint64
+	versionReporters cluster.SlotSet
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error
@@ -140,6 +144,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	if reply.LowSpace {
 		t.lowSpace.Add(slot)
 	}
+	c.observeHeadVersion(t, slot, reply)
 	switch reply.Status {
 	case StatusOK:
 		v, err := parseVote(slot, reply)
@@ -167,6 +172,25 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	}
 }
 
+// observeHeadVersion fixes base versions even if the ballot is lost: those of a later
+// term would include the winner's write, and overwrite it without a conflict. As in a read,
+// K voting members of the current epoch have every write that was acknowledged before they were asked.
+func (c *Coordinator) observeHeadVersion(t *term, slot cluster.Slot, reply *PrepareReply) {
+	if reply.HeadVersion == nil || reply.Promised.Epoch > t.ballot.Epoch {
+		return
+	}
+	p := t.prepare
+	p.highestVersion = max(p.highestVersion, *reply.HeadVersion)
+	if p.versionReporters.Add(slot); p.versionReporters.Count() != cluster.DataCount {
+		return
+	}
+	for _, s := range c.queue {
+		if !s.BaseVersionFixed && s.firstTerm <= t.number {
+			s.Operation.BaseVersion, s.BaseVersionFixed = p.highestVersion, true
+		}
+	}
+}
+
 // activateTerm starts the chain with the kept batches and one new batch.
 func (c *Coordinator) activateTerm(t *term) {
 	plan := t.prepare.plan
@@ -178,9 +202,12 @@ func (c *Coordinator) activateTerm(t *term) {
 	}
 	t.recoveryVersion = t.head.Version + 1
 	for _, s := range c.queue {
+		// The kept chain has every write that was acknowledged before Prepare was sent.
 		if !s.BaseVersionFixed {
-			// The kept chain has every write that was acknowledged before Prepare was sent.
 			s.Operation.BaseVersion, s.BaseVersionFixed = t.head.Version, s.firstTerm <= t.number
+		} else if s.firstTerm <= t.number && s.Operation.BaseVersion != history.NoBaseVersion {
+			// A fixed version may be that of a batch which is rolled back now.
+			s.Operation.BaseVersion = min(s.Operation.BaseVersion, t.head.Version)
 		}
 	}
 	if !c.appendBatch(t, plan.undone) {

@@ -257,3 +257,46 @@ func TestWithdrawnWriteInUnsentBatchMayBeApplied(t *testing.T) {
 	require.True(t, client.Withdraw(write.submission))
 	require.True(t, write.submission.MayBeApplied())
 }
+
+func TestWriteThatLosesItsFirstBallotConflictsWithTheWinner(t *testing.T) {
+	for name, isRejected := range map[string]bool{"Prepare is rejected": true, "Prepare is promised": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			loser, winner := s.newClient(), s.newClient()
+			losingWrite, winningWrite := loser.put("x", "loser"), winner.put("x", "winner")
+			if isRejected {
+				winner.deliver(KindPrepare, "012345")
+			}
+			loser.deliver(KindPrepare, "012345")
+			winner.run(allMembers)
+			winningWrite.requireApplied()
+
+			loser.run(allMembers)
+			losingWrite.requireStatus(history.StatusConflict)
+			s.requireContent(allMembers, "x", "winner")
+		})
+	}
+}
+
+func TestWriteThatLosesItsFirstBallotDoesNotConflictWithAnEarlierWrite(t *testing.T) {
+	s := newScenario(t)
+	s.decideWrite(firstSeven, "x", "earlier")
+	later, other := s.newClient(), s.newClient()
+	write := later.put("x", "later")
+	other.put("y", "Y")
+	other.deliver(KindPrepare, allMembers)
+	later.deliver(KindPrepare, "456789")
+
+	later.run(allMembers)
+	write.requireApplied()
+}
+
+func TestWritesConflictAtTheVersionOfARolledBackBatch(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("01", "y", "Y")
+	client := s.newClient()
+	first, second := client.put("x", "first"), client.put("x", "second")
+	client.run(allMembers)
+	first.requireApplied()
+	second.requireStatus(history.StatusConflict)
+}

@@ -123,9 +123,11 @@ func (m *Prepare) Code(c *codec.Codec) {
 
 // PrepareReply answers Prepare. The tail has its fragments, so a recovery needs no further round.
 type PrepareReply struct {
-	Status      Status
-	Promised    cluster.Ballot
-	LowSpace    bool
+	Status   Status
+	Promised cluster.Ballot
+	LowSpace bool
+	// HeadVersion is that of the member's last batch, committed or not. A voting member sets it also with StatusPreempted.
+	HeadVersion *uint64
 	Committed   history.Head
 	Certificate Certificate
 	Tail        []BatchPayload
@@ -136,6 +138,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
+	codec.Optional(c, &r.HeadVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 	r.Committed.Code(c)
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)

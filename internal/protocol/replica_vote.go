@@ -13,6 +13,9 @@ import (
 func (r *Replica) Prepare(request *Prepare) *PrepareReply {
 	reply := &PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace()}
 	reply.Promised = r.header.Promised
+	if reply.Status != StatusNotReady && r.IsVoting() {
+		reply.HeadVersion = new(r.GetHead().Version)
+	}
 	if reply.Status != StatusOK {
 		return reply
 	}

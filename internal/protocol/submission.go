@@ -40,7 +40,7 @@ type Submission struct {
 	Payloads [][]byte
 	Staging  []Staging
 	// KnownVersionFixed and BaseVersionFixed say that the Operation's field of that name is
-	// final. The coordinator sets the others, and the flag once the value may no longer change.
+	// final, except that a rollback lowers the base version. The coordinator sets the others, and then the flag.
 	KnownVersionFixed bool
 	BaseVersionFixed  bool
 	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
