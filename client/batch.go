@@ -113,6 +113,7 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 }
 
 // Commit applies all changes or none, and returns the version of the files that it wrote.
+// If a concurrent write replaces one of them within the same version, the result is the preceding version, which none of them has.
 // A batch without a change, or with a Put in progress, is ErrInvalid.
 func (b *Batch) Commit(ctx context.Context) (uint64, error) {
 	m, err := b.endBatch()

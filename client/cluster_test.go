@@ -57,6 +57,7 @@ func TestCluster(t *testing.T) {
 		"RecreatedAllocation":   testRecreatedAllocation,
 		"Grants":                testGrants,
 		"FileSystem":            testFileSystem,
+		"WriteAfterIdlePeriod":  testWriteAfterIdlePeriod,
 		"ContendingClients":     testContendingClients,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/history"
 )
 
 var errChecksum = errors.New("checksum differs")
@@ -218,6 +219,21 @@ func testBatchAboveInlineLimit(t *testing.T, f *fixture) {
 		content := makeContent(fmt.Sprint(index), erasure.InlineLimit)
 		require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), f.requireFile(fmt.Sprint(index), content).ETag)
 	}
+}
+
+// testWriteAfterIdlePeriod writes under a ballot that was lost before the records of its last version were pruned.
+func testWriteAfterIdlePeriod(t *testing.T, f *fixture) {
+	f.putFile("file", nil)
+	other := f.openOtherHandle()
+	var version uint64
+	for index := range 2 * history.RetainedRecords {
+		result, err := other.PutBytes(t.Context(), "other", []byte{byte(index)}, client.PutOptions{})
+		require.NoError(t, err)
+		version = result.Version
+	}
+	require.NoError(t, client.PruneHistory(t.Context(), other, version))
+	time.Sleep(time.Second)
+	f.putFile("file", []byte("content"))
 }
 
 // testContendingClients increments one counter, so a lost or repeated write changes the total.

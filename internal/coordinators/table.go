@@ -18,8 +18,8 @@ const DefaultCapacity = 128 << 10
 // Entry is the state that a process keeps for one allocation.
 type Entry struct {
 	*protocol.Coordinator
-	// ForwardUntil is the elapsed time until which a client without a gateway role forwards its writes.
-	ForwardUntil atomic.Int64
+	// These elapsed times, each 0 until it is first set, are the routing state of package forward.
+	WrittenAt, PreemptedAt, ForwardUntil atomic.Int64
 
 	isRecentlyUsed atomic.Bool
 }

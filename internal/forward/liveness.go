@@ -11,6 +11,8 @@ const (
 	checkInterval = 16 * time.Millisecond
 	// minSilentChecks further checks without any reply make the gateway suspected: 48 ms in all.
 	minSilentChecks = 2
+	// firstSilentChecks applies until a gateway's first reply, which waits for a TLS handshake and a key lookup.
+	firstSilentChecks = 15
 	// maxProbeLatency separates overload, which raises the timeout, from a pause, which does not.
 	maxProbeLatency = 500 * time.Millisecond
 	// latencyHalfLife is the rate at which the timeout falls again after an overload.
@@ -59,10 +61,10 @@ func (l *liveness) endProbe(now time.Duration, isAnswered bool) {
 	if !isAnswered {
 		return
 	}
-	l.recordReply()
 	if latency := now - l.probeSentAt; latency <= maxProbeLatency && latency > l.getPeakLatency(now) {
 		l.peakLatency, l.peakAt = latency, now
 	}
+	l.recordReply()
 }
 
 // getPeakLatency requires mutex.
@@ -72,6 +74,9 @@ func (l *liveness) getPeakLatency(now time.Duration) time.Duration {
 
 // getSilenceLimit returns the number of consecutive checks after a probe that may pass without a reply.
 func (l *liveness) getSilenceLimit(now time.Duration) int {
+	if l.replyCount.Load() == 0 {
+		return firstSilentChecks
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return max(minSilentChecks, int(3*l.getPeakLatency(now)/checkInterval))

@@ -21,13 +21,15 @@ import (
 )
 
 const (
-	// preemptionLimit allows one lost ballot, which only shows that someone else wrote last.
-	preemptionLimit = 2
-	// handoverPeriod is how long a client forwards after the last sign of other writers.
+	// preemptionLimit returns control to the router after each lost ballot.
+	preemptionLimit = 1
+	// A client that loses two ballots within handoverPeriod forwards, until that long after the last sign of other writers.
 	handoverPeriod = 10 * time.Second
 	// fallbackPeriod is the time within which a gateway's "unavailable" leads to a local attempt,
 	// because that gateway alone may be cut off. It admits a coordinator's early refusal, but not its timeout.
 	fallbackPeriod = 1500 * time.Millisecond
+	// idlePeriod is too short for other writers to make a known version stale.
+	idlePeriod     = time.Second
 	maxRepeatCount = 8
 )
 
@@ -73,6 +75,8 @@ type routedWrite struct {
 	entry  *coordinators.Entry
 	// hasUnresolvedCopy means that members may hold, or may yet receive, a copy whose result is unknown.
 	hasUnresolvedCopy bool
+	// isVersionCurrent means that this write has read the allocation's version.
+	isVersionCurrent bool
 }
 
 // Commit returns the operation's decided result, whose status is neither StatusStale nor
@@ -80,6 +84,11 @@ type routedWrite struct {
 func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
 	w.assignID()
+	if r.config.Self == 0 {
+		if err := w.refreshIdleVersion(ctx); err != nil {
+			return history.Result{}, err
+		}
+	}
 	for range maxRepeatCount {
 		result, err := w.routeWrite(ctx)
 		switch {
@@ -93,14 +102,24 @@ func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error
 			return history.Result{}, w.qualifyError(ctx, errors.New("members no longer have the result of an earlier attempt"))
 		case result.Status == history.StatusStale, result.Status == history.StatusBatchFull:
 			w.assignID()
-		case result.Status == history.StatusDeleted && w.hasUnresolvedCopy:
-			// The caller would repeat the write on a new allocation of the same name.
-			return history.Result{}, w.qualifyError(ctx, errors.New("the allocation was deleted after an earlier attempt"))
 		default:
 			return result, nil
 		}
 	}
 	return history.Result{}, w.qualifyError(ctx, fmt.Errorf("%w: write was refused %d times", protocol.ErrUnavailable, maxRepeatCount))
+}
+
+// refreshIdleVersion precedes a write under a ballot that may have been lost long ago. That write would carry
+// the ballot's last version, and its repetition under a new ballot would be stale, with an unknown outcome.
+// A gateway does without the read, because it is nearly always the only writer of its allocations.
+func (w *routedWrite) refreshIdleVersion(ctx context.Context) error {
+	if writtenAt := time.Duration(w.entry.WrittenAt.Load()); writtenAt == 0 || w.router.getElapsed()-writtenAt < idlePeriod {
+		return nil
+	}
+	// Any path gives the version, and a single path waits for no undecided write to another.
+	_, err := w.entry.ReadQuorum(ctx, protocol.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "/"}})
+	w.isVersionCurrent = err == nil
+	return err
 }
 
 // assignID makes the write a new operation. No copy with an earlier ID may be able to apply.
@@ -126,21 +145,32 @@ func (w *routedWrite) qualifyError(ctx context.Context, cause error) error {
 
 // routeWrite tries coordinators until one of them answers.
 func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
-	if err := ctx.Err(); err != nil {
-		return history.Result{}, err
-	}
-	config := &w.router.config
-	startedAt := w.router.getElapsed()
-	if config.Self == 0 && int64(startedAt) >= w.entry.ForwardUntil.Load() {
+	for w.router.config.Self == 0 {
+		startedAt := w.router.getElapsed()
+		if int64(startedAt) < w.entry.ForwardUntil.Load() {
+			break
+		}
 		if result, err := w.coordinateLocally(ctx, preemptionLimit); !errors.Is(err, protocol.ErrContended) {
 			return result, err
 		}
-		w.extendHandover()
+		w.recordPreemption(startedAt)
 	}
+	for {
+		if result, err := w.tryRendezvousOrder(ctx); !errors.Is(err, protocol.ErrContended) {
+			return result, err
+		}
+	}
+}
+
+// tryRendezvousOrder ends with the local coordinator. In place of a bypassed gateway, that
+// gives up with ErrContended, because the preemptions probably come from the same gateway.
+func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, error) {
+	config, startedAt, localLimit := &w.router.config, w.router.getElapsed(), 0
 	for gateway := range rankGateways(config.GetMap().Gateways, config.Self, w.Allocation) {
-		if gateway == config.Self {
+		if gateway == config.Self || ctx.Err() != nil {
 			break
 		}
+		localLimit = preemptionLimit
 		if !w.router.isResponsive(gateway) {
 			continue
 		}
@@ -150,19 +180,32 @@ func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
 			continue
 		}
 		if isUnreachable(err) && w.router.getElapsed()-startedAt < fallbackPeriod {
-			break
+			return w.coordinateLocally(ctx, 0)
 		}
 		if config.Self == 0 && result.Version > knownVersion+1 {
 			w.extendHandover()
 		}
 		return result, err
 	}
-	return w.coordinateLocally(ctx, 0)
+	return w.coordinateLocally(ctx, localLimit)
 }
 
 // isUnreachable excludes overload, which a takeover would make worse.
 func isUnreachable(err error) bool {
 	return errors.Is(err, protocol.ErrUnavailable) && !errors.Is(err, protocol.ErrOverloaded)
+}
+
+// recordPreemption counts across writes: a client that loses one ballot for each write would otherwise starve the home gateway.
+func (w *routedWrite) recordPreemption(startedAt time.Duration) {
+	now := w.router.getElapsed()
+	switch previous := time.Duration(w.entry.PreemptedAt.Load()); {
+	case previous > startedAt:
+		// A concurrent write has recorded the same lost ballot.
+	case previous != 0 && now-previous < handoverPeriod:
+		w.extendHandover()
+	default:
+		w.entry.PreemptedAt.Store(int64(now))
+	}
 }
 
 func (w *routedWrite) extendHandover() {
@@ -173,12 +216,18 @@ func (w *routedWrite) coordinateLocally(ctx context.Context, preemptionLimit int
 	if err := ctx.Err(); err != nil {
 		return history.Result{}, err
 	}
-	w.Submission.KnownVersionFixed, w.Submission.PreemptionLimit = w.hasUnresolvedCopy, preemptionLimit
+	if !w.hasUnresolvedCopy {
+		w.Submission.Operation.KnownVersion = w.entry.GetKnownVersion()
+	}
+	w.Submission.KnownVersionFixed, w.Submission.PreemptionLimit = w.hasUnresolvedCopy || w.isVersionCurrent, preemptionLimit
 	result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
 	return w.recordAttempt(makeAttempt(&w.Submission, result, err))
 }
 
 func (w *routedWrite) recordAttempt(ended attempt) (history.Result, error) {
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
+	if ended.err == nil {
+		w.entry.WrittenAt.Store(int64(w.router.getElapsed()))
+	}
 	return ended.result, ended.err
 }

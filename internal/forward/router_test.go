@@ -123,12 +123,13 @@ func (b *testbed) requireRequestCounts(expected ...int) {
 	}
 }
 
-func makeStatusReply(status history.Status) writeReply {
-	return writeReply{attempt: attempt{result: history.Result{Status: status}}, knownVersion: 9000}
+func makeStaleReply() writeReply {
+	return writeReply{attempt: attempt{result: history.Result{Status: history.StatusStale}}, knownVersion: 9000}
 }
 
 func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
+		b.requireCommit()
 		b.gateways[0] = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
 		require.Equal(b.t, 48*time.Millisecond, b.requireCommit())
 		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(1, 0))
@@ -142,6 +143,13 @@ func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T)
 	})
 }
 
+func TestFirstContactAllowsTimeForTheHandshake(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0] = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+		require.Equal(b.t, 256*time.Millisecond, b.requireCommit())
+	})
+}
+
 func TestSlowWriteOfAResponsiveHomeIsNotBypassed(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		b.gateways[0] = fakeGateway{writeLatency: 3 * time.Second, probeLatency: 10 * time.Millisecond}
@@ -152,6 +160,7 @@ func TestSlowWriteOfAResponsiveHomeIsNotBypassed(t *testing.T) {
 
 func TestOverloadedHomeIsBypassedOnlyOnce(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
+		b.requireCommit()
 		b.gateways[0] = fakeGateway{writeLatency: 300 * time.Millisecond, probeLatency: 200 * time.Millisecond}
 		for range 50 {
 			b.requireCommit()
@@ -197,23 +206,21 @@ func TestRefusedVersionIsReplaced(t *testing.T) {
 
 func TestStaleOnlyCopyIsRepeatedWithANewID(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
-		b.gateways[0].replies = []writeReply{makeStatusReply(history.StatusStale)}
+		b.gateways[0].replies = []writeReply{makeStaleReply()}
 		b.requireCommit()
 		require.NotEqual(b.t, b.getOperation(0, 0).ID, b.getOperation(0, 1).ID)
 		require.EqualValues(b.t, 9000, b.getOperation(0, 1).KnownVersion)
 	})
 }
 
-func TestResultThatCannotExcludeAnEarlierCopyIsUnknown(t *testing.T) {
-	for _, status := range []history.Status{history.StatusStale, history.StatusDeleted} {
-		runTestbed(t, func(b *testbed) {
-			b.gateways[0].callError = errors.New("connection reset")
-			b.gateways[1].replies = []writeReply{makeStatusReply(status)}
-			_, err := b.commitWrite()
-			require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
-			b.requireRequestCounts(1, 1, 0)
-		})
-	}
+func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].callError = errors.New("connection reset")
+		b.gateways[1].replies = []writeReply{makeStaleReply()}
+		_, err := b.commitWrite()
+		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
+		b.requireRequestCounts(1, 1, 0)
+	})
 }
 
 func TestLostStagingIsRestoredUnderTheSameID(t *testing.T) {

@@ -23,6 +23,7 @@ type Download struct {
 	// current holds the buffer that ReadSegment returned last.
 	current *segment
 	window  int
+	buffers freeList
 }
 
 // segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
@@ -39,7 +40,7 @@ type segment struct {
 
 // NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
 func NewDownload(ctx context.Context, env *protocol.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: maxWindow}
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: maxWindow, buffers: makeFreeList(stripePool)}
 	if mayStopEarly {
 		d.window = 1
 	}
@@ -71,11 +72,12 @@ func (d *Download) ReadSegment() ([]byte, error) {
 func (d *Download) Close() {
 	d.cancel()
 	d.releaseCurrent()
+	d.buffers.returnToPool()
 }
 
 func (d *Download) releaseCurrent() {
 	if d.current != nil {
-		stripeBuffers.releaseBuffer(d.current.buffer)
+		d.buffers.releaseBuffer(d.current.buffer)
 		d.current = nil
 	}
 }
@@ -110,7 +112,7 @@ func (d *Download) fetchSegment(s *segment) {
 	if s.err = err; err != nil {
 		return
 	}
-	s.buffer = stripeBuffers.acquireBuffer()
+	s.buffer = d.buffers.acquireBuffer()
 	if !copyShards(*s.buffer, fragments, request.Needed, stripeSize) {
 		if _, err := erasure.Decode((*s.buffer)[:0], fragments, stripeSize); err != nil {
 			s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", protocol.ErrUnavailable, s.stripe, s.blob.ID, err)

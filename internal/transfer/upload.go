@@ -33,6 +33,8 @@ type upload struct {
 	// inFlight has the stripes without a receipt in blob, oldest first.
 	inFlight []*uploadStripe
 	unhashed chan *uploadStripe
+
+	stripeBuffers, fragmentBuffers freeList
 }
 
 // Upload stages body until io.EOF, and returns when each stripe is durable on a write quorum.
@@ -41,7 +43,9 @@ type upload struct {
 func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool) (history.ETag, error) {
 	b.uploader.uploadCount.Add(1)
 	defer b.uploader.uploadCount.Add(-1)
-	u := &upload{blob: b, unhashed: make(chan *uploadStripe, 2)}
+	u := &upload{blob: b, unhashed: make(chan *uploadStripe, 2), stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool)}
+	defer u.stripeBuffers.returnToPool()
+	defer u.fragmentBuffers.returnToPool()
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
 	defer u.cancel(nil)
 
@@ -58,10 +62,10 @@ func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool
 
 func (u *upload) readStripes(body io.Reader) error {
 	for index := uint32(0); u.ctx.Err() == nil; index++ {
-		buffer := stripeBuffers.acquireBuffer()
+		buffer := u.stripeBuffers.acquireBuffer()
 		length, isLast, err := FillBuffer(body, *buffer)
 		if err != nil || length == 0 {
-			stripeBuffers.releaseBuffer(buffer)
+			u.stripeBuffers.releaseBuffer(buffer)
 			return err
 		}
 		u.blob.Size += int64(length)
@@ -90,8 +94,8 @@ func (u *upload) sendStripe(stripe *uploadStripe) {
 	defer close(stripe.isStaged)
 	var buffer []byte // A small stripe gets an allocation of its own size: a batch stages many at once.
 	if len(stripe.data) > erasure.InlineLimit {
-		pooled := fragmentBuffers.acquireBuffer()
-		defer fragmentBuffers.releaseBuffer(pooled)
+		pooled := u.fragmentBuffers.acquireBuffer()
+		defer u.fragmentBuffers.releaseBuffer(pooled)
 		buffer = *pooled
 	}
 	fragments := erasure.EncodeInto(buffer, u.blob.ID, stripe.index, stripe.data)
@@ -116,7 +120,7 @@ func (u *upload) hashStripes(computeMD5 bool) history.ETag {
 			digest.Write(checksum[:])
 		}
 		<-stripe.isEncoded
-		stripeBuffers.releaseBuffer(stripe.buffer)
+		u.stripeBuffers.releaseBuffer(stripe.buffer)
 	}
 	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
 	if !computeMD5 {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -20,27 +19,6 @@ const (
 	minBacklogLimit   = 48
 	drainPollInterval = 2 * time.Millisecond
 )
-
-// bufferPool recycles buffers of one size.
-type bufferPool struct {
-	size    int
-	buffers sync.Pool
-}
-
-var (
-	stripeBuffers   = bufferPool{size: erasure.StripeSize}
-	fragmentBuffers = bufferPool{size: erasure.GetBufferSize(erasure.StripeSize)}
-)
-
-func (p *bufferPool) acquireBuffer() *[]byte {
-	if buffer, isPooled := p.buffers.Get().(*[]byte); isPooled {
-		return buffer
-	}
-	buffer := make([]byte, p.size)
-	return &buffer
-}
-
-func (p *bufferPool) releaseBuffer(buffer *[]byte) { p.buffers.Put(buffer) }
 
 // Uploader holds the flow control that the uploads of one process share. It is safe for concurrent use.
 type Uploader struct {
