@@ -33,7 +33,8 @@ func newFixture(t *testing.T, c *clustertest.Cluster, name string) *fixture {
 	return f
 }
 
-// TestCluster runs the tests that inject no fault on one cluster.
+// TestCluster runs the tests that inject no fault on one cluster. They are sequential: under the race
+// detector, their concurrent large allocations stall this process for longer than a write's timeout.
 func TestCluster(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
@@ -60,10 +61,7 @@ func TestCluster(t *testing.T) {
 		"WriteAfterIdlePeriod":  testWriteAfterIdlePeriod,
 		"ContendingClients":     testContendingClients,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, newFixture(t, c, strings.ToLower(name)))
-		})
+		t.Run(name, func(t *testing.T) { test(t, newFixture(t, c, strings.ToLower(name))) })
 	}
 }
 

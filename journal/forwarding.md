@@ -52,8 +52,10 @@ outcome on a healthy cluster. A Go client now reads the version first if its las
 **Buffers from `sync.Pool` alone** (staged uploads). A 1 GiB put peaked at 133 MiB, because each of 32 processors keeps a private
 buffer. A free list for each transfer brought that to 65 MiB, and to 72 MiB with three nodes paused.
 
-**8 MiB of inline files in one batch.** It is one indivisible write, and missed the coordinator's 4 s timeout under the race detector on a loaded
-machine. The limit is 2 MiB; further small files are staged, where the timeout counts from the last progress.
+**8 MiB of inline files in one batch.** Its test missed the coordinator's 4 s timeout under the race detector on a loaded machine. The first guess
+was the size of the write, but it failed at 2 MiB too. Goroutine dumps showed the test process itself taking seconds to encode the ten `Accept`s, beside
+20 parallel subtests, which now run in sequence. The limit stays at 2 MiB for slow links: inline content must arrive within the timeout as a whole,
+while a staged file's timeout counts from its last progress.
 
 ## Open
 
