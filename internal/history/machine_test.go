@@ -96,6 +96,14 @@ func TestVersionConditionNeverMatchesAnotherWritersContent(t *testing.T) {
 	}
 }
 
+func TestRenameReportsTheTargetVersionWhenItsSourceIsWrittenAgain(t *testing.T) {
+	r := newTestReplica(t)
+	r.commitChanges(makeSettings(SettingsUpdate{LastWriterWins: new(true)}), makePut("a", "1"))
+	effects := r.commitBatch(r.newOperation(Change{Kind: ChangeRename, Source: "a", Path: "b"}), r.newOperation(makePut("a", "2")))
+	require.Equal(t, []Status{StatusOK, StatusOK}, collectStatuses(effects))
+	require.Equal(t, r.getFile("b").Version, effects.Outcome.Results[0].GetFileVersion())
+}
+
 func TestDuplicateReturnsTheRecordedResult(t *testing.T) {
 	r := newTestReplica(t)
 	put, deletion := r.newOperation(makePut("a", "A")), r.newOperation(makeDelete("b"))

@@ -155,7 +155,8 @@ func (m *model) writeFiles(writes map[string]*File) Status {
 		if m.hasConflict(path, file) {
 			return StatusConflict
 		}
-		if writer, found := m.writers[path]; found && writer != m.operation.ID {
+		_, hasFile := m.files[path]
+		if writer, found := m.writers[path]; found && hasFile && writer != m.operation.ID {
 			m.results[writer] = Result{Version: m.getBatchVersion(), Superseded: true}
 		}
 		m.writers[path], m.lastChangeVersion = m.operation.ID, m.getBatchVersion()

@@ -8,6 +8,8 @@ type pathWrite struct {
 	path string
 	// previousWriter is the index of the operation that changed the path before, or noWriter.
 	previousWriter int
+	// replacesFile is false if the path had no file.
+	replacesFile bool
 	// pruneWork estimates the cost of pruning the superseded file. It is 0 if the write stored none.
 	pruneWork int
 }
@@ -22,7 +24,7 @@ func (a *applier) putFile(path string, file *File) Status {
 // replaceFile changes path from current to next, either of which may be nil.
 // It sets next's version and time, and takes over the caller's references to its extents.
 func (a *applier) replaceFile(path string, current, next *File) Status {
-	write := pathWrite{path: path, previousWriter: noWriter}
+	write := pathWrite{path: path, previousWriter: noWriter, replacesFile: current != nil}
 	if index, found := a.lastWriters[path]; found {
 		write.previousWriter = index
 	}
@@ -89,7 +91,7 @@ func (a *applier) findSupersededFile(path string, version uint64) *File {
 
 func (a *applier) markSupersededResults(writes []pathWrite) {
 	for _, write := range writes {
-		if write.previousWriter != noWriter && write.previousWriter != a.operationIndex {
+		if write.replacesFile && write.previousWriter != noWriter && write.previousWriter != a.operationIndex {
 			a.results[write.previousWriter].Superseded = true
 		}
 	}

@@ -89,7 +89,7 @@ type Result struct {
 	Status Status
 	// Duplicate marks a copy of the result of an earlier operation with the same ID.
 	Duplicate bool
-	// Superseded means that a later operation of the same batch changed one of the same paths. See GetFileVersion.
+	// Superseded means that a later operation of the same batch replaced or removed a file that this one wrote. See GetFileVersion.
 	Superseded bool
 	// PathAbsent is set with StatusConditionFailed if the condition's path has no file.
 	PathAbsent bool
