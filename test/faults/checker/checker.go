@@ -1,0 +1,96 @@
+// Package checker checks a record against the promises P1 to P7.
+//
+// It follows the promises and the documented API, and imports no code of the
+// system. One pass in the order of time checks versions and availability, and
+// distributes the operations to shard files by directory. A second pass checks
+// each directory's history, so memory depends only on the size of a shard.
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+// DefaultSearchTimeout is the default of Options.SearchTimeout.
+const DefaultSearchTimeout = time.Minute
+
+// Options configures Check.
+type Options struct {
+	// SearchTimeout bounds the linearizability search of one directory. Exceeding it is a violation.
+	SearchTimeout time.Duration
+	// SkipFinal accepts a record without the final inspections and reads.
+	SkipFinal bool
+}
+
+// Check checks the record in directory. It writes the history of a directory with a violation to a file there.
+func Check(directory string, options Options) (*Report, error) {
+	options.SearchTimeout = cmp.Or(options.SearchTimeout, DefaultSearchTimeout)
+	shards, err := createShards(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(shards.directory) //nolint:errcheck // The files are temporary.
+	report := newReport(directory)
+	if err := errors.Join(scanRecord(directory, options, shards, report), shards.closeFiles()); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range shards.files {
+		group.Go(func() error {
+			histories, err := shards.readHistories(index)
+			for _, operations := range histories {
+				err = errors.Join(err, checkDirectory(operations, options, report))
+			}
+			return err
+		})
+	}
+	if report.AnswerCount == 0 {
+		report.addViolation(RuleIncomplete, nil, "the record has no operation that the cluster answered")
+	}
+	return report, group.Wait()
+}
+
+func scanRecord(directory string, options Options, shards *shardSet, report *Report) error {
+	timeline, hasTimeline, err := record.ReadTimeline(directory)
+	if err != nil {
+		return err
+	}
+	report.addTimeline(&timeline, hasTimeline)
+	availability := newAvailabilityChecker(&timeline, report)
+	allocations := newAllocationChecker(report)
+	err = record.Scan(directory, record.Visitor{
+		OnInvoke: allocations.noteInvocation,
+		OnReturn: func(operation *record.Operation) {
+			report.countOperation(operation)
+			checkResponse(operation, report)
+			allocations.checkVersion(operation)
+			if hasTimeline {
+				availability.checkOperation(operation)
+			}
+			shards.addOperation(operation)
+		},
+		OnInspection: allocations.noteInspection,
+	})
+	if !options.SkipFinal {
+		allocations.checkConvergence()
+	}
+	return err
+}
+
+// checkResponse checks the rules that need no other operation.
+func checkResponse(operation *record.Operation, report *Report) {
+	if operation.Response.Corruption != "" {
+		report.addViolation(RuleMixedBytes, operation, "%s", operation.Response.Corruption)
+	}
+	if operation.Response.Outcome == record.OutcomeUnexpected {
+		report.addViolation(RuleUnexpectedError, operation, "no fault justifies this error")
+	}
+}

@@ -1,0 +1,203 @@
+package checker
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+// modelFile is the state of one path. valueID is 0 for no file. version is 0 until a response reveals it.
+type modelFile struct{ valueID, version uint64 }
+
+// modelState is the sequential specification of a directory.
+type modelState struct {
+	files [record.PathCount]modelFile
+	// isEnded is set after the last response. A write with an unknown outcome that is ordered there was never applied.
+	isEnded bool
+}
+
+var hashSeed = maphash.MakeSeed()
+
+var model = porcupine.Model{
+	Init: func() any { return modelState{} },
+	Step: func(previous, input, _ any) (bool, any) {
+		state := previous.(modelState)
+		isLegal := state.applyOperation(input.(*record.Operation))
+		return isLegal, state
+	},
+	Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(modelState)) },
+}
+
+// applyOperation reports whether operation can take effect in s. A nil operation is the end of the history.
+func (s *modelState) applyOperation(operation *record.Operation) bool {
+	switch {
+	case operation == nil:
+		s.isEnded = true
+		return true
+	case s.isEnded:
+		return true
+	case !operation.Request.IsWrite():
+		return s.applyRead(operation)
+	}
+	request := &operation.Request
+	switch operation.Response.Outcome {
+	case record.OutcomeConditionFailed:
+		return slices.ContainsFunc(request.Conditions, s.mayFail)
+	case record.OutcomeNotFound:
+		// S3 answers 404 to If-Match on an absent key.
+		return slices.ContainsFunc(request.Changes, s.lacksSource) || slices.ContainsFunc(request.Conditions, func(condition record.Condition) bool {
+			return condition.Kind != record.IfAbsent && s.files[condition.Path].valueID == 0
+		})
+	case record.OutcomeUnknown:
+		// Without an effect it is equivalent to the order after the end, so the search need not try it here.
+		previous := *s
+		return s.applyWrite(operation) && *s != previous
+	default:
+		return s.applyWrite(operation)
+	}
+}
+
+func (s *modelState) applyRead(operation *record.Operation) bool {
+	if operation.Response.Outcome == record.OutcomeInvalidRange {
+		return s.files[operation.Request.Path].valueID != 0
+	}
+	isObserved, files := getObservations(operation)
+	for path, file := range files {
+		if isObserved[path] && !s.files[path].observeFile(file.ID, file.Version) {
+			return false
+		}
+	}
+	return true
+}
+
+// observeFile reports whether f can have valueID and version, and learns the version. A version of 0 matches any.
+func (f *modelFile) observeFile(valueID, version uint64) bool {
+	if f.version == 0 {
+		f.version = version
+	}
+	return f.valueID == valueID && (version == 0 || f.version == version)
+}
+
+func (s *modelState) mayHold(condition record.Condition) bool {
+	file := s.files[condition.Path]
+	switch condition.Kind {
+	case record.IfAbsent:
+		return file.valueID == 0
+	case record.IfExists:
+		return file.valueID != 0
+	default:
+		return file.observeFile(condition.ValueID, condition.Version)
+	}
+}
+
+func (s *modelState) mayFail(condition record.Condition) bool {
+	return !s.mayHold(condition) || condition.Kind == record.IfVersion && s.files[condition.Path].version == 0
+}
+
+func (s *modelState) lacksSource(change record.Change) bool {
+	return change.Kind == record.KindRename && s.files[change.Source].valueID == 0 ||
+		change.Kind == record.KindDelete && !change.IgnoreMissing && s.files[change.Path].valueID == 0
+}
+
+func (s *modelState) applyWrite(operation *record.Operation) bool {
+	for _, condition := range operation.Request.Conditions {
+		if !s.mayHold(condition) {
+			return false
+		}
+	}
+	if slices.ContainsFunc(operation.Request.Changes, s.lacksSource) {
+		return false
+	}
+	version := getFileVersion(operation)
+	for _, change := range operation.Request.Changes {
+		switch change.Kind {
+		case record.KindPut:
+			s.files[change.Path] = modelFile{change.Value.ID, version}
+		case record.KindRename:
+			s.files[change.Path] = modelFile{s.files[change.Source].valueID, version}
+			s.files[change.Source] = modelFile{}
+		default:
+			s.files[change.Path] = modelFile{}
+		}
+	}
+	return true
+}
+
+// getFileVersion returns the version of the files that a write stores, or 0 if its response does not reveal it.
+// A batch of several files reports the preceding version if the same version overwrote one of them.
+func getFileVersion(write *record.Operation) uint64 {
+	fileCount := 0
+	for _, change := range write.Request.Changes {
+		if change.Kind != record.KindDelete {
+			fileCount++
+		}
+	}
+	if fileCount > 1 {
+		return 0
+	}
+	return write.Response.Version
+}
+
+// isConstraining reports whether operation reveals or may change the directory's state.
+func isConstraining(operation *record.Operation) bool {
+	outcome := operation.Response.Outcome
+	return mayBeApplied(operation) || outcome.IsAnswer() && outcome != record.OutcomeConflict && operation.Request.Kind != record.KindGetVersion
+}
+
+func (c *directoryChecker) makeHistory() (history []porcupine.Operation) {
+	// A value with a single put shows that this put took effect before the value was first returned.
+	effectTimes := map[*record.Operation]int64{}
+	for _, operation := range c.operations {
+		for _, file := range operation.Response.Files {
+			if puts := c.puts[file.ID]; len(puts) == 1 {
+				if known, found := effectTimes[puts[0].operation]; !found || operation.Returned < known {
+					effectTimes[puts[0].operation] = operation.Returned
+				}
+			}
+		}
+	}
+	for _, operation := range c.operations {
+		if !isConstraining(operation) {
+			continue
+		}
+		returned := getLatestEffectTime(operation)
+		if effectTime, found := effectTimes[operation]; found {
+			returned = min(returned, effectTime)
+		}
+		history = append(history, porcupine.Operation{Input: operation, Call: operation.Invoked, Return: returned})
+	}
+	return append(history, porcupine.Operation{Input: (*record.Operation)(nil), Call: record.Never - 1, Return: record.Never - 1})
+}
+
+func (c *directoryChecker) checkLinearizability(timeout time.Duration) {
+	history := c.makeHistory()
+	switch porcupine.CheckOperationsTimeout(model, history, timeout) {
+	case porcupine.Illegal:
+		c.addViolation(RuleLinearizability, findFirstUnordered(history, timeout), "no order of the directory's operations explains this response")
+	case porcupine.Unknown:
+		c.addViolation(RuleSearchTimeout, nil, "%v has %d operations, and no verdict after %v", c.operations[0].Request.Directory, len(history)-1, timeout)
+	case porcupine.Ok:
+	}
+}
+
+// findFirstUnordered returns the operation with the earliest return that the longest legal order leaves out.
+func findFirstUnordered(history []porcupine.Operation, timeout time.Duration) *record.Operation {
+	_, info := porcupine.CheckOperationsVerbose(model, history, timeout)
+	var longest []int
+	for _, order := range slices.Concat(info.PartialLinearizations()...) {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	first := history[len(history)-1]
+	for index, candidate := range history {
+		if candidate.Return < first.Return && !slices.Contains(longest, index) {
+			first = candidate
+		}
+	}
+	return first.Input.(*record.Operation)
+}

@@ -1,0 +1,174 @@
+package checker
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+// maxExamples bounds the violations of one rule that a report describes.
+const maxExamples = 5
+
+// Rule is a property that a record can violate. Its text starts with the promises that it follows from.
+type Rule string
+
+// The rules.
+const (
+	RuleLostWrite        Rule = "P1 acknowledged write lost"
+	RuleUnreadable       Rule = "P2 file unreadable"
+	RuleDivergence       Rule = "P3 members differ"
+	RuleStaleRead        Rule = "P4 stale read"
+	RuleMixedBytes       Rule = "P4 mixed or corrupt data"
+	RuleLinearizability  Rule = "P4, P5, P7 not linearizable"
+	RuleVersionOrder     Rule = "P4, P5 version decreased"
+	RuleSpuriousConflict Rule = "P5 conflict without a concurrent write"
+	RuleRefusedApplied   Rule = "P5, P6 refused write applied"
+	RuleUnavailable      Rule = "P6 no service with a quorum"
+	RuleNoQuorum         Rule = "P6 write acknowledged without a quorum"
+	RuleSlowRefusal      Rule = "P6 write outlasted its quorum by over 5 s"
+	RuleUnexpectedError  Rule = "P7 unexpected error"
+	RuleProcessFailure   Rule = "P7 process crashed or did not recover"
+	RuleSearchTimeout    Rule = "linearizability search timed out"
+	RuleIncomplete       Rule = "incomplete record"
+)
+
+// Report is the result of Check.
+type Report struct {
+	OperationCount int
+	// AnswerCount excludes the operations that were refused or have an unknown outcome.
+	AnswerCount    int
+	DirectoryCount int
+	FaultCount     int
+	// Outcomes counts the operations by interface and kind, then by outcome.
+	Outcomes map[string]map[record.Outcome]int
+	Faults   map[string]int
+	// HasTimeline is false if the faults are unknown. The rules on availability then do not apply.
+	HasTimeline bool
+	// BareQuorumWriteCount counts the writes that had to succeed, and did, while exactly 3 nodes were certainly out.
+	BareQuorumWriteCount int
+	// NoQuorumWriteCount counts the writes that had to be refused.
+	NoQuorumWriteCount int
+	// SlowestRefusal is the longest time for which a write ran without a quorum.
+	SlowestRefusal time.Duration
+	// ReadBackDownCounts counts the allocations by the number of members that were down during the final reads.
+	ReadBackDownCounts map[int]int
+	ViolationCounts    map[Rule]int
+	Examples           map[Rule][]string
+
+	recordDirectory string
+	// mutex guards what the second pass writes: DirectoryCount, ViolationCounts, Examples and historyFileCount.
+	mutex            sync.Mutex
+	historyFileCount int
+}
+
+func newReport(recordDirectory string) *Report {
+	return &Report{
+		Outcomes: map[string]map[record.Outcome]int{}, Faults: map[string]int{}, ReadBackDownCounts: map[int]int{},
+		ViolationCounts: map[Rule]int{}, Examples: map[Rule][]string{}, recordDirectory: recordDirectory,
+	}
+}
+
+// CountViolations returns the number of violations of all rules.
+func (r *Report) CountViolations() (total int) {
+	for _, count := range r.ViolationCounts {
+		total += count
+	}
+	return total
+}
+
+// addViolation accepts a nil operation.
+func (r *Report) addViolation(rule Rule, operation *record.Operation, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ViolationCounts[rule]++; r.ViolationCounts[rule] > maxExamples {
+		return
+	}
+	text := fmt.Sprintf(format, arguments...)
+	if operation != nil {
+		text += "\n      " + formatOperation(operation)
+	}
+	r.Examples[rule] = append(r.Examples[rule], text)
+}
+
+func formatOperation(operation *record.Operation) string {
+	text, _ := json.Marshal(operation) // Every field has an encoding.
+	return string(text)
+}
+
+func (r *Report) countOperation(operation *record.Operation) {
+	request := &operation.Request
+	name := "go " + string(request.Kind)
+	if request.Gateway != "" {
+		name = "s3 " + string(request.Kind)
+	}
+	if request.IsFinal {
+		name = "final " + string(request.Kind)
+	}
+	if r.Outcomes[name] == nil {
+		r.Outcomes[name] = map[record.Outcome]int{}
+	}
+	r.Outcomes[name][operation.Response.Outcome]++
+	r.OperationCount++
+	if operation.Response.Outcome.IsAnswer() {
+		r.AnswerCount++
+	}
+}
+
+func (r *Report) addTimeline(timeline *record.Timeline, found bool) {
+	r.HasTimeline = found
+	isCounted := map[int]bool{}
+	for _, outage := range timeline.Outages {
+		if !isCounted[outage.Fault] {
+			isCounted[outage.Fault] = true
+			name := string(outage.Kind)
+			if role, _, _ := strings.Cut(outage.Process, "-"); outage.Kind == record.OutageKill || outage.Kind == record.OutagePause {
+				name += " " + role
+			}
+			r.Faults[name]++
+		}
+	}
+	r.FaultCount = len(isCounted)
+	for _, failure := range timeline.Failures {
+		r.addViolation(RuleProcessFailure, nil, "%s", failure)
+	}
+}
+
+// WriteText prints the report. Its last line has the totals.
+func (r *Report) WriteText(output io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(r.Outcomes)) {
+		fmt.Fprintf(output, "%-16s %s\n", name, formatCounts(r.Outcomes[name]))
+	}
+	if r.HasTimeline {
+		fmt.Fprintf(output, "faults: %s\n", formatCounts(r.Faults))
+		fmt.Fprintf(output, "writes required to succeed on exactly 7 nodes: %d; required to fail: %d; longest without a quorum: %v\n",
+			r.BareQuorumWriteCount, r.NoQuorumWriteCount, r.SlowestRefusal.Round(time.Millisecond))
+	} else {
+		fmt.Fprintln(output, "the record has no fault timeline, so availability (P6) was not checked")
+	}
+	for _, downCount := range slices.Sorted(maps.Keys(r.ReadBackDownCounts)) {
+		fmt.Fprintf(output, "read back with %d members down: %d allocations\n", downCount, r.ReadBackDownCounts[downCount])
+	}
+	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
+		fmt.Fprintf(output, "VIOLATION %s: %d\n", rule, r.ViolationCounts[rule])
+		for _, example := range r.Examples[rule] {
+			fmt.Fprintf(output, "    %s\n", example)
+		}
+	}
+	fmt.Fprintf(output, "%d operations (%d answered) in %d directories, %d faults, %d violations\n",
+		r.OperationCount, r.AnswerCount, r.DirectoryCount, r.FaultCount, r.CountViolations())
+}
+
+func formatCounts[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", key, counts[key]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,48 @@
+package faults
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/test/faults/injector"
+)
+
+// buildFaultTest returns a function that runs the command and requires success.
+func buildFaultTest(t *testing.T) func(arguments ...string) string {
+	binary := filepath.Join(t.TempDir(), "faulttest")
+	output, err := exec.Command("go", "build", fmt.Sprint("-race=", clustertest.IsRaceEnabled()), "-o", binary, "./cmd/faulttest").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return func(arguments ...string) string {
+		output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
+		t.Logf("faulttest %s\n%s", arguments[0], output)
+		require.NoError(t, err)
+		return string(output)
+	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--recovery-timeout", clustertest.ConvergenceTimeout.String(),
+		"--episodes=minority,rotation,quorum-loss,partial-write,old-disk,wipe-four,kill-all",
+		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)))
+	require.Regexp(t, `required to succeed on exactly 7 nodes: [1-9]\d*; required to fail: [1-9]`, output)
+	require.Contains(t, output, "read back with 4 members down")
+}
+
+// TestExistingCluster follows the procedure for real machines, where the faults come from outside.
+func TestExistingCluster(t *testing.T) {
+	runFaultTest, cluster, directory := buildFaultTest(t), clustertest.Start(t, clustertest.Options{Gateways: 2}), t.TempDir()
+	manifest := cluster.GetManifest()
+	cluster.Kill("node-0")
+	runFaultTest("workload", "--config", manifest.Config, "--record", directory, "--endpoints", strings.Join(manifest.S3Endpoints, ","), "--rate=600", "--duration=3s")
+	cluster.Start("node-0")
+	runFaultTest("converge", "--config", manifest.Config, "--record", directory)
+	cluster.Kill("node-1", "node-2", "node-3", "node-4")
+	runFaultTest("read-back", "--config", manifest.Config, "--record", directory)
+	require.Contains(t, runFaultTest("check", "--record", directory), "read back with 4 members down")
+}

@@ -1,0 +1,146 @@
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/test/faults/record"
+	"github.com/picoleta/ostraka/test/faults/workload"
+)
+
+const (
+	controllerCount = 3
+	gatewayCount    = 3
+	// PortCount is the number of ports from Config.PortBase that a cluster uses.
+	PortCount = 2 * (controllerCount + record.MemberCount + gatewayCount + workload.ClientCount)
+)
+
+// cluster is the servers and the clients of a test. With exactly 10 nodes, every node fault hits every allocation.
+//
+// It is started with the commands of a real cluster, because `ostraka dev up` cannot put processes on different hosts.
+type cluster struct {
+	// network is nil if all processes share the loopback interface.
+	network                               *network
+	controllers, nodes, gateways, clients []*process
+	clientConfig                          string
+	// observer is never subject to a fault.
+	observer *client.Client
+}
+
+func (c *cluster) getServers() []*process { return slices.Concat(c.controllers, c.nodes, c.gateways) }
+
+func (c *cluster) getProcesses() []*process { return slices.Concat(c.getServers(), c.clients) }
+
+// createCluster creates the hosts and the credentials, and starts nothing.
+func createCluster(config Config) (c *cluster, err error) {
+	c = &cluster{clientConfig: filepath.Join(config.Directory, "credentials", "client.toml")}
+	if IsRouter() {
+		if c.network, err = newNetwork(); err != nil {
+			return nil, err
+		}
+	}
+	err = errors.Join(os.MkdirAll(filepath.Join(config.Directory, "logs"), 0o700),
+		c.addProcesses(config, &c.controllers, roleController, controllerCount), c.addProcesses(config, &c.nodes, roleNode, record.MemberCount),
+		c.addProcesses(config, &c.gateways, roleGateway, gatewayCount), c.addProcesses(config, &c.clients, roleClient, workload.ClientCount))
+	if err != nil {
+		return nil, err
+	}
+	controllers := joinTexts(c.controllers, func(p *process) string { return p.addresses[0] })
+	initialize := exec.Command(config.Binary, "cluster", "init", "--dir", filepath.Dir(c.clientConfig), "--controllers", controllers)
+	if output, err := initialize.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("ostraka cluster init: %w: %s", err, output)
+	}
+	for _, server := range c.getServers() {
+		server.arguments = append([]string{config.Binary}, c.makeServerArguments(server, controllers)...)
+	}
+	return c, c.setClientArguments(config)
+}
+
+func (c *cluster) addProcesses(config Config, processes *[]*process, processRole role, count int) (err error) {
+	for index := range count {
+		name, port := fmt.Sprint(processRole, "-", index), config.PortBase+2*len(c.getProcesses())
+		added := &process{
+			name: name, role: processRole, host: &host{address: "127.0.0.1"},
+			dataDirectory: filepath.Join(config.Directory, "data", name), logPath: filepath.Join(config.Directory, "logs", name+".log"),
+		}
+		if c.network != nil {
+			if added.host, err = c.network.addHost(); err != nil {
+				return err
+			}
+		}
+		added.addresses = [2]string{fmt.Sprint(added.host.address, ":", port), fmt.Sprint(added.host.address, ":", port+1)}
+		*processes = append(*processes, added)
+	}
+	return nil
+}
+
+func joinTexts(processes []*process, format func(*process) string) string {
+	texts := make([]string, len(processes))
+	for index, element := range processes {
+		texts[index] = format(element)
+	}
+	return strings.Join(texts, ",")
+}
+
+func (c *cluster) makeServerArguments(server *process, controllers string) []string {
+	credentials := filepath.Dir(c.clientConfig)
+	arguments := []string{string(server.role), "--name", server.name, "--data-dir", server.dataDirectory, "--listen", server.addresses[0]}
+	if server.role == roleController {
+		peers := joinTexts(c.controllers, func(p *process) string { return p.name + "=" + p.addresses[1] })
+		return append(arguments, "--peers", peers, "--secrets-file", filepath.Join(credentials, "controller-secrets.toml"))
+	}
+	if server.role == roleGateway {
+		arguments = append(arguments, "--forward-listen", server.addresses[1])
+	}
+	return append(arguments, "--controllers", controllers, "--join-token-file", filepath.Join(credentials, "join-token"))
+}
+
+func getEndpoint(gateway *process) string { return "http://" + gateway.addresses[0] }
+
+// setClientArguments makes each client run this program's workload command.
+func (c *cluster) setClientArguments(config Config) error {
+	executable, err := os.Executable()
+	startTime := record.GetTime()
+	for index, child := range c.clients {
+		child.arguments = []string{
+			executable, "workload", "--config", c.clientConfig, "--record", config.GetRecordDirectory(), "--endpoints", joinTexts(c.gateways, getEndpoint),
+			fmt.Sprint("--client=", index), fmt.Sprint("--rate=", config.Rate), fmt.Sprint("--seed=", config.Seed), fmt.Sprint("--start-time=", startTime),
+		}
+	}
+	return err
+}
+
+// start returns once the workload is running.
+func (c *cluster) start(ctx context.Context) (err error) {
+	if err := applyToAll(c.getServers(), (*process).start); err != nil {
+		return err
+	}
+	if c.observer, err = workload.Connect(ctx, c.clientConfig); err != nil {
+		return err
+	}
+	if err := workload.CreateAllocations(ctx, c.observer); err != nil {
+		return err
+	}
+	if err := c.waitUntilServing(ctx, c.getServers()); err != nil {
+		return err
+	}
+	return c.startClients(ctx)
+}
+
+func (c *cluster) startClients(ctx context.Context) error {
+	if err := applyToAll(c.clients, (*process).start); err != nil {
+		return err
+	}
+	return c.waitUntilServing(ctx, c.clients)
+}
+
+func (c *cluster) stopClients(ctx context.Context) error {
+	return applyToAll(c.clients, func(child *process) error { return child.terminate(ctx) })
+}

@@ -1,0 +1,214 @@
+package injector
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/test/faults/checker"
+	"github.com/picoleta/ostraka/test/faults/record"
+	"github.com/picoleta/ostraka/test/faults/workload"
+)
+
+// toleratedCount is the number of nodes that writes must work without.
+const toleratedCount = record.MemberCount - record.WriteQuorum
+
+// episode is a sequence of faults. The injector heals those that it leaves active.
+type episode struct {
+	name            string
+	needsPartitions bool
+	run             func(*injector)
+}
+
+var episodes = []episode{
+	{"minority", false, (*injector).disableMinority},
+	{"rotation", false, (*injector).rotateMinority},
+	{"quorum-loss", false, (*injector).disableQuorum},
+	{"frontends", false, (*injector).disableFrontends},
+	{"controllers", false, (*injector).disableControllers},
+	{"split", true, (*injector).splitNetwork},
+	{"partial-write", true, (*injector).interruptWrites},
+	{"wipe", false, (*injector).wipeNode},
+	{"old-disk", false, (*injector).restoreOldDisk},
+	{"wipe-four", false, (*injector).wipeFourNodes},
+	{"kill-all", false, (*injector).killEverything},
+}
+
+// ListEpisodes returns the names that Config.Episodes accepts.
+func ListEpisodes() (names []string) {
+	for _, candidate := range episodes {
+		names = append(names, candidate.name)
+	}
+	return names
+}
+
+func shuffleElements[T any](random *rand.Rand, elements []T) []T {
+	shuffled := slices.Clone(elements)
+	random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
+	return shuffled
+}
+
+// drawProcesses returns between minimum and maximum of candidates.
+func (i *injector) drawProcesses(candidates []*process, minimum, maximum int) []*process {
+	return shuffleElements(i.random, candidates)[:minimum+i.random.IntN(maximum-minimum+1)]
+}
+
+func (i *injector) drawDirection() direction {
+	return []direction{bothDirections, outgoing, incoming}[i.random.IntN(3)]
+}
+
+func (i *injector) sleepBetween(minimum, maximum time.Duration) {
+	i.sleep(minimum + time.Duration(i.random.Int64N(int64(maximum-minimum))))
+}
+
+// disableProcesses kills, pauses or isolates each of targets.
+func (i *injector) disableProcesses(targets []*process) (faults []*fault) {
+	for _, target := range targets {
+		if dropped := i.drawDirection(); i.random.IntN(3) == 0 && i.network != nil {
+			others := slices.DeleteFunc(i.getProcesses(), func(other *process) bool { return other == target })
+			faults = append(faults, i.partitionNetwork([]*process{target}, others, dropped))
+		} else {
+			faults = append(faults, i.stopProcesses([]*process{target})...)
+		}
+	}
+	return faults
+}
+
+// stopProcesses kills or pauses each of targets.
+func (i *injector) stopProcesses(targets []*process) (faults []*fault) {
+	for _, target := range targets {
+		if i.random.IntN(2) == 0 {
+			faults = append(faults, i.killProcess(target))
+		} else {
+			faults = append(faults, i.pauseProcess(target))
+		}
+	}
+	return faults
+}
+
+// disableMinority takes out one node, then two more. Writes must continue, also past a failed client and gateway.
+func (i *injector) disableMinority() {
+	i.waitForReconnection()
+	nodes := shuffleElements(i.random, i.nodes)
+	i.disableProcesses(nodes[:1])
+	i.sleepBetween(300*time.Millisecond, time.Second)
+	i.disableProcesses(nodes[1:toleratedCount])
+	i.sleepBetween(500*time.Millisecond, 2*time.Second)
+	i.stopProcesses(slices.Concat(i.drawProcesses(i.clients, 1, 2), i.drawProcesses(i.gateways, 0, 1)))
+	i.sleepBetween(time.Second, 3*time.Second)
+}
+
+// rotateMinority swaps three nodes that are behind for three that are current, so acknowledged writes show only 4 holders (P1, F3).
+func (i *injector) rotateMinority() {
+	nodes := shuffleElements(i.random, i.nodes)
+	first := i.disableProcesses(nodes[:toleratedCount])
+	i.sleepBetween(500*time.Millisecond, 2*time.Second)
+	i.stopProcesses(i.drawProcesses(i.clients, 0, 2))
+	i.disableProcesses(nodes[toleratedCount : 2*toleratedCount])
+	i.undoFaults(first...)
+	// In a long interval, the checker requires writes to succeed on the new set of 7.
+	if i.random.IntN(3) == 0 {
+		i.healFaults()
+		i.waitForReconnection()
+	}
+	i.sleepBetween(time.Second, 2*time.Second)
+}
+
+// disableQuorum lasts long enough to expose a write that exceeds checker.RefusalLimit, also if its home gateway fails meanwhile.
+func (i *injector) disableQuorum() {
+	i.disableProcesses(i.drawProcesses(i.nodes, toleratedCount+1, toleratedCount+3))
+	delay := time.Duration(i.random.Int64N(int64(checker.RefusalLimit)))
+	i.sleep(delay)
+	i.stopProcesses(i.drawProcesses(i.gateways, 0, 1))
+	i.sleep(checker.RefusalLimit - delay)
+	i.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+}
+
+func (i *injector) disableFrontends() {
+	i.disableProcesses(i.drawProcesses(i.gateways, 1, gatewayCount))
+	i.sleepBetween(100*time.Millisecond, time.Second)
+	i.disableProcesses(i.drawProcesses(i.clients, 1, workload.ClientCount-1))
+	i.sleepBetween(500*time.Millisecond, 3*time.Second)
+}
+
+func (i *injector) disableControllers() {
+	i.disableProcesses(i.drawProcesses(i.controllers, 1, controllerCount))
+	i.sleepBetween(500*time.Millisecond, 2*time.Second)
+	i.disableProcesses(i.drawProcesses(i.nodes, 0, toleratedCount))
+	i.sleepBetween(time.Second, 3*time.Second)
+}
+
+// splitNetwork separates some processes of every role from most others. The rest reach both sides.
+func (i *injector) splitNetwork() {
+	side := slices.Concat(i.drawProcesses(i.nodes, 1, 5), i.drawProcesses(i.controllers, 0, 1), i.drawProcesses(i.gateways, 0, 2), i.drawProcesses(i.clients, 1, 2))
+	others := slices.DeleteFunc(i.getProcesses(), func(other *process) bool { return slices.Contains(side, other) })
+	i.partitionNetwork(side, i.drawProcesses(others, len(others)-4, len(others)), i.drawDirection())
+	i.sleepBetween(time.Second, 4*time.Second)
+}
+
+// interruptWrites lets the writes of some coordinators reach only some nodes, then stops them and some holders (F2).
+func (i *injector) interruptWrites() {
+	nodes, cutCount := shuffleElements(i.random, i.nodes), 1+i.random.IntN(record.MemberCount-2)
+	coordinators := slices.Concat(i.drawProcesses(i.clients, 2, 3), i.drawProcesses(i.gateways, 1, 2))
+	i.partitionNetwork(coordinators, nodes[:cutCount], outgoing)
+	i.sleepBetween(20*time.Millisecond, 400*time.Millisecond)
+	i.stopProcesses(coordinators)
+	i.stopProcesses(i.drawProcesses(nodes[cutCount:], 0, 2))
+	i.sleepBetween(500*time.Millisecond, 2*time.Second)
+}
+
+// loseDisk restarts node with image or an empty disk, while up to 3 others are down. P2 covers one such loss before repair.
+func (i *injector) loseDisk(node *process, image string) {
+	others := slices.DeleteFunc(slices.Clone(i.nodes), func(other *process) bool { return other == node })
+	i.stopProcesses(i.drawProcesses(others, 0, toleratedCount))
+	i.sleepBetween(0, time.Second)
+	kill := i.killProcess(node)
+	i.replaceDisk(node, image)
+	i.undoFaults(kill)
+	i.sleepBetween(200*time.Millisecond, 2*time.Second)
+	i.healAllFaults()
+	i.waitForRepair()
+}
+
+func (i *injector) wipeNode() { i.loseDisk(i.drawProcesses(i.nodes, 1, 1)[0], "") }
+
+func (i *injector) restoreOldDisk() {
+	node := i.drawProcesses(i.nodes, 1, 1)[0]
+	image := i.copyDisk(node)
+	i.sleepBetween(0, 1500*time.Millisecond)
+	i.loseDisk(node, image)
+}
+
+// wipeFourNodes stops the clients first, because P2 covers four losses only once all 10 nodes are up to date.
+func (i *injector) wipeFourNodes() {
+	i.runStep(i.stopClients)
+	i.runStep(func(ctx context.Context) error {
+		if _, isConverged := workload.WaitForConvergence(ctx, i.observer); !isConverged {
+			return errors.New("the members did not converge after the clients stopped")
+		}
+		return nil
+	})
+	nodes := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
+	for _, node := range nodes {
+		i.killProcess(node)
+		i.replaceDisk(node, "")
+	}
+	i.runStep(i.startClients)
+	i.sleepBetween(200*time.Millisecond, time.Second)
+	i.healAllFaults()
+	i.waitForRepair()
+}
+
+// killEverything pauses all processes first, so that none sees another die.
+func (i *injector) killEverything() {
+	processes := i.getProcesses()
+	crash := &fault{processes: processes, undo: func() error { return applyToAll(processes, (*process).start) }}
+	for _, target := range processes {
+		crash.outages = append(crash.outages, &record.Outage{Kind: record.OutageKillAll, Process: target.name})
+	}
+	i.injectFault(crash, "kill all processes", func() error {
+		return errors.Join(applyToAll(processes, (*process).pause), applyToAll(processes, (*process).kill))
+	})
+}

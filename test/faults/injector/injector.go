@@ -1,0 +1,178 @@
+// Package injector runs a local cluster and its workload, and injects faults from a seed.
+//
+// The seed fixes which faults hit which processes, and for how long. It cannot
+// fix how the processes interleave, so a run is not exactly repeatable.
+package injector
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+	"github.com/picoleta/ostraka/test/faults/workload"
+)
+
+// Config describes a run. It ends after the first episode at which all three minimums are met and every episode has run.
+type Config struct {
+	// Binary is the path of ostraka.
+	Binary string
+	// Directory is empty, and receives the record, the logs and the cluster's data.
+	Directory string
+	PortBase  int
+	Seed      uint64
+	// Rate limits the operations per second.
+	Rate int
+	// Episodes selects from ListEpisodes.
+	Episodes       []string
+	Duration       time.Duration
+	FaultCount     int
+	OperationCount int
+	// RecoveryTimeout bounds each wait for a restart, for repair and for convergence.
+	RecoveryTimeout time.Duration
+	// Progress gets one line for each episode.
+	Progress io.Writer
+}
+
+// GetRecordDirectory returns the directory of the run's record.
+func (c Config) GetRecordDirectory() string { return filepath.Join(c.Directory, "record") }
+
+// injector is the state of a run. Only one goroutine uses it.
+type injector struct {
+	*cluster
+	config Config
+	ctx    context.Context
+	random *rand.Rand
+	log    io.Writer
+	// err is the first failure. It turns all later steps into no-ops.
+	err error
+
+	timeline   record.Timeline
+	faultCount int
+	// healingFaults have been undone, but their processes are not known to serve.
+	activeFaults, healingFaults []*fault
+	dataLosses                  []*record.Outage
+	// recordOffsets has the length of each record file that answerCount covers.
+	recordOffsets map[string]int64
+	answerCount   int
+}
+
+// Run produces a record. A failure of the cluster is part of the record, and no error.
+func Run(ctx context.Context, config Config) error {
+	created, err := createCluster(config)
+	if err != nil {
+		return err
+	}
+	log, err := os.Create(filepath.Join(config.Directory, "logs", "faults.log"))
+	if err != nil {
+		return err
+	}
+	defer io.Closer(log).Close()
+	i := &injector{cluster: created, config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), log: log, recordOffsets: map[string]int64{}}
+	i.runStep(i.start)
+	i.runEpisodes()
+	i.verifyFinalState()
+	return i.finishRun()
+}
+
+func (i *injector) runEpisodes() {
+	selected := slices.DeleteFunc(slices.Clone(episodes), func(candidate episode) bool {
+		return !slices.Contains(i.config.Episodes, candidate.name) || candidate.needsPartitions && i.network == nil
+	})
+	if len(selected) == 0 {
+		i.err = errors.New("every selected episode needs partitions")
+	}
+	start := time.Now()
+	for round := 0; i.err == nil; round++ {
+		for _, next := range shuffleElements(i.random, selected) {
+			isComplete := time.Since(start) >= i.config.Duration && i.faultCount >= i.config.FaultCount && i.answerCount >= i.config.OperationCount
+			if i.err != nil || round > 0 && isComplete {
+				return
+			}
+			fmt.Fprintf(i.config.Progress, "%6.0fs %5d faults %9d answers  %s\n", time.Since(start).Seconds(), i.faultCount, i.answerCount, next.name)
+			i.logEvent("%s", next.name)
+			i.sleepBetween(200*time.Millisecond, time.Second)
+			next.run(i)
+			i.healAllFaults()
+			i.runStep(func(context.Context) error {
+				return errors.Join(applyToAll(i.getProcesses(), (*process).checkRunning), i.countAnswers())
+			})
+		}
+	}
+}
+
+// countAnswers reads what the clients have added to the record since its last call.
+func (i *injector) countAnswers() error {
+	paths, err := record.ListFiles(i.config.GetRecordDirectory())
+	for _, path := range paths {
+		file, openError := os.Open(path)
+		if openError != nil {
+			return openError
+		}
+		added, readError := io.ReadAll(io.NewSectionReader(file, i.recordOffsets[path], 1<<62))
+		added = added[:bytes.LastIndexByte(added, '\n')+1]
+		i.recordOffsets[path] += int64(len(added))
+		// Exactly the responses that are no answer have an error text.
+		i.answerCount += bytes.Count(added, []byte(`"outcome":`)) - bytes.Count(added, []byte(`"error":`))
+		err = errors.Join(err, readError, file.Close())
+	}
+	return err
+}
+
+// verifyFinalState records the members' hashes, then reads everything from 6 nodes.
+func (i *injector) verifyFinalState() {
+	i.logEvent("final verification")
+	i.runStep(i.stopClients)
+	i.runStep(func(ctx context.Context) error {
+		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
+		return err
+	})
+	i.runStep(func(context.Context) error {
+		stopped := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
+		i.logEvent("  read back without %s", joinNames(stopped))
+		if err := applyToAll(stopped, (*process).kill); err != nil {
+			return err
+		}
+		// Its duration grows with the record, so only each read has a timeout.
+		return workload.RecordReadBack(i.ctx, i.observer, i.config.GetRecordDirectory())
+	})
+}
+
+// finishRun stops all processes and writes the timeline.
+func (i *injector) finishRun() error {
+	now := record.GetTime()
+	for _, outage := range i.timeline.Outages {
+		outage.Healing, outage.Recovered = cmp.Or(outage.Healing, now), cmp.Or(outage.Recovered, now)
+	}
+	// After a failure the clients are still running. Their pending requests end with them.
+	for _, child := range i.clients {
+		if child.command != nil {
+			i.timeline.Outages = append(i.timeline.Outages, &record.Outage{
+				Fault: i.faultCount, Kind: record.OutageKill, Process: child.name, Begun: now, Injected: now, Healing: record.Never / 2, Recovered: record.Never / 2,
+			})
+		}
+	}
+	for _, node := range i.nodes {
+		i.timeline.Nodes = append(i.timeline.Nodes, node.name)
+	}
+	for _, failure := range []error{i.err, applyToAll(i.clients, (*process).kill), applyToAll(i.getServers(), (*process).kill), applyToAll(i.getProcesses(), (*process).checkLog)} {
+		if failure != nil {
+			i.timeline.Failures = append(i.timeline.Failures, failure.Error())
+		}
+	}
+	if i.observer != nil {
+		_ = i.observer.Close() // The servers are gone.
+	}
+	if err := os.MkdirAll(i.config.GetRecordDirectory(), 0o700); err != nil {
+		return err
+	}
+	return record.WriteTimeline(i.config.GetRecordDirectory(), &i.timeline)
+}

@@ -1,0 +1,102 @@
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+	"github.com/picoleta/ostraka/test/faults/workload"
+)
+
+// applyToAll calls action for all processes at once.
+func applyToAll(processes []*process, action func(*process) error) error {
+	var group sync.WaitGroup
+	failures := make([]error, len(processes))
+	for index, target := range processes {
+		group.Go(func() { failures[index] = action(target) })
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
+
+// waitUntilServing returns once each of processes does its job. A node then votes, but may still be behind.
+func (c *cluster) waitUntilServing(ctx context.Context, processes []*process) error {
+	nodes := slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.role != roleNode })
+	if len(nodes) > 0 {
+		if err := workload.RetryUntilSuccess(ctx, func() error { return c.checkVoting(ctx, nodes) }); err != nil {
+			return errors.Join(err, applyToAll(c.getProcesses(), (*process).checkRunning))
+		}
+	}
+	return applyToAll(processes, func(target *process) (err error) {
+		switch target.role {
+		case roleController:
+			err = workload.RetryUntilSuccess(ctx, func() error {
+				_, err := c.observer.GetStatus(ctx)
+				return err
+			})
+		case roleGateway:
+			err = workload.WaitForGateway(ctx, c.clientConfig, getEndpoint(target))
+		case roleClient:
+			select {
+			case <-target.ready:
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		case roleNode:
+		}
+		if err != nil {
+			err = fmt.Errorf("%s does not serve: %w", target.name, err)
+		}
+		return errors.Join(err, target.checkRunning())
+	})
+}
+
+func (c *cluster) checkVoting(ctx context.Context, nodes []*process) error {
+	inspections, err := workload.InspectAllocations(ctx, c.observer)
+	if err != nil {
+		return err
+	}
+	for _, inspection := range inspections {
+		for _, node := range nodes {
+			if !slices.ContainsFunc(inspection.Members, func(member record.Member) bool { return member.Node == node.name && member.State == record.StateVoting }) {
+				return fmt.Errorf("%s does not vote in %s: %+v", node.name, inspection.Allocation, inspection.Members)
+			}
+		}
+	}
+	return nil
+}
+
+// waitUntilRepaired returns once every member has had all versions from before the call, with their fragments.
+// Under load the members are never all equal at one instant.
+func (c *cluster) waitUntilRepaired(ctx context.Context) error {
+	type replica struct{ allocation, node string }
+	requiredVersions, isRepaired := map[string]uint64{}, map[replica]bool{}
+	return workload.RetryUntilSuccess(ctx, func() error {
+		inspections, err := workload.InspectAllocations(ctx, c.observer)
+		if err != nil {
+			return err
+		}
+		for _, inspection := range inspections {
+			name := inspection.Allocation
+			if requiredVersions[name] == 0 {
+				if requiredVersions[name], err = c.observer.Allocation(name).GetVersion(ctx); err != nil {
+					return err
+				}
+			}
+			for _, member := range inspection.Members {
+				if member.State == record.StateVoting && member.Version >= requiredVersions[name] && member.MissingFragments == 0 {
+					isRepaired[replica{name, member.Node}] = true
+				} else if !isRepaired[replica{name, member.Node}] {
+					err = fmt.Errorf("%s is not repaired to version %d: %+v", name, requiredVersions[name], member)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

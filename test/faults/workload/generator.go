@@ -1,0 +1,155 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+const (
+	// inlineLimit is the documented size up to which a file is not staged.
+	inlineLimit = 256 << 10
+	// maxValueSize needs three stripes.
+	maxValueSize = 3300 << 10
+)
+
+// Each kind is drawn in proportion to its number of occurrences.
+var (
+	s3Reads      = []record.Kind{record.KindGet, record.KindGet, record.KindGet, record.KindGetRange, record.KindStat, record.KindList}
+	nativeReads  = append([]record.Kind{record.KindGetVersion, record.KindList}, s3Reads...)
+	s3Writes     = []record.Kind{record.KindPut, record.KindPut, record.KindPut, record.KindPut, record.KindDelete}
+	nativeWrites = append([]record.Kind{record.KindRename, record.KindBatch, record.KindBatch}, s3Writes...)
+)
+
+// generator draws the requests of one worker.
+type generator struct {
+	random *rand.Rand
+	isS3   bool
+	// knownFiles has what the worker last read in knownDirectory, for conditions and ranges.
+	knownFiles     [record.PathCount]record.File
+	knownDirectory record.Directory
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (g *generator) drawChance(probability float64) bool { return g.random.Float64() < probability }
+
+// drawPath favours the low indexes: path 0 gets 44% of the requests.
+func (g *generator) drawPath() int {
+	return min(g.random.IntN(record.PathCount), g.random.IntN(record.PathCount))
+}
+
+func (g *generator) noteResponse(request *record.Request, response *record.Response) {
+	if request.Directory == g.knownDirectory {
+		for _, file := range response.Files {
+			g.knownFiles[file.Path] = file
+		}
+	}
+}
+
+func (g *generator) drawRequest(directory record.Directory, isWrite bool) *record.Request {
+	if directory != g.knownDirectory {
+		g.knownDirectory, g.knownFiles = directory, [record.PathCount]record.File{}
+	}
+	request := &record.Request{Directory: directory}
+	if isWrite {
+		g.drawWrite(request)
+	} else {
+		g.drawRead(request)
+	}
+	return request
+}
+
+func (g *generator) drawKind(nativeKinds, s3Kinds []record.Kind) record.Kind {
+	if g.isS3 {
+		return drawElement(g.random, s3Kinds)
+	}
+	return drawElement(g.random, nativeKinds)
+}
+
+func (g *generator) drawRead(request *record.Request) {
+	request.Kind, request.Path = g.drawKind(nativeReads, s3Reads), g.drawPath()
+	if request.Kind == record.KindGetRange {
+		size := max(g.knownFiles[request.Path].Size, 64)
+		request.Offset, request.Length = g.random.Int64N(size), 2*wordSize+g.random.Int64N(size)
+	}
+}
+
+func (g *generator) drawWrite(request *record.Request) {
+	request.Kind = g.drawKind(nativeWrites, s3Writes)
+	firstPath := g.drawPath()
+	paths := g.random.Perm(record.PathCount)
+	for index := range paths {
+		if paths[index] == firstPath {
+			paths[0], paths[index] = firstPath, paths[0]
+		}
+	}
+	request.Changes = []record.Change{g.drawChange(request.Kind, paths)}
+	conditionPaths := paths[:1]
+	switch request.Kind {
+	case record.KindRename:
+		conditionPaths = paths[:2]
+	case record.KindBatch:
+		secondKind := drawElement(g.random, []record.Kind{record.KindPut, record.KindPut, record.KindDelete, record.KindRename})
+		request.Changes = []record.Change{g.drawChange(record.KindPut, paths), g.drawChange(secondKind, paths[1:])}
+		conditionPaths = []int{paths[0], paths[3]}
+	}
+	for _, path := range conditionPaths {
+		if g.drawChance(0.3) {
+			request.Conditions = append(request.Conditions, g.drawCondition(request.Kind, path))
+		}
+	}
+	if !g.isS3 && g.drawChance(0.005) {
+		request.CancelAfter = time.Duration(1+g.random.IntN(3000)) * time.Microsecond
+	}
+}
+
+// drawChange returns a change of paths[0]. The source of a rename is paths[1].
+func (g *generator) drawChange(kind record.Kind, paths []int) record.Change {
+	change := record.Change{Kind: kind, Path: paths[0]}
+	switch kind {
+	case record.KindPut:
+		change.Value = g.drawValue()
+	case record.KindDelete:
+		change.IgnoreMissing = g.isS3 || g.drawChance(0.5)
+	case record.KindRename:
+		change.Source = paths[1]
+	}
+	return change
+}
+
+// drawValue keeps staged files rare, so that an hour's data fits on one disk.
+func (g *generator) drawValue() record.Value {
+	var size int64
+	switch class := g.random.IntN(1000); {
+	case class < 1:
+		size = inlineLimit + 1 + g.random.Int64N(maxValueSize-inlineLimit)
+	case class < 5:
+		size = inlineLimit + 1 + g.random.Int64N(inlineLimit/4)
+	case class < 8:
+		size = inlineLimit - g.random.Int64N(inlineLimit-2*wordSize)
+	case class < 15:
+		size = 0
+	default:
+		size = 2*wordSize + g.random.Int64N(1024)
+	}
+	// The seed is not drawn from g.random, because a restarted client must not repeat its values.
+	return makeValue(rand.Uint64()|1, size, size > inlineLimit && !g.isS3 && g.drawChance(0.5))
+}
+
+func (g *generator) drawCondition(kind record.Kind, path int) record.Condition {
+	known := g.knownFiles[path]
+	switch choice := g.random.IntN(8); {
+	case choice < 2 && kind != record.KindDelete:
+		return record.Condition{Kind: record.IfAbsent, Path: path}
+	case choice < 3 || known.ID == 0 || isOpaque(known.ID): // Two opaque values may share an ID, but not an ETag.
+		return record.Condition{Kind: record.IfExists, Path: path}
+	case choice < 6 && known.Version != 0:
+		return record.Condition{Kind: record.IfVersion, Path: path, ValueID: known.ID, Version: known.Version}
+	default:
+		return record.Condition{Kind: record.IfETag, Path: path, ValueID: known.ID, ETag: known.ETag}
+	}
+}

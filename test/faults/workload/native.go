@@ -1,0 +1,127 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+// frontend sends a request through one interface, once.
+type frontend interface {
+	executeRequest(ctx context.Context, request *record.Request) (record.Response, error)
+	// classifyError returns the outcome that the interface documents for err.
+	classifyError(err error) record.Outcome
+}
+
+// nativeFrontend is the Go client.
+type nativeFrontend struct{ client *client.Client }
+
+func (nativeFrontend) classifyError(err error) record.Outcome {
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return record.OutcomeUnknown
+	case errors.Is(err, client.ErrConditionFailed):
+		return record.OutcomeConditionFailed
+	case errors.Is(err, client.ErrConcurrentWrite):
+		return record.OutcomeConflict
+	case errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrAllocationNotFound):
+		return record.OutcomeNotFound
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return record.OutcomeUnavailable
+	default:
+		return record.OutcomeUnexpected
+	}
+}
+
+func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Request) (response record.Response, err error) {
+	allocation := f.client.Allocation(request.Allocation)
+	if !request.IsWrite() {
+		return executeNativeRead(ctx, allocation, request)
+	}
+	change := request.Changes[0]
+	path, condition := formatPath(request.Directory, change.Path), findCondition(request, change.Path)
+	response.Outcome = record.OutcomeOK
+	switch request.Kind {
+	case record.KindPut:
+		options := client.PutOptions{Condition: condition, ComputeMD5: !isOpaque(change.Value.ID)}
+		result, err := allocation.Put(ctx, path, newContentReader(change.Value), options)
+		return makePutResponse(change.Value, result.ETag, result.Version), err
+	case record.KindDelete:
+		response.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{Condition: condition, IgnoreMissing: change.IgnoreMissing})
+	case record.KindRename:
+		options := client.RenameOptions{Source: findCondition(request, change.Source), Target: condition}
+		response.Version, err = allocation.Rename(ctx, formatPath(request.Directory, change.Source), path, options)
+	default:
+		response.Version, err = commitBatch(ctx, allocation, request)
+	}
+	return response, err
+}
+
+func newContentReader(value record.Value) *bytes.Reader {
+	return bytes.NewReader(makeContent(value.Seed, 0, value.Size))
+}
+
+func findCondition(request *record.Request, path int) client.Condition {
+	for _, condition := range request.Conditions {
+		if condition.Path == path {
+			return client.Condition{
+				IfAbsent: condition.Kind == record.IfAbsent, IfExists: condition.Kind == record.IfExists,
+				IfVersion: condition.Version, IfETag: condition.ETag,
+			}
+		}
+	}
+	return client.Condition{}
+}
+
+func commitBatch(ctx context.Context, allocation *client.Allocation, request *record.Request) (uint64, error) {
+	batch := allocation.NewBatch()
+	defer batch.Abort()
+	for _, condition := range request.Conditions {
+		batch.RequirePath(formatPath(request.Directory, condition.Path), findCondition(request, condition.Path))
+	}
+	for _, change := range request.Changes {
+		switch path := formatPath(request.Directory, change.Path); change.Kind {
+		case record.KindPut:
+			if err := batch.Put(ctx, path, newContentReader(change.Value), client.PutOptions{ComputeMD5: !isOpaque(change.Value.ID)}); err != nil {
+				return 0, err
+			}
+		case record.KindDelete:
+			batch.Delete(path, client.DeleteOptions{IgnoreMissing: change.IgnoreMissing})
+		default:
+			batch.Rename(formatPath(request.Directory, change.Source), path, client.RenameOptions{})
+		}
+	}
+	return batch.Commit(ctx)
+}
+
+func executeNativeRead(ctx context.Context, allocation *client.Allocation, request *record.Request) (response record.Response, err error) {
+	path := formatPath(request.Directory, request.Path)
+	convertInfo := func(info client.FileInfo) record.File {
+		return makeFile(request.Path, info.ETag, info.Size, info.Version)
+	}
+	response.Outcome = record.OutcomeOK
+	switch request.Kind {
+	case record.KindGet:
+		data, info, err := allocation.Get(ctx, path)
+		return makeDataResponse(request, convertInfo(info), data), err
+	case record.KindGetRange:
+		data, info, err := allocation.GetRange(ctx, path, request.Offset, request.Length)
+		return makeDataResponse(request, convertInfo(info), data), err
+	case record.KindStat:
+		info, err := allocation.Stat(ctx, path)
+		response.Files = []record.File{convertInfo(info)}
+		return response, err
+	case record.KindList:
+		page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: request.Name + "/"})
+		for _, entry := range page.Entries {
+			addListedFile(&response, request.Directory, entry.Path, convertInfo(entry.FileInfo))
+		}
+		return response, err
+	default:
+		response.Version, err = allocation.GetVersion(ctx)
+		return response, err
+	}
+}

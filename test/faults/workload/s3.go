@@ -1,0 +1,130 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/test/faults/record"
+)
+
+// s3Outcomes maps S3's error codes. A response to HEAD has no body, so the SDK derives its code from the status.
+var s3Outcomes = map[string]record.Outcome{
+	"NoSuchKey": record.OutcomeNotFound, "NotFound": record.OutcomeNotFound,
+	"PreconditionFailed": record.OutcomeConditionFailed,
+	"OperationAborted":   record.OutcomeConflict,
+	"InvalidRange":       record.OutcomeInvalidRange,
+	"ServiceUnavailable": record.OutcomeUnavailable, "SlowDown": record.OutcomeUnavailable,
+	"InternalError": record.OutcomeUnknown, "InternalServerError": record.OutcomeUnknown,
+}
+
+// s3Frontend is the AWS SDK, on one gateway.
+type s3Frontend struct{ client *s3.Client }
+
+func newS3Frontend(endpoint string, config client.Config) s3Frontend {
+	return s3Frontend{s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true,
+		// A retry is a second operation, which could be applied too.
+		Retryer:    aws.NopRetryer{},
+		HTTPClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: workerCount}},
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey.Reveal()}, nil
+		}),
+	})}
+}
+
+func (s3Frontend) classifyError(err error) record.Outcome {
+	if response, found := errors.AsType[smithy.APIError](err); found {
+		if outcome, found := s3Outcomes[response.ErrorCode()]; found {
+			return outcome
+		}
+		return record.OutcomeUnexpected
+	}
+	if failure, found := errors.AsType[*net.OpError](err); found && failure.Op == "dial" {
+		return record.OutcomeUnavailable
+	}
+	return record.OutcomeUnknown
+}
+
+func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request) (record.Response, error) {
+	switch request.Kind {
+	case record.KindPut, record.KindDelete:
+		return f.executeWrite(ctx, request)
+	case record.KindList:
+		return f.listObjects(ctx, request)
+	case record.KindStat:
+		output, err := f.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path))})
+		if err != nil {
+			return record.Response{}, err
+		}
+		file := makeFile(request.Path, aws.ToString(output.ETag), aws.ToInt64(output.ContentLength), 0)
+		return record.Response{Outcome: record.OutcomeOK, Files: []record.File{file}}, nil
+	default:
+		return f.getObject(ctx, request)
+	}
+}
+
+func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (record.Response, error) {
+	change := request.Changes[0]
+	key := new(formatPath(request.Directory, change.Path))
+	var ifMatch, ifNoneMatch *string
+	switch condition := findCondition(request, change.Path); {
+	case condition.IfAbsent:
+		ifNoneMatch = new("*")
+	case condition.IfExists:
+		ifMatch = new("*")
+	case condition.IfETag != "":
+		ifMatch = &condition.IfETag
+	}
+	if request.Kind == record.KindDelete {
+		_, err := f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &request.Allocation, Key: key, IfMatch: ifMatch})
+		return record.Response{Outcome: record.OutcomeOK}, err
+	}
+	output, err := f.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &request.Allocation, Key: key, Body: newContentReader(change.Value), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+	})
+	if err != nil {
+		return record.Response{}, err
+	}
+	return makePutResponse(change.Value, aws.ToString(output.ETag), 0), nil
+}
+
+func (f s3Frontend) getObject(ctx context.Context, request *record.Request) (record.Response, error) {
+	input := &s3.GetObjectInput{Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path))}
+	if request.Kind == record.KindGetRange {
+		input.Range = new(fmt.Sprintf("bytes=%d-%d", request.Offset, request.Offset+request.Length-1))
+	}
+	output, err := f.client.GetObject(ctx, input)
+	if err != nil {
+		return record.Response{}, err
+	}
+	defer output.Body.Close()
+	size := aws.ToInt64(output.ContentLength)
+	if _, total, found := strings.Cut(aws.ToString(output.ContentRange), "/"); found {
+		size, _ = strconv.ParseInt(total, 10, 64) // A malformed size is 0, which contradicts the body.
+	}
+	data, err := io.ReadAll(output.Body)
+	return makeDataResponse(request, makeFile(request.Path, aws.ToString(output.ETag), size, 0), data), err
+}
+
+func (f s3Frontend) listObjects(ctx context.Context, request *record.Request) (record.Response, error) {
+	output, err := f.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &request.Allocation, Prefix: new(request.Name + "/")})
+	if err != nil {
+		return record.Response{}, err
+	}
+	response := record.Response{Outcome: record.OutcomeOK}
+	for _, object := range output.Contents {
+		addListedFile(&response, request.Directory, aws.ToString(object.Key), makeFile(0, aws.ToString(object.ETag), aws.ToInt64(object.Size), 0))
+	}
+	return response, nil
+}
