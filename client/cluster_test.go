@@ -48,6 +48,8 @@ func TestCluster(t *testing.T) {
 		"Conditions":            testConditions,
 		"OvertakenWrite":        testOvertakenWrite,
 		"DeleteAndRename":       testDeleteAndRename,
+		"Copy":                  testCopy,
+		"Multipart":             testMultipart,
 		"InvalidArguments":      testInvalidArguments,
 		"Cancellation":          testCancellation,
 		"Batch":                 testBatch,

@@ -114,6 +114,9 @@ func convertStatus(status history.Status) error {
 	case history.StatusVersionPruned:
 		return fmt.Errorf("%w: %s", ErrNotFound, status)
 	default:
+		if err, found := uploadErrors[status]; found {
+			return err
+		}
 		return makeInvalidError("%s", status)
 	}
 }

@@ -75,20 +75,26 @@ func (a *Allocation) putInline(ctx context.Context, path string, data []byte, op
 }
 
 func (a *Allocation) putStream(ctx context.Context, path string, body io.Reader, options *PutOptions) (WriteResult, error) {
-	if err := validatePut(path, options); err != nil {
+	prepared, base, err := a.receiveBody(ctx, path, body, options)
+	if err != nil {
 		return WriteResult{}, err
+	}
+	return a.commitPut(ctx, path, options.Condition, &prepared, base)
+}
+
+// receiveBody prepares the only body of a write to path, and finds the write's base version.
+func (a *Allocation) receiveBody(ctx context.Context, path string, body io.Reader, options *PutOptions) (preparedBody, baseVersion, error) {
+	if err := validatePut(path, options); err != nil {
+		return preparedBody{}, baseVersion{}, err
 	}
 	tracker := a.startBaseTracker(ctx, path)
 	defer tracker.timer.Stop()
 	prepared, err := a.prepareBody(ctx, body, options, tracker, func(int) bool { return true })
 	if err != nil {
-		return WriteResult{}, err
+		return preparedBody{}, baseVersion{}, err
 	}
 	base, err := tracker.finishBase(ctx)
-	if err != nil {
-		return WriteResult{}, err
-	}
-	return a.commitPut(ctx, path, options.Condition, &prepared, base)
+	return prepared, base, err
 }
 
 func (a *Allocation) commitPut(ctx context.Context, path string, condition Condition, body *preparedBody, base baseVersion) (WriteResult, error) {

@@ -26,14 +26,21 @@ type FileInfo struct {
 }
 
 func makeFileInfo(path string, file *history.File) FileInfo {
-	info := FileInfo{Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(), ModTime: time.Unix(0, file.Time).UTC()}
-	if len(file.Attributes) > 0 {
-		info.Attributes = make(map[string]string, len(file.Attributes))
-		for _, attribute := range file.Attributes {
-			info.Attributes[attribute.Key] = attribute.Value
-		}
+	return FileInfo{
+		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(),
+		ModTime: time.Unix(0, file.Time).UTC(), Attributes: decodeAttributes(file.Attributes),
 	}
-	return info
+}
+
+func decodeAttributes(encoded []history.Attribute) map[string]string {
+	if len(encoded) == 0 {
+		return nil
+	}
+	attributes := make(map[string]string, len(encoded))
+	for _, attribute := range encoded {
+		attributes[attribute.Key] = attribute.Value
+	}
+	return attributes
 }
 
 // Stat describes the current version of a file, or returns ErrNotFound.

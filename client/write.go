@@ -93,6 +93,11 @@ func (m *mutation) addRename(source, target string, options RenameOptions) {
 func (m *mutation) addPut(path string, condition Condition, body *preparedBody) {
 	m.addCondition(path, condition)
 	m.addChange(history.Change{Kind: history.ChangePut, Path: path, Content: body.content, Attributes: body.attributes})
+	m.addData(body)
+}
+
+// addData attaches the blob or the payload of a change that has body's content.
+func (m *mutation) addData(body *preparedBody) {
 	if body.blob != nil {
 		m.blobs = append(m.blobs, body.blob)
 	} else if body.content.IsInline() {

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// CopyOptions are the optional parameters of a copy.
+type CopyOptions struct {
+	Source, Target Condition
+	// ReplaceAttributes gives the copy Attributes instead of the source's.
+	ReplaceAttributes bool
+	Attributes        map[string]string
+}
+
+// CopyResult describes the new file.
+type CopyResult struct {
+	WriteResult
+	ModTime time.Time `json:"mod_time"`
+}
+
+// Copy sets target to the content, ETag and attributes of source, atomically. The two share their
+// fragments, so the time does not depend on the size. target may equal source, to replace its attributes.
+func (a *Allocation) Copy(ctx context.Context, source, target string, options CopyOptions) (CopyResult, error) {
+	var m mutation
+	m.addCopy(source, target, &options)
+	result, err := a.commitMutation(ctx, &m)
+	return makeCopyResult(&result), a.wrapError("copy to", target, err)
+}
+
+// CopyFrom is Copy with a source in any allocation. From another allocation, it streams one version of the
+// source through this process in bounded memory, and options.Source applies when it opens that version.
+func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions) (CopyResult, error) {
+	if a.isSameAllocation(sourceAllocation) {
+		return a.Copy(ctx, source, target, options)
+	}
+	file, err := sourceAllocation.openIf(ctx, source, options.Source)
+	if err != nil {
+		return CopyResult{}, err
+	}
+	defer io.Closer(file).Close()
+	result, err := a.putCopy(ctx, file, target, &options)
+	return makeCopyResult(&result), a.wrapError("copy to", target, err)
+}
+
+// Copy adds a copy within the allocation.
+func (b *Batch) Copy(source, target string, options CopyOptions) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.mutation.addCopy(source, target, &options)
+}
+
+func (m *mutation) addCopy(source, target string, options *CopyOptions) {
+	m.addCondition(source, options.Source)
+	m.addCondition(target, options.Target)
+	change := history.Change{Kind: history.ChangeCopy, Source: source, Path: target, ReplaceAttributes: options.ReplaceAttributes}
+	if options.ReplaceAttributes {
+		change.Attributes = encodeAttributes(options.Attributes)
+	}
+	m.addChange(change)
+}
+
+func makeCopyResult(result *history.Result) CopyResult {
+	if result.Version == 0 {
+		return CopyResult{}
+	}
+	written := WriteResult{Version: result.GetFileVersion(), Size: result.Size, ETag: result.ETag.String()}
+	return CopyResult{WriteResult: written, ModTime: time.Unix(0, result.Time).UTC()}
+}
+
+func (a *Allocation) isSameAllocation(other *Allocation) bool {
+	return a.client == other.client && a.name == other.name
+}
+
+// openIf is Open that returns ErrConditionFailed unless the opened version satisfies condition.
+func (a *Allocation) openIf(ctx context.Context, path string, condition Condition) (*File, error) {
+	file, err := a.Open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	etag, isValid := history.ParseETag(condition.IfETag)
+	if condition.IfAbsent || condition.IfVersion != 0 && condition.IfVersion != file.info.Version ||
+		condition.IfETag != "" && (!isValid || etag != file.snapshot.answer.File.ETag) {
+		return nil, a.wrapError("open", path, ErrConditionFailed)
+	}
+	return file, nil
+}
+
+// putCopy keeps the source's ETag without computing an MD5, because file returns only verified data.
+func (a *Allocation) putCopy(ctx context.Context, file *File, target string, options *CopyOptions) (history.Result, error) {
+	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
+	if options.ReplaceAttributes {
+		putOptions.Attributes = options.Attributes
+	}
+	prepared, base, err := a.receiveBody(ctx, target, file, &putOptions)
+	if err != nil {
+		return history.Result{}, err
+	}
+	prepared.content.ETag = file.snapshot.answer.File.ETag
+	m := mutation{base: base}
+	m.addPut(target, options.Target, &prepared)
+	result, err := a.commitMutation(ctx, &m)
+	result.ETag, result.Size = prepared.content.ETag, prepared.content.Size
+	return result, err
+}
+
+// OpenSection returns a File of the same version that has only length bytes from offset, or fewer if the file ends first.
+// Unlike with io.SectionReader, sequential reads fetch ahead, and nothing beyond the section. Its FileInfo differs only in Size.
+func (f *File) OpenSection(offset, length int64) (*File, error) {
+	length, err := f.clipRange(offset, length)
+	if err != nil {
+		return nil, err
+	}
+	section := &File{ctx: f.ctx, allocation: f.allocation, snapshot: f.snapshot, info: f.info}
+	stored := *f.snapshot.answer.File
+	stored.Size, stored.Extents = length, history.SliceExtents(stored.Extents, offset, length)
+	section.info.Size, section.snapshot.answer = length, &history.Answer{File: &stored}
+	if data := f.snapshot.data; data != nil {
+		section.snapshot.data = data[min(offset, f.info.Size):][:length]
+	}
+	return section, nil
+}

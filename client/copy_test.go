@@ -1,0 +1,100 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// createSecondFixture returns another allocation, through the same client.
+func (f *fixture) createSecondFixture() *fixture {
+	second, name := *f, f.GetName()+"-second"
+	_, err := f.client.CreateAllocation(f.t.Context(), name)
+	require.NoError(f.t, err)
+	second.Allocation = f.client.Allocation(name)
+	return &second
+}
+
+func testCopy(t *testing.T, f *fixture) {
+	ctx, attributes := t.Context(), map[string]string{"color": "red"}
+	for _, target := range []*fixture{f, f.createSecondFixture()} {
+		for _, size := range []int{0, 100, stagedSize} {
+			path, content := fmt.Sprint("copy-", size), makeContent("copy", size)
+			source, err := f.PutBytes(ctx, "source", content, client.PutOptions{Attributes: attributes, ComputeMD5: true})
+			require.NoError(t, err)
+			copyFile := func(options client.CopyOptions) (client.CopyResult, error) {
+				return target.CopyFrom(ctx, f.Allocation, "source", path, options)
+			}
+			_, err = copyFile(client.CopyOptions{Source: client.Condition{IfVersion: source.Version + 1}})
+			require.ErrorIs(t, err, client.ErrConditionFailed)
+			result, err := copyFile(client.CopyOptions{Source: client.Condition{IfETag: source.ETag}})
+			require.NoError(t, err)
+			_, err = copyFile(client.CopyOptions{Target: client.Condition{IfAbsent: true}})
+			require.ErrorIs(t, err, client.ErrConditionFailed)
+			_, err = f.Delete(ctx, "source", client.DeleteOptions{})
+			require.NoError(t, err)
+			expected := client.FileInfo{Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes}
+			require.Equal(t, expected, target.requireFile(path, content))
+			_, err = copyFile(client.CopyOptions{})
+			require.ErrorIs(t, err, client.ErrNotFound)
+
+			_, err = target.Copy(ctx, path, path, client.CopyOptions{ReplaceAttributes: true})
+			require.NoError(t, err)
+			require.Empty(t, target.requireFile(path, content).Attributes)
+		}
+	}
+}
+
+func testMultipart(t *testing.T, f *fixture) {
+	const partSize = client.MinPartSize
+	ctx, second, content := t.Context(), f.createSecondFixture(), makeContent("multipart", partSize+100)
+	f.putFile("source", content)
+	second.putFile("source", content)
+	created, err := f.CreateUpload(ctx, "file", map[string]string{"color": "red"})
+	require.NoError(t, err)
+	upload, err := f.OpenUpload(ctx, "file", created.GetInfo().ID)
+	require.NoError(t, err)
+	require.Equal(t, created.GetInfo(), upload.GetInfo())
+
+	var parts []client.PartInfo
+	addPart := func(part client.PartInfo, err error) {
+		require.NoError(t, err)
+		parts = append(parts, part)
+	}
+	addPart(upload.PutPart(ctx, 1, bytes.NewReader(content), client.PutOptions{}))
+	for index, source := range []*fixture{f, second} {
+		addPart(upload.CopyPart(ctx, 2+index, source.Allocation, "source", client.CopyPartOptions{Offset: 7, Length: partSize}))
+		_, err = upload.CopyPart(ctx, 9, source.Allocation, "source", client.CopyPartOptions{Offset: 101, Length: partSize})
+		require.ErrorIs(t, err, client.ErrInvalidRange)
+	}
+	addPart(upload.CopyPart(ctx, 4, second.Allocation, "source", client.CopyPartOptions{Offset: partSize}))
+	addPart(upload.PutPart(ctx, 5, bytes.NewReader(nil), client.PutOptions{}))
+	var listed []client.PartInfo
+	for part, err := range upload.ListParts(ctx, 0) {
+		require.NoError(t, err)
+		listed = append(listed, part)
+	}
+	require.Equal(t, parts, listed)
+	page, err := f.ListUploads(ctx, client.ListUploadsOptions{})
+	require.NoError(t, err)
+	require.Equal(t, client.UploadPage{Entries: []client.UploadEntry{{UploadInfo: upload.GetInfo()}}}, page)
+
+	for expected, invalid := range map[error][]client.PartInfo{
+		client.ErrPartTooSmall: parts, client.ErrInvalidPartOrder: {parts[1], parts[0]}, client.ErrInvalidPart: {{Number: 1, ETag: parts[1].ETag}},
+	} {
+		_, err = upload.Complete(ctx, invalid, client.CompleteOptions{})
+		require.ErrorIs(t, err, expected)
+	}
+	f.requireAbsent("file")
+	result, err := upload.Complete(ctx, parts[:4], client.CompleteOptions{Attributes: map[string]string{"shape": "round"}})
+	require.NoError(t, err)
+	info := f.requireFile("file", slices.Concat(content, content[7:][:partSize], content[7:][:partSize], content[partSize:]))
+	require.Equal(t, client.WriteResult{Version: info.Version, Size: info.Size, ETag: info.ETag}, result)
+	require.Equal(t, map[string]string{"color": "red", "shape": "round"}, info.Attributes)
+	require.ErrorIs(t, upload.Abort(ctx), client.ErrUploadNotFound)
+}

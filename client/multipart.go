@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"io"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// The limits of a multipart upload.
+const (
+	// MaxPartNumber is the highest part number. The lowest is 1.
+	MaxPartNumber = history.MaxParts
+	// MinPartSize applies to each part of a completed upload but the last.
+	MinPartSize = history.MinPartSize
+	// MaxFileSize applies to any file or part.
+	MaxFileSize = history.MaxFileSize
+)
+
+// The causes that are specific to multipart uploads. Each also matches its class.
+var (
+	// ErrUploadNotFound is an ErrNotFound: the upload never existed, or is completed or aborted.
+	ErrUploadNotFound error = &causeError{ErrNotFound, "multipart upload not found"}
+	// ErrInvalidPart is an ErrInvalid of Complete.
+	ErrInvalidPart error = &causeError{ErrInvalid, history.StatusInvalidPart.String()}
+	// ErrInvalidPartOrder is an ErrInvalid of Complete.
+	ErrInvalidPartOrder error = &causeError{ErrInvalid, history.StatusInvalidPartOrder.String()}
+	// ErrPartTooSmall is an ErrInvalid of Complete.
+	ErrPartTooSmall error = &causeError{ErrInvalid, history.StatusPartTooSmall.String()}
+	// ErrInvalidRange is an ErrInvalid of CopyPart.
+	ErrInvalidRange error = &causeError{ErrInvalid, history.StatusInvalidRange.String()}
+	// ErrTooLarge is an ErrInvalid: the file would exceed MaxFileSize, or the limit on its pieces or attributes.
+	ErrTooLarge error = &causeError{ErrInvalid, history.StatusTooLarge.String()}
+)
+
+var uploadErrors = map[history.Status]error{
+	history.StatusNoSuchUpload: ErrUploadNotFound, history.StatusInvalidPart: ErrInvalidPart, history.StatusInvalidPartOrder: ErrInvalidPartOrder,
+	history.StatusPartTooSmall: ErrPartTooSmall, history.StatusInvalidRange: ErrInvalidRange, history.StatusTooLarge: ErrTooLarge,
+}
+
+// UploadInfo describes an incomplete multipart upload.
+type UploadInfo struct {
+	Path      string    `json:"path"`
+	ID        string    `json:"id"`
+	CreatedAt time.Time `json:"created_at"`
+	Author    string    `json:"author"`
+	// Attributes are those of the future file.
+	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+// PartInfo describes a stored part.
+type PartInfo struct {
+	Number     int               `json:"number"`
+	Size       int64             `json:"size"`
+	ETag       string            `json:"etag"`
+	ModTime    time.Time         `json:"mod_time"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+// Upload assembles a file from parts that any number of processes store, in any order. Its state is in the
+// allocation's history, and each part is as durable as a file. It is immutable, and safe for concurrent use.
+// A single process needs none: Put streams a file of any size.
+type Upload struct {
+	allocation *Allocation
+	id         cluster.UniqueID
+	info       UploadInfo
+}
+
+// CreateUpload begins a multipart upload to path. End it with Complete or Abort: its parts count towards the quota.
+func (a *Allocation) CreateUpload(ctx context.Context, path string, attributes map[string]string) (*Upload, error) {
+	stored := history.Upload{Path: path, ID: a.client.env.IDs.NewID(), Author: a.author, Attributes: encodeAttributes(attributes)}
+	u := &Upload{allocation: a, id: stored.ID, info: UploadInfo{Path: path}}
+	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateUpload, Attributes: stored.Attributes})
+	if err != nil {
+		return nil, a.wrapError("create upload", path, err)
+	}
+	stored.Time = result.Time
+	u.info = makeUploadInfo(&stored)
+	return u, nil
+}
+
+// OpenUpload returns the upload that has an UploadInfo.ID, or ErrUploadNotFound.
+func (a *Allocation) OpenUpload(ctx context.Context, path, id string) (*Upload, error) {
+	parsedID, isValid := parseUploadID(id)
+	if !isValid {
+		return nil, a.wrapError("open upload", path, ErrUploadNotFound)
+	}
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryParts, Path: path, Upload: parsedID, AfterPart: MaxPartNumber})
+	if err != nil {
+		return nil, a.wrapError("open upload", path, err)
+	}
+	return &Upload{allocation: a, id: parsedID, info: makeUploadInfo(answer.Upload)}, nil
+}
+
+// GetInfo describes the upload.
+func (u *Upload) GetInfo() UploadInfo { return u.info }
+
+// PutPart stores body as a part, and replaces any part with that number. options.Condition must be zero.
+func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader, options PutOptions) (PartInfo, error) {
+	part, err := u.putPart(ctx, number, body, &options)
+	return part, u.allocation.wrapError("put part of", u.info.Path, err)
+}
+
+func (u *Upload) putPart(ctx context.Context, number int, body io.Reader, options *PutOptions) (PartInfo, error) {
+	if options.Condition != (Condition{}) {
+		return PartInfo{}, makeInvalidError("a part has no condition; pass it to Complete")
+	}
+	if err := validatePartNumber(number); err != nil {
+		return PartInfo{}, err
+	}
+	prepared, base, err := u.allocation.receiveBody(ctx, u.info.Path, body, options)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	m := mutation{base: base}
+	m.addData(&prepared)
+	change := history.Change{Kind: history.ChangePutPart, PartNumber: uint32(number), Content: prepared.content, Attributes: prepared.attributes}
+	result, err := u.commitChange(ctx, &m, change)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	return makePartInfo(number, &history.File{Size: change.Content.Size, ETag: change.Content.ETag, Time: result.Time, Attributes: change.Attributes}), nil
+}
+
+// CopyPartOptions selects the source's bytes.
+type CopyPartOptions struct {
+	Source Condition
+	// Length is the number of bytes from Offset, and 0 selects all. A range beyond the source's end is ErrInvalidRange.
+	Offset, Length int64
+}
+
+// CopyPart sets a part to a range of a file. Like CopyFrom, it moves data only between allocations.
+// The part's ETag identifies the range, but need not be its MD5.
+func (u *Upload) CopyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options CopyPartOptions) (PartInfo, error) {
+	part, err := u.copyPart(ctx, number, sourceAllocation, source, &options)
+	return part, u.allocation.wrapError("copy part of", u.info.Path, err)
+}
+
+func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
+	if err := validatePartNumber(number); err != nil {
+		return PartInfo{}, err
+	}
+	if options.Offset < 0 || options.Length < 0 {
+		return PartInfo{}, ErrInvalidRange
+	}
+	if !u.allocation.isSameAllocation(sourceAllocation) {
+		return u.streamPart(ctx, number, sourceAllocation, source, options)
+	}
+	change := history.Change{Kind: history.ChangeCopyPart, PartNumber: uint32(number), Source: source, Offset: options.Offset, Length: options.Length}
+	if options.Length == 0 {
+		change.Length = history.ToEnd
+	}
+	var m mutation
+	m.addCondition(source, options.Source)
+	result, err := u.commitChange(ctx, &m, change)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	return makePartInfo(number, &history.File{Size: result.Size, ETag: result.ETag, Time: result.Time}), nil
+}
+
+func (u *Upload) streamPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
+	file, err := sourceAllocation.openIf(ctx, source, options.Source)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	length := file.info.Size - options.Offset
+	if length < options.Length {
+		return PartInfo{}, ErrInvalidRange
+	}
+	if options.Length != 0 {
+		length = options.Length
+	}
+	section, err := file.OpenSection(options.Offset, length)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	defer io.Closer(section).Close()
+	return u.putPart(ctx, number, section, &PutOptions{Size: length, ComputeMD5: true})
+}
+
+// CompleteOptions are the optional parameters of Complete.
+type CompleteOptions struct {
+	Condition Condition
+	// Attributes are added to the upload's, and replace those with the same key.
+	Attributes map[string]string
+}
+
+// Complete makes the concatenation of parts the file's content, atomically, and discards all other parts.
+// It uses only Number, which must ascend, and ETag. After an error, the upload still exists.
+func (u *Upload) Complete(ctx context.Context, parts []PartInfo, options CompleteOptions) (WriteResult, error) {
+	change := history.Change{Kind: history.ChangeCompleteUpload, Attributes: encodeAttributes(options.Attributes)}
+	for _, part := range parts {
+		etag, isValid := history.ParseETag(part.ETag)
+		if !isValid || validatePartNumber(part.Number) != nil {
+			return WriteResult{}, u.allocation.wrapError("complete upload", u.info.Path, ErrInvalidPart)
+		}
+		change.Parts = append(change.Parts, history.CompletedPart{Number: uint32(part.Number), ETag: etag})
+	}
+	var m mutation
+	m.addCondition(u.info.Path, options.Condition)
+	result, err := u.commitChange(ctx, &m, change)
+	return makeCopyResult(&result).WriteResult, u.allocation.wrapError("complete upload", u.info.Path, err)
+}
+
+// Abort ends the upload and frees its parts.
+func (u *Upload) Abort(ctx context.Context) error {
+	_, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeAbortUpload})
+	return u.allocation.wrapError("abort upload", u.info.Path, err)
+}
+
+func (u *Upload) commitChange(ctx context.Context, m *mutation, change history.Change) (history.Result, error) {
+	change.Path, change.Upload = u.info.Path, u.id
+	m.addChange(change)
+	return u.allocation.commitMutation(ctx, m)
+}
+
+func validatePartNumber(number int) error {
+	if number < 1 || number > MaxPartNumber {
+		return makeInvalidError("part number %d is not between 1 and %d", number, MaxPartNumber)
+	}
+	return nil
+}
+
+// formatUploadID returns text that sorts in the order in which uploads are listed.
+func formatUploadID(id cluster.UniqueID) string { return hex.EncodeToString(id.AppendKey(nil)) }
+
+func parseUploadID(text string) (cluster.UniqueID, bool) {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) != cluster.UniqueKeyLength {
+		return cluster.UniqueID{}, false
+	}
+	return cluster.ParseUniqueKey(key), true
+}
+
+func makeUploadInfo(upload *history.Upload) UploadInfo {
+	return UploadInfo{
+		Path: upload.Path, ID: formatUploadID(upload.ID), CreatedAt: time.Unix(0, upload.Time).UTC(),
+		Author: upload.Author, Attributes: decodeAttributes(upload.Attributes),
+	}
+}
+
+func makePartInfo(number int, file *history.File) PartInfo {
+	info := makeFileInfo("", file)
+	return PartInfo{Number: number, Size: info.Size, ETag: info.ETag, ModTime: info.ModTime, Attributes: info.Attributes}
+}
