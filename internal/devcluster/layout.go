@@ -89,7 +89,7 @@ func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 	arguments = append(arguments, "--controllers", strings.Join(settings.getControllerAddresses(), ","),
 		"--join-token-file", c.getPath(credentialsDirectory, security.JoinTokenFileName))
 	if process.Role == RoleGateway {
-		return append(arguments, "--forward-listen", addresses[1], "--forward-advertise", addresses[1])
+		return append(arguments, "--forward-listen", addresses[1], "--forward-advertise", addresses[1], "--domain", "localhost")
 	}
 	return append(arguments, "--advertise", addresses[0])
 }

@@ -26,9 +26,13 @@ type identity struct {
 }
 
 func (h *handler) authenticate(r *request) error {
-	authorization, err := parseAuthorization(r)
+	header := r.getHeader("Authorization")
+	if header == "" {
+		return h.authenticatePresigned(r)
+	}
+	authorization, err := sigv4.ParseAuthorization(header)
 	if err != nil {
-		return err
+		return newBadRequest("AuthorizationHeaderMalformed", "%v", err)
 	}
 	if r.timestamp, err = parseTimestamp(r, authorization.Scope); err != nil {
 		return err
@@ -36,6 +40,11 @@ func (h *handler) authenticate(r *request) error {
 	if r.payloadHash = r.getHeader("X-Amz-Content-Sha256"); r.payloadHash == "" {
 		return newBadRequest("InvalidRequest", "header x-amz-content-sha256 is required")
 	}
+	return h.verifySignature(r, &authorization)
+}
+
+// verifySignature completes r.identity, whose timestamp and payload hash are set.
+func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization) error {
 	headers, err := appendSignedHeaders(make([]sigv4.Field, 0, 16), r, authorization.SignedHeaders)
 	if err != nil {
 		return err
@@ -60,20 +69,6 @@ func (h *handler) authenticate(r *request) error {
 		h.signingKeys.store(r.accessKey.ID, r.signingKey)
 	}
 	return nil
-}
-
-func parseAuthorization(r *request) (authorization sigv4.Authorization, err error) {
-	switch header := r.getHeader("Authorization"); {
-	case header != "":
-		if authorization, err = sigv4.ParseAuthorization(header); err != nil {
-			err = newBadRequest("AuthorizationHeaderMalformed", "%v", err)
-		}
-	case r.hasParameter("X-Amz-Signature") || r.hasParameter("Signature"):
-		err = newNotImplemented("a presigned URL")
-	default:
-		err = newError(http.StatusForbidden, "AccessDenied", "the request has no Authorization header")
-	}
-	return authorization, err
 }
 
 // parseTimestamp returns the request's time in the signature's format.

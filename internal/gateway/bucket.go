@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/xml"
 	"errors"
+	"math"
 	"net/http"
 
 	"github.com/picoleta/ostraka/client"
@@ -45,15 +46,12 @@ func checkBucketConfiguration(r *request) error {
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
-		Others             []struct{ XMLName xml.Name } `xml:",any"`
+		Others             []xmlElement `xml:",any"`
 	}
 	if err := xml.Unmarshal(body, &configuration); err != nil {
 		return newBadRequest("MalformedXML", "the body is not a CreateBucketConfiguration: %v", err)
 	}
-	if len(configuration.Others) > 0 {
-		return newNotImplemented("element %q of CreateBucketConfiguration", configuration.Others[0].XMLName.Local)
-	}
-	return nil
+	return refuseElements(configuration.Others)
 }
 
 func (h *handler) headBucket(r *request) error {
@@ -87,20 +85,46 @@ func (h *handler) sendEmptySetting(r *request, root string) error {
 	return nil
 }
 
+// parseBucketQuery returns a page size of math.MaxInt without max-buckets. It accepts any bucket-region, because every bucket is in all.
+func parseBucketQuery(r *request) (query control.AllocationQuery, pageSize int, err error) {
+	query = control.AllocationQuery{VisibleTo: r.accessKey.ID, Prefix: r.getParameter("prefix")}
+	if query.After, err = parseContinuationToken(r.getParameter("continuation-token")); err != nil {
+		return query, 0, err
+	}
+	if pageSize, err = parseCount(r, "max-buckets", math.MaxInt, control.MaxPageSize); err == nil && pageSize == 0 {
+		err = newBadRequest("InvalidArgument", "max-buckets is 0, expected 1 to %d", control.MaxPageSize)
+	}
+	// The extra entry shows whether another page follows.
+	query.Limit = min(pageSize, control.MaxPageSize-1) + 1
+	return query, pageSize, err
+}
+
 func (h *handler) listBuckets(r *request) error {
+	query, pageSize, err := parseBucketQuery(r)
+	if err != nil {
+		return err
+	}
 	document := newDocument("ListAllMyBucketsResult", s3Namespace)
 	addOwner(document)
+	document.addOptionalText("Prefix", query.Prefix)
 	document.openElement("Buckets")
-	for allocation, err := range h.control.ScanAllocations(r.Context(), control.AllocationQuery{VisibleTo: r.accessKey.ID}) {
+	var lastName, token string
+	for allocation, err := range h.control.ScanAllocations(r.Context(), query) {
 		if err != nil {
 			return err
 		}
+		if pageSize == 0 {
+			token = formatContinuationToken(lastName)
+			break
+		}
+		pageSize, lastName = pageSize-1, allocation.Name
 		document.openElement("Bucket")
 		document.addText("Name", allocation.Name)
 		document.addTime("CreationDate", allocation.CreatedAt)
 		document.closeElement("Bucket")
 	}
 	document.closeElement("Buckets")
+	document.addOptionalText("ContinuationToken", token)
 	r.sendDocument(http.StatusOK, document)
 	return nil
 }

@@ -1,33 +1,21 @@
 package gateway
 
 import (
-	"crypto/md5"
-	"crypto/sha1"
-	"crypto/sha256"
-	"crypto/sha512"
-	"encoding/base64"
+	"cmp"
 	"hash"
-	"hash/crc32"
-	"hash/crc64"
+	"io"
 	"strings"
-	"sync"
+
+	"github.com/picoleta/ostraka/client"
 )
 
-const checksumPrefix = "x-amz-checksum-"
-
-// The table is built on first use, because every process of the binary runs this package's initializers.
-var getNVMETable = sync.OnceValue(func() *crc64.Table { return crc64.MakeTable(0x9a6c9329ac4bc9b5) })
-
-// checksumAlgorithms is keyed by header name.
-var checksumAlgorithms = map[string]func() hash.Hash{
-	checksumPrefix + "crc32":     func() hash.Hash { return crc32.NewIEEE() },
-	checksumPrefix + "crc32c":    func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
-	checksumPrefix + "crc64nvme": func() hash.Hash { return crc64.New(getNVMETable()) },
-	checksumPrefix + "md5":       md5.New,
-	checksumPrefix + "sha1":      sha1.New,
-	checksumPrefix + "sha256":    sha256.New,
-	checksumPrefix + "sha512":    sha512.New,
-}
+const (
+	checksumPrefix = "x-amz-checksum-"
+	// checksumTypeName is a header and an attribute. A stored checksum without it is fullObjectChecksum.
+	checksumTypeName   = checksumPrefix + "type"
+	fullObjectChecksum = "FULL_OBJECT"
+	compositeChecksum  = "COMPOSITE"
+)
 
 // checksum is the x-amz-checksum-* value of a request, from a header or from the trailer.
 type checksum struct {
@@ -40,7 +28,7 @@ type checksum struct {
 func parseChecksum(r *request) (parsed checksum, err error) {
 	parsed.name = strings.ToLower(r.getHeader("X-Amz-Trailer"))
 	for name := range r.Header {
-		if !strings.HasPrefix(name, "X-Amz-Checksum-") {
+		if !strings.HasPrefix(name, "X-Amz-Checksum-") || name == "X-Amz-Checksum-Type" && r.isCompletion() {
 			continue
 		}
 		if parsed.name != "" {
@@ -54,11 +42,11 @@ func parseChecksum(r *request) (parsed checksum, err error) {
 	if parsed.name == "" {
 		return parsed, nil
 	}
-	newHash, found := checksumAlgorithms[parsed.name]
+	algorithm, found := checksumAlgorithms[parsed.name]
 	if !found {
 		return parsed, newNotImplemented("checksum %q", parsed.name)
 	}
-	parsed.hash = newHash()
+	parsed.hash = algorithm.newHash()
 	return parsed, nil
 }
 
@@ -66,8 +54,70 @@ func (c *checksum) verify() error {
 	if c.hash == nil {
 		return nil
 	}
-	if actual := base64.StdEncoding.EncodeToString(c.hash.Sum(nil)); actual != c.expected {
+	if actual := formatChecksum(c.hash); actual != c.expected {
 		return newBadRequest("BadDigest", "%s is %q, but the body has %q", c.name, c.expected, actual)
 	}
 	return nil
+}
+
+// parseChecksumAlgorithm returns the header name of the checksum that x-amz-checksum-algorithm selects, if any.
+func parseChecksumAlgorithm(r *request) (string, error) {
+	text := r.getHeader("X-Amz-Checksum-Algorithm")
+	if text == "" {
+		return "", nil
+	}
+	name := checksumPrefix + strings.ToLower(text)
+	if _, found := checksumAlgorithms[name]; !found {
+		return "", newBadRequest("InvalidRequest", "x-amz-checksum-algorithm %q is not a checksum algorithm of S3", text)
+	}
+	return name, nil
+}
+
+// storedChecksum is the checksum in the attributes of a file or part. That of an incomplete upload has no value.
+type storedChecksum struct{ name, value, checksumType string }
+
+// findStoredChecksum returns the zero value if there is none.
+func findStoredChecksum(attributes map[string]string) storedChecksum {
+	for name, value := range attributes {
+		if _, found := checksumAlgorithms[name]; found {
+			return storedChecksum{name, value, cmp.Or(attributes[checksumTypeName], fullObjectChecksum)}
+		}
+	}
+	return storedChecksum{}
+}
+
+func (c storedChecksum) storeIn(attributes map[string]string) {
+	if c.name != "" {
+		attributes[c.name], attributes[checksumTypeName] = c.value, c.checksumType
+	}
+}
+
+// addValue writes an element such as ChecksumCRC32.
+func (c storedChecksum) addValue(document *document) {
+	document.addOptionalText("Checksum"+formatAlgorithm(c.name), c.value)
+}
+
+func (c storedChecksum) addValueAndType(document *document) {
+	if c.value != "" {
+		c.addValue(document)
+		document.addText("ChecksumType", c.checksumType)
+	}
+}
+
+func (c storedChecksum) addAlgorithmAndType(document *document) {
+	document.addOptionalText("ChecksumAlgorithm", formatAlgorithm(c.name))
+	document.addOptionalText("ChecksumType", c.checksumType)
+}
+
+// attachChecksum makes a put of the returned reader store the named checksum of source.
+func attachChecksum(name string, source io.Reader, options *client.PutOptions) io.Reader {
+	hash, verify := checksumAlgorithms[name].newHash(), options.BeforeCommit
+	options.BeforeCommit = func(content *client.Content) error {
+		content.Attributes[name] = formatChecksum(hash)
+		if verify == nil {
+			return nil
+		}
+		return verify(content)
+	}
+	return io.TeeReader(source, hash)
 }

@@ -20,33 +20,44 @@ func parseWriteCondition(r *request) (condition client.Condition, err error) {
 	if _, found := r.Header["If-Match"]; !found {
 		return condition, nil
 	}
-	switch value := r.getHeader("If-Match"); {
-	case strings.Contains(value, ","):
-		return condition, newNotImplemented("If-Match with several ETags on a write")
-	case condition.IfAbsent || strings.Trim(value, `"`) == "":
+	if condition.IfAbsent {
 		return condition, errPreconditionFailed
-	case value == "*":
-		condition.IfExists = true
-	default:
-		condition.IfETag = strings.Trim(value, `"`)
 	}
-	return condition, nil
+	return parseMatchCondition(r.getHeader("If-Match"))
 }
 
-// evaluateReadConditions returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
-func evaluateReadConditions(r *request, info *client.FileInfo) int {
-	if list := r.getHeader("If-Match"); list != "" {
+func parseMatchCondition(value string) (client.Condition, error) {
+	switch etag := strings.Trim(value, `"`); {
+	case strings.Contains(value, ","):
+		return client.Condition{}, newNotImplemented("If-Match with several ETags on a write")
+	case etag == "":
+		return client.Condition{}, errPreconditionFailed
+	case value == "*":
+		return client.Condition{IfExists: true}, nil
+	default:
+		return client.Condition{IfETag: etag}, nil
+	}
+}
+
+// conditionHeaders names the conditions on a file that a request reads.
+type conditionHeaders struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
+
+var readConditionHeaders = conditionHeaders{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"}
+
+// evaluateConditions returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
+func evaluateConditions(r *request, names *conditionHeaders, info *client.FileInfo) int {
+	if list := r.getHeader(names.match); list != "" {
 		if !containsETag(list, info.ETag, false) {
 			return http.StatusPreconditionFailed
 		}
-	} else if limit, found := parseTimeHeader(r, "If-Unmodified-Since"); found && info.ModTime.Unix() > limit.Unix() {
+	} else if limit, found := parseTimeHeader(r, names.unmodifiedSince); found && info.ModTime.Unix() > limit.Unix() {
 		return http.StatusPreconditionFailed
 	}
-	if list := r.getHeader("If-None-Match"); list != "" {
+	if list := r.getHeader(names.noneMatch); list != "" {
 		if containsETag(list, info.ETag, true) {
 			return http.StatusNotModified
 		}
-	} else if limit, found := parseTimeHeader(r, "If-Modified-Since"); found && info.ModTime.Unix() <= limit.Unix() {
+	} else if limit, found := parseTimeHeader(r, names.modifiedSince); found && info.ModTime.Unix() <= limit.Unix() {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
@@ -81,8 +92,11 @@ type byteRange struct {
 	isPartial      bool
 }
 
-// selectRange applies Range and If-Range. A date in If-Range selects the whole file, because two versions can share a second.
+// selectRange applies partNumber, Range and If-Range. A date in If-Range selects the whole file, because two versions can share a second.
 func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
+	if r.hasParameter("partNumber") {
+		return selectPart(r, info)
+	}
 	text, validator := r.getHeader("Range"), r.getHeader("If-Range")
 	if text == "" || validator != "" && strings.Trim(validator, `"`) != info.ETag {
 		return byteRange{length: info.Size}, nil

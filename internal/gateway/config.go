@@ -13,6 +13,10 @@ type Config struct {
 	JoinToken   string
 	// ListenAddress is the host:port of the S3 endpoint.
 	ListenAddress string
+	// TLSCertificateFile and TLSKeyFile, in PEM, make the S3 endpoint serve HTTPS.
+	TLSCertificateFile, TLSKeyFile string
+	// Domains enable virtual-host style: a request to BUCKET.DOMAIN has only the key in its path.
+	Domains []string
 	// ForwardListenAddress is the host:port on which other gateways and Go clients hand over writes.
 	ForwardListenAddress string
 	// ForwardAdvertiseAddress is the address that they dial. The default is ForwardListenAddress.

@@ -45,6 +45,7 @@ var clientErrors = []struct {
 }{
 	{client.ErrOutcomeUnknown, &apiError{http.StatusInternalServerError, "InternalError", ""}},
 	{client.ErrAllocationNotFound, &apiError{http.StatusNotFound, "NoSuchBucket", "the specified bucket does not exist"}},
+	{client.ErrUploadNotFound, &apiError{http.StatusNotFound, "NoSuchUpload", "the upload does not exist, or is completed or aborted"}},
 	{client.ErrNotFound, errNoSuchKey},
 	{client.ErrConditionFailed, errPreconditionFailed},
 	{client.ErrAllocationExists, &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "the bucket already exists"}},
@@ -55,6 +56,10 @@ var clientErrors = []struct {
 	{client.ErrQuotaExceeded, &apiError{http.StatusForbidden, "QuotaExceeded", ""}},
 	{client.ErrNoSpace, &apiError{http.StatusInsufficientStorage, "InsufficientStorage", ""}},
 	{client.ErrSizeMismatch, &apiError{http.StatusBadRequest, "IncompleteBody", ""}},
+	{client.ErrInvalidPart, &apiError{http.StatusBadRequest, "InvalidPart", ""}},
+	{client.ErrInvalidPartOrder, &apiError{http.StatusBadRequest, "InvalidPartOrder", ""}},
+	{client.ErrPartTooSmall, &apiError{http.StatusBadRequest, "EntityTooSmall", ""}},
+	{client.ErrTooLarge, &apiError{http.StatusBadRequest, "EntityTooLarge", ""}},
 	{client.ErrInvalid, &apiError{http.StatusBadRequest, "InvalidArgument", ""}},
 	{client.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "no controller answered"}},

@@ -22,13 +22,15 @@ type handler struct {
 	control     *control.Client
 	store       *client.Client
 	signingKeys signingKeyCache
-	logger      *slog.Logger
+	// domains are those of Config.
+	domains []string
+	logger  *slog.Logger
 	// logLimiter keeps an outage from producing a log line for each request.
 	logLimiter *rate.Limiter
 }
 
-func newHandler(controlClient *control.Client, store *client.Client, logger *slog.Logger) *handler {
-	return &handler{control: controlClient, store: store, logger: logger, logLimiter: rate.NewLimiter(1, 20)}
+func newHandler(controlClient *control.Client, store *client.Client, config *Config) *handler {
+	return &handler{control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20)}
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Request) {
@@ -47,7 +49,7 @@ func (h *handler) serve(r *request) error {
 	if len(r.Header) > maxHeaderCount {
 		return newBadRequest("RequestHeaderSectionTooLarge", "the request has %d headers; the limit is %d", len(r.Header), maxHeaderCount)
 	}
-	if err := r.parseTarget(); err != nil {
+	if err := r.parseTarget(h.domains); err != nil {
 		return err
 	}
 	if err := h.authenticate(r); err != nil {
@@ -73,21 +75,27 @@ func (h *handler) serve(r *request) error {
 	return route.serve(h, r)
 }
 
-// authorize sets r.allocation. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
-func (h *handler) authorize(r *request, access control.Access) error {
+// authorize sets r.allocation.
+func (h *handler) authorize(r *request, access control.Access) (err error) {
+	r.allocation, err = h.openBucket(r, r.bucket, access)
+	return err
+}
+
+// openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
+func (h *handler) openBucket(r *request, bucket string, access control.Access) (*client.Allocation, error) {
 	// The handle checks the key again, in case the name comes to mean another allocation.
-	r.allocation = h.store.Allocation(r.bucket).WithKey(r.accessKey)
+	allocation := h.store.Allocation(bucket).WithKey(r.accessKey)
 	if r.accessKey.Admin {
-		return nil
+		return allocation, nil
 	}
-	entry, err := h.control.ResolveAllocation(r.Context(), r.bucket)
+	entry, err := h.control.ResolveAllocation(r.Context(), bucket)
 	if err == nil {
 		err = h.control.AuthorizeKey(r.Context(), r.accessKey, entry.ID, access)
 	}
 	if errors.Is(err, control.ErrNotFound) || errors.Is(err, control.ErrPermission) || errors.Is(err, control.ErrInvalidArgument) {
-		return newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, r.bucket)
+		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
 	}
-	return err
+	return allocation, err
 }
 
 func (h *handler) logFailure(r *request, err error) {

@@ -6,9 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -34,6 +31,10 @@ func TestS3(t *testing.T) {
 		{"checksums", testChecksums}, {"listing", testListing}, {"refusals", testRefusals},
 		{"authentication", testAuthentication}, {"grants", testGrants}, {"two-gateways", testTwoGateways},
 		{"overlapping-writes", testOverlappingWrites}, {"interrupted-upload", testInterruptedUpload},
+		{"multipart", testMultipart}, {"multipart-checksums", testMultipartChecksums}, {"multipart-listings", testMultipartListings},
+		{"copy", testCopy}, {"part-copy", testPartCopy}, {"delete-objects", testDeleteObjects}, {"listing-version-1", testListingVersion1},
+		{"bucket-pages", testBucketPages}, {"presigned-urls", testPresignedURLs}, {"virtual-hosts", testVirtualHosts},
+		{"line-breaks", testLineBreaksStayInTheirHeader},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -81,15 +82,6 @@ func (f *fixture) withOptions(change func(*s3.Options)) *fixture {
 
 func (f *fixture) withSecondGateway() *fixture {
 	return f.withOptions(func(options *s3.Options) { options.BaseEndpoint = &f.cluster.GetManifest().S3Endpoints[1] })
-}
-
-// withTLSProxy makes the SDK send aws-chunked bodies, which it does only over HTTPS.
-func (f *fixture) withTLSProxy() *fixture {
-	target, err := url.Parse(*f.s3.Options().BaseEndpoint)
-	require.NoError(f, err)
-	proxy := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(target))
-	f.Cleanup(proxy.Close)
-	return f.withOptions(func(options *s3.Options) { options.BaseEndpoint, options.HTTPClient = &proxy.URL, proxy.Client() })
 }
 
 // withChangedRequests edits each request after it is signed.

@@ -9,21 +9,17 @@ import (
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
-// listing holds the parameters that both versions of ListObjects share.
+// listing holds the parameters that both versions of ListObjects and ListMultipartUploads share.
 type listing struct {
 	options       client.ListOptions
 	isURLEncoded  bool
 	includesOwner bool
 }
 
-func parseListing(r *request) (*listing, error) {
-	l := &listing{options: client.ListOptions{Prefix: r.getParameter("prefix"), Delimiter: r.getParameter("delimiter"), PageSize: client.MaxPageSize}}
-	if text, found := r.findParameter("max-keys"); found {
-		count, err := strconv.ParseUint(text, 10, 63)
-		if err != nil {
-			return nil, newBadRequest("InvalidArgument", "max-keys %q is not a non-negative integer", text)
-		}
-		l.options.PageSize = int(min(count, client.MaxPageSize))
+func parseListing(r *request, pageSizeName string) (l *listing, err error) {
+	l = &listing{options: client.ListOptions{Prefix: r.getParameter("prefix"), Delimiter: r.getParameter("delimiter")}}
+	if l.options.PageSize, err = parseCount(r, pageSizeName, client.MaxPageSize, client.MaxPageSize); err != nil {
+		return nil, err
 	}
 	encoding := r.getParameter("encoding-type")
 	if l.isURLEncoded = encoding == "url"; encoding != "" && !l.isURLEncoded {
@@ -32,22 +28,50 @@ func parseListing(r *request) (*listing, error) {
 	return l, nil
 }
 
+func formatContinuationToken(position string) string {
+	return base64.RawURLEncoding.EncodeToString([]byte(position))
+}
+
+func parseContinuationToken(token string) (string, error) {
+	position, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return "", newBadRequest("InvalidArgument", "continuation-token %q was not issued by a listing", token)
+	}
+	return string(position), nil
+}
+
+func (h *handler) listObjects(r *request) error {
+	l, err := parseListing(r, "max-keys")
+	if err != nil {
+		return err
+	}
+	l.includesOwner, l.options.StartAfter = true, r.getParameter("marker")
+	page, err := h.fetchPage(r, l.options)
+	if err != nil {
+		return err
+	}
+	document := l.beginDocument(r.bucket, &page)
+	document.addText("Marker", l.encodeKey(l.options.StartAfter))
+	document.addOptionalText("NextMarker", l.encodeKey(page.Next))
+	l.addEntries(document, page.Entries)
+	r.sendDocument(http.StatusOK, document)
+	return nil
+}
+
 func (h *handler) listObjectsV2(r *request) error {
 	if version := r.getParameter("list-type"); version != "2" {
 		return newNotImplemented("list-type %q", version)
 	}
-	l, err := parseListing(r)
+	l, err := parseListing(r, "max-keys")
 	if err != nil {
 		return err
 	}
 	l.includesOwner, l.options.StartAfter = r.getParameter("fetch-owner") == "true", r.getParameter("start-after")
 	token := r.getParameter("continuation-token")
 	if token != "" {
-		position, err := base64.RawURLEncoding.DecodeString(token)
-		if err != nil {
-			return newBadRequest("InvalidArgument", "continuation-token %q was not issued by a listing", token)
+		if l.options.StartAfter, err = parseContinuationToken(token); err != nil {
+			return err
 		}
-		l.options.StartAfter = string(position)
 	}
 	page, err := h.fetchPage(r, l.options)
 	if err != nil {
@@ -57,7 +81,7 @@ func (h *handler) listObjectsV2(r *request) error {
 	document.addInteger("KeyCount", int64(len(page.Entries)))
 	document.addOptionalText("StartAfter", l.encodeKey(r.getParameter("start-after")))
 	document.addOptionalText("ContinuationToken", token)
-	document.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.Next)))
+	document.addOptionalText("NextContinuationToken", formatContinuationToken(page.Next))
 	l.addEntries(document, page.Entries)
 	r.sendDocument(http.StatusOK, document)
 	return nil
@@ -73,14 +97,18 @@ func (h *handler) fetchPage(r *request, options client.ListOptions) (client.Page
 func (l *listing) beginDocument(bucket string, page *client.Page) *document {
 	document := newDocument("ListBucketResult", s3Namespace)
 	document.addText("Name", bucket)
+	l.addParameters(document, "MaxKeys", page.Next != "")
+	return document
+}
+
+func (l *listing) addParameters(document *document, pageSizeName string, isTruncated bool) {
 	document.addText("Prefix", l.encodeKey(l.options.Prefix))
 	document.addOptionalText("Delimiter", l.encodeKey(l.options.Delimiter))
-	document.addInteger("MaxKeys", int64(l.options.PageSize))
-	document.addText("IsTruncated", strconv.FormatBool(page.Next != ""))
+	document.addInteger(pageSizeName, int64(l.options.PageSize))
+	document.addText("IsTruncated", strconv.FormatBool(isTruncated))
 	if l.isURLEncoded {
 		document.addText("EncodingType", "url")
 	}
-	return document
 }
 
 func (l *listing) addEntries(document *document, entries []client.Entry) {
@@ -100,11 +128,15 @@ func (l *listing) addEntries(document *document, entries []client.Entry) {
 	}
 	for index := range entries {
 		if entry := &entries[index]; entry.IsPrefix {
-			document.openElement("CommonPrefixes")
-			document.addText("Prefix", l.encodeKey(entry.Path))
-			document.closeElement("CommonPrefixes")
+			l.addCommonPrefix(document, entry.Path)
 		}
 	}
+}
+
+func (l *listing) addCommonPrefix(document *document, prefix string) {
+	document.openElement("CommonPrefixes")
+	document.addText("Prefix", l.encodeKey(prefix))
+	document.closeElement("CommonPrefixes")
 }
 
 func (l *listing) encodeKey(key string) string {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -59,8 +60,8 @@ func (r *request) setAttributeHeaders(attributes map[string]string, isWholeFile 
 		case strings.HasPrefix(name, userMetadataPrefix):
 			header[name] = []string{value} // stays lowercase, because boto3 keeps the case in its result
 		case strings.HasPrefix(name, checksumPrefix):
-			if isWholeFile && r.getHeader("X-Amz-Checksum-Mode") == "ENABLED" {
-				header[name], header[checksumPrefix+"type"] = []string{value}, []string{"FULL_OBJECT"}
+			if isWholeFile && name != checksumTypeName && value != "" && r.getHeader("X-Amz-Checksum-Mode") == "ENABLED" {
+				header[name], header[checksumTypeName] = []string{value}, []string{cmp.Or(attributes[checksumTypeName], fullObjectChecksum)}
 			}
 		case slices.Contains(contentHeaders, http.CanonicalHeaderKey(name)):
 			header.Set(name, value)

@@ -69,7 +69,7 @@ type objectResponse struct {
 }
 
 func newObjectResponse(r *request, info client.FileInfo) (response *objectResponse, err error) {
-	response = &objectResponse{request: r, info: info, status: evaluateReadConditions(r, &info)}
+	response = &objectResponse{request: r, info: info, status: evaluateConditions(r, &readConditionHeaders, &info)}
 	switch response.status {
 	case http.StatusPreconditionFailed:
 		return nil, errPreconditionFailed

@@ -18,7 +18,7 @@ import (
 )
 
 func testSizes(f *fixture) {
-	for _, sender := range []*fixture{f, f.withTLSProxy()} {
+	for _, sender := range []*fixture{f, f.withHTTPS()} {
 		for _, size := range []int{0, 1, 4 << 10, erasure.InlineLimit, erasure.InlineLimit + 1, 3*erasure.StripeSize + 7} {
 			data := makeData(size)
 			etag := sender.mustPut("file", data)
@@ -64,7 +64,7 @@ func testKeys(f *fixture) {
 
 func testMetadata(f *fixture) {
 	metadata := map[string]string{"mtime": "1.5", "with-spaces": "a  b", "empty": ""}
-	_, err := f.withTLSProxy().put("file", makeData(10), s3.PutObjectInput{
+	_, err := f.withHTTPS().put("file", makeData(10), s3.PutObjectInput{
 		Metadata: metadata, ContentType: aws.String("image/x-exr"), CacheControl: aws.String("no-cache"), ContentEncoding: aws.String("br"),
 		StorageClass: types.StorageClassStandard, ACL: types.ObjectCannedACLPrivate,
 	})
@@ -137,7 +137,7 @@ func testWriteConditions(f *fixture) {
 }
 
 func testChecksums(f *fixture) {
-	for _, sender := range []*fixture{f, f.withTLSProxy()} {
+	for _, sender := range []*fixture{f, f.withHTTPS()} {
 		for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"} {
 			_, err := sender.put("file", makeData(100_000), s3.PutObjectInput{ChecksumAlgorithm: algorithm})
 			require.NoError(f, err)
@@ -159,18 +159,15 @@ func testChecksums(f *fixture) {
 func testRefusals(f *fixture) {
 	key := aws.String("file")
 	f.mustPut(*key, makeData(10))
-	check := func(_ any, err error) {
-		f.Helper()
-		f.requireError(err, http.StatusNotImplemented, "NotImplemented")
-	}
-	check(f.s3.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: key, CopySource: aws.String("a/b")}))
-	check(f.s3.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: key}))
-	check(f.s3.UploadPart(f.ctx, &s3.UploadPartInput{Bucket: f.bucket, Key: key, UploadId: key, PartNumber: aws.Int32(1)}))
-	check(f.s3.AbortMultipartUpload(f.ctx, &s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: key, UploadId: key}))
+	check := f.expectError(http.StatusNotImplemented, "NotImplemented")
 	check(f.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, VersionId: key}))
 	check(f.s3.DeleteObjectTagging(f.ctx, &s3.DeleteObjectTaggingInput{Bucket: f.bucket, Key: key}))
 	check(f.s3.DeleteBucketPolicy(f.ctx, &s3.DeleteBucketPolicyInput{Bucket: f.bucket}))
-	check(f.s3.ListObjects(f.ctx, &s3.ListObjectsInput{Bucket: f.bucket}))
+	check(f.s3.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: f.bucket}))
+	check(f.s3.GetBucketAcl(f.ctx, &s3.GetBucketAclInput{Bucket: f.bucket}))
+	check(f.s3.RenameObject(f.ctx, &s3.RenameObjectInput{Bucket: f.bucket, Key: key, RenameSource: key}))
+	check(f.s3.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: f.bucket, Key: key, CopySource: aws.String("a/b?versionId=1")}))
+	check(f.s3.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: key, Tagging: aws.String("a=b")}))
 	for _, input := range []s3.PutObjectInput{
 		{ServerSideEncryption: types.ServerSideEncryptionAes256}, {ACL: types.ObjectCannedACLPublicRead},
 		{StorageClass: types.StorageClassGlacier}, {Tagging: aws.String("a=b")}, {IfNoneMatch: aws.String(`"0"`)},

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
@@ -44,7 +45,10 @@ func openPayload(r *request) (p *payload, err error) {
 	}
 	switch r.payloadHash {
 	case sigv4.SignedChunks, sigv4.SignedChunksAndTrailer, sigv4.UnsignedChunksAndTrailer:
-		return p, p.decodeChunks(r)
+		if err := p.decodeChunks(r); err != nil {
+			return nil, err
+		}
+		return p, checkEntitySize(p.size)
 	case sigv4.UnsignedPayload:
 	default:
 		if p.expectedSHA256, err = hex.DecodeString(r.payloadHash); err != nil || len(p.expectedSHA256) != sha256.Size {
@@ -56,7 +60,14 @@ func openPayload(r *request) (p *payload, err error) {
 	if r.getHeader("X-Amz-Trailer") != "" || strings.Contains(r.getHeader("Content-Encoding"), awsChunked) {
 		return nil, newBadRequest("InvalidRequest", "aws-chunked encoding and x-amz-trailer require a STREAMING value of x-amz-content-sha256")
 	}
-	return p, nil
+	return p, checkEntitySize(p.size)
+}
+
+func checkEntitySize(size int64) error {
+	if size > client.MaxFileSize {
+		return newBadRequest("EntityTooLarge", "the body has %d bytes; the limit is %d", size, int64(client.MaxFileSize))
+	}
+	return nil
 }
 
 func (p *payload) decodeChunks(r *request) error {
@@ -108,15 +119,20 @@ func readDocument(r *request, limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(body, limit+1))
-	if err != nil {
-		return nil, err
+	return body.readAll(limit)
+}
+
+func (p *payload) readAll(limit int64) (data []byte, err error) {
+	if p.size <= limit {
+		if data, err = io.ReadAll(io.LimitReader(p, limit+1)); err != nil {
+			return nil, err
+		}
 	}
-	if int64(len(data)) > limit {
+	if max(p.size, p.readCount) > limit {
 		return nil, newBadRequest("MaxMessageLengthExceeded", "the body exceeds %d bytes", limit)
 	}
 	sum := md5.Sum(data)
-	return data, body.verify(sum[:])
+	return data, p.verify(sum[:])
 }
 
 // bodyReader reads the HTTP body under the stall timeout, and attributes failures to the sender.

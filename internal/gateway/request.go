@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -28,21 +29,58 @@ type request struct {
 	progressTime time.Time
 }
 
-// parseTarget splits the path-style URL. The key is never cleaned: "a//b/../" is a key like any other.
-func (r *request) parseTarget() error {
-	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+// parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.
+func (r *request) parseTarget(domains []string) error {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	if r.bucket, r.key = findHostBucket(r.Host, domains), path; r.bucket == "" {
+		r.bucket, r.key, _ = strings.Cut(path, "/")
+	}
 	switch {
-	case !utf8.ValidString(r.URL.Path):
+	case !utf8.ValidString(path):
 		return newBadRequest("InvalidURI", "path %q is not valid UTF-8", r.URL.Path)
 	case r.bucket == "" && r.key != "":
 		return newBadRequest("InvalidBucketName", "path %q has an empty bucket name", r.URL.Path)
 	case len(r.key) > maxKeyLength:
-		return newBadRequest("KeyTooLongError", "the key has %d bytes; the limit is %d", len(r.key), maxKeyLength)
+		return checkKey(r.key)
 	}
 	return r.parseQuery()
 }
 
-const maxParameterCount = 32
+// findHostBucket returns the bucket of a virtual-host style request, or "". The longest matching domain counts.
+func findHostBucket(host string, domains []string) string {
+	name, _, _ := strings.Cut(host, ":")
+	name = strings.TrimSuffix(name, ".")
+	prefixLength := len(name)
+	for _, domain := range domains {
+		if start := len(name) - len(domain); start >= 0 && (start == 0 || name[start-1] == '.') && strings.EqualFold(name[start:], domain) {
+			prefixLength = min(prefixLength, start)
+		}
+	}
+	if prefixLength == 0 || prefixLength == len(name) {
+		return ""
+	}
+	return strings.ToLower(name[:prefixLength-1])
+}
+
+func checkKey(key string) error {
+	switch {
+	case len(key) > maxKeyLength:
+		return newBadRequest("KeyTooLongError", "the key has %d bytes; the limit is %d", len(key), maxKeyLength)
+	case key == "" || !utf8.ValidString(key):
+		return newBadRequest("InvalidArgument", "key %q is empty or not valid UTF-8", key)
+	}
+	return nil
+}
+
+// checkVersionID accepts only the ID that S3 gives each object of a bucket without versioning.
+func checkVersionID(id string) error {
+	if id != "" && id != "null" {
+		return newNotImplemented("version ID %.80q", id)
+	}
+	return nil
+}
+
+const maxParameterCount = 64
 
 func (r *request) parseQuery() error {
 	for parameter := range strings.SplitSeq(r.URL.RawQuery, "&") {
@@ -84,3 +122,18 @@ func (r *request) hasParameter(name string) bool {
 
 // getHeader joins repeated values with commas, as the signature does. name is in net/http's canonical form.
 func (r *request) getHeader(name string) string { return strings.Join(r.Header[name], ",") }
+
+func (r *request) setHeader(name, value string) { r.Header[name] = []string{value} }
+
+// parseCount returns a parameter that is a non-negative integer, reduced to at most limit.
+func parseCount(r *request, name string, defaultCount, limit int) (int, error) {
+	text := r.getParameter(name)
+	if text == "" {
+		return defaultCount, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, newBadRequest("InvalidArgument", "%s %q is not a non-negative integer", name, text)
+	}
+	return int(min(count, uint64(limit))), nil
+}

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
 type resourceKind int
@@ -12,6 +14,8 @@ const (
 	serviceResource resourceKind = iota
 	bucketResource
 	objectResource
+	// copyResource is the target of a PUT with x-amz-copy-source.
+	copyResource
 )
 
 // permission is what a route requires of the access key.
@@ -44,24 +48,45 @@ var (
 	getHeaders     = []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "X-Amz-Checksum-Mode", "X-Amz-Te"}
 	getParameters  = []string{
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
-		"response-content-language", "response-content-type", "response-expires",
+		"response-content-language", "response-content-type", "response-expires", "partNumber",
 	}
-	listParameters = []string{"prefix", "delimiter", "max-keys", "start-after", "continuation-token", "encoding-type", "fetch-owner"}
+	listV1Parameters = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
+	listV2Parameters = []string{"prefix", "delimiter", "max-keys", "start-after", "continuation-token", "encoding-type", "fetch-owner"}
+
+	sourceHeaders = []string{
+		copySourceHeader, copyConditionHeaders.match, copyConditionHeaders.noneMatch, copyConditionHeaders.modifiedSince, copyConditionHeaders.unmodifiedSince,
+	}
+	copyHeaders       = slices.Concat(sourceHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Meta-", "X-Amz-Metadata-Directive", "X-Amz-Checksum-Algorithm"})
+	partCopyHeaders   = slices.Concat(sourceHeaders, []string{copySourceHeader + "-Range"})
+	uploadHeaders     = []string{"X-Amz-Meta-", "X-Amz-Checksum-Algorithm", "X-Amz-Checksum-Type"}
+	completionHeaders = slices.Concat(payloadHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Mp-Object-Size"})
+	partParameters    = []string{"partNumber"}
+	uploadsParameters = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
 )
 
 var routes = []route{
 	{http.MethodGet, objectResource, "tagging", readBucket, (*handler).getObjectTagging, nil, nil},
+	{http.MethodGet, objectResource, "uploadId", readBucket, (*handler).listParts, []string{"max-parts", "part-number-marker"}, nil},
 	{http.MethodGet, objectResource, "", readBucket, (*handler).getObject, getParameters, getHeaders},
 	{http.MethodHead, objectResource, "", readBucket, (*handler).headObject, getParameters, getHeaders},
+	{http.MethodPut, objectResource, "uploadId", writeBucket, (*handler).uploadPart, partParameters, payloadHeaders},
 	{http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
+	{http.MethodDelete, objectResource, "uploadId", writeBucket, (*handler).abortMultipartUpload, nil, nil},
 	{http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"If-Match"}},
-	{http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listParameters, nil},
+	{http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listV2Parameters, nil},
 	{http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
 	{http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
+	{http.MethodGet, bucketResource, "uploads", readBucket, (*handler).listMultipartUploads, uploadsParameters, nil},
+	{http.MethodGet, bucketResource, "", readBucket, (*handler).listObjects, listV1Parameters, nil},
+	{http.MethodPut, copyResource, "uploadId", writeBucket, (*handler).uploadPartCopy, partParameters, partCopyHeaders},
+	{http.MethodPut, copyResource, "", writeBucket, (*handler).copyObject, nil, copyHeaders},
+	{http.MethodPost, objectResource, "uploads", writeBucket, (*handler).createMultipartUpload, nil, uploadHeaders},
+	{http.MethodPost, objectResource, "uploadId", writeBucket, (*handler).completeMultipartUpload, nil, completionHeaders},
+	{http.MethodPost, bucketResource, "delete", writeBucket, (*handler).deleteObjects, nil, payloadHeaders},
 	{http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
 	{http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
 	{http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
-	{http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, nil, nil},
+	{http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 }
 
 // commonHeaders are accepted on every route.
@@ -71,23 +96,36 @@ var commonHeaders = []string{"X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-User-A
 var defaultHeaderValues = map[string][]string{
 	"X-Amz-Acl":                         {"private", "bucket-owner-full-control"},
 	"X-Amz-Storage-Class":               {"STANDARD"},
-	"X-Amz-Object-Annotation-Directive": {"EXCLUDE"},
+	"X-Amz-Object-Annotation-Directive": {"EXCLUDE", "COPY"},
+	"X-Amz-Tagging-Directive":           {"COPY", "REPLACE"},
+	"X-Amz-Tagging":                     {""},
 	"X-Amz-Object-Ownership":            {"BucketOwnerEnforced"},
 	"X-Amz-Bucket-Object-Lock-Enabled":  {"false", "False"},
 }
+
+// nullVersion selects the only version that an object has.
+var nullVersion = sigv4.Field{Name: "versionId", Value: "null"}
 
 // isOptionHeader reports whether a header can change the meaning of a request.
 func isOptionHeader(name string) bool {
 	return strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") || name == "Content-Range"
 }
 
-func findRoute(r *request) (*route, error) {
-	resource := objectResource
-	if r.bucket == "" {
-		resource = serviceResource
-	} else if r.key == "" {
-		resource = bucketResource
+func (r *request) getResourceKind() resourceKind {
+	switch {
+	case r.bucket == "":
+		return serviceResource
+	case r.key == "":
+		return bucketResource
+	case r.Method == http.MethodPut && r.getHeader(copySourceHeader) != "":
+		return copyResource
+	default:
+		return objectResource
 	}
+}
+
+func findRoute(r *request) (*route, error) {
+	resource := r.getResourceKind()
 	for index := range routes {
 		candidate := &routes[index]
 		if candidate.resource == resource && candidate.method == r.Method && (candidate.subresource == "" || r.hasParameter(candidate.subresource)) {
@@ -99,7 +137,7 @@ func findRoute(r *request) (*route, error) {
 
 func (t *route) checkOptions(r *request) error {
 	for _, field := range r.query {
-		if field.Name != t.subresource && field.Name != "x-id" && !slices.Contains(t.parameters, field.Name) {
+		if field.Name != t.subresource && field.Name != "x-id" && field != nullVersion && !slices.Contains(t.parameters, field.Name) {
 			return newNotImplemented("%s with query parameter %q", r.Method, field.Name)
 		}
 	}

@@ -7,6 +7,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -36,6 +37,13 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("listen for S3: %w", err)
 	}
 	defer s3Listener.Close()
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		tlsConfig, err := newTLSConfig(&config)
+		if err != nil {
+			return err
+		}
+		s3Listener = tls.NewListener(s3Listener, tlsConfig)
+	}
 	forwardListener, err := net.Listen("tcp", config.ForwardListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for forwarded writes: %w", err)
@@ -72,7 +80,7 @@ func joinAndServe(ctx context.Context, config *Config, s3Listener, forwardListen
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return store.ServeForwardedWrites(ctx, forwardListener) })
 	group.Go(func() error {
-		return serveHTTP(ctx, s3Listener, newHandler(controlClient, store, config.Logger), config.Logger)
+		return serveHTTP(ctx, s3Listener, newHandler(controlClient, store, config), config.Logger)
 	})
 	return errors.Join(group.Wait(), store.Close())
 }

@@ -38,14 +38,19 @@ func ParseAuthorization(header string) (Authorization, error) {
 			return parsed, fmt.Errorf("the Authorization header has the unknown component %q", name)
 		}
 	}
-	if parsed.AccessKey == "" || parsed.SignedHeaders == "" || parsed.Signature == "" {
-		return parsed, errors.New("the Authorization header requires Credential, SignedHeaders and Signature")
+	return parsed, parsed.Validate()
+}
+
+// Validate checks that no field is empty, and the form of Scope.
+func (a *Authorization) Validate() error {
+	if a.AccessKey == "" || a.SignedHeaders == "" || a.Signature == "" {
+		return errors.New("a signature requires Credential, SignedHeaders and Signature")
 	}
-	scope := parsed.Scope
+	scope := a.Scope
 	if strings.IndexByte(scope, '/') != DateLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) || len(scope) > maxScopeLength {
-		return parsed, fmt.Errorf("credential scope %q is not DATE/REGION%s", scope, scopeSuffix)
+		return fmt.Errorf("credential scope %q is not DATE/REGION%s", scope, scopeSuffix)
 	}
-	return parsed, nil
+	return nil
 }
 
 // AppendAuthorization signs request and appends the value of its Authorization header.

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// objectCopy is a CopyObject request and its result.
+type objectCopy struct {
+	source  copySource
+	options client.CopyOptions
+	// checksumName is set if the request selects a checksum algorithm.
+	checksumName string
+
+	result   client.CopyResult
+	checksum storedChecksum
+}
+
+func (h *handler) parseObjectCopy(r *request) (c *objectCopy, err error) {
+	c = new(objectCopy)
+	if c.source, err = h.openCopySource(r); err != nil {
+		return nil, err
+	}
+	if c.options.Target, err = parseWriteCondition(r); err != nil {
+		return nil, err
+	}
+	if c.checksumName, err = parseChecksumAlgorithm(r); err != nil {
+		return nil, err
+	}
+	switch directive := r.getHeader("X-Amz-Metadata-Directive"); {
+	case directive == "REPLACE":
+		c.options.ReplaceAttributes = true
+		c.options.Attributes, err = parseAttributes(r)
+	case directive != "" && directive != "COPY":
+		err = newBadRequest("InvalidArgument", "x-amz-metadata-directive %q is neither COPY nor REPLACE", directive)
+	case c.source.bucket == r.bucket && c.source.key == r.key && c.checksumName == "":
+		err = newBadRequest("InvalidRequest", "a copy of an object onto itself requires x-amz-metadata-directive: REPLACE")
+	}
+	return c, err
+}
+
+func (h *handler) copyObject(r *request) error {
+	c, err := h.parseObjectCopy(r)
+	if err != nil {
+		return err
+	}
+	if c.source.bucket == r.bucket && !c.options.ReplaceAttributes && c.checksumName == "" && !hasCopyCondition(r) {
+		c.result, err = r.allocation.Copy(r.Context(), c.source.key, r.key, c.options)
+	} else {
+		err = c.source.runOnVersion(r, func(file *client.File) error { return c.copyVersion(r, file) })
+	}
+	if err != nil {
+		return err
+	}
+	document := newCopyDocument("CopyObjectResult", c.result.ETag, c.result.ModTime)
+	c.checksum.addValueAndType(document)
+	r.sendDocument(http.StatusOK, document)
+	return nil
+}
+
+func (c *objectCopy) copyVersion(r *request, file *client.File) (err error) {
+	info := file.GetInfo()
+	c.checksum = findStoredChecksum(info.Attributes)
+	previousName := c.checksum.name
+	needsChecksum := c.checksumName != "" && (c.checksumName != previousName || c.checksum.checksumType != fullObjectChecksum)
+	if needsChecksum || c.source.bucket != r.bucket {
+		if err := checkStreamedSize(info.Size); err != nil {
+			return err
+		}
+	}
+	if needsChecksum {
+		hash := checksumAlgorithms[c.checksumName].newHash()
+		if _, err := file.WriteTo(hash); err != nil {
+			return err
+		}
+		c.checksum = storedChecksum{c.checksumName, formatChecksum(hash), fullObjectChecksum}
+	}
+	attributes := map[string]string{}
+	if c.options.ReplaceAttributes {
+		maps.Copy(attributes, c.options.Attributes)
+	} else {
+		maps.Copy(attributes, info.Attributes)
+		delete(attributes, previousName)
+	}
+	c.checksum.storeIn(attributes)
+	options := client.CopyOptions{Source: client.Condition{IfVersion: info.Version}, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
+	c.result, err = r.allocation.CopyFrom(r.Context(), c.source.allocation, c.source.key, r.key, options)
+	return err
+}
+
+func newCopyDocument(root, etag string, modificationTime time.Time) *document {
+	document := newDocument(root, s3Namespace)
+	document.addETag(etag)
+	document.addTime("LastModified", modificationTime)
+	return document
+}
+
+// partCopy is an UploadPartCopy request.
+type partCopy struct {
+	source   copySource
+	upload   *client.Upload
+	number   int
+	selected byteRange
+}
+
+func (h *handler) uploadPartCopy(r *request) (err error) {
+	var c partCopy
+	if c.number, err = parsePartNumber(r); err != nil {
+		return err
+	}
+	if c.selected, err = parseCopyRange(r.getHeader(copySourceHeader + "-Range")); err != nil {
+		return err
+	}
+	if c.source, err = h.openCopySource(r); err != nil {
+		return err
+	}
+	if c.upload, err = r.openUpload(); err != nil {
+		return err
+	}
+	var part client.PartInfo
+	err = c.source.runOnVersion(r, func(file *client.File) (err error) {
+		part, err = c.copyVersion(r, file)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	document := newCopyDocument("CopyPartResult", part.ETag, part.ModTime)
+	findStoredChecksum(part.Attributes).addValue(document)
+	r.sendDocument(http.StatusOK, document)
+	return nil
+}
+
+func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, error) {
+	info := file.GetInfo()
+	offset, length := c.selected.offset, cmp.Or(c.selected.length, info.Size)
+	if offset+length > info.Size {
+		return client.PartInfo{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range ends at byte %d, but the source has %d bytes", offset+length-1, info.Size)
+	}
+	checksumName := findStoredChecksum(c.upload.GetInfo().Attributes).name
+	if checksumName != "" || c.source.bucket != r.bucket {
+		if err := checkStreamedSize(length); err != nil {
+			return client.PartInfo{}, err
+		}
+	}
+	if checksumName == "" {
+		options := client.CopyPartOptions{Source: client.Condition{IfVersion: info.Version}, Offset: offset, Length: length}
+		return c.upload.CopyPart(r.Context(), c.number, c.source.allocation, c.source.key, options)
+	}
+	section, err := file.OpenSection(offset, length)
+	if err != nil {
+		return client.PartInfo{}, err
+	}
+	defer io.Closer(section).Close()
+	options := client.PutOptions{Size: length, ComputeMD5: true}
+	body := attachChecksum(checksumName, section, &options)
+	return c.upload.PutPart(r.Context(), c.number, body, options)
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+const (
+	copySourceHeader = "X-Amz-Copy-Source"
+	// maxStreamedCopySize is S3's limit on one copy request. It applies only where data
+	// moves, because the client waits for the response without any sign of progress.
+	maxStreamedCopySize = 5 << 30
+	// maxCopyAttemptCount bounds the repetitions of a copy whose source keeps changing.
+	maxCopyAttemptCount = 4
+)
+
+var copyConditionHeaders = conditionHeaders{
+	copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match",
+	copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since",
+}
+
+// copySource is the file that a copy request reads.
+type copySource struct {
+	allocation  *client.Allocation
+	bucket, key string
+}
+
+// parseCopySource parses "[/]BUCKET/KEY[?versionId=null]", which is percent-encoded. A "+" stands for itself, as in a path.
+func parseCopySource(text string) (source copySource, err error) {
+	escapedPath, version, _ := strings.Cut(text, "?versionId=")
+	path, err := url.PathUnescape(escapedPath)
+	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.bucket == "" || source.key == "" {
+		return source, newBadRequest("InvalidArgument", "x-amz-copy-source %.200q is not a percent-encoded BUCKET/KEY", text)
+	}
+	if err := checkKey(source.key); err != nil {
+		return source, err
+	}
+	return source, checkVersionID(version)
+}
+
+func (h *handler) openCopySource(r *request) (source copySource, err error) {
+	if r.ContentLength > 0 {
+		return source, newBadRequest("InvalidRequest", "a copy request has no body, but Content-Length is %d", r.ContentLength)
+	}
+	if source, err = parseCopySource(r.getHeader(copySourceHeader)); err == nil {
+		source.allocation, err = h.openBucket(r, source.bucket, control.AccessRead)
+	}
+	return source, err
+}
+
+func hasCopyCondition(r *request) bool {
+	names := &copyConditionHeaders
+	return slices.ContainsFunc([]string{names.match, names.noneMatch, names.modifiedSince, names.unmodifiedSince},
+		func(name string) bool { return r.getHeader(name) != "" })
+}
+
+// runOnVersion calls action with the source's current version, if that satisfies the request's conditions. A metadata-only
+// copy commits on the condition that the source still has this version, and is repeated here if it has changed.
+func (s *copySource) runOnVersion(r *request, action func(*client.File) error) error {
+	var failedVersion uint64
+	for range maxCopyAttemptCount {
+		file, err := s.allocation.Open(r.Context(), s.key)
+		if err != nil {
+			return err
+		}
+		info := file.GetInfo()
+		// If the version is the same, it was the target's condition that failed.
+		if info.Version == failedVersion || evaluateConditions(r, &copyConditionHeaders, &info) != http.StatusOK {
+			return errPreconditionFailed
+		}
+		err = action(file)
+		io.Closer(file).Close()
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
+		failedVersion = info.Version
+	}
+	return newError(http.StatusServiceUnavailable, "SlowDown", "the source changed during each of %d attempts to copy it", maxCopyAttemptCount)
+}
+
+func checkStreamedSize(size int64) error {
+	if size > maxStreamedCopySize {
+		return newBadRequest("InvalidRequest", "the copy would read %d bytes; the limit for one request is %d, so copy it in parts", size, int64(maxStreamedCopySize))
+	}
+	return nil
+}
+
+// parseCopyRange returns a zero length for the whole source.
+func parseCopyRange(text string) (byteRange, error) {
+	if text == "" {
+		return byteRange{}, nil
+	}
+	specification, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, firstError := strconv.ParseUint(firstText, 10, 62)
+	last, lastError := strconv.ParseUint(lastText, 10, 62)
+	if !hasUnit || firstError != nil || lastError != nil || first > last {
+		return byteRange{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range %q is not bytes=FIRST-LAST", text)
+	}
+	return byteRange{offset: int64(first), length: int64(last - first + 1)}, nil
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/picoleta/ostraka/internal/sigv4"
+)
+
+// maxPresignedLifetime is S3's limit on X-Amz-Expires.
+const maxPresignedLifetime = 7 * 24 * time.Hour
+
+var presignedParameters = []string{"X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-SignedHeaders"}
+
+// authenticatePresigned handles a request without an Authorization header.
+func (h *handler) authenticatePresigned(r *request) error {
+	switch {
+	case r.hasParameter("AWSAccessKeyId"):
+		return newBadRequest("InvalidRequest", "Signature Version 2 is not supported; use AWS4-HMAC-SHA256 "+
+			`(in boto3, set the region to "ostraka" or signature_version to "s3v4")`)
+	case !r.hasParameter("X-Amz-Signature"):
+		return newError(http.StatusForbidden, "AccessDenied", "the request has no Authorization header and no X-Amz-Signature")
+	}
+	authorization, err := parsePresignedQuery(r, time.Now())
+	if err != nil {
+		return err
+	}
+	r.query = slices.DeleteFunc(r.query, func(field sigv4.Field) bool { return field.Name == "X-Amz-Signature" })
+	if err := h.verifySignature(r, &authorization); err != nil {
+		return err
+	}
+	return r.moveParametersToHeaders()
+}
+
+// parsePresignedQuery sets r.timestamp and r.payloadHash.
+func parsePresignedQuery(r *request, now time.Time) (sigv4.Authorization, error) {
+	const code = "AuthorizationQueryParametersError"
+	authorization := sigv4.Authorization{SignedHeaders: r.getParameter("X-Amz-SignedHeaders"), Signature: r.getParameter("X-Amz-Signature")}
+	authorization.AccessKey, authorization.Scope, _ = strings.Cut(r.getParameter("X-Amz-Credential"), "/")
+	if algorithm := r.getParameter("X-Amz-Algorithm"); algorithm != sigv4.Algorithm {
+		return authorization, newBadRequest(code, "X-Amz-Algorithm %q is not %s", algorithm, sigv4.Algorithm)
+	}
+	if err := authorization.Validate(); err != nil {
+		return authorization, newBadRequest(code, "%v", err)
+	}
+	r.timestamp = r.getParameter("X-Amz-Date")
+	r.payloadHash = cmp.Or(r.getParameter("X-Amz-Content-Sha256"), r.getHeader("X-Amz-Content-Sha256"), sigv4.UnsignedPayload)
+	signedTime, timeError := time.Parse(sigv4.TimestampLayout, r.timestamp)
+	seconds, lifetimeError := strconv.ParseUint(r.getParameter("X-Amz-Expires"), 10, 31)
+	switch lifetime := time.Duration(seconds) * time.Second; {
+	case timeError != nil || !strings.HasPrefix(r.timestamp, authorization.Scope[:sigv4.DateLength]):
+		return authorization, newBadRequest(code, "X-Amz-Date %q does not have the form %s and the credential's date", r.timestamp, sigv4.TimestampLayout)
+	case lifetimeError != nil || lifetime > maxPresignedLifetime:
+		return authorization, newBadRequest(code, "X-Amz-Expires %q is not between 0 and %.0f seconds", r.getParameter("X-Amz-Expires"), maxPresignedLifetime.Seconds())
+	case signedTime.Sub(now) > maxClockSkew:
+		return authorization, newError(http.StatusForbidden, "AccessDenied", "Request is not valid yet: it was signed for %s", r.timestamp)
+	case now.Sub(signedTime) > lifetime:
+		return authorization, newError(http.StatusForbidden, "AccessDenied", "Request has expired: it was valid for %v from %s", lifetime, r.timestamp)
+	}
+	return authorization, nil
+}
+
+// moveParametersToHeaders restores the x-amz-* headers that the signer moved into the URL, so that routes treat both forms alike.
+func (r *request) moveParametersToHeaders() error {
+	var remaining []sigv4.Field
+	for _, field := range r.query {
+		switch name := http.CanonicalHeaderKey(field.Name); {
+		case slices.Contains(presignedParameters, field.Name):
+		case !strings.HasPrefix(name, "X-Amz-"):
+			remaining = append(remaining, field)
+		case !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(field.Value):
+			return newBadRequest("InvalidArgument", "query parameter %q has a character that a header cannot have", field.Name)
+		case r.getHeader(name) != "" && r.getHeader(name) != field.Value:
+			return newBadRequest("InvalidArgument", "query parameter %q differs from the header of that name", field.Name)
+		default:
+			r.setHeader(name, field.Value)
+		}
+	}
+	r.query = remaining
+	return nil
+}
