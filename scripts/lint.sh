@@ -19,5 +19,9 @@ if ! command -v shellcheck >/dev/null; then
 fi
 
 git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+scripts/install-s3-clients.sh
+PATH=$PWD/.tools/s3-clients/bin:$PATH
+ruff check --quiet
+ruff format --quiet --check
 go vet ./...
 "$golangci_lint_directory/golangci-lint" run --allow-parallel-runners ./...

@@ -33,10 +33,10 @@ type copySource struct {
 	bucket, key string
 }
 
-// parseCopySource parses "[/]BUCKET/KEY[?versionId=null]", which is percent-encoded. A "+" stands for itself, as in a path.
+// parseCopySource parses "[/]BUCKET/KEY[?versionId=null]", which is percent-encoded. As in S3, "+" is a space: s5cmd relies on that.
 func parseCopySource(text string) (source copySource, err error) {
 	escapedPath, version, _ := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath)
 	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucket == "" || source.key == "" {
 		return source, newBadRequest("InvalidArgument", "x-amz-copy-source %.200q is not a percent-encoded BUCKET/KEY", text)

@@ -25,7 +25,7 @@ func (f *fixture) withNewBucket(suffix string) *fixture {
 }
 
 func (f *fixture) formatCopySource() *string {
-	return aws.String(*f.bucket + "/" + url.PathEscape(sourceKey))
+	return aws.String(*f.bucket + "/" + url.QueryEscape(sourceKey))
 }
 
 func (f *fixture) copyFrom(source *fixture, key string, input s3.CopyObjectInput) (*s3.CopyObjectOutput, error) {

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Installs the S3 clients of test/s3clients, and the linter of its Python code, into .tools/s3-clients.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+prefix=$PWD/.tools/s3-clients
+packages=(awscli boto3 rclone restic s5cmd ruff)
+if [[ -f $prefix/installed-packages && $(<"$prefix/installed-packages") == "${packages[*]}" ]]; then
+	exit 0
+fi
+for installer in micromamba mamba conda; do
+	if command -v "$installer" >/dev/null; then
+		rm -rf "$prefix"
+		"$installer" create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge "${packages[@]}"
+		echo "${packages[*]}" >"$prefix/installed-packages"
+		exit 0
+	fi
+done
+echo "micromamba, mamba and conda are missing, so these are used only if they are on PATH: ${packages[*]}" >&2
