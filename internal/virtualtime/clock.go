@@ -2,21 +2,17 @@
 package virtualtime
 
 import (
-	"cmp"
+	"container/heap"
 	"time"
-
-	"github.com/google/btree"
 
 	"github.com/picoleta/ostraka/internal/protocol"
 )
-
-const treeDegree = 16
 
 // Clock runs its timers inside Advance, in order of deadline and then of creation. It is not safe for concurrent use.
 type Clock struct {
 	now      time.Duration
 	sequence uint64
-	timers   *btree.BTreeG[*timer]
+	timers   timerHeap
 }
 
 type timer struct {
@@ -24,14 +20,12 @@ type timer struct {
 	callback func()
 	due      time.Duration
 	sequence uint64
+	// heapIndex is -1 unless the timer is pending.
+	heapIndex int
 }
 
 // NewClock returns a clock at elapsed time 0.
-func NewClock() *Clock {
-	return &Clock{timers: btree.NewG(treeDegree, func(a, b *timer) bool {
-		return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.sequence, b.sequence)) < 0
-	})}
-}
+func NewClock() *Clock { return new(Clock) }
 
 // GetElapsed implements protocol.Clock.
 func (c *Clock) GetElapsed() time.Duration { return c.now }
@@ -43,7 +37,7 @@ func (c *Clock) GetWallTime() time.Time {
 
 // AfterFunc implements protocol.Clock.
 func (c *Clock) AfterFunc(delay time.Duration, f func()) protocol.Timer {
-	t := &timer{clock: c, callback: f}
+	t := &timer{clock: c, callback: f, heapIndex: -1}
 	t.Reset(delay)
 	return t
 }
@@ -57,12 +51,11 @@ func (c *Clock) Advance(duration time.Duration) {
 func (c *Clock) AdvanceUntil(timeout time.Duration, condition func() bool) bool {
 	deadline := c.now + timeout
 	for !condition() {
-		next, exists := c.timers.Min()
-		if !exists || next.due > deadline {
+		if len(c.timers) == 0 || c.timers[0].due > deadline {
 			c.now = deadline
 			return false
 		}
-		c.timers.Delete(next)
+		next := heap.Pop(&c.timers).(*timer)
 		c.now = next.due
 		next.callback()
 	}
@@ -70,10 +63,13 @@ func (c *Clock) AdvanceUntil(timeout time.Duration, condition func() bool) bool 
 }
 
 // CountTimers returns the number of pending timers.
-func (c *Clock) CountTimers() int { return c.timers.Len() }
+func (c *Clock) CountTimers() int { return len(c.timers) }
 
 func (t *timer) Stop() bool {
-	_, wasPending := t.clock.timers.Delete(t)
+	wasPending := t.heapIndex >= 0
+	if wasPending {
+		heap.Remove(&t.clock.timers, t.heapIndex)
+	}
 	return wasPending
 }
 
@@ -81,6 +77,33 @@ func (t *timer) Reset(delay time.Duration) bool {
 	wasPending := t.Stop()
 	t.clock.sequence++
 	t.due, t.sequence = t.clock.now+max(delay, 0), t.clock.sequence
-	t.clock.timers.ReplaceOrInsert(t)
+	heap.Push(&t.clock.timers, t)
 	return wasPending
+}
+
+type timerHeap []*timer
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool {
+	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
+}
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *timerHeap) Push(element any) {
+	t := element.(*timer)
+	t.heapIndex = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], t.heapIndex = nil, -1
+	*h = (*h)[:last]
+	return t
 }
