@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 )
 
@@ -176,8 +177,16 @@ func (c *Codec) String(field *string) {
 
 // Slice codes a count and then each element, which must encode to at least one byte.
 func Slice[T any](c *Codec, field *[]T, codeElement func(*T, *Codec)) {
+	LimitedSlice(c, field, math.MaxUint64, codeElement)
+}
+
+// LimitedSlice is Slice for a request whose elements are much larger in memory than encoded. It decodes at most maxCount.
+func LimitedSlice[T any](c *Codec, field *[]T, maxCount uint64, codeElement func(*T, *Codec)) {
 	count := uint64(len(*field))
 	Uint(c, &count)
+	if count > maxCount {
+		c.Fail("%d elements exceed the limit of %d", count, maxCount)
+	}
 	if !c.decoding {
 		for i := range *field {
 			codeElement(&(*field)[i], c)

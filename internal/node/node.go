@@ -38,7 +38,8 @@ type Node struct {
 	repairer *repair.Repairer
 	cache    *replicaCache
 	// isReady is set once the node has compared its histories with its peers.
-	isReady atomic.Bool
+	isReady             atomic.Bool
+	pendingRecoverCount atomic.Int64
 }
 
 // Start returns a node that serves only its peers' repair until it has compared

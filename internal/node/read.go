@@ -17,9 +17,8 @@ const (
 	// maxParkedReads applies to one replica. Further reads are answered at once.
 	maxParkedReads = 4096
 
-	// A FetchFragments beyond these limits is refused, because nil would mean that a fragment is absent.
-	maxFetchAddresses = 4096
-	maxFetchBytes     = 8 << 20
+	// A FetchFragments beyond maxFetchBytes is refused, because nil would mean that a fragment is absent.
+	maxFetchBytes = 8 << 20
 )
 
 type parkedRead struct {
@@ -37,7 +36,7 @@ func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Respon
 	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version && sender.HasCachedGrant(request.Allocation, AccessWrite) {
 		n.commitOrCatchUp(entry, *request.Decided)
 	}
-	if request.MinVersion > entry.replica.GetCommitted().Version && len(entry.parkedReads) < maxParkedReads {
+	if request.MinVersion > entry.replica.GetCommitted().Version && len(entry.parkedReads) < maxParkedReads && request.Query.Validate() == nil {
 		entry.parkedReads = append(entry.parkedReads, parkedRead{request, responder, n.env.Clock.GetElapsed() + parkTimeout})
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
@@ -91,9 +90,6 @@ func (n *Node) serveQuery(allocation cluster.AllocationID, responder Responder, 
 
 // serveFetchFragments needs neither a membership nor a lock: fragments are immutable, and former members serve them too.
 func (n *Node) serveFetchFragments(request *protocol.FetchFragments, responder Responder) protocol.Status {
-	if len(request.Addresses) > maxFetchAddresses {
-		return protocol.StatusInvalid
-	}
 	reply, byteCount := &protocol.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
 	for i, address := range request.Addresses {
 		fragment, err := protocol.ReadFragment(n.store, request.Allocation, address)

@@ -79,13 +79,21 @@ func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head) {
 	}
 }
 
+// maxPendingRecovers bounds the Recover requests that wait for a recovery, which lasts while it keeps being preempted.
+const maxPendingRecovers = 4096
+
 func (n *Node) serveRecover(request *protocol.Recover, responder Responder) protocol.Status {
 	entry, status := n.lockReplica(request.Allocation, 0)
 	if status != protocol.StatusOK {
 		return status
 	}
 	n.unlockReplica(entry)
+	if n.pendingRecoverCount.Add(1) > maxPendingRecovers {
+		n.pendingRecoverCount.Add(-1)
+		return protocol.StatusNotReady
+	}
 	n.repairer.ResolveTail(request.Allocation, func(err error) {
+		n.pendingRecoverCount.Add(-1)
 		if err != nil {
 			responder.Reply(&protocol.StatusReply{Status: protocol.StatusNotReady})
 		} else {

@@ -15,6 +15,9 @@ const (
 	maxUndecidedBatches = 3
 	maxUndecidedBytes   = 8 << 20
 	targetBatchBytes    = 2 << 20
+	// maxRecoveryBatches kept batches are decided before a recovery adds its own. Otherwise
+	// each recovery that reaches K members but not W would lengthen the tail, without limit.
+	maxRecoveryBatches = 8
 
 	// A decided batch is retained within these limits for members that lack it,
 	// because delivering a fragment costs a sixth of rebuilding it.
@@ -47,7 +50,7 @@ func (c *Coordinator) advanceChain(t *term) {
 	}
 	health := getGroupHealth(c.env.Transport, t.group)
 	hasQuorum := (cluster.AllSlots &^ (health.down | t.fenced | t.errors.getDenied())).Count() >= cluster.WriteQuorum
-	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.appendBatch(t, nil) {
+	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.appendBatch(t) {
 		continue
 	}
 	if hasQuorum {
@@ -97,11 +100,14 @@ func (t *term) hasPipelineCapacity() bool {
 	for _, entry := range undecided {
 		byteCount += entry.byteCount
 	}
+	if t.head.Version < t.recoveryVersion {
+		return len(undecided) < maxRecoveryBatches && byteCount < maxUndecidedBytes
+	}
 	return t.decided.Version >= t.recoveryVersion && len(undecided) < maxUndecidedBatches && byteCount < maxUndecidedBytes
 }
 
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
-func (c *Coordinator) appendBatch(t *term, undone []cluster.UniqueID) bool {
+func (c *Coordinator) appendBatch(t *term) bool {
 	writes, recoveries := c.dequeueSubmissions(t)
 	if len(writes)+len(recoveries) == 0 {
 		return false
@@ -112,7 +118,7 @@ func (c *Coordinator) appendBatch(t *term, undone []cluster.UniqueID) bool {
 		ID:         c.env.IDs.NewID(),
 		Ballot:     t.ballot,
 		Time:       c.env.Clock.GetWallTime().UnixNano(),
-		Undone:     undone,
+		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
 	}
 	fragments := make([]erasure.Fragments, 0, len(writes))
@@ -128,7 +134,7 @@ func (c *Coordinator) appendBatch(t *term, undone []cluster.UniqueID) bool {
 	for _, s := range writes {
 		s.exposures = append(s.exposures, entry.exposure)
 	}
-	entry.submissions = slices.Concat(writes, recoveries)
+	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
 	return true
 }

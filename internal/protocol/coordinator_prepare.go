@@ -161,9 +161,10 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	}
 	p.plan, p.planError = planRecovery(p.votes, p.joining.Count())
 	if errors.Is(p.planError, errTooFewFragments) {
-		// Any quorum gives a safe verdict, so members with damaged fragments may count as silent.
+		// Any quorum gives a safe verdict. A member with a damaged fragment has lost
+		// state, so it may count as a joining one: it does not vote, but it accepts.
 		intact := slices.DeleteFunc(slices.Clone(p.votes), (*vote).hasDamagedFragment)
-		if plan, err := planRecovery(intact, p.joining.Count()); err == nil {
+		if plan, err := planRecovery(intact, p.getAnswered().Count()-len(intact)); err == nil {
 			p.plan, p.planError = plan, nil
 		}
 	}
@@ -200,7 +201,7 @@ func (c *Coordinator) activateTerm(t *term) {
 	for _, kept := range plan.kept {
 		t.appendEntry(kept, c.now)
 	}
-	t.recoveryVersion = t.head.Version + 1
+	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
 	for _, s := range c.queue {
 		// The kept chain has every write that was acknowledged before Prepare was sent.
 		if !s.BaseVersionFixed {
@@ -210,7 +211,7 @@ func (c *Coordinator) activateTerm(t *term) {
 			s.Operation.BaseVersion = min(s.Operation.BaseVersion, t.head.Version)
 		}
 	}
-	if !c.appendBatch(t, plan.undone) {
+	if t.hasPipelineCapacity() && !c.appendBatch(t) {
 		c.endTerm()
 	}
 }

@@ -50,7 +50,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		Batches:    make([]BatchPayload, len(entries)),
 	}
 	for i, entry := range entries {
-		request.Batches[i] = entry.makePayload(slot, m.diskFull && entry.batch.Version <= t.certifiable)
+		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)
 		entry.exposure.acceptCount++
 	}
 	m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable, t.decided.Version
@@ -89,7 +89,7 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 		if reply.LowSpace {
 			t.lowSpace.Add(slot)
 		}
-		m.diskFull = reply.Status == StatusNoSpace || m.diskFull && reply.LowSpace
+		m.refusesFragments = reply.Status == StatusNoSpace || reply.Status == StatusBacklogged || m.refusesFragments && reply.LowSpace
 	}
 	if t.errors[slot] == nil {
 		m.certified, m.retryDelay = max(m.certified, certified), 0

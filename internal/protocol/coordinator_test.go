@@ -61,6 +61,40 @@ func TestRecoveryRollsBackBatchWithDamagedSixthFragment(t *testing.T) {
 	s.requireContent(allMembers, "x", "")
 }
 
+func TestRecoveryEndsWithDamagedFragmentAndThreeJoiningMembers(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("012345", "x", "X")
+	holder := s.getMember(0)
+	require.True(t, holder.store.CorruptFragment(holder.replica.makeFragmentKey(holder.replica.tail[0].batch.InlineBlobs[0].ID, 0)))
+	s.replaceMembers("789")
+	s.completeWrite(allMembers)
+	requireConverged(s)
+}
+
+func TestFailedRecoveriesDoNotLengthenTheTailWithoutLimit(t *testing.T) {
+	s := newScenario(t)
+	for range 2 * maxTailBatches {
+		s.startWrite("012345", "x", "X")
+	}
+	require.Len(t, s.getMember(0).replica.tail, maxRecoveryBatches)
+	s.completeWrite(allMembers)
+	requireConverged(s)
+	s.requireContent(allMembers, "x", "X")
+}
+
+func TestMembersAtTheUndoneLimitResumeAfterACommit(t *testing.T) {
+	s := newScenario(t)
+	for range 3 * maxUndoneBatches {
+		s.startWrite("01234", "x", "X")
+	}
+	require.Len(t, s.getMember(0).replica.header.undone, maxUndoneBatches)
+	client := s.newClient()
+	client.Recover(func(err error) { require.NoError(t, err) })
+	client.run(allMembers)
+	require.Empty(t, s.getMember(0).replica.header.undone)
+	s.completeWrite(firstSeven)
+}
+
 func TestWriteWithoutInlineFragmentsTakesOneRound(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")

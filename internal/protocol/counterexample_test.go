@@ -63,16 +63,18 @@ func decideTwoWrites(s *scenario) *testClient {
 }
 
 func TestShortCertificate(t *testing.T) {
-	s := newScenario(t)
-	decideTwoWrites(s)
-	second := s.newClient()
-	second.put("z", "Z")
-	second.prepare("0123789")
-	second.deliver(KindAccept, "0")
-	require.Equal(t, uint64(2), s.getMember(0).replica.GetHeader().Certificate.Version)
+	// With all replies, the fragments of y can be rebuilt, so its Accept would be valid without a certificate.
+	for _, repliers := range []string{"0123789", allMembers} {
+		s := newScenario(t)
+		decideTwoWrites(s)
+		second := s.newClient()
+		second.put("z", "Z")
+		second.prepare(repliers)
+		second.deliver(KindAccept, "0")
 
-	s.completeWrite("0123789")
-	s.requireContent(allMembers, "y", "Y")
+		s.completeWrite("0123789")
+		s.requireContent(allMembers, "y", "Y")
+	}
 }
 
 func TestOptionalCertificate(t *testing.T) {
@@ -84,6 +86,18 @@ func TestOptionalCertificate(t *testing.T) {
 
 	s.completeWrite(lastSeven)
 	require.Equal(t, uint64(1), s.getMember(3).replica.Inspect().MissingFragments, "x is kept, although only 3 of its fragments remain")
+}
+
+func TestOptionalCertificateWithFragments(t *testing.T) {
+	s := newScenario(t)
+	s.decideWrite(firstSeven, "x", "X")
+	for _, slot := range []string{"3", "4", "5", "6"} {
+		s.replaceMembers(slot)
+		s.startWrite(slot, "y", "Y")
+	}
+
+	s.completeWrite(lastSeven)
+	s.requireContent(allMembers, "x", "X")
 }
 
 func TestMissingIsNotCovered(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 )
 
-// Errors of writes and reads. A write that fails with any but ErrOutcomeUnknown
-// and ErrContended was not applied, and never will be.
+// Errors of writes and reads. A write that fails with any but ErrOutcomeUnknown,
+// ErrContended and ErrStagingLost was not applied, and never will be.
 var (
 	ErrUnavailable    = errors.New("allocation is unavailable")
 	ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
@@ -21,6 +21,7 @@ var (
 	// caller checks Submission.MayBeApplied and continues elsewhere.
 	ErrContended = errors.New("another coordinator keeps preempting this one")
 	// ErrStagingLost means that a membership change left a staged stripe on too few members.
+	// An earlier copy of the operation may still apply, if Submission.MayBeApplied.
 	ErrStagingLost = errors.New("staged fragments are on too few current members")
 )
 

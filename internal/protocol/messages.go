@@ -55,10 +55,12 @@ const (
 	StatusNoSpace
 	// StatusInvalid: the request is malformed.
 	StatusInvalid
+	// StatusBacklogged: the member holds too many undecided batches to store more.
+	StatusBacklogged
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request"}
+	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too many undecided batches"}
 	if int(s) < len(names) {
 		return names[s]
 	}
@@ -103,7 +105,7 @@ type BatchPayload struct {
 func (p *BatchPayload) Code(c *codec.Codec) {
 	c.Bytes(&p.Encoded)
 	c.Bool(&p.WithoutFragments)
-	c.ByteSlices(&p.Fragments)
+	codec.LimitedSlice(c, &p.Fragments, uint64(len(p.Encoded))/minInlineBlobBytes, func(fragment *[]byte, c *codec.Codec) { c.Bytes(fragment) })
 }
 
 // Prepare fences lower ballots and asks for the member's state.
@@ -167,7 +169,7 @@ func (m *Accept) Code(c *codec.Codec) {
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Certified)
 	c.Bool(&m.Recovery)
-	codec.Slice(c, &m.Batches, (*BatchPayload).Code)
+	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
 }
 
 // Certify stores a certificate for the history up to Head.

@@ -105,7 +105,7 @@ func (*FetchFragments) GetKind() Kind { return KindFetchFragments }
 // Code implements codec.Value.
 func (m *FetchFragments) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
-	codec.Slice(c, &m.Addresses, (*FragmentAddress).Code)
+	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
 }
 
 // FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.

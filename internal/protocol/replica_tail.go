@@ -100,7 +100,10 @@ func (r *Replica) undoTail(t *transaction, version uint64) {
 				undone.blobs = append(undone.blobs, blob.ID)
 			}
 		}
-		r.header.undone = append(r.header.undone, undone)
+		// An entry without blobs only lets those of its descendants go sooner.
+		if len(undone.blobs) > 0 || len(r.header.undone) < maxUndoneBatches/2 {
+			r.header.undone = append(r.header.undone, undone)
+		}
 		t.deleteKey(entry.effects.Record.Key)
 	}
 	r.tail = slices.Delete(r.tail, keptCount, len(r.tail))

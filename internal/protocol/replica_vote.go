@@ -74,7 +74,13 @@ func (r *Replica) Accept(request *Accept) *AcceptReply {
 // parseAccept checks all that does not depend on the replica's history.
 func (r *Replica) parseAccept(request *Accept) ([]*history.SealedBatch, bool) {
 	batches := make([]*history.SealedBatch, len(request.Batches))
+	byteCount := 0
 	for i := range request.Batches {
+		if i > 0 {
+			if byteCount += estimateBatchBytes(batches[i-1]); byteCount > maxAcceptBytes {
+				return nil, false
+			}
+		}
 		payload := &request.Batches[i]
 		batch, err := history.ParseBatch(payload.Encoded)
 		if err != nil || batch.Version == 0 || request.Ballot.IsBelow(batch.Ballot) ||
@@ -91,7 +97,7 @@ func (r *Replica) areFragmentsValid(batch *history.SealedBatch, payload *BatchPa
 		return len(payload.Fragments) == 0 && batch.Version <= certified
 	}
 	return slices.EqualFunc(batch.InlineBlobs, payload.Fragments, func(blob history.Blob, fragment []byte) bool {
-		return erasure.Verify(blob.ID, 0, r.header.Slot, fragment)
+		return len(fragment) == erasure.GetFragmentSize(int(blob.Size)) && erasure.Verify(blob.ID, 0, r.header.Slot, fragment)
 	})
 }
 
@@ -109,9 +115,12 @@ func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) S
 		}
 		return StatusBehind
 	}
-	hasFragments := func(payload BatchPayload) bool { return len(payload.Fragments) > 0 }
-	if !request.Recovery && r.store.GetSpaceLevel() == kv.SpaceReserved && slices.ContainsFunc(request.Batches, hasFragments) {
+	hasFragments := slices.ContainsFunc(request.Batches, func(payload BatchPayload) bool { return len(payload.Fragments) > 0 })
+	switch {
+	case hasFragments && !request.Recovery && r.store.GetSpaceLevel() == kv.SpaceReserved:
 		return StatusNoSpace
+	case hasFragments && r.exceedsUndoneLimit(request), r.exceedsTailLimit(batches, request.Decided):
+		return StatusBacklogged
 	}
 	return StatusOK
 }

@@ -31,7 +31,9 @@ type term struct {
 	certifiable uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
-	members         [cluster.MemberCount]memberProgress
+	// undone is the rollback record, until that batch takes it.
+	undone  []cluster.UniqueID
+	members [cluster.MemberCount]memberProgress
 }
 
 // chainEntry is a batch that the term sends.
@@ -60,8 +62,8 @@ type memberProgress struct {
 	// failed members get nothing until their calls have ended and retryAt has passed, and then all from accepted on.
 	failed              bool
 	retryAt, retryDelay time.Duration
-	// diskFull members get covered batches without fragments.
-	diskFull bool
+	// refusesFragments makes covered batches go without fragments.
+	refusesFragments bool
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
@@ -95,10 +97,7 @@ func (t *term) getCertifiers(version uint64) (slots cluster.SlotSet) {
 }
 
 func (t *term) appendEntry(kept keptBatch, now time.Duration) *chainEntry {
-	entry := &chainEntry{keptBatch: kept, exposure: new(exposure), byteCount: len(kept.batch.Encoded), createdAt: now}
-	for i := range kept.fragments {
-		entry.byteCount += len(kept.fragments[i][0]) * cluster.MemberCount
-	}
+	entry := &chainEntry{keptBatch: kept, exposure: new(exposure), byteCount: estimateBatchBytes(kept.batch), createdAt: now}
 	t.chain, t.head = append(t.chain, entry), kept.batch.GetHead()
 	return entry
 }

@@ -1,0 +1,254 @@
+package node_test
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/node/nodetest"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// A client with a write grant can ruin its own allocation. These tests show
+// that it cannot stop a node, exhaust its memory or harm another allocation.
+
+// requestGenerator makes requests that follow no protocol, but are plausible enough to pass the first checks.
+type requestGenerator struct {
+	*rand.Rand
+	allocation cluster.AllocationID
+	ballot     cluster.Ballot
+	// committed and head are those of the receiver.
+	committed, head history.Head
+}
+
+func drawElement[T any](g *requestGenerator, elements ...T) T { return elements[g.IntN(len(elements))] }
+
+// drawID has few values, so that blobs, uploads and operations share IDs.
+func (g *requestGenerator) drawID() cluster.UniqueID {
+	return cluster.UniqueID{Origin: 1, Sequence: g.Uint64N(6)}
+}
+
+func (g *requestGenerator) drawVersion() uint64 {
+	return drawElement(g, 0, g.committed.Version, g.head.Version, g.head.Version+1, g.Uint64N(g.head.Version+2), math.MaxUint64)
+}
+
+func (g *requestGenerator) drawHead() history.Head {
+	return drawElement(g, g.head, g.head, g.head, g.committed, history.Head{Version: g.drawVersion()})
+}
+
+func (g *requestGenerator) drawPath() string { return drawElement(g, "a", "a/b", "a\x00", "\xff") }
+
+func (g *requestGenerator) drawChange() history.Change {
+	change := history.Change{
+		Kind: drawElement(g, history.ChangePut, history.ChangeKind(1+g.IntN(int(history.ChangePrune)))),
+		Path: g.drawPath(), Source: g.drawPath(), Version: g.drawVersion(), Upload: g.drawID(), Blob: g.drawID(),
+		PartNumber: 1, Parts: []history.CompletedPart{{Number: 1}}, Offset: drawElement[int64](g, 0, 1, math.MaxInt64), Length: drawElement[int64](g, history.ToEnd, 1, math.MaxInt64),
+		Content: history.Content{Size: g.Int64N(20), Inline: g.drawID()},
+	}
+	if g.IntN(3) == 0 {
+		change.Content.Size = drawElement[int64](g, 1, 19, 3*erasure.StripeSize, history.MaxFileSize)
+		change.Content.Staged = []history.Blob{{ID: g.drawID(), Size: change.Content.Size}}
+	}
+	if g.IntN(1000) == 0 {
+		change.Kind = history.ChangeDeleteAllocation
+	}
+	return change
+}
+
+func (g *requestGenerator) drawAccept() *protocol.Accept {
+	accept := &protocol.Accept{Allocation: g.allocation, Ballot: g.ballot, Decided: g.drawHead(), Recovery: g.IntN(2) == 0}
+	parent := g.drawHead()
+	for range g.IntN(4) {
+		batch := history.Batch{Version: parent.Version + 1, Parent: parent.Hash, ID: g.drawID(), Ballot: g.ballot, Time: int64(g.Uint64())}
+		for range g.IntN(3) {
+			operation := history.Operation{ID: drawElement(g, g.drawID(), cluster.UniqueID{Origin: g.Uint64()}), KnownVersion: g.drawVersion(), BaseVersion: g.drawVersion()}
+			for range 1 + g.IntN(3) {
+				operation.Changes = append(operation.Changes, g.drawChange())
+			}
+			batch.Operations = append(batch.Operations, operation)
+		}
+		sealed := batch.Seal()
+		payload := makePayload(sealed)
+		if g.IntN(4) == 0 {
+			payload.WithoutFragments, payload.Fragments = true, nil
+		}
+		accept.Batches, parent = append(accept.Batches, payload), sealed.GetHead()
+	}
+	accept.Certified = drawElement(g, parent.Version, parent.Version, g.drawVersion())
+	return accept
+}
+
+// makePayload returns batch with the fragments of slot 0.
+func makePayload(batch *history.SealedBatch) protocol.BatchPayload {
+	payload := protocol.BatchPayload{Encoded: batch.Encoded}
+	for _, blob := range batch.InlineBlobs {
+		payload.Fragments = append(payload.Fragments, erasure.Encode(blob.ID, 0, make([]byte, blob.Size))[0])
+	}
+	return payload
+}
+
+func (g *requestGenerator) drawRequest() protocol.Request {
+	address := protocol.FragmentAddress{Blob: g.drawID(), Stripe: drawElement[uint32](g, 0, 0, 1, math.MaxUint32), Slot: drawElement[cluster.Slot](g, 0, 0, 9, 255)}
+	switch g.IntN(16) {
+	case 0:
+		g.ballot.Counter++
+		return &protocol.Prepare{Allocation: g.allocation, Ballot: g.ballot}
+	case 1:
+		return &protocol.Certify{Allocation: g.allocation, Ballot: g.ballot, Head: g.drawHead()}
+	case 2, 3:
+		return &protocol.Commit{Allocation: g.allocation, Decided: g.drawHead(), Missed: cluster.SlotSet(g.Uint32())}
+	case 4, 5:
+		query := history.Query{
+			Kind: history.QueryKind(g.IntN(9)), Path: g.drawPath(), AtVersion: g.IntN(2) == 0, Version: g.drawVersion(), Delimiter: g.drawPath(),
+			StartAfter: g.drawPath(), Limit: g.Uint32() >> g.IntN(33), Descending: g.IntN(2) == 0, Time: int64(g.Uint64()), Upload: g.drawID(), AfterPart: g.Uint32() >> g.IntN(33),
+		}
+		return &protocol.Read{Allocation: g.allocation, Query: query, Decided: new(g.drawHead()), MinVersion: g.drawVersion(), WithAnswer: true, WithFragment: true}
+	case 6:
+		fragment := erasure.Encode(address.Blob, address.Stripe, make([]byte, g.IntN(20)))[0]
+		return &protocol.Stage{Allocation: g.allocation, Epoch: drawElement[cluster.Epoch](g, 0, 1, 1, 2), Address: address, Committed: g.IntN(2) == 0, Fragment: fragment}
+	case 7:
+		return &protocol.FetchFragments{Allocation: g.allocation, Addresses: []protocol.FragmentAddress{address, address}}
+	case 8:
+		return &protocol.FetchHistory{Allocation: g.allocation, After: g.drawVersion()}
+	case 9:
+		return drawElement[protocol.Request](g, &protocol.Inspect{Allocation: g.allocation}, &protocol.Recover{Allocation: g.allocation})
+	default:
+		return g.drawAccept()
+	}
+}
+
+// FuzzHandle sends the requests that seed generates, some of them damaged, and then the given payload.
+func FuzzHandle(f *testing.F) {
+	allocation := cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 1}
+	requests := slices.Concat(makeWrites(allocation, 1), makeReads(allocation), []protocol.Request{&protocol.Commit{Allocation: allocation}})
+	for seed := range 4 * len(requests) {
+		request := requests[seed%len(requests)]
+		f.Add(uint64(seed), uint8(request.GetKind()), codec.Encode(request))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, kind uint8, payload []byte) {
+		c, client := startCluster(t)
+		other := c.NewClient(c.CreateAllocation())
+		other.Put("file", "before")
+		// Repair would ask for each stripe of a 5 TiB blob that nobody has staged, which takes seconds.
+		c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+			fetch, isFetch := request.(*protocol.FetchFragments)
+			return isFetch && fetch.Allocation == client.Allocation
+		}
+		g := &requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), allocation: client.Allocation, ballot: cluster.Ballot{Epoch: 1, Counter: 1 << 62}}
+		sendGeneratedRequests(c, client, g)
+		// The node must also load what the requests have left on its disk.
+		c.RestartNodes(1)
+		c.Clock.Advance(2 * time.Second)
+		responders := append(sendGeneratedRequests(c, client, g), &recorder{})
+		c.Nodes[1].Node.Handle(client, protocol.Kind(kind), slices.Clone(payload), responders[len(responders)-1])
+		c.Clock.Advance(15 * time.Second)
+		for _, responder := range responders {
+			require.Equal(t, 1, len(responder.replies)+len(responder.errors))
+		}
+		c.KillNodes(8, 9, 10)
+		other.Put("other", "after")
+		require.Equal(t, "before", other.Get("file"))
+	})
+}
+
+func sendGeneratedRequests(c *nodetest.Cluster, client *nodetest.Client, g *requestGenerator) (responders []*recorder) {
+	for range 300 {
+		c.Nodes[1].Node.WithReplica(g.allocation, func(replica *protocol.Replica) {
+			g.committed, g.head = replica.GetCommitted(), replica.GetHead()
+		})
+		request, responder := g.drawRequest(), &recorder{}
+		payload := codec.Encode(request)
+		if g.IntN(10) == 0 {
+			payload[g.IntN(len(payload))] ^= 1 << g.IntN(8)
+		}
+		c.Nodes[1].Node.Handle(client, request.GetKind(), payload, responder)
+		c.Clock.Advance(time.Millisecond)
+		// A recovery may wait for as long as it is preempted.
+		if request.GetKind() != protocol.KindRecover {
+			responders = append(responders, responder)
+		}
+	}
+	return responders
+}
+
+// makeAccept returns an Accept of one batch of changes, which is the child of parent, and the batch's head.
+func makeAccept(client *nodetest.Client, parent history.Head, changes ...history.Change) (*protocol.Accept, history.Head) {
+	operation := history.Operation{ID: client.Environment.IDs.NewID(), BaseVersion: history.NoBaseVersion, Changes: changes}
+	operation.AssignInlineBlobs(client.Environment.IDs.NewID)
+	ballot := cluster.Ballot{Epoch: 1, Counter: 1}
+	batch := (&history.Batch{Version: parent.Version + 1, Parent: parent.Hash, Ballot: ballot, Operations: []history.Operation{operation}}).Seal()
+	return &protocol.Accept{Allocation: client.Allocation, Ballot: ballot, Recovery: true, Batches: []protocol.BatchPayload{makePayload(batch)}}, batch.GetHead()
+}
+
+func TestTentativeTailIsBounded(t *testing.T) {
+	smallChange := history.Change{Kind: history.ChangeDelete, Path: "file"}
+	largeChange := history.Change{Kind: history.ChangeDelete, Path: strings.Repeat("p", history.MaxPathLength)}
+	for maxLength, changes := range map[uint64][]history.Change{32: {smallChange}, 3: slices.Repeat([]history.Change{largeChange}, 3000)} {
+		c, client := startCluster(t)
+		var head history.Head
+		for status := protocol.StatusOK; status != protocol.StatusBacklogged; {
+			require.Equal(t, protocol.StatusOK, status)
+			require.LessOrEqual(t, head.Version, maxLength)
+			var accept *protocol.Accept
+			accept, head = makeAccept(client, head, changes...)
+			// A decision that is not in the history must not count.
+			accept.Decided.Version = head.Version
+			status = requestStatus(t, c, client, accept)
+		}
+	}
+}
+
+func TestUndoneBatchesAreBounded(t *testing.T) {
+	for _, size := range []int64{0, 1} {
+		c, client := startCluster(t)
+		for range 1000 {
+			accept, _ := makeAccept(client, history.Head{}, history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: size}})
+			requestStatus(t, c, client, accept)
+		}
+		c.Nodes[1].Node.WithReplica(client.Allocation, func(replica *protocol.Replica) {
+			require.Less(t, len(codec.Encode(replica.GetHeader())), 16<<10)
+		})
+	}
+}
+
+func TestWaitingRecoverRequestsAreBounded(t *testing.T) {
+	c, client := startCluster(t)
+	for range 5000 {
+		handleRequest(c.Nodes[1], client, &protocol.Recover{Allocation: client.Allocation})
+	}
+	require.Equal(t, protocol.StatusNotReady, handleRequest(c.Nodes[1], client, &protocol.Recover{Allocation: client.Allocation}).getStatus(t))
+	c.Clock.Advance(5 * time.Second)
+	require.Equal(t, protocol.StatusOK, requestStatus(t, c, client, &protocol.Recover{Allocation: client.Allocation}))
+}
+
+// Each request ends with a slice. Zero bytes decode as its elements, which are far larger in memory.
+func TestShortElementsDoNotExpandInMemory(t *testing.T) {
+	const elementBytes = 24 << 20
+	c, client := startCluster(t)
+	for _, request := range []protocol.Request{
+		&protocol.Accept{Allocation: client.Allocation},
+		&protocol.Accept{Allocation: client.Allocation, Batches: []protocol.BatchPayload{{}}},
+		&protocol.FetchFragments{Allocation: client.Allocation},
+	} {
+		prefix := codec.Encode(request)
+		payload := append(binary.AppendUvarint(prefix[:len(prefix)-1], elementBytes), make([]byte, elementBytes)...)
+		var before, after runtime.MemStats
+		responder := &recorder{}
+		runtime.ReadMemStats(&before)
+		c.Nodes[1].Node.Handle(client, request.GetKind(), payload, responder)
+		runtime.ReadMemStats(&after)
+		require.Equal(t, protocol.StatusInvalid, responder.getStatus(t))
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(elementBytes), "%T", request)
+	}
+}
