@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// client is a process with a coordinator for one allocation.
+type client struct {
+	*process
+	model       *allocationModel
+	coordinator *protocol.Coordinator
+	// pendingCount counts the writes and reads that have not returned.
+	pendingCount int
+}
+
+func (s *simulation) newClient(model *allocationModel) *client {
+	p := s.newProcess(fmt.Sprintf("client%d", len(s.clients)))
+	c := &client{process: p, model: model, coordinator: protocol.NewCoordinator(p.env, model.id, protocol.CoordinatorOptions{})}
+	s.clients = append(s.clients, c)
+	return c
+}
+
+// submitWrite makes one attempt at o, and returns its submission. done may be nil.
+func (c *client) submitWrite(o *operation, done func(history.Result, error)) *protocol.Submission {
+	submission := o.submission
+	o.unresolvedCount++
+	c.pendingCount++
+	if c.sim.trace != nil {
+		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind, submission.Operation.Changes[0].Path)
+	}
+	c.coordinator.Submit(&submission, func(result history.Result, err error) {
+		c.pendingCount--
+		if c.sim.trace != nil {
+			c.sim.logf("%s: write %v returns %q at version %d, error %v", c.name, submission.Operation.ID, result.Status, result.Version, err)
+		}
+		c.model.checkWriteResult(o, &submission, result, err)
+		if done != nil {
+			done(result, err)
+		}
+	})
+	return &submission
+}
+
+// withdrawWrite is the cancellation of a caller's context.
+func (c *client) withdrawWrite(o *operation, submission *protocol.Submission) {
+	if c.coordinator.Withdraw(submission) {
+		c.pendingCount--
+		c.sim.mark(markWithdrawal)
+		if !submission.MayBeApplied() {
+			c.model.recordRefusal(o)
+		}
+	}
+}
+
+// stageBlob sends the one stripe of o's blob, and calls done a while after W members have acknowledged it.
+func (c *client) stageBlob(o *operation, done func()) {
+	blob, group := o.submission.Operation.Changes[0].Content.Staged[0], c.group
+	fragments := erasure.Encode(blob.ID, 0, o.stagedContent)
+	var acknowledged cluster.SlotSet
+	for slot := range cluster.AllSlots.All() {
+		request := &protocol.Stage{Allocation: c.model.id, Epoch: group.Epoch, Address: protocol.FragmentAddress{Blob: blob.ID, Slot: slot}, Fragment: fragments[slot]}
+		reply := new(protocol.StatusReply)
+		c.Call(group.Members[slot].Node, protocol.ClassBulk, request, reply, func(err error) {
+			if protocol.GetReplyError(reply.Status, err) != nil {
+				return
+			}
+			if acknowledged.Add(slot); acknowledged.Count() == cluster.WriteQuorum {
+				c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() {
+					o.submission.Staging = []protocol.Staging{{Epoch: group.Epoch, SlotSets: []cluster.SlotSet{acknowledged}}}
+					done()
+				})
+			}
+		})
+	}
+}
+
+// startRead runs and checks a read. done may be nil.
+func (c *client) startRead(query history.Query, done func(*protocol.ReadResult, error)) {
+	minVersion := c.model.declared
+	c.pendingCount++
+	c.routes[routeRead].expiresAt = 0
+	c.sim.logf("%s reads %q", c.name, query.Path)
+	c.coordinator.Read(protocol.ReadOptions{Query: query, WithData: true}, func(result *protocol.ReadResult, err error) {
+		c.pendingCount--
+		c.sim.logf("%s: read of %q returns error %v", c.name, query.Path, err)
+		c.model.checkReadResult(&query, minVersion, result, err)
+		if done != nil {
+			done(result, err)
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// disk is a process's store. It syncs after a delay, and shows each write to the checks first.
+type disk struct {
+	*kv.MemoryStore
+	process *process
+	// headers has the last written header of each allocation, by serial.
+	headers                       [maxAllocationCount + 1]*protocol.ReplicaHeader
+	isSyncPending, isFlushPending bool
+}
+
+// Write implements kv.Store. A write that nobody awaits stays unsynced for longer, so a crash often loses a commit.
+func (d *disk) Write(mutations []kv.Mutation) kv.Position {
+	s := d.process.sim
+	for _, mutation := range mutations {
+		switch kv.Space(mutation.Key[0]) {
+		case kv.SpaceFragment:
+			s.observeFragmentWrite(d, mutation)
+		case kv.SpaceReplica:
+			model := s.getModel(cluster.ParseAllocationKey(mutation.Key[1:]))
+			header := decodeHeader(mutation.Value)
+			model.checkHeader(d.process, d.getHeader(model), header)
+			d.headers[model.id.Serial] = header
+		default:
+		}
+	}
+	d.scheduleSync(&d.isFlushPending, s.profile.flushDelay)
+	return d.MemoryStore.Write(mutations)
+}
+
+// AfterSync implements kv.Store.
+func (d *disk) AfterSync(position kv.Position, done func()) {
+	if position > d.GetSyncedPosition() {
+		d.scheduleSync(&d.isSyncPending, d.process.sim.profile.syncDelay)
+	}
+	d.MemoryStore.AfterSync(position, done)
+}
+
+func (d *disk) scheduleSync(isPending *bool, limit time.Duration) {
+	if !*isPending {
+		*isPending = true
+		d.process.AfterFunc(d.process.sim.drawDuration(limit), func() {
+			*isPending = false
+			d.Sync()
+		})
+	}
+}
+
+func (d *disk) getHeader(model *allocationModel) *protocol.ReplicaHeader {
+	header := &d.headers[model.id.Serial]
+	if *header == nil {
+		*header = loadHeader(d, model.id)
+	}
+	return *header
+}
+
+// makeImage returns a copy of the synced state.
+func (d *disk) makeImage() *kv.MemoryStore {
+	image := d.Clone()
+	image.Crash()
+	return image
+}
+
+func (d *disk) hasFragment(allocation cluster.AllocationID, address protocol.FragmentAddress) bool {
+	_, err := protocol.ReadFragment(d, allocation, address)
+	return err == nil
+}
+
+func loadHeader(reader kv.Reader, allocation cluster.AllocationID) *protocol.ReplicaHeader {
+	return decodeHeader(reader.Get(kv.MakeKey(kv.SpaceReplica, allocation, 0)))
+}
+
+// decodeHeader returns the zero header for an absent value.
+func decodeHeader(value []byte) *protocol.ReplicaHeader {
+	header := new(protocol.ReplicaHeader)
+	if value != nil {
+		if err := codec.Decode(value, header); err != nil {
+			panic(err)
+		}
+	}
+	return header
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// operation is one write of the workload, across all attempts at it.
+type operation struct {
+	// submission is the template of each attempt.
+	submission    protocol.Submission
+	stagedContent []byte
+	// writtenPaths has bit i set if the operation may change paths[i].
+	writtenPaths uint
+	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
+	startedAt, acknowledgedAt int
+	// unresolvedCount counts the attempts that have not been reported as certainly not applied.
+	unresolvedCount int
+	// result is that of the one evaluation, or nil. hasStaleCopy means that a decided copy was too old to be evaluated.
+	result       *history.Result
+	hasStaleCopy bool
+}
+
+// recordResult checks one decided copy of an operation.
+func (m *allocationModel) recordResult(decided *history.Operation, result history.Result) {
+	s, o := m.sim, m.operations[decided.ID]
+	s.markResult(&decided.Changes[0], &result)
+	switch {
+	case o == nil, result.Duplicate:
+	case result.Status == history.StatusStale:
+		o.hasStaleCopy = true
+	case o.result != nil && result.Status != history.StatusDeleted:
+		s.failf("at most once: operation %v is evaluated at versions %d and %d", decided.ID, o.result.Version, result.Version)
+	case o.unresolvedCount == 0:
+		s.failf("operation %v was reported as not applied, and is decided at version %d", decided.ID, result.Version)
+	case o.result == nil:
+		o.result = &result
+		if result.Status == history.StatusOK {
+			m.applied = append(m.applied, o)
+		} else if result.Status == history.StatusConflict && o.writtenPaths != 0 {
+			m.checkConflict(o, decided.BaseVersion)
+		}
+	}
+}
+
+// checkConflict requires an earlier write of the same path that was not acknowledged before o began.
+func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
+	overlaps := func(other *operation) bool {
+		return other.writtenPaths&o.writtenPaths != 0 && other.result.Version > baseVersion &&
+			(other.acknowledgedAt == 0 || other.acknowledgedAt > o.startedAt)
+	}
+	if !slices.ContainsFunc(m.applied, overlaps) {
+		m.sim.failf("operation %v with base version %d conflicts, but overlaps no write of its paths", o.submission.Operation.ID, baseVersion)
+	}
+}
+
+// recordRefusal handles an attempt that is reported as certainly not applied.
+func (m *allocationModel) recordRefusal(o *operation) {
+	if o.unresolvedCount--; o.unresolvedCount == 0 && o.result != nil {
+		m.sim.failf("operation %v is reported as not applied, but was decided at version %d", o.submission.Operation.ID, o.result.Version)
+	}
+}
+
+func (m *allocationModel) checkWriteResult(o *operation, submission *protocol.Submission, result history.Result, err error) {
+	s := m.sim
+	s.markWriteError(err)
+	switch {
+	case err == nil:
+		m.checkAcknowledgement(o, submission, result)
+	case errors.Is(err, protocol.ErrOutcomeUnknown):
+	case errors.Is(err, protocol.ErrContended), errors.Is(err, protocol.ErrStagingLost):
+		if !submission.MayBeApplied() {
+			m.recordRefusal(o)
+		}
+	default:
+		m.recordRefusal(o)
+	}
+}
+
+func (m *allocationModel) checkAcknowledgement(o *operation, submission *protocol.Submission, result history.Result) {
+	s, id := m.sim, submission.Operation.ID
+	result.Duplicate = false
+	switch {
+	case result.Status == history.StatusStale && o.hasStaleCopy:
+		if !submission.IsRepeated() {
+			m.recordRefusal(o)
+		}
+	case result.Status == history.StatusDeleted && m.getLatest().state.Deleted:
+	case o.result == nil || *o.result != result:
+		s.failf("operation %v is acknowledged with %+v, but its decided result is %+v", id, result, o.result)
+	case o.acknowledgedAt == 0:
+		o.acknowledgedAt = s.eventCount
+	}
+	m.declared = max(m.declared, result.Version)
+	s.mark(markAcknowledgedWrites)
+}
+
+// checkReadResult checks linearizability. minVersion had been declared decided when the read began.
+func (m *allocationModel) checkReadResult(query *history.Query, minVersion uint64, result *protocol.ReadResult, err error) {
+	s := m.sim
+	if err != nil {
+		if !errors.Is(err, protocol.ErrUnavailable) {
+			s.failf("read of %q fails with an unexpected error: %v", query.Path, err)
+		}
+		return
+	}
+	answer := result.Answer
+	if answer.Version > m.declared {
+		s.failf("read of %q returns version %d, which is not decided", query.Path, answer.Version)
+	}
+	// An answer may have a lower version if no later batch changes it.
+	version := &m.versions[max(answer.Version, minVersion)]
+	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
+	expected.Version = answer.Version
+	if !bytes.Equal(codec.Encode(&answer), codec.Encode(expected)) {
+		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d", *query, answer.Version, version.state.Head.Version)
+	}
+	if _, hasData := answer.GetInlineBlob(); hasData && md5.Sum(result.Data) != getContentDigest(answer.File) {
+		s.failf("read of %q at version %d returns wrong bytes", query.Path, answer.Version)
+	}
+	s.mark(markAnsweredReads)
+	s.markIf(answer.Deleted, markDeletedAnswer)
+	s.markIf(query.Kind == history.QueryList && len(answer.Entries) > 0, markListing)
+}
+
+// getContentDigest returns the MD5 that the workload stores in the first attribute of each file that has content.
+func getContentDigest(file *history.File) (digest [md5.Size]byte) {
+	copy(digest[:], file.Attributes[0].Value)
+	return digest
+}
