@@ -1,0 +1,95 @@
+//go:build !race
+
+package mutants
+
+const (
+	chainFile    = "protocol/coordinator_chain.go"
+	prepareFile  = "protocol/coordinator_prepare.go"
+	sendFile     = "protocol/coordinator_send.go"
+	readFile     = "protocol/read.go"
+	readRuleFile = "protocol/read_rule.go"
+	recoveryFile = "protocol/recovery.go"
+	replicaFile  = "protocol/replica.go"
+	tailFile     = "protocol/replica_tail.go"
+	voteFile     = "protocol/replica_vote.go"
+)
+
+var mutants = []mutant{
+	// The counterexamples of journal/commit-rule.md, under the same names.
+	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errSeventhVote", "continue"}}},
+	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
+	{"short-certificate", "TestShortCertificate", []edit{{prepareFile, "plan.base, plan.covered", "plan.base, max(plan.covered, plan.base.Version+1) - 1"}}},
+	{"optional-certificate", "TestOptionalCertificateWithFragments", []edit{
+		{sendFile, "m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable,", `
+			isRequired := t.decided.Version >= t.recoveryVersion
+			for _, payload := range request.Batches {
+				isRequired = isRequired || payload.WithoutFragments
+			}
+			if !isRequired {
+				request.Certified = 0
+			}
+			m.sent, m.certificateSent, m.commitSent = t.head.Version, request.Certified,`},
+		{sendFile, "entries[0].batch.Version, t.head.Version, t.certifiable", "entries[0].batch.Version, t.head.Version, request.Certified"},
+	}},
+	{"missing-is-not-covered", "TestMissingIsNotCovered", []edit{{recoveryFile, "if held.withoutFragments {", "if false {"}}},
+	{"staged-blob-expires", "TestStagedBlobExpires", []edit{{"history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""}}},
+	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "if !entry.withoutFragments {", `
+		for _, blob := range entry.effects.Named {
+			if len(entry.batch.InlineBlobs) == 0 {
+				undone.blobs = append(undone.blobs, blob.ID)
+			}
+		}
+		if !entry.withoutFragments {`}}},
+	{"shortcut-uses-reply-state", "TestShortcutUsesReplyState", []edit{{readRuleFile, "max(r.version, r.leadership.decided.Version)", "r.version"}}},
+	{"shortcut-before-decision", "TestShortcutBeforeDecision", []edit{{readFile, "t.decided.Version >= t.recoveryVersion", "true"}}},
+	{"metadata-only-catch-up", "TestMetadataOnlyCatchUp", []edit{
+		{voteFile, " && batch.Version <= certified", ""},
+		{sendFile, "m.refusesFragments && entry.batch.Version <= t.certifiable", "entry.batch.Version < t.head.Version"},
+	}},
+	{"joining-accepts-old-epoch", "TestJoiningAcceptsOldEpoch", []edit{{replicaFile, "r.header.Promised = floor", ""}}},
+	{"joining-is-not-silent", "TestJoiningIsNotSilent", []edit{{recoveryFile, "cluster.MemberCount - len(votes)", "cluster.MemberCount - len(votes) - joiningCount"}}},
+	{"epoch-from-rejection", "TestEpochFromRejection", []edit{
+		{prepareFile, "group.Epoch < c.getRequiredEpoch()", "group.Epoch < c.allocation.CreationEpoch"},
+		{prepareFile, "Epoch: group.Epoch,", "Epoch: max(group.Epoch, c.getRequiredEpoch()),"},
+	}},
+	{"replan-in-same-ballot", "TestReplanInSameBallot", []edit{{prepareFile, "c.highestBallot = cluster.Ballot{", `
+		if c.highestBallot.Coordinator == c.id {
+			counter = c.highestBallot.Counter
+		}
+		c.highestBallot = cluster.Ballot{`}}},
+	{"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"}}},
+	{"absence-proves-rollback", "TestAbsenceProvesRollback", []edit{
+		{"protocol/coordinator.go", "undecided = append(undecided, s)", "s.Operation.ID, s.exposures, undecided = c.env.IDs.NewID(), nil, append(undecided, s)"},
+	}},
+	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"protocol/submission.go", "if s.MayBeApplied() {", "if false {"}}},
+	{"decide-without-certificate", "TestDecideWithoutCertificate", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"}}},
+	{"fast-path-nine", "TestFastPathNine", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"}}},
+	{"delete-at-undo", "TestDeleteAtUndo", []edit{{tailFile, "undone.blobs = append(undone.blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"}}},
+	{"read-skips-tentative", "TestReadSkipsTentative", []edit{{readRuleFile, "r.candidates = append(r.candidates, head)", ""}}},
+	{"joining-votes-at-once", "TestJoiningVotesAtOnce", []edit{{replicaFile, "return r.header.IsVoting(r.allocation, r.joinEpoch)", "return true"}}},
+	{"read-quorum-four", "TestReadQuorumFour", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 4"}}},
+	{"longest-history-wins", "TestLongestHistoryWins", []edit{
+		{recoveryFile, "var kept *history.SealedBatch", `
+			longest := slices.MaxFunc(votes, func(a, b *vote) int { return int(a.committed.Version-b.committed.Version) + len(a.tail) - len(b.tail) })
+			if held := longest.getBatch(parent.Version + 1); held != nil && held.batch.Parent == parent.Hash {
+				return held.batch, nil
+			}
+			var kept *history.SealedBatch`},
+		{recoveryFile, "return nil, errTooFewFragments", "plan.covered = kept.batch.Version"},
+	}},
+	{"rollback-below-seven", "TestRollbackBelowSeven", []edit{{recoveryFile, "holderCount+silentCount < cluster.DataCount", "holderCount+silentCount < 7"}}},
+	{"no-clipping", "TestNoClipping", []edit{{tailFile, "min(r.header.Certificate.Version, version-1)", "r.header.Certificate.Version"}}},
+	{"any-certificate-keeps", "TestAnyCertificateKeeps", []edit{{recoveryFile, "highest.isCertified(held.batch)", "v.isCertified(held.batch)"}}},
+	{"copy-truncates-tail", "TestCopyTruncatesTail", []edit{{voteFile, "r.commitTail(t, batch.GetHead())", "r.undoTail(t, batch.Version+1); r.commitTail(t, batch.GetHead())"}}},
+	{"decode-ignores-blob-id", "TestDecodeIgnoresBlobID", []edit{{readFile, "erasure.Verify(blob.ID, 0, slot, fragment)", "fragment != nil"}}},
+
+	// Rules that the model of the protocol leaves out.
+	{"reply-before-sync", simulatorTest, []edit{{"node/write.go", "n.store.AfterSync(position,", "n.store.AfterSync(position*0,"}}},
+	{"accept-without-known-quorum", simulatorTest, []edit{{chainFile, "if hasQuorum {", "if true {"}}},
+	{"staging-counts-replaced-members", simulatorTest, []edit{{"protocol/submission.go", "(slots & unchanged).Count()", "(slots | unchanged&0).Count()"}}},
+	{"duplicate-is-applied", simulatorTest, []edit{{"history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
+	{"stale-operation-is-applied", simulatorTest, []edit{{"history/applier.go", "case isStale:", "case false:"}}},
+	{"listing-ignores-tentative", simulatorTest, []edit{{"history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},
+	{"snapshot-drops-promise", simulatorTest, []edit{{"protocol/replica_snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
+	{"abort-releases-named-blob", simulatorTest, []edit{{"history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
+}

@@ -1,0 +1,94 @@
+//go:build !race
+
+package mutants
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const simulatorTest = "TestSchedules"
+
+var surveyScheduleCount = flag.Int("survey-schedules", 0, "run up to this many schedules of the simulator on every mutant, and report the first violation")
+
+// mutant is a defect, with the test that detects it: simulatorTest, or one of package protocol.
+type mutant struct {
+	name, detectedBy string
+	edits            []edit
+}
+
+// edit replaces the only occurrence of original in a file below internal/.
+type edit struct{ path, original, replacement string }
+
+func TestEveryMutantIsDetected(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			output := runTest(t, m, m.detectedBy)
+			require.Contains(t, output, "--- FAIL: "+m.detectedBy+" ", "the mutant survives, or does not compile")
+		})
+	}
+}
+
+// TestSurveySimulator measures how many schedules the simulator alone needs for each mutant.
+func TestSurveySimulator(t *testing.T) {
+	if *surveyScheduleCount == 0 {
+		t.Skip("needs -survey-schedules")
+	}
+	violationPattern := regexp.MustCompile(`seed \d+, at .*`)
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			output := runTest(t, m, simulatorTest, "-schedules", strconv.Itoa(*surveyScheduleCount))
+			require.NotContains(t, output, "[build failed]")
+			t.Logf("%s: %s", m.name, cmp.Or(violationPattern.FindString(output), "no violation"))
+		})
+	}
+}
+
+// runTest returns the output of one test of the mutated code.
+func runTest(t *testing.T, m mutant, testName string, testFlags ...string) string {
+	root, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	testedPackage := "./internal/protocol"
+	if testName == simulatorTest {
+		// A mutant that only leaves a branch unreached is not detected.
+		testedPackage, testFlags = "./internal/sim", append(testFlags, "-require-coverage=false")
+	}
+	arguments := []string{"test", "-count=1", "-vet=off", "-timeout=0", "-overlay", writeOverlay(t, root, m), testedPackage, "-run", "^" + testName + "$"}
+	command := exec.CommandContext(t.Context(), "go", append(arguments, testFlags...)...)
+	command.Dir = root
+	output, err := command.CombinedOutput()
+	if _, hasRun := errors.AsType[*exec.ExitError](err); !hasRun {
+		require.NoError(t, err)
+	}
+	return string(output)
+}
+
+// writeOverlay returns the path of the mutant's overlay file.
+func writeOverlay(t *testing.T, root string, m mutant) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for i, e := range m.edits {
+		path := filepath.Join(root, "internal", e.path)
+		source, err := os.ReadFile(cmp.Or(replacements[path], path))
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), e.original), "the mutant no longer applies: occurrences of %q in %s", e.original, e.path)
+		replacements[path] = filepath.Join(directory, strconv.Itoa(i)+".go")
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
