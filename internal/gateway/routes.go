@@ -99,6 +99,7 @@ var defaultHeaderValues = map[string][]string{
 	"X-Amz-Object-Annotation-Directive": {"EXCLUDE", "COPY"},
 	"X-Amz-Tagging-Directive":           {"COPY", "REPLACE"},
 	"X-Amz-Tagging":                     {""},
+	"X-Amz-Metadata-Directive":          {"REPLACE"}, // s3fs sends it with CreateMultipartUpload
 	"X-Amz-Object-Ownership":            {"BucketOwnerEnforced"},
 	"X-Amz-Bucket-Object-Lock-Enabled":  {"false", "False"},
 }
