@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/picoleta/ostraka/internal/bench"
+	"github.com/picoleta/ostraka/internal/gctuner"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -30,6 +31,7 @@ The default workload is the studio mix. The exit code is 1 if any answer was wro
 			if err := startProfiler(profilerAddress, slog.Default()); err != nil {
 				return err
 			}
+			gctuner.Start(maxHeapHeadroom)
 			return runBench(command, config)
 		},
 	}

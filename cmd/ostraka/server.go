@@ -13,7 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/picoleta/ostraka/internal/gctuner"
 )
+
+// maxHeapHeadroom is the most garbage that a busy process with a small live heap accumulates between collections.
+const maxHeapHeadroom = 256 << 20
 
 // finishServerCommand makes command run serve until a signal arrives. It adds
 // the flags that all servers share, and binds every flag to the environment.
@@ -27,6 +32,7 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 		slog.SetDefault(logger)
+		gctuner.Start(maxHeapHeadroom)
 		ctx, stop := cancelOnSignal(command.Context())
 		defer stop()
 		if err := startProfiler(profilerAddress, logger); err != nil {
