@@ -20,7 +20,8 @@ three alternating runs on one 32-core VM that other work kept at a load average 
   because members can no longer say what the earlier copy did.
 - A home refuses a first copy whose known version may be stale, and returns its own. That costs a round trip to the gateway instead of
   a batch. Only the first message may be refused, so a fast allocation cannot refuse a slow origin forever.
-- A home's "unavailable" within 1.5 s leads to one local attempt, since the home alone may be cut off. Its "overloaded" does not.
+- A home's "unavailable" or "outcome unknown" leads to one local attempt, since the home alone may be cut off. Its "overloaded" does not.
+  All attempts after a failed one end 4.6 s after the first began (see [fault-tests.md](fault-tests.md)).
 
 ## Telling a hung home from a busy one
 

@@ -25,9 +25,11 @@ const (
 	preemptionLimit = 1
 	// A client that loses two ballots within handoverPeriod forwards, until that long after the last sign of other writers.
 	handoverPeriod = 10 * time.Second
-	// fallbackPeriod is the time within which a gateway's "unavailable" leads to a local attempt,
-	// because that gateway alone may be cut off. It admits a coordinator's early refusal, but not its timeout.
-	fallbackPeriod = 1500 * time.Millisecond
+	// refusalTimeout ends the attempts that follow a failed one, counted from the start of the first.
+	// Each coordinator has its own timeout, and their sum would exceed the promised 5 s.
+	refusalTimeout = 4600 * time.Millisecond
+	// minRetryTimeout applies if the first attempt was longer, because it made progress or this process was paused.
+	minRetryTimeout = 500 * time.Millisecond
 	// idlePeriod is too short for other writers to make a known version stale.
 	idlePeriod     = time.Second
 	maxRepeatCount = 8
@@ -177,10 +179,12 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 		knownVersion := w.entry.GetKnownVersion()
 		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway))
 		if errors.Is(err, errBypassed) {
-			continue
+			// The gateway is now suspected, so the next pass skips it.
+			return w.retryUntilRefusal(ctx, startedAt, err, w.tryRendezvousOrder)
 		}
-		if isUnreachable(err) && w.router.getElapsed()-startedAt < fallbackPeriod {
-			return w.coordinateLocally(ctx, 0)
+		if isUnreachable(err) {
+			// That gateway alone may be cut off from the nodes.
+			return w.retryUntilRefusal(ctx, startedAt, err, func(ctx context.Context) (history.Result, error) { return w.coordinateLocally(ctx, 0) })
 		}
 		if config.Self == 0 && result.Version > knownVersion+1 {
 			w.extendHandover()
@@ -190,9 +194,25 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 	return w.coordinateLocally(ctx, localLimit)
 }
 
-// isUnreachable excludes overload, which a takeover would make worse.
+// retryUntilRefusal calls retry after an attempt from startedAt has failed with cause, and ends it at refusalTimeout.
+func (w *routedWrite) retryUntilRefusal(ctx context.Context, startedAt time.Duration, cause error, retry func(context.Context) (history.Result, error)) (history.Result, error) {
+	limited, cancel := context.WithTimeout(ctx, max(startedAt+refusalTimeout-w.router.getElapsed(), minRetryTimeout))
+	defer cancel()
+	result, err := retry(limited)
+	switch {
+	case !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil:
+		return result, err
+	case errors.Is(cause, errBypassed):
+		return result, fmt.Errorf("%w: the home %w, and no other coordinator reached a quorum within %v", protocol.ErrUnavailable, cause, refusalTimeout)
+	default:
+		return result, cause
+	}
+}
+
+// isUnreachable reports whether a coordinator found no quorum, before or after it sent the write.
+// It excludes overload, which a takeover would make worse.
 func isUnreachable(err error) bool {
-	return errors.Is(err, protocol.ErrUnavailable) && !errors.Is(err, protocol.ErrOverloaded)
+	return errors.Is(err, protocol.ErrOutcomeUnknown) || errors.Is(err, protocol.ErrUnavailable) && !errors.Is(err, protocol.ErrOverloaded)
 }
 
 // recordPreemption counts across writes: a client that loses one ballot for each write would otherwise starve the home gateway.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ type testbed struct {
 	order    []cluster.GatewayID
 	gateways [3]fakeGateway
 	calls    sync.WaitGroup
+	// hasLocalAttempt is set when the local coordinator asks for the missing group.
+	hasLocalAttempt atomic.Bool
 }
 
 var testAllocation = cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 7}
@@ -70,7 +73,7 @@ func runTestbed(t *testing.T, test func(*testbed)) {
 
 // GetGroup has no group, which makes the local coordinator unavailable.
 func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
-func (*testbed) RequestRefresh()                         {}
+func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt.Store(true) }
 
 func (b *testbed) Call(id cluster.GatewayID, _ protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
 	b.mutex.Lock()
@@ -192,6 +195,37 @@ func TestOverloadRefusalCausesNoTakeover(t *testing.T) {
 		require.ErrorIs(b.t, err, protocol.ErrUnavailable)
 		require.Zero(b.t, duration)
 		b.requireRequestCounts(1, 0, 0)
+	})
+}
+
+func TestHomeWithoutAQuorumLeadsToALocalAttemptWithinFiveSeconds(t *testing.T) {
+	for _, latency := range []time.Duration{time.Second, 1400 * time.Millisecond, 4 * time.Second} {
+		for _, homeError := range []error{protocol.ErrUnavailable, protocol.ErrOutcomeUnknown} {
+			runTestbed(t, func(b *testbed) {
+				refusal := attempt{err: homeError, hasUnresolvedCopy: errors.Is(homeError, protocol.ErrOutcomeUnknown)}
+				b.gateways[0] = fakeGateway{writeLatency: latency, replies: []writeReply{{attempt: refusal}}}
+				duration, err := b.commitWrite()
+				require.ErrorIs(b.t, err, homeError)
+				require.True(b.t, b.hasLocalAttempt.Load(), "latency %v, error %v", latency, homeError)
+				require.Less(b.t, duration, 5*time.Second)
+			})
+		}
+	}
+}
+
+func TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeFails(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].writeLatency = hungLatency
+		time.AfterFunc(3*time.Second, func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.gateways[0].probeLatency = hungLatency
+		})
+		b.gateways[1] = fakeGateway{writeLatency: 4 * time.Second, replies: []writeReply{{attempt: attempt{err: protocol.ErrUnavailable}}}}
+		duration, err := b.commitWrite()
+		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
+		require.Less(b.t, duration, 5*time.Second)
+		b.requireRequestCounts(1, 1, 0)
 	})
 }
 
