@@ -21,6 +21,7 @@ const (
 
 func TestHistories(t *testing.T) {
 	rename := record.Change{Kind: record.KindRename, Source: 0, Path: 1}
+	copyChange := record.Change{Kind: record.KindCopy, Source: 0, Path: 1}
 	getVersion := newCall(5, 6, record.Request{Kind: record.KindGetVersion}, record.Response{Outcome: record.OutcomeOK})
 	for name, test := range map[string]struct {
 		expected Rule
@@ -34,6 +35,7 @@ func TestHistories(t *testing.T) {
 		"unknown delete applied late":    {"", []call{makeDelete(1, 2).withOutcome(unknown), makePut(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 0)}},
 		"unknown write fails a guard":    {"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2).withCondition(record.IfAbsent, 0, 0).withOutcome(conditionFailed)}},
 		"rename":                         {"", []call{makePut(1, 2, 1), makeWrite(3, 4, rename), makeList(5, 6, 0, 1)}},
+		"copy":                           {"", []call{makePut(1, 2, 1), makeWrite(3, 4, copyChange), makeList(5, 6, 1, 1)}},
 		"conflict with an overlap":       {"", []call{makePut(1, 3, 1), makePut(2, 4, 2).withOutcome(conflict)}},
 		"conflict with an unknown write": {"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2).withOutcome(conflict)}},
 
@@ -54,6 +56,7 @@ func TestHistories(t *testing.T) {
 		"read write is rolled back":   {RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makeGet(5, 6, 0)}},
 		"unknown write applied twice": {RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 1)}},
 		"torn batch":                  {RuleLinearizability, []call{makeWrite(1, 4, makePutChange(0, 1), makePutChange(1, 2)), makeList(2, 3, 1, 0)}},
+		"copy of a replaced file":     {RuleLinearizability, []call{makePut(1, 2, 1), makePut(3, 4, 2), makeWrite(5, 6, copyChange), makeList(7, 8, 2, 1)}},
 		"torn rename":                 {RuleLinearizability, []call{makePut(1, 2, 1), makeWrite(3, 6, rename), makeList(4, 5, 1, 1)}},
 		"rename of an absent file":    {RuleLinearizability, []call{makeWrite(1, 2, rename)}},
 		"delete misses the file":      {RuleLinearizability, []call{makePut(1, 2, 1), makeDelete(3, 4).withOutcome(record.OutcomeNotFound)}},

@@ -19,8 +19,8 @@ type pathWrite struct {
 	operation *record.Operation
 	// valueID is 0 if the write removes the file.
 	valueID uint64
-	// isRenameTarget means that the request does not determine the value.
-	isRenameTarget bool
+	// hasSource means that the request does not determine the value.
+	hasSource bool
 }
 
 // directoryChecker checks the history of one directory.
@@ -84,7 +84,7 @@ func (c *directoryChecker) indexWrite(operation *record.Operation) {
 		if !mayBeApplied(operation) {
 			continue
 		}
-		c.writes[change.Path] = append(c.writes[change.Path], pathWrite{operation, change.Value.ID, change.Kind == record.KindRename})
+		c.writes[change.Path] = append(c.writes[change.Path], pathWrite{operation, change.Value.ID, change.HasSource()})
 		if change.Kind == record.KindRename {
 			c.writes[change.Source] = append(c.writes[change.Source], pathWrite{operation: operation})
 		}
@@ -158,7 +158,7 @@ func (c *directoryChecker) checkFreshness(read *record.Operation) {
 		}
 		valueID := files[path].ID
 		if latest == nil || slices.ContainsFunc(writes, func(write pathWrite) bool {
-			hasValue := write.isRenameTarget && valueID != 0 || !write.isRenameTarget && write.valueID == valueID
+			hasValue := write.hasSource && valueID != 0 || !write.hasSource && write.valueID == valueID
 			return hasValue && write.operation.Invoked <= read.Returned && getLatestEffectTime(write.operation) >= latest.Invoked
 		}) {
 			continue

@@ -99,7 +99,7 @@ func (s *modelState) mayFail(condition record.Condition) bool {
 }
 
 func (s *modelState) lacksSource(change record.Change) bool {
-	return change.Kind == record.KindRename && s.files[change.Source].valueID == 0 ||
+	return change.HasSource() && s.files[change.Source].valueID == 0 ||
 		change.Kind == record.KindDelete && !change.IgnoreMissing && s.files[change.Path].valueID == 0
 }
 
@@ -117,6 +117,8 @@ func (s *modelState) applyWrite(operation *record.Operation) bool {
 		switch change.Kind {
 		case record.KindPut:
 			s.files[change.Path] = modelFile{change.Value.ID, version}
+		case record.KindCopy:
+			s.files[change.Path] = modelFile{s.files[change.Source].valueID, version}
 		case record.KindRename:
 			s.files[change.Path] = modelFile{s.files[change.Source].valueID, version}
 			s.files[change.Source] = modelFile{}

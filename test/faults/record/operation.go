@@ -27,6 +27,8 @@ const (
 	KindPut        Kind = "put"
 	KindDelete     Kind = "delete"
 	KindRename     Kind = "rename"
+	KindCopy       Kind = "copy"
+	KindMultipart  Kind = "multipart"
 	KindBatch      Kind = "batch"
 	KindGet        Kind = "get"
 	KindGetRange   Kind = "get-range"
@@ -66,7 +68,7 @@ type Condition struct {
 	ETag string `json:"-"`
 }
 
-// Change is a put, a delete or a rename. The changes of one write have no path in common.
+// Change is a put, a delete, a rename or a copy. A multipart upload is one put. The changes of one write have no path in common.
 type Change struct {
 	Kind          Kind  `json:"kind"`
 	Path          int   `json:"path"`
@@ -74,6 +76,9 @@ type Change struct {
 	Value         Value `json:"value,omitzero"`
 	IgnoreMissing bool  `json:"ignore_missing,omitempty"`
 }
+
+// HasSource reports whether the change takes its value from the path Source.
+func (c Change) HasSource() bool { return c.Kind == KindRename || c.Kind == KindCopy }
 
 // Directory is a set of PathCount paths in one allocation. It is empty before the first recorded write.
 type Directory struct {

@@ -40,7 +40,7 @@ func recoverSeed(data []byte, offset int64) uint64 {
 	return binary.LittleEndian.Uint64(data[start:])*inverseMultiplier ^ uint64((offset+start)/wordSize)*multiplier
 }
 
-// makeValue describes the content of seed. isOpaque selects the ID of a large native upload without an MD5.
+// makeValue describes the content of seed. isOpaque selects the ID of an upload whose ETag is no MD5.
 func makeValue(seed uint64, size int64, isOpaque bool) record.Value {
 	if isOpaque {
 		return record.Value{ID: opaqueFlag | uint64(size), Size: size, Seed: seed}

@@ -12,13 +12,15 @@ const (
 	inlineLimit = 256 << 10
 	// maxValueSize needs three stripes.
 	maxValueSize = 3300 << 10
+	// partSize is S3's minimum for each part but the last.
+	partSize = 5 << 20
 )
 
 // Each kind is drawn in proportion to its number of occurrences.
 var (
 	s3Reads      = []record.Kind{record.KindGet, record.KindGet, record.KindGet, record.KindGetRange, record.KindStat, record.KindList}
 	nativeReads  = append([]record.Kind{record.KindGetVersion, record.KindList}, s3Reads...)
-	s3Writes     = []record.Kind{record.KindPut, record.KindPut, record.KindPut, record.KindPut, record.KindDelete}
+	s3Writes     = []record.Kind{record.KindPut, record.KindPut, record.KindPut, record.KindPut, record.KindDelete, record.KindCopy}
 	nativeWrites = append([]record.Kind{record.KindRename, record.KindBatch, record.KindBatch}, s3Writes...)
 )
 
@@ -80,6 +82,9 @@ func (g *generator) drawRead(request *record.Request) {
 
 func (g *generator) drawWrite(request *record.Request) {
 	request.Kind = g.drawKind(nativeWrites, s3Writes)
+	if request.Kind == record.KindPut && g.drawChance(0.04) {
+		request.Kind = record.KindMultipart
+	}
 	firstPath := g.drawPath()
 	paths := g.random.Perm(record.PathCount)
 	for index := range paths {
@@ -90,10 +95,12 @@ func (g *generator) drawWrite(request *record.Request) {
 	request.Changes = []record.Change{g.drawChange(request.Kind, paths)}
 	conditionPaths := paths[:1]
 	switch request.Kind {
-	case record.KindRename:
-		conditionPaths = paths[:2]
+	case record.KindRename, record.KindCopy:
+		if !g.isS3 {
+			conditionPaths = paths[:2]
+		}
 	case record.KindBatch:
-		secondKind := drawElement(g.random, []record.Kind{record.KindPut, record.KindPut, record.KindDelete, record.KindRename})
+		secondKind := drawElement(g.random, []record.Kind{record.KindPut, record.KindPut, record.KindDelete, record.KindRename, record.KindCopy})
 		request.Changes = []record.Change{g.drawChange(record.KindPut, paths), g.drawChange(secondKind, paths[1:])}
 		conditionPaths = []int{paths[0], paths[3]}
 	}
@@ -107,7 +114,7 @@ func (g *generator) drawWrite(request *record.Request) {
 	}
 }
 
-// drawChange returns a change of paths[0]. The source of a rename is paths[1].
+// drawChange returns a change of paths[0]. The source of a rename or a copy is paths[1].
 func (g *generator) drawChange(kind record.Kind, paths []int) record.Change {
 	change := record.Change{Kind: kind, Path: paths[0]}
 	switch kind {
@@ -115,7 +122,13 @@ func (g *generator) drawChange(kind record.Kind, paths []int) record.Change {
 		change.Value = g.drawValue()
 	case record.KindDelete:
 		change.IgnoreMissing = g.isS3 || g.drawChance(0.5)
-	case record.KindRename:
+	case record.KindMultipart:
+		size := 2*wordSize + g.random.Int64N(8<<10)
+		if g.drawChance(0.005) {
+			size += partSize
+		}
+		change.Kind, change.Value = record.KindPut, makeValue(drawSeed(), size, true)
+	case record.KindRename, record.KindCopy:
 		change.Source = paths[1]
 	}
 	return change
@@ -136,9 +149,11 @@ func (g *generator) drawValue() record.Value {
 	default:
 		size = 2*wordSize + g.random.Int64N(1024)
 	}
-	// The seed is not drawn from g.random, because a restarted client must not repeat its values.
-	return makeValue(rand.Uint64()|1, size, size > inlineLimit && !g.isS3 && g.drawChance(0.5))
+	return makeValue(drawSeed(), size, size > inlineLimit && !g.isS3 && g.drawChance(0.5))
 }
+
+// drawSeed does not use a generator's source, because a restarted client must not repeat its values.
+func drawSeed() uint64 { return rand.Uint64() | 1 }
 
 func (g *generator) drawCondition(kind record.Kind, path int) record.Condition {
 	known := g.knownFiles[path]

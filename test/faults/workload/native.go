@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/test/faults/record"
@@ -49,6 +50,14 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 		options := client.PutOptions{Condition: condition, ComputeMD5: !isOpaque(change.Value.ID)}
 		result, err := allocation.Put(ctx, path, newContentReader(change.Value), options)
 		return makePutResponse(change.Value, result.ETag, result.Version), err
+	case record.KindMultipart:
+		result, err := uploadParts(ctx, allocation, path, change.Value, condition)
+		return makePutResponse(change.Value, result.ETag, result.Version), err
+	case record.KindCopy:
+		options := client.CopyOptions{Source: findCondition(request, change.Source), Target: condition}
+		result, err := allocation.Copy(ctx, formatPath(request.Directory, change.Source), path, options)
+		response.Version = result.Version
+		return response, err
 	case record.KindDelete:
 		response.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{Condition: condition, IgnoreMissing: change.IgnoreMissing})
 	case record.KindRename:
@@ -62,6 +71,30 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 
 func newContentReader(value record.Value) *bytes.Reader {
 	return bytes.NewReader(makeContent(value.Seed, 0, value.Size))
+}
+
+func splitParts(value record.Value) [][]byte {
+	return slices.Collect(slices.Chunk(makeContent(value.Seed, 0, value.Size), partSize))
+}
+
+func uploadParts(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
+	upload, err := allocation.CreateUpload(ctx, path, nil)
+	if err != nil {
+		return client.WriteResult{}, err
+	}
+	var parts []client.PartInfo
+	for index, content := range splitParts(value) {
+		part, err := upload.PutPart(ctx, index+1, bytes.NewReader(content), client.PutOptions{})
+		if err != nil {
+			return client.WriteResult{}, err
+		}
+		parts = append(parts, part)
+	}
+	result, err := upload.Complete(ctx, parts, client.CompleteOptions{Condition: condition})
+	if errors.Is(err, client.ErrConflict) {
+		_ = upload.Abort(ctx) // It only frees space.
+	}
+	return result, err
 }
 
 func findCondition(request *record.Request, path int) client.Condition {
@@ -90,6 +123,8 @@ func commitBatch(ctx context.Context, allocation *client.Allocation, request *re
 			}
 		case record.KindDelete:
 			batch.Delete(path, client.DeleteOptions{IgnoreMissing: change.IgnoreMissing})
+		case record.KindCopy:
+			batch.Copy(formatPath(request.Directory, change.Source), path, client.CopyOptions{})
 		default:
 			batch.Rename(formatPath(request.Directory, change.Source), path, client.RenameOptions{})
 		}

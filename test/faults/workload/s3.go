@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 
 	"github.com/picoleta/ostraka/client"
@@ -58,7 +60,7 @@ func (s3Frontend) classifyError(err error) record.Outcome {
 
 func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request) (record.Response, error) {
 	switch request.Kind {
-	case record.KindPut, record.KindDelete:
+	case record.KindPut, record.KindDelete, record.KindCopy, record.KindMultipart:
 		return f.executeWrite(ctx, request)
 	case record.KindList:
 		return f.listObjects(ctx, request)
@@ -86,9 +88,16 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 	case condition.IfETag != "":
 		ifMatch = &condition.IfETag
 	}
-	if request.Kind == record.KindDelete {
+	switch request.Kind {
+	case record.KindDelete:
 		_, err := f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &request.Allocation, Key: key, IfMatch: ifMatch})
 		return record.Response{Outcome: record.OutcomeOK}, err
+	case record.KindCopy:
+		source := request.Allocation + "/" + formatPath(request.Directory, change.Source)
+		_, err := f.client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &request.Allocation, Key: key, CopySource: &source, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
+		return record.Response{Outcome: record.OutcomeOK}, err
+	case record.KindMultipart:
+		return f.uploadParts(ctx, change.Value, &s3.CompleteMultipartUploadInput{Bucket: &request.Allocation, Key: key, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
 	}
 	output, err := f.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &request.Allocation, Key: key, Body: newContentReader(change.Value), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
@@ -97,6 +106,32 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 		return record.Response{}, err
 	}
 	return makePutResponse(change.Value, aws.ToString(output.ETag), 0), nil
+}
+
+// uploadParts adds the upload's ID and parts to completion, and sends it.
+func (f s3Frontend) uploadParts(ctx context.Context, value record.Value, completion *s3.CompleteMultipartUploadInput) (record.Response, error) {
+	bucket, key := completion.Bucket, completion.Key
+	upload, err := f.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	if err != nil {
+		return record.Response{}, err
+	}
+	completion.UploadId, completion.MultipartUpload = upload.UploadId, new(types.CompletedMultipartUpload)
+	for index, content := range splitParts(value) {
+		number := new(int32(index + 1))
+		part, err := f.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
+		if err != nil {
+			return record.Response{}, err
+		}
+		completion.MultipartUpload.Parts = append(completion.MultipartUpload.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	output, err := f.client.CompleteMultipartUpload(ctx, completion)
+	if err == nil {
+		return makePutResponse(value, aws.ToString(output.ETag), 0), nil
+	}
+	if f.classifyError(err).IsAnswer() {
+		_, _ = f.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId}) // It only frees space.
+	}
+	return record.Response{}, err
 }
 
 func (f s3Frontend) getObject(ctx context.Context, request *record.Request) (record.Response, error) {
