@@ -1,12 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"iter"
-	"slices"
 
-	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
@@ -23,8 +20,8 @@ type (
 	Status = control.Status
 	// Health summarizes a Status.
 	Health = control.Health
-	// Node is a storage node, with the fields Name, Address, FailureDomain, CapacityBytes and Up.
-	Node = cluster.Node
+	// Node is a storage node, with the fields that `ostraka nodes list --json` prints.
+	Node = control.NodeInfo
 )
 
 // The access levels. AccessWrite includes AccessRead, and AccessNone removes a grant.
@@ -81,12 +78,25 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) (*Status, error) {
 	return status, translateError(err)
 }
 
-// ListNodes returns the nodes of the cached cluster map, in order of ID.
-func (c *Client) ListNodes() []Node {
-	var nodes []Node
-	for _, node := range c.control.GetMap().Nodes {
-		nodes = append(nodes, *node)
-	}
-	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
-	return nodes
+// ListNodes returns the nodes in order of ID. It needs an admin key.
+func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
+	nodes, err := c.control.ListNodes(ctx)
+	return nodes, translateError(err)
+}
+
+// DrainNode starts to copy the node's data to other nodes, which is finished when
+// ListNodes shows it in no group. It needs an admin key.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return translateError(c.control.DrainNode(ctx, control.DrainRequest{Name: name}))
+}
+
+// CancelDrain lets a draining node take its share again. It needs an admin key.
+func (c *Client) CancelDrain(ctx context.Context, name string) error {
+	return translateError(c.control.DrainNode(ctx, control.DrainRequest{Name: name, Cancel: true}))
+}
+
+// RemoveNode permanently revokes a node that is drained or down. Unless force is set, it
+// refuses a node without which some data might be unreadable. It needs an admin key.
+func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
+	return translateError(c.control.RemoveNode(ctx, control.RemovalRequest{Name: name, Force: force}))
 }

@@ -14,6 +14,7 @@ import (
 type clusterFiles struct {
 	ControllerSecrets string `json:"controller_secrets"`
 	JoinToken         string `json:"join_token"`
+	GatewayJoinToken  string `json:"gateway_join_token"`
 	Config            string `json:"config"`
 }
 
@@ -22,7 +23,7 @@ func newClusterCommand() *cobra.Command {
 	var controllers []string
 	command := &cobra.Command{
 		Use:     "init",
-		Short:   "Write the certificate authority, the first admin key and the join token of a new cluster",
+		Short:   "Write the certificate authority, the first admin key and the join tokens of a new cluster",
 		Example: "  ostraka cluster init --dir credentials --controllers host-a:7000,host-b:7000,host-c:7000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -35,11 +36,13 @@ func newClusterCommand() *cobra.Command {
 			files := clusterFiles{
 				ControllerSecrets: filepath.Join(directory, security.ControllerSecretsFileName),
 				JoinToken:         filepath.Join(directory, security.JoinTokenFileName),
+				GatewayJoinToken:  filepath.Join(directory, security.GatewayJoinTokenFileName),
 				Config:            filepath.Join(directory, security.ClientConfigFileName),
 			}
 			return printResult(command, files, func(output io.Writer) {
 				fmt.Fprintf(output, "%s\tfor each controller: ostraka controller --secrets-file FILE\n", files.ControllerSecrets)
-				fmt.Fprintf(output, "%s\tfor each node and gateway: ostraka node --join-token-file FILE\n", files.JoinToken)
+				fmt.Fprintf(output, "%s\tfor each node: ostraka node --join-token-file FILE\n", files.JoinToken)
+				fmt.Fprintf(output, "%s\tfor each gateway: ostraka gateway --join-token-file FILE\n", files.GatewayJoinToken)
 				fmt.Fprintf(output, "%s\tfor the admin: ostraka --config FILE status\n", files.Config)
 			})
 		},

@@ -77,7 +77,7 @@ func addJoinFlags(command *cobra.Command, controllers *[]string, joinToken *stri
 	var tokenFile string
 	flags := command.Flags()
 	flags.StringSliceVar(controllers, "controllers", nil, "comma-separated `addresses` of the controllers")
-	flags.StringVar(&tokenFile, "join-token-file", "", "`file` with the join token that 'ostraka cluster init' wrote")
+	flags.StringVar(&tokenFile, "join-token-file", "", "`file` with this role's join token, which 'ostraka cluster init' wrote")
 	flags.StringVar(joinToken, "join-token", "", "the join `token` itself; other users can see a command line, so prefer the variable")
 	requireFlags(command, "controllers")
 	command.MarkFlagsOneRequired("join-token-file", "join-token")

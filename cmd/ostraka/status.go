@@ -84,9 +84,20 @@ func writeStatus(output io.Writer, status *client.Status) {
 	if len(status.DownNodes) > 0 {
 		fmt.Fprintf(output, "down:\t%s\n", escapeText(strings.Join(status.DownNodes, " ")))
 	}
+	if len(status.SlowNodes) > 0 {
+		fmt.Fprintf(output, "slow:\t%s\n", escapeText(strings.Join(status.SlowNodes, " ")))
+	}
 	fmt.Fprintf(output, "gateways:\t%d of %d up\n", status.GatewaysUp, status.GatewaysTotal)
 	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
 	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
+	fmt.Fprintf(output, "further losses:\tevery allocation stays readable after %d, and writable after %d\n", status.TolerableLosses, status.TolerableWriteLosses)
+	if status.MovingGroups > 0 {
+		fmt.Fprintf(output, "moving:\t%d of %d groups\n", status.MovingGroups, status.Groups)
+	}
 	fmt.Fprintf(output, "space:\t%s of %s used\n", humanize.IBytes(uint64(status.UsedBytes)), humanize.IBytes(uint64(status.CapacityBytes)))
 	fmt.Fprintf(output, "failure domains:\tone holds up to %d of an allocation's 10 members\n", status.MaxMembersPerDomain)
+	if domain := status.WorstDomain; domain.Name != "" {
+		fmt.Fprintf(output, "worst domain:\tlosing %s would leave up to %d allocations unwritable, and %d unreadable\n",
+			escapeText(domain.Name), domain.UnwritableAllocations, domain.UnreadableAllocations)
+	}
 }

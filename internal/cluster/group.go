@@ -61,12 +61,25 @@ type SlotHolder struct {
 }
 
 // Group is one epoch of a placement group. A published Group is immutable.
+// Only a change of Members raises Epoch.
 type Group struct {
 	ID      GroupID             `json:"id"`
 	Epoch   Epoch               `json:"epoch"`
 	Members [MemberCount]Member `json:"members"`
 	// Former lists replaced members. They never vote, but serve their fragments until the group is repaired.
 	Former []SlotHolder `json:"former,omitempty"`
+	// Incoming, unless its Node is 0, copies a slot that it will take in a later epoch. It answers no client.
+	Incoming SlotHolder `json:"incoming,omitzero"`
+	// Joining has the slots whose members have not yet reported that they vote on every allocation.
+	Joining SlotSet `json:"joining,omitempty"`
+}
+
+// FindReplicaSlot returns the slot that node keeps up to date, as its member or as the incoming node.
+func (g *Group) FindReplicaSlot(node NodeID) (Slot, bool) {
+	if g.Incoming.Node == node && node != 0 {
+		return g.Incoming.Slot, true
+	}
+	return g.FindSlot(node)
 }
 
 // FindSlot returns the slot of which node is the member.

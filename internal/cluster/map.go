@@ -11,7 +11,26 @@ type Node struct {
 	FailureDomain string `json:"failure_domain"`
 	CapacityBytes int64  `json:"capacity_bytes"`
 	// Up is the controllers' estimate, which lags by seconds. It steers placement, never a quorum.
-	Up bool `json:"up"`
+	Up    bool      `json:"up"`
+	State NodeState `json:"state,omitempty"`
+}
+
+// NodeState is an operator's decision about a node.
+type NodeState string
+
+const (
+	// NodeActive takes its share of the slots.
+	NodeActive NodeState = ""
+	// NodeDraining gives its slots to other nodes, and gets no new one.
+	NodeDraining NodeState = "draining"
+	// NodeRemoved is final. Every process refuses the certificates with the node's ID.
+	NodeRemoved NodeState = "removed"
+)
+
+// IsRemoved reports whether the map shows that the node was removed. Every map has all removed nodes.
+func (m *Map) IsRemoved(id NodeID) bool {
+	node := m.Nodes[id]
+	return node != nil && node.State == NodeRemoved
 }
 
 // Gateway is the registry entry of a gateway.
@@ -24,7 +43,7 @@ type Gateway struct {
 }
 
 // Map is one revision of the cluster map. A published Map is immutable. The
-// map of a node has only its own groups, their nodes, and no gateway.
+// map of a node has only its own groups, their nodes, the removed nodes, and no gateway.
 type Map struct {
 	Revision int64
 	Nodes    map[NodeID]*Node
@@ -33,7 +52,7 @@ type Map struct {
 	Gateways []Gateway
 }
 
-// GetNodes returns the members of the group, followed by its former members.
+// GetNodes returns the members of the group, followed by its former members and its incoming node.
 func (g *Group) GetNodes() []NodeID {
 	nodes := make([]NodeID, 0, MemberCount+len(g.Former))
 	for _, member := range g.Members {
@@ -41,6 +60,9 @@ func (g *Group) GetNodes() []NodeID {
 	}
 	for _, holder := range g.Former {
 		nodes = append(nodes, holder.Node)
+	}
+	if g.Incoming.Node != 0 {
+		nodes = append(nodes, g.Incoming.Node)
 	}
 	return nodes
 }

@@ -20,9 +20,9 @@ const (
 	ErrUnavailable ErrorCode = "controllers unavailable"
 	// ErrOutcomeUnknown means that a change was sent, and may or may not be applied.
 	ErrOutcomeUnknown ErrorCode = "outcome unknown"
-	// ErrTooFewNodes means that an allocation was not created, because fewer than 10 nodes have registered.
+	// ErrTooFewNodes means that an allocation was not created, or a node not drained, because fewer than 10 nodes could hold the data.
 	ErrTooFewNodes ErrorCode = "too few nodes"
-	// ErrSuperseded means that another process has registered as this node.
+	// ErrSuperseded means that the node was removed, or that another process has registered as this node.
 	ErrSuperseded ErrorCode = "superseded"
 )
 

@@ -34,9 +34,9 @@ func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
 // GetGroup implements protocol.Directory without locking.
 func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
 
-// GetNodeAddress returns the address of a node in the cached map.
+// GetNodeAddress returns the address of a node in the cached map, unless it was removed.
 func (c *Client) GetNodeAddress(id cluster.NodeID) (string, bool) {
-	if node := c.GetMap().Nodes[id]; node != nil {
+	if node := c.GetMap().Nodes[id]; node != nil && node.State != cluster.NodeRemoved {
 		return node.Address, true
 	}
 	return "", false

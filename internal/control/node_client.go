@@ -9,11 +9,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // positionInterval, plus the controller's batching delay, stays below the 1 s
 // within which the controllers must know of a new position.
 const positionInterval = 500 * time.Millisecond
+
+// maxReportCount bounds the reports that a node gathers at once, and the requests that wait.
+const maxReportCount = 32
 
 // Disk is a node's store, as the start-up proof sees it. The record must live
 // in the store itself, so that whatever resets or rewinds the store does the same to the record.
@@ -48,7 +53,7 @@ type NodeClient struct {
 	position        atomic.Uint64
 	positionChanged chan struct{}
 	reportRound     atomic.Uint64
-	reportRequests  chan struct{}
+	reportRequests  chan *ReportRequest
 	superseded      chan struct{}
 	supersedeOnce   sync.Once
 }
@@ -72,7 +77,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan struct{}, 1), superseded: make(chan struct{})}
+	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount), superseded: make(chan struct{})}
 	owner := incarnationRecord{ClusterID: config.Credentials.GetClusterID(), Node: config.Credentials.Self.ID}
 	if err := n.proveDisk(ctx, node, owner); err != nil {
 		client.Close()
@@ -132,20 +137,30 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 
 // StartReporting answers status requests with collectReport, which must describe
 // the state at the time of its call. Until then, status counts the node as down.
-func (n *NodeClient) StartReporting(collectReport func() NodeReport) {
+func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
 	n.workers.Go(func() {
-		for receiveSignal(n.lifetime, n.reportRequests) {
-			submission := ReportSubmission{Incarnation: n.incarnation, Round: n.reportRound.Load()}
-			submission.Report = collectReport()
-			if _, err := call(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
-				n.logger.Debug("status report failed", "error", err)
+		var reports errgroup.Group
+		reports.SetLimit(maxReportCount)
+		for {
+			select {
+			case <-n.lifetime.Done():
+				_ = reports.Wait() // No task returns an error.
+				return
+			case request := <-n.reportRequests:
+				reports.Go(func() error {
+					submission := ReportSubmission{Incarnation: n.incarnation, Round: request.Round, Report: collectReport(request)}
+					if _, err := call(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
+						n.logger.Debug("status report failed", "error", err)
+					}
+					return nil
+				})
 			}
 		}
 	})
 }
 
-// WatchSuperseded returns a channel that is closed when another process has
-// registered as this node. This process must then stop.
+// WatchSuperseded returns a channel that is closed when the node was removed, or
+// another process has registered as this node. This process must then stop.
 func (n *NodeClient) WatchSuperseded() <-chan struct{} { return n.superseded }
 
 // Close reports the last position, so that a copy of the disk from just before a shutdown is known to be old.
@@ -168,9 +183,12 @@ func (n *NodeClient) sendHeartbeat() error {
 		return err
 	}
 	n.applyDelta(delta)
-	if delta.ReportRound != 0 {
-		n.reportRound.Store(delta.ReportRound)
-		signal(n.reportRequests)
+	for _, request := range delta.ReportRequests {
+		n.reportRound.Store(request.Round)
+		select {
+		case n.reportRequests <- request:
+		default: // The survey counts the node as down.
+		}
 	}
 	return nil
 }

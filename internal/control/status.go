@@ -3,12 +3,34 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 )
 
-// GroupReport is one member's present state in one group.
+// ReportRequest is one round of a survey. The first takes a baseline of the
+// node's groups. A second follows for the groups that were being written.
+type ReportRequest struct {
+	Round uint64 `json:"round"`
+	// Groups selects the groups of a first round. Nil selects all.
+	Groups []cluster.GroupID `json:"groups,omitempty"`
+	// BaselineRound is the first round, if this is the second.
+	BaselineRound uint64 `json:"baseline_round,omitempty"`
+	// Targets has the highest version of each allocation that any member listed as active.
+	Targets map[cluster.GroupID]Versions `json:"targets,omitempty"`
+}
+
+// IncludesGroup reports whether a first round selects the group.
+func (r *ReportRequest) IncludesGroup(id cluster.GroupID) bool {
+	return r.Groups == nil || slices.Contains(r.Groups, id)
+}
+
+// Versions maps the serials of allocations to versions.
+type Versions = map[uint64]uint64
+
+// GroupReport is one member's state in one group, at its baseline. In a second
+// round, Digest and the counts leave out the targets that the member has reached.
 type GroupReport struct {
 	Group cluster.GroupID `json:"group"`
 	Epoch cluster.Epoch   `json:"epoch"`
@@ -19,16 +41,23 @@ type GroupReport struct {
 	Allocations int `json:"allocations,omitempty"`
 	// Lagging counts the allocations in which the member knows that it is behind, or still joining.
 	Lagging int `json:"lagging,omitempty"`
+	// Joining counts those among them on which it may not vote yet.
+	Joining int `json:"joining,omitempty"`
 	// Tentative counts the allocations with a tentative tail, or a commit that is not flushed.
 	Tentative        int `json:"tentative,omitempty"`
 	MissingFragments int `json:"missing_fragments,omitempty"`
 	// Unverified is set while the counts may be too low, as during a scan after a start.
 	Unverified bool `json:"unverified,omitempty"`
+	// Active has the last version at the baseline, tentative or committed: of the recently
+	// changed allocations in a first round, and of the targets in a second.
+	Active Versions `json:"active,omitempty"`
+	// Reached has, for each target, a version that the member has committed with every fragment.
+	Reached Versions `json:"reached,omitempty"`
 }
 
 // NodeReport is a node's answer to a status request.
 type NodeReport struct {
-	// Groups has an entry for each group of which the node is a member. A group without one is not healthy.
+	// Groups has an entry for each group of which the node is a member or the incoming node. A group without one is not healthy.
 	Groups    []GroupReport `json:"groups"`
 	UsedBytes int64         `json:"used_bytes"`
 }
@@ -37,7 +66,8 @@ type NodeReport struct {
 type Health string
 
 const (
-	// HealthHealthy means that every node is up, and that all 10 members of every group have equal histories and every fragment.
+	// HealthHealthy means that every node is up, and that all 10 members of every group
+	// have every write that was acknowledged before the request, with every fragment.
 	HealthHealthy Health = "healthy"
 	// HealthDegraded means that every allocation is writable, but not all have full redundancy.
 	HealthDegraded Health = "degraded"
@@ -64,10 +94,28 @@ type Status struct {
 	UsedBytes              int64 `json:"used_bytes"`
 	CapacityBytes          int64 `json:"capacity_bytes"`
 	// MaxMembersPerDomain is the most members that a group loses with one failure domain.
-	MaxMembersPerDomain int      `json:"max_members_per_domain"`
-	DownNodes           []string `json:"down_nodes,omitempty"`
+	MaxMembersPerDomain int `json:"max_members_per_domain"`
+	// TolerableLosses is a lower bound on the further nodes that any allocation can lose and stay readable.
+	TolerableLosses int `json:"tolerable_losses"`
+	// TolerableWriteLosses is the same for staying writable.
+	TolerableWriteLosses int `json:"tolerable_write_losses"`
+	// WorstDomain is the failure domain whose loss would now cost the most. It is zero if none would cost anything.
+	WorstDomain DomainCost `json:"worst_domain,omitzero"`
+	// DownNodes did not report.
+	DownNodes []string `json:"down_nodes,omitempty"`
+	// SlowNodes reported far later than the others. One that is connected and did not report is in both lists.
+	SlowNodes []string `json:"slow_nodes,omitempty"`
+	// MovingGroups counts the groups with a slot that is being copied to another node, or whose former member still has it.
+	MovingGroups int `json:"moving_groups"`
 	// Causes says why Health is not HealthHealthy.
 	Causes []string `json:"causes,omitempty"`
+}
+
+// DomainCost is an upper bound on what the loss of all nodes of a failure domain would cost.
+type DomainCost struct {
+	Name                  string `json:"name"`
+	UnwritableAllocations int    `json:"unwritable_allocations"`
+	UnreadableAllocations int    `json:"unreadable_allocations"`
 }
 
 const healthPollInterval = 200 * time.Millisecond

@@ -37,7 +37,10 @@ var (
 	ListKeysEndpoint         = Endpoint[KeyQuery, Page[Key]]{Path: "/v1/keys/list"}
 	UpdateGrantsEndpoint     = Endpoint[GrantUpdate, Key]{Path: "/v1/keys/grants", IsWrite: true}
 	RevokeKeyEndpoint        = Endpoint[string, Empty]{Path: "/v1/keys/revoke", IsWrite: true}
-	StatusEndpoint           = Endpoint[Empty, Status]{Path: "/v1/status", Wait: 1500 * time.Millisecond}
+	ListNodesEndpoint        = Endpoint[Empty, []NodeInfo]{Path: "/v1/nodes/list"}
+	DrainNodeEndpoint        = Endpoint[DrainRequest, Empty]{Path: "/v1/nodes/drain", IsWrite: true}
+	RemoveNodeEndpoint       = Endpoint[RemovalRequest, Empty]{Path: "/v1/nodes/remove", IsWrite: true, Wait: 3 * time.Second}
+	StatusEndpoint           = Endpoint[Empty, Status]{Path: "/v1/status", Wait: 3 * time.Second}
 )
 
 // Empty is a request or reply without content.
@@ -91,7 +94,7 @@ type GatewayRegistration struct {
 	Address string `json:"address"`
 }
 
-// ReportSubmission answers the ReportRound of a MapDelta.
+// ReportSubmission answers a ReportRequest.
 type ReportSubmission struct {
 	Incarnation uint64     `json:"incarnation"`
 	Round       uint64     `json:"round"`
@@ -118,8 +121,8 @@ type MapDelta struct {
 	ClearCaches        bool     `json:"clear_caches,omitempty"`
 	DeletedAllocations []string `json:"deleted_allocations,omitempty"`
 	ChangedKeys        []string `json:"changed_keys,omitempty"`
-	// ReportRound, if not 0, asks the node for a report.
-	ReportRound uint64 `json:"report_round,omitempty"`
+	// ReportRequests is in order of round.
+	ReportRequests []*ReportRequest `json:"report_requests,omitempty"`
 }
 
 // HasMapChanges reports whether the delta changes a client's cluster.Map.
@@ -129,7 +132,7 @@ func (d *MapDelta) HasMapChanges() bool {
 
 // IsEmpty reports whether the delta only advances the revision.
 func (d *MapDelta) IsEmpty() bool {
-	return !d.HasMapChanges() && !d.ClearCaches && len(d.DeletedAllocations)+len(d.ChangedKeys) == 0 && d.ReportRound == 0
+	return !d.HasMapChanges() && !d.ClearCaches && len(d.DeletedAllocations)+len(d.ChangedKeys)+len(d.ReportRequests) == 0
 }
 
 // AllocationCreation adds a name to the catalog.

@@ -8,12 +8,15 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
 const (
 	maxRequestBytes = 2 << 20
+	// maxNodeRequestBytes covers a report with the most active allocations in each of a node's groups.
+	maxNodeRequestBytes = 16 << 20
 	// maxAnonymousRequestBytes is ample for a join.
 	maxAnonymousRequestBytes = 4 << 10
 )
@@ -68,6 +71,9 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.ListKeysEndpoint, admins, linearizable, c.listKeys)
 	addRoute(c, mux, control.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
 	addRoute(c, mux, control.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)
+	addRoute(c, mux, control.ListNodesEndpoint, admins, linearizable, c.listNodes)
+	addRoute(c, mux, control.DrainNodeEndpoint, admins, leaderOnly, c.drainNode)
+	addRoute(c, mux, control.RemoveNodeEndpoint, admins, leaderOnly, c.removeNode)
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
 	return mux
 }
@@ -78,6 +84,8 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint co
 	bodyLimit := int64(maxRequestBytes)
 	if allowed&anonymous != 0 {
 		bodyLimit = maxAnonymousRequestBytes
+	} else if allowed == nodes {
+		bodyLimit = maxNodeRequestBytes
 	}
 	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
 		from, err := c.admitRequest(r, allowed, level)
@@ -139,6 +147,9 @@ func (c *controller) checkReadiness(level consistency) error {
 func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	switch peer.Role {
 	case security.RoleNode:
+		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
+			return caller{}, newRemovedError(peer.Name)
+		}
 		return caller{Peer: peer, kind: nodes}, nil
 	case security.RoleGateway:
 		return caller{Peer: peer, kind: gateways}, nil

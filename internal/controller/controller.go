@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type Config struct {
 	Peers map[string]string
 	// PeerListenAddress serves etcd's peer traffic. The default is Peers[Name].
 	PeerListenAddress string
+	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
+	ReplaceAfter time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -45,12 +48,16 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.PeerListenAddress = cmp.Or(c.PeerListenAddress, c.Peers[c.Name])
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }
 
 func (c *Config) validate() error {
 	if c.DataDirectory == "" {
 		return errors.New("data directory is required")
+	}
+	if c.ReplaceAfter < 0 {
+		return fmt.Errorf("replacement timeout %s is negative", c.ReplaceAfter)
 	}
 	if c.Peers[c.Name] == "" {
 		return fmt.Errorf("peers %v has no address for this controller's name %q", c.Peers, c.Name)
@@ -67,6 +74,9 @@ type controller struct {
 	writer      *writer
 	liveness    *liveness
 	reports     *reportCollector
+	// replaceAfter is Config.ReplaceAfter.
+	replaceAfter time.Duration
+	removalMutex sync.Mutex
 }
 
 // Run serves until ctx is canceled, and then returns nil.
@@ -97,6 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
+		replaceAfter: config.ReplaceAfter,
 	}
 	if err := c.serve(ctx, listener); ctx.Err() == nil {
 		return err
@@ -124,6 +135,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return c.mirror.run(ctx) })
 	tasks.Go(func() error { return c.writer.run(ctx) })
 	tasks.Go(func() error { return c.monitorLiveness(ctx) })
+	tasks.Go(func() error { return c.runReconciler(ctx) })
 	c.logger.Info("controller started", "address", listener.Addr().String())
 	return tasks.Wait()
 }

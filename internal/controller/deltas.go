@@ -130,15 +130,13 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request cont
 	for isFinal := false; ; {
 		changed := c.mirror.changed.getChannel()
 		var roundStarted <-chan struct{}
-		var round uint64
+		var reportRequests []*control.ReportRequest
 		if from.kind == nodes {
 			roundStarted = c.reports.roundStarted.getChannel()
-			round = c.reports.getOpenRound()
+			reportRequests = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
 		}
 		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request.Revision) })
-		if round != request.ReportRound {
-			delta.ReportRound = round
-		}
+		delta.ReportRequests = reportRequests
 		if isFinal || !delta.IsEmpty() {
 			return delta, nil
 		}

@@ -106,7 +106,7 @@ func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) (c
 
 func (c *testCluster) joinCluster(role security.Role, name, directory string) (control.Config, error) {
 	credentials, err := control.LoadOrJoin(c.t.Context(), control.JoinConfig{
-		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.JoinToken.Encode(), Logger: discardLogger,
+		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.GetJoinToken(role).Encode(), Logger: discardLogger,
 	})
 	return control.Config{Controllers: c.addresses, Credentials: credentials, Logger: discardLogger}, err
 }
@@ -195,7 +195,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 	}
 	node.NodeClient = client
 	c.t.Cleanup(client.Client.Close)
-	client.StartReporting(func() control.NodeReport { return node.buildReport(client.GetMap()) })
+	client.StartReporting(func(*control.ReportRequest) control.NodeReport { return node.buildReport(client.GetMap()) })
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/security"
 )
@@ -115,7 +116,7 @@ func (c *controller) updateLiveness(t *transaction, now time.Time) map[string]bo
 	changes := map[string]bool{}
 	for id := range t.base.nodes {
 		node := *t.nodes.get(id)
-		if isUp := c.liveness.isUp(process{security.RoleNode, uint32(id)}, node.Up, now); isUp != node.Up {
+		if isUp := c.liveness.isUp(process{security.RoleNode, uint32(id)}, node.Up, now); isUp != node.Up && node.State != cluster.NodeRemoved {
 			node.Up, changes[formatNameKey(security.RoleNode, node.Name)] = isUp, isUp
 			t.putNode(node)
 		}

@@ -31,11 +31,12 @@ func validateAddress(address string) error {
 }
 
 func (c *controller) joinCluster(ctx context.Context, _ caller, request *control.JoinRequest) (*control.JoinReply, error) {
-	if !request.Secret.Equals(c.secrets.JoinToken.Secret) {
-		return nil, control.NewError(control.ErrPermission, "join token is wrong")
-	}
 	if request.Role != security.RoleNode && request.Role != security.RoleGateway {
 		return nil, control.NewError(control.ErrPermission, "role %.40q cannot join", request.Role)
+	}
+	// A gateway may read the secret of every access key, so a node's token must not admit one.
+	if !request.Secret.Equals(c.secrets.GetJoinToken(request.Role).Secret) {
+		return nil, control.NewError(control.ErrPermission, "join token is wrong: a %s needs the %s file", request.Role, security.GetJoinTokenFileName(request.Role))
 	}
 	if len(request.PublicKey) != ed25519.PublicKeySize {
 		return nil, control.NewError(control.ErrInvalidArgument, "public key has %d bytes, expected %d", len(request.PublicKey), ed25519.PublicKeySize)
@@ -53,8 +54,9 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *control
 
 func formatNameKey(role security.Role, name string) string { return string(role) + "/" + name }
 
+// assignID gives the name of a removed node a new ID, so that its old certificates stay invalid.
 func (t *transaction) assignID(role security.Role, name string) (id uint32) {
-	if stored := t.ids.get(formatNameKey(role, name)); stored != nil {
+	if stored := t.ids.get(formatNameKey(role, name)); stored != nil && (role != security.RoleNode || !t.isRemoved(cluster.NodeID(*stored))) {
 		return *stored
 	}
 	if role == security.RoleNode {
@@ -128,7 +130,14 @@ func validateRegistration(request *control.NodeRegistration) error {
 // startIncarnation judges the proof. New epochs are committed together with the
 // incarnation, so no crash can leave lost state recorded as current without them.
 func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupProof) (lostState bool, err error) {
-	if recorded := t.disks.get(node.ID); recorded != nil {
+	if t.isRemoved(node.ID) {
+		return false, newRemovedError(node.Name)
+	}
+	if recorded := t.disks.get(node.ID); recorded == nil && proof.Previous != 0 {
+		// The node would take the absence of its groups from the map as permission to erase them.
+		return false, control.NewError(control.ErrPermission, "controllers have no record of the disk of node %q; their data directories may have been lost", node.Name)
+	} else if recorded != nil {
+		node.State = t.nodes.get(node.ID).State
 		isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
 		lostState = !isSameDisk || proof.Position < recorded.Position
 	}
@@ -149,8 +158,7 @@ func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
 		if slot, isMember := group.FindSlot(id); isMember {
 			raised := *group
-			raised.Epoch++
-			raised.Members[slot].JoinEpoch = raised.Epoch
+			admitMember(&raised, cluster.SlotHolder{Node: id, Slot: slot})
 			t.groups.put(raised.ID, raised)
 		}
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,73 +11,107 @@ import (
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// reportCollector asks nodes for reports in numbered rounds. A node gathers a
-// report after it receives the number, so a report for a request's round, or a
-// later one, is newer than the request without any comparison of clocks.
+// Once half of the nodes have answered, a round waits for the others until
+// stragglerFactor times as long has passed, within these bounds.
+const (
+	minRoundTimeout = 500 * time.Millisecond
+	maxRoundTimeout = 1500 * time.Millisecond
+	stragglerFactor = 4
+)
+
+// reportCollector asks nodes for reports in numbered rounds, which their held
+// heartbeats deliver. A node gathers a report after it receives the number, so the
+// report is newer than the request without any comparison of clocks.
 type reportCollector struct {
 	roundStarted broadcast
 
 	mutex sync.Mutex
-	// round starts at random, so that a report for another controller's round never counts.
-	round       uint64
-	collections map[*collection]struct{}
+	// lastRound starts at random, so that a report for another controller's round never counts.
+	lastRound uint64
+	// open is in order of number.
+	open []*round
 }
 
-// collection is one request's reports.
-type collection struct {
-	round    uint64
-	reports  map[cluster.NodeID]*control.NodeReport
-	awaited  map[cluster.NodeID]bool
-	complete chan struct{}
+// round is one request to each of some nodes.
+type round struct {
+	number                 uint64
+	start                  time.Time
+	requests               map[cluster.NodeID]*control.ReportRequest
+	reports                map[cluster.NodeID]timedReport
+	halfComplete, complete chan struct{}
 }
 
-func newReportCollector() *reportCollector {
-	return &reportCollector{round: rand.Uint64() >> 1, collections: map[*collection]struct{}{}}
+type timedReport struct {
+	*control.NodeReport
+	latency time.Duration
 }
 
-// getOpenRound returns 0 if no request waits for reports.
-func (r *reportCollector) getOpenRound() uint64 {
+func newReportCollector() *reportCollector { return &reportCollector{lastRound: rand.Uint64() >> 1} }
+
+// listRequests returns the node's requests of the open rounds that follow lastReceived.
+func (r *reportCollector) listRequests(id cluster.NodeID, lastReceived uint64) (requests []*control.ReportRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.collections) == 0 {
-		return 0
+	for _, open := range r.open {
+		if request := open.requests[id]; request != nil && (open.number > lastReceived || lastReceived > r.lastRound) {
+			requests = append(requests, request)
+		}
 	}
-	return r.round
+	return requests
 }
 
-// collectReports returns the reports that have arrived once all awaited nodes have answered, or at timeout.
-func (r *reportCollector) collectReports(ctx context.Context, awaited map[cluster.NodeID]bool, timeout time.Duration) map[cluster.NodeID]*control.NodeReport {
-	if len(awaited) == 0 {
-		return nil
+// collectReports numbers and sends requests, and returns once all are answered or the round times out.
+func (r *reportCollector) collectReports(ctx context.Context, requests map[cluster.NodeID]*control.ReportRequest) *round {
+	current := &round{
+		start: time.Now(), requests: requests, reports: map[cluster.NodeID]timedReport{},
+		halfComplete: make(chan struct{}), complete: make(chan struct{}),
 	}
-	request := &collection{reports: map[cluster.NodeID]*control.NodeReport{}, awaited: awaited, complete: make(chan struct{})}
+	if len(requests) == 0 {
+		return current
+	}
 	r.mutex.Lock()
-	r.round++
-	request.round, r.collections[request] = r.round, struct{}{}
+	r.lastRound++
+	current.number, r.open = r.lastRound, append(r.open, current)
+	for _, request := range requests {
+		request.Round = current.number
+	}
 	r.mutex.Unlock()
 	r.roundStarted.notify()
-	select {
-	case <-request.complete:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
+	current.waitForReports(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.collections, request)
-	return request.reports
+	r.open = slices.DeleteFunc(r.open, func(open *round) bool { return open == current })
+	return current
+}
+
+func (r *round) waitForReports(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxRoundTimeout)
+	defer cancel()
+	select {
+	case <-r.halfComplete:
+	case <-ctx.Done():
+	}
+	elapsed := time.Since(r.start)
+	select {
+	case <-r.complete:
+	case <-time.After(max(minRoundTimeout, stragglerFactor*elapsed) - elapsed):
+	case <-ctx.Done():
+	}
 }
 
 func (r *reportCollector) addReport(id cluster.NodeID, submission *control.ReportSubmission) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for request := range r.collections {
-		if request.round > submission.Round || submission.Round > r.round {
+	for _, open := range r.open {
+		if open.number != submission.Round || open.requests[id] == nil || open.reports[id].NodeReport != nil {
 			continue
 		}
-		request.reports[id] = &submission.Report
-		if delete(request.awaited, id); len(request.awaited) == 0 {
-			delete(r.collections, request)
-			close(request.complete)
+		open.reports[id] = timedReport{&submission.Report, time.Since(open.start)}
+		if len(open.reports) == (len(open.requests)+1)/2 {
+			close(open.halfComplete)
+		}
+		if len(open.reports) == len(open.requests) {
+			close(open.complete)
 		}
 	}
 }

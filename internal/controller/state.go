@@ -54,12 +54,14 @@ type state struct {
 	header         header
 	headerRevision int64
 
-	ids      map[string]*uint32
-	nodes    map[cluster.NodeID]*cluster.Node
-	disks    map[cluster.NodeID]*control.DiskPosition
-	gateways map[cluster.GatewayID]*cluster.Gateway
-	groups   map[cluster.GroupID]*cluster.Group
-	// groupsByNode includes the groups in which a node is a former member.
+	ids   map[string]*uint32
+	nodes map[cluster.NodeID]*cluster.Node
+	// removedNodes is a subset of nodes.
+	removedNodes map[cluster.NodeID]*cluster.Node
+	disks        map[cluster.NodeID]*control.DiskPosition
+	gateways     map[cluster.GatewayID]*cluster.Gateway
+	groups       map[cluster.GroupID]*cluster.Group
+	// groupsByNode includes the groups in which a node is a former member or incoming.
 	groupsByNode       index[cluster.NodeID, cluster.GroupID, *cluster.Group]
 	allocations        *btree.BTreeG[*allocationRecord]
 	allocationsByGroup index[cluster.GroupID, cluster.AllocationID, *allocationRecord]
@@ -82,6 +84,7 @@ func newState() *state {
 	return &state{
 		ids: map[string]*uint32{}, nodes: map[cluster.NodeID]*cluster.Node{}, disks: map[cluster.NodeID]*control.DiskPosition{},
 		gateways: map[cluster.GatewayID]*cluster.Gateway{}, groups: map[cluster.GroupID]*cluster.Group{},
+		removedNodes:       map[cluster.NodeID]*cluster.Node{},
 		groupsByNode:       index[cluster.NodeID, cluster.GroupID, *cluster.Group]{},
 		allocations:        btree.NewG(btreeDegree, func(a, b *allocationRecord) bool { return a.Name < b.Name }),
 		allocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *allocationRecord]{},
@@ -128,9 +131,9 @@ func (s *state) scanKeys(after string) iter.Seq[*control.Key] {
 	}
 }
 
-// getPeers returns the node and all that share a group with it.
+// getPeers returns the node, all that share a group with it, and the removed nodes, whose certificates it must refuse.
 func (s *state) getPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
-	peers := map[cluster.NodeID]*cluster.Node{}
+	peers := maps.Clone(s.removedNodes)
 	if self := s.nodes[id]; self != nil {
 		peers[id] = self
 	}
@@ -189,6 +192,9 @@ func decodeRecord[Record any](value []byte, apply func(*Record)) error {
 
 func (s *state) applyNode(node *cluster.Node) {
 	s.nodes[node.ID] = node
+	if node.State == cluster.NodeRemoved {
+		s.removedNodes[node.ID] = node
+	}
 	s.changes.append(change{revision: s.revision, node: node.ID})
 }
 

@@ -1,151 +1,183 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// inventory is what a status is computed from, beside the reports.
-type inventory struct {
-	nodes    map[cluster.NodeID]*cluster.Node
-	gateways []*cluster.Gateway
-	// allocationCounts has every group.
-	allocationCounts map[*cluster.Group]int
-}
+// A report includes a sync. It is slow above both minSlowLatency and slowFactor times the median.
+const (
+	minSlowLatency = 250 * time.Millisecond
+	slowFactor     = 3
+)
 
-func (s *state) takeInventory() inventory {
-	result := inventory{nodes: maps.Clone(s.nodes), gateways: slices.Collect(maps.Values(s.gateways)), allocationCounts: map[*cluster.Group]int{}}
-	for id, group := range s.groups {
-		result.allocationCounts[group] = s.countAllocations(id)
-	}
-	return result
+// findings are the causes of a Status that have no field in it.
+type findings struct {
+	unverifiedGroupCount, vacantGroupCount int
+	// massOutageCount is the number of members that are down, if that suspends replacement.
+	massOutageCount int
 }
 
 func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) (*control.Status, error) {
-	leaderChanged := c.member.etcd.Server.LeaderChangedNotify()
-	snapshot := readState(c.mirror, (*state).takeInventory)
-	awaited := map[cluster.NodeID]bool{}
-	for id, node := range snapshot.nodes {
-		if node.Up {
-			awaited[id] = true
-		}
+	view := readState(c.mirror, (*state).copyTopology)
+	requests := map[cluster.NodeID]*control.ReportRequest{}
+	for id := range view.nodes {
+		requests[id] = &control.ReportRequest{}
 	}
-	reports := c.reports.collectReports(ctx, awaited, control.StatusEndpoint.Wait)
-	select {
-	case <-leaderChanged:
-		return nil, control.NewError(control.ErrUnavailable, "leader changed while nodes reported")
-	default:
-		return snapshot.summarize(reports), nil
+	evidence, err := c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
+	if err != nil {
+		return nil, err
 	}
-}
-
-// summarize treats a missing report as a missing member, so that the result never overstates.
-func (i inventory) summarize(reports map[cluster.NodeID]*control.NodeReport) *control.Status {
-	status := &control.Status{NodesTotal: len(i.nodes), GatewaysTotal: len(i.gateways), Groups: len(i.allocationCounts)}
-	for _, gateway := range i.gateways {
+	status := &control.Status{Groups: len(view.groups)}
+	for _, gateway := range readState(c.mirror, func(s *state) []*cluster.Gateway { return slices.Collect(maps.Values(s.gateways)) }) {
+		status.GatewaysTotal++
 		if gateway.Up {
 			status.GatewaysUp++
 		}
 	}
-	for id, node := range i.nodes {
-		status.CapacityBytes += node.CapacityBytes
-		if report := reports[id]; report != nil {
-			status.NodesUp++
-			status.UsedBytes += report.UsedBytes
-		} else {
-			status.DownNodes = append(status.DownNodes, node.Name)
+	view.summarizeNodes(status, evidence.first)
+	judgeHealth(status, view.summarizeGroups(status, evidence))
+	return status, nil
+}
+
+func (t *topology) summarizeNodes(status *control.Status, first *round) {
+	slowLatency := max(minSlowLatency, slowFactor*first.getMedianLatency())
+	for id, node := range t.nodes {
+		if node.State == cluster.NodeRemoved {
+			continue
 		}
+		status.NodesTotal++
+		status.CapacityBytes += node.CapacityBytes
+		report := first.reports[id]
+		if report.latency > slowLatency || report.NodeReport == nil && node.Up {
+			status.SlowNodes = append(status.SlowNodes, node.Name)
+		}
+		if report.NodeReport == nil {
+			status.DownNodes = append(status.DownNodes, node.Name)
+			continue
+		}
+		status.NodesUp++
+		status.UsedBytes += report.UsedBytes
 	}
 	slices.Sort(status.DownNodes)
-	unverifiedGroupCount := 0
-	for group, allocationCount := range i.allocationCounts {
+	slices.Sort(status.SlowNodes)
+}
+
+func (r *round) getMedianLatency() time.Duration {
+	latencies := []time.Duration{0}
+	for _, report := range r.reports {
+		latencies = append(latencies, report.latency)
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+func (t *topology) summarizeGroups(status *control.Status, evidence *survey) (found findings) {
+	status.TolerableLosses, status.TolerableWriteLosses = cluster.MemberCount-cluster.DataCount, cluster.MemberCount-cluster.WriteQuorum
+	costs := map[string]control.DomainCost{}
+	for id, group := range t.groups {
+		if group.Incoming.Node != 0 || len(group.Former) > 0 {
+			status.MovingGroups++
+		}
+		allocationCount := t.allocationCounts[id]
 		if allocationCount == 0 {
 			continue
 		}
-		summary := summarizeGroup(group, reports)
+		summary := evidence.groups[id].summarize()
 		status.Allocations += allocationCount
 		status.LaggingAllocations += min(summary.laggingCount, allocationCount)
 		status.TentativeAllocations += summary.tentativeCount
 		status.MissingFragments += summary.missingFragmentCount
-		status.MaxMembersPerDomain = max(status.MaxMembersPerDomain, i.countMaxMembersPerDomain(group))
-		if summary.upCount < cluster.WriteQuorum {
+		status.TolerableLosses = min(status.TolerableLosses, max(summary.complete.Count()-cluster.DataCount, 0))
+		status.TolerableWriteLosses = min(status.TolerableWriteLosses, max(summary.voting.Count()-cluster.WriteQuorum, 0))
+		if evidence.groups[id].up.Count() < cluster.WriteQuorum || summary.voting.Count() < cluster.DataCount {
 			status.UnavailableAllocations += allocationCount
 		}
 		if summary.isUnverified {
-			unverifiedGroupCount++
+			found.unverifiedGroupCount++
+		}
+		if t.selectSlots(group, func(node *cluster.Node) bool { return node.State == cluster.NodeRemoved }) != 0 {
+			found.vacantGroupCount++
+		}
+		for domain, slots := range t.partitionByDomain(group) {
+			status.MaxMembersPerDomain = max(status.MaxMembersPerDomain, slots.Count())
+			costs[domain] = summary.addDomainCost(costs[domain], slots, allocationCount)
 		}
 	}
-	judgeHealth(status, unverifiedGroupCount)
-	return status
-}
-
-type groupSummary struct {
-	upCount, laggingCount, tentativeCount, missingFragmentCount int
-	isUnverified                                                bool
-}
-
-func summarizeGroup(group *cluster.Group, reports map[cluster.NodeID]*control.NodeReport) (summary groupSummary) {
-	var first *control.GroupReport
-	for _, member := range group.Members {
-		nodeReport := reports[member.Node]
-		if nodeReport == nil {
-			continue
-		}
-		summary.upCount++
-		index := slices.IndexFunc(nodeReport.Groups, func(report control.GroupReport) bool { return report.Group == group.ID })
-		if index < 0 {
-			summary.isUnverified = true
-			continue
-		}
-		report := &nodeReport.Groups[index]
-		if first == nil {
-			first = report
-		}
-		if report.Digest != first.Digest || report.Allocations != first.Allocations {
-			summary.laggingCount = max(summary.laggingCount, 1, report.Allocations-first.Allocations, first.Allocations-report.Allocations)
-		}
-		summary.laggingCount = max(summary.laggingCount, report.Lagging)
-		summary.tentativeCount = max(summary.tentativeCount, report.Tentative)
-		summary.missingFragmentCount += report.MissingFragments
-		summary.isUnverified = summary.isUnverified || report.Unverified || report.Epoch != group.Epoch
+	status.WorstDomain = findWorstDomain(costs)
+	if downCount := t.countDownMembers(); t.isMassOutage(downCount) {
+		found.massOutageCount = downCount
 	}
-	return summary
+	return found
 }
 
-func (i inventory) countMaxMembersPerDomain(group *cluster.Group) (maximum int) {
-	memberCounts := map[string]int{}
-	for _, member := range group.Members {
-		domain := i.nodes[member.Node].FailureDomain
-		memberCounts[domain]++
-		maximum = max(maximum, memberCounts[domain])
+// selectSlots returns the slots of group whose members match.
+func (t *topology) selectSlots(group *cluster.Group, matches func(*cluster.Node) bool) (slots cluster.SlotSet) {
+	for slot, member := range group.Members {
+		if matches(t.nodes[member.Node]) {
+			slots.Add(cluster.Slot(slot))
+		}
 	}
-	return maximum
+	return slots
 }
 
-func judgeHealth(status *control.Status, unverifiedGroupCount int) {
+func (t *topology) partitionByDomain(group *cluster.Group) map[string]cluster.SlotSet {
+	partition := map[string]cluster.SlotSet{}
+	for slot, member := range group.Members {
+		partition[t.nodes[member.Node].FailureDomain] |= 1 << slot
+	}
+	return partition
+}
+
+// addDomainCost adds the allocations of a group that would lack a quorum without the members in lost.
+func (s *groupSummary) addDomainCost(cost control.DomainCost, lost cluster.SlotSet, allocationCount int) control.DomainCost {
+	if (s.voting &^ lost).Count() < cluster.WriteQuorum {
+		cost.UnwritableAllocations += allocationCount
+	}
+	if (s.complete &^ lost).Count() < cluster.DataCount {
+		cost.UnreadableAllocations += allocationCount
+	}
+	return cost
+}
+
+func findWorstDomain(costs map[string]control.DomainCost) (worst control.DomainCost) {
+	for _, name := range slices.Sorted(maps.Keys(costs)) {
+		cost := costs[name]
+		if cmp.Or(cmp.Compare(cost.UnreadableAllocations, worst.UnreadableAllocations), cmp.Compare(cost.UnwritableAllocations, worst.UnwritableAllocations)) > 0 {
+			worst, worst.Name = cost, name
+		}
+	}
+	return worst
+}
+
+func judgeHealth(status *control.Status, found findings) {
 	for _, cause := range []struct {
 		description string
 		count       int
 	}{
 		{"nodes that must still register to form a group", cluster.MemberCount - status.NodesTotal},
 		{"nodes that are down or did not report", len(status.DownNodes)},
+		{"nodes in a mass outage, which are not replaced until you start them or run `ostraka nodes remove`", found.massOutageCount},
+		{"groups with a removed member, which wait for a spare node and 6 voting members", found.vacantGroupCount},
 		{"allocations that cannot be written until more of their nodes return", status.UnavailableAllocations},
 		{"allocations with a member that is catching up", status.LaggingAllocations},
 		{"allocations with an undecided write", status.TentativeAllocations},
 		{"fragments that await repair", status.MissingFragments},
-		{"groups with a member that has not verified its replicas yet", unverifiedGroupCount},
+		{"groups with a member that has not verified its replicas yet", found.unverifiedGroupCount},
 	} {
 		if cause.count > 0 {
 			status.Causes = append(status.Causes, fmt.Sprintf("%s: %d", cause.description, cause.count))
 		}
 	}
 	switch {
-	case status.NodesTotal < cluster.MemberCount || status.NodesUp < cluster.WriteQuorum || status.UnavailableAllocations > 0:
+	case status.NodesUp < cluster.WriteQuorum || status.UnavailableAllocations > 0 || status.Groups == 0 && status.NodesTotal < cluster.MemberCount:
 		status.Health = control.HealthUnavailable
 	case len(status.Causes) > 0:
 		status.Health = control.HealthDegraded

@@ -115,12 +115,15 @@ func (t *transaction) putNode(node cluster.Node) {
 
 func (t *transaction) getPlanner() *placement.Planner {
 	if t.planner == nil {
-		var nodes []cluster.Node
-		for node := range t.nodes.scan(t.base.nodes) {
-			nodes = append(nodes, *node)
-		}
-		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-		t.planner = placement.NewPlanner(nodes, slices.Collect(t.groups.scan(t.base.groups)), t.base.countAllocations, random)
+		t.planner = newPlanner(t.nodes.scan(t.base.nodes), t.groups.scan(t.base.groups), t.base.countAllocations)
 	}
 	return t.planner
+}
+
+func newPlanner(nodes iter.Seq[*cluster.Node], groups iter.Seq[*cluster.Group], countAllocations func(cluster.GroupID) int) *placement.Planner {
+	var entries []cluster.Node
+	for node := range nodes {
+		entries = append(entries, *node)
+	}
+	return placement.NewPlanner(entries, slices.Collect(groups), countAllocations, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 }

@@ -87,7 +87,7 @@ func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 			"--secrets-file", c.getPath(credentialsDirectory, security.ControllerSecretsFileName))
 	}
 	arguments = append(arguments, "--controllers", strings.Join(settings.getControllerAddresses(), ","),
-		"--join-token-file", c.getPath(credentialsDirectory, security.JoinTokenFileName))
+		"--join-token-file", c.getPath(credentialsDirectory, security.GetJoinTokenFileName(security.Role(process.Role))))
 	if process.Role == RoleGateway {
 		return append(arguments, "--forward-listen", addresses[1], "--forward-advertise", addresses[1], "--domain", "localhost")
 	}

@@ -74,7 +74,7 @@ func (n *Node) GetRepairer() *repair.Repairer { return n.repairer }
 
 // WithReplica implements repair.Replicas.
 func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*protocol.Replica)) bool {
-	entry, status := n.lockReplica(allocation, 0)
+	entry, status := n.lockMemberOrIncoming(allocation, 0)
 	if status != protocol.StatusOK {
 		return false
 	}
@@ -86,6 +86,18 @@ func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*protocol.R
 // lockReplica returns the loaded and locked replica with StatusOK, if the node
 // is a member by a map that has at least the sender's epoch.
 func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, protocol.Status) {
+	entry, status := n.lockMemberOrIncoming(allocation, epoch)
+	if status == protocol.StatusOK && entry.group.Incoming.Node == n.id {
+		// The sender has a map in which the node is a member, so this node's map may be the older one.
+		entry.mutex.Unlock()
+		n.env.Directory.RequestRefresh()
+		return nil, protocol.StatusNotMember
+	}
+	return entry, status
+}
+
+// lockMemberOrIncoming is lockReplica for repair, which also works on a slot that the node has yet to take.
+func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, protocol.Status) {
 	entry := n.cache.lockEntry(allocation)
 	// The map is read under the lock, so a replica never returns to an older membership.
 	group := n.env.Directory.GetGroup(allocation.Group)
@@ -101,16 +113,20 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch)
 	return entry, protocol.StatusOK
 }
 
-// applyMembership loads or updates the replica, and reports whether the node is a member of group.
+// applyMembership loads or updates the replica, and reports whether the node is a member of group, or incoming.
 func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group) bool {
-	slot, isMember := group.FindSlot(n.id)
+	membership, isMember := repair.GetMembership(group, n.id)
 	if !isMember {
 		return false
 	}
-	membership := protocol.Membership{Slot: slot, JoinEpoch: group.Members[slot].JoinEpoch}
 	if entry.replica == nil {
 		entry.replica = protocol.LoadReplica(n.store, entry.allocation, membership)
 	} else {
+		// A parked read must not be answered from a replica that the new membership has erased.
+		for _, read := range entry.parkedReads {
+			read.responder.Reply(entry.replica.Read(read.request))
+		}
+		entry.parkedReads = nil
 		entry.replica.SetMembership(membership)
 	}
 	// A change of slot erases the replica, also while it loads.

@@ -19,7 +19,7 @@ type catalog struct {
 
 func (c *catalog) GetGroups() (groups []*cluster.Group) {
 	for _, group := range c.control.GetMap().Groups {
-		if _, isMember := group.FindSlot(c.node); isMember {
+		if _, isMember := group.FindReplicaSlot(c.node); isMember {
 			groups = append(groups, group)
 		}
 	}

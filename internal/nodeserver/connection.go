@@ -27,6 +27,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
 	}
+	if s.control.IsRemoved(peer) {
+		return nil, fmt.Errorf("%w: %s was removed from the cluster", protocol.ErrPermission, peer)
+	}
 	if peer.Role == security.RoleAccessKey {
 		key, err := s.control.GetKey(ctx, peer.Name)
 		if err != nil && !errors.Is(err, control.ErrNotFound) {
@@ -52,7 +55,9 @@ type sender struct {
 
 var controlAccess = [...]control.Access{node.AccessRead: control.AccessRead, node.AccessWrite: control.AccessWrite}
 
-func (s *sender) IsNode() bool { return s.peer.Role == security.RoleNode }
+func (s *sender) IsNode() bool {
+	return s.peer.Role == security.RoleNode && !s.server.control.IsRemoved(s.peer)
+}
 
 func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
 	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])

@@ -2,9 +2,18 @@ package nodeserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/repair"
+)
+
+const (
+	// verificationTimeout is how long a report waits for writes in flight to complete on this node.
+	verificationTimeout  = 150 * time.Millisecond
+	verificationInterval = 5 * time.Millisecond
 )
 
 // positionSampleInterval keeps a busy node from waking a goroutine for each sync.
@@ -24,22 +33,71 @@ func (s *server) reportPositions(ctx context.Context) {
 }
 
 // collectReport describes only durable state: a commit counts as up to date once it is flushed.
-func (s *server) collectReport() control.NodeReport {
-	isReady := s.node.IsReady()
-	var report control.NodeReport
-	for _, status := range s.node.GetRepairer().GetStatus() {
-		report.Groups = append(report.Groups, control.GroupReport{
-			Group:            status.Group,
-			Epoch:            status.Epoch,
-			Digest:           status.Digest,
-			Allocations:      status.AllocationCount,
-			Lagging:          status.LaggingCount,
-			Tentative:        status.TentativeCount,
-			MissingFragments: status.MissingFragmentCount,
-			Unverified:       status.IsUnverified || !isReady,
-		})
-	}
-	s.disk.flush()
-	report.UsedBytes = s.disk.store.GetUsage().Used
+func (s *server) collectReport(request *control.ReportRequest) (report control.NodeReport) {
+	s.gate.run(func() {
+		isReady := s.node.IsReady()
+		if request.BaselineRound == 0 {
+			report.Groups = s.takeBaseline(request)
+		} else {
+			report.Groups = s.verifyTargets(request)
+		}
+		for i := range report.Groups {
+			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady
+		}
+		s.disk.flush()
+		report.UsedBytes = s.disk.store.GetUsage().Used
+	})
 	return report
+}
+
+// takeBaseline answers the first round of a survey, and keeps what the second needs.
+func (s *server) takeBaseline(request *control.ReportRequest) (reports []control.GroupReport) {
+	baselines := map[cluster.GroupID]*repair.Baseline{}
+	for _, baseline := range s.node.GetRepairer().TakeBaselines(request.IncludesGroup) {
+		baselines[baseline.Group] = baseline
+		report := makeGroupReport(baseline.Summarize(nil))
+		report.Active = baseline.ListActive()
+		reports = append(reports, report)
+	}
+	s.baselines.Store(request.Round, baselines)
+	time.AfterFunc(2*control.StatusEndpoint.Wait, func() { s.baselines.Delete(request.Round) })
+	return reports
+}
+
+// verifyTargets answers the second round. A group whose baseline has expired gets no report.
+func (s *server) verifyTargets(request *control.ReportRequest) (reports []control.GroupReport) {
+	stored, _ := s.baselines.LoadAndDelete(request.BaselineRound)
+	baselines, _ := stored.(map[cluster.GroupID]*repair.Baseline)
+	var verifications []*repair.Verification
+	for id, targets := range request.Targets {
+		if baseline := baselines[id]; baseline != nil {
+			verifications = append(verifications, s.node.GetRepairer().NewVerification(baseline, targets))
+		}
+	}
+	pending := slices.Clone(verifications)
+	for deadline := time.Now().Add(verificationTimeout); ; time.Sleep(verificationInterval) {
+		if pending = slices.DeleteFunc(pending, (*repair.Verification).Poll); len(pending) == 0 || time.Now().After(deadline) {
+			break
+		}
+	}
+	for _, verification := range verifications {
+		report := makeGroupReport(verification.Summarize())
+		report.Active, report.Reached = verification.ListVersions()
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func makeGroupReport(status repair.GroupStatus) control.GroupReport {
+	return control.GroupReport{
+		Group:            status.Group,
+		Epoch:            status.Epoch,
+		Digest:           status.Digest,
+		Allocations:      status.AllocationCount,
+		Lagging:          status.LaggingCount,
+		Joining:          status.JoiningCount,
+		Tentative:        status.TentativeCount,
+		MissingFragments: status.MissingFragmentCount,
+		Unverified:       status.IsUnverified,
+	}
 }

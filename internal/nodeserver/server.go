@@ -32,6 +32,8 @@ type server struct {
 	control     *control.NodeClient
 	node        *node.Node
 	gate        callbackGate
+	// baselines maps the round of a recent report to its *repair.Baseline.
+	baselines sync.Map
 }
 
 // Run serves until ctx ends or the node fails. It returns nil after a clean
@@ -125,6 +127,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
 	workers.Go(func() { s.followMap(ctx) })
 	workers.Go(func() { s.reportPositions(ctx) })
+	workers.Go(func() { s.eraseLeftGroups(ctx) })
 	s.control.StartReporting(s.collectReport)
 
 	var err error
@@ -132,7 +135,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	case <-ctx.Done():
 	case err = <-serveErrors:
 	case <-s.control.WatchSuperseded():
-		err = fmt.Errorf("another process has registered as node %q", s.config.Name)
+		err = fmt.Errorf("node %q was removed, or another process has registered with its name", s.config.Name)
 	}
 	cancel()
 	rpcServer.Close()

@@ -43,7 +43,7 @@ func (p *Planner) formGroupWith(seed *node) (members, bool) {
 	// The members of an existing group can form another without gaining a peer.
 	var best *members
 	for _, existing := range seed.groups {
-		if m := &existing.members; isUsable(*m) && m.isBelowTarget() && (best == nil || m.getGroupLoad() < best.getGroupLoad()) {
+		if m := &existing.members; isUsable(*m) && m.isBelowTarget() && m.isActive() && (best == nil || m.getGroupLoad() < best.getGroupLoad()) {
 			best = m
 		}
 	}
@@ -133,6 +133,10 @@ func (m *members) getGroupLoad() (meanLoad float64) {
 func (m *members) isBelowTarget() bool {
 	const roundingMargin = 1e-9
 	return m.getGroupLoad() < 1-roundingMargin && !slices.ContainsFunc(m[:], (*node).isFull)
+}
+
+func (m *members) isActive() bool {
+	return !slices.ContainsFunc(m[:], func(n *node) bool { return n.State != cluster.NodeActive })
 }
 
 // countDomainPairs counts the pairs of members that share a failure domain, which an even spread minimizes.

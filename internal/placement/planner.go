@@ -42,15 +42,20 @@ type node struct {
 type members [cluster.MemberCount]*node
 
 type group struct {
-	id      cluster.GroupID
-	members members
+	id              cluster.GroupID
+	members         members
+	allocationCount int
+	// stored is nil for a group that this Planner formed.
+	stored *cluster.Group
 }
 
 // Planner holds the load of one set of nodes. When a node is added or changes,
 // make a new Planner. It is not safe for concurrent use.
 type Planner struct {
-	random      *rand.Rand
+	random *rand.Rand
+	// nodes has the active nodes, and nodesByID also those that are draining or removed.
 	nodes       []*node
+	nodesByID   map[cluster.NodeID]*node
 	domainCount int
 	// seeds are the nodes for which a further group may still be formed.
 	seeds       []*node
@@ -62,46 +67,52 @@ type Planner struct {
 }
 
 // NewPlanner requires that nodes has every member of groups, and that capacities are positive.
+// A slot that is being copied counts for its incoming node.
 func NewPlanner(nodes []cluster.Node, groups []*cluster.Group, countAllocations func(cluster.GroupID) int, random *rand.Rand) *Planner {
 	p := &Planner{random: random, groups: map[cluster.GroupID]*group{}, minDownCount: cluster.MemberCount}
-	nodesByID := p.addNodes(nodes)
+	p.addNodes(nodes)
 	for _, existing := range slices.SortedFunc(slices.Values(groups), func(a, b *cluster.Group) int { return cmp.Compare(a.ID, b.ID) }) {
 		var groupMembers members
 		for slot, member := range existing.Members {
-			groupMembers[slot] = nodesByID[member.Node]
+			groupMembers[slot] = p.nodesByID[member.Node]
 		}
-		p.addGroup(existing.ID, groupMembers).addAllocations(countAllocations(existing.ID))
+		if incoming := existing.Incoming; incoming.Node != 0 {
+			groupMembers[incoming.Slot] = p.nodesByID[incoming.Node]
+		}
+		added := p.addGroup(existing.ID, groupMembers)
+		added.stored = existing
+		added.addAllocations(countAllocations(existing.ID))
 	}
 	return p
 }
 
-func (p *Planner) addNodes(nodes []cluster.Node) map[cluster.NodeID]*node {
+func (p *Planner) addNodes(nodes []cluster.Node) {
+	p.nodesByID = map[cluster.NodeID]*node{}
+	domainIndexes := map[string]int{}
 	var totalCapacity float64
-	for _, entry := range nodes {
-		totalCapacity += float64(entry.CapacityBytes)
-	}
-	nodesByID, domainIndexes := map[cluster.NodeID]*node{}, map[string]int{}
 	for _, entry := range slices.SortedFunc(slices.Values(nodes), func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) }) {
 		if _, isKnown := domainIndexes[entry.FailureDomain]; !isKnown {
 			domainIndexes[entry.FailureDomain] = len(domainIndexes)
 		}
-		added := &node{
-			Node: entry, domainIndex: domainIndexes[entry.FailureDomain], peers: map[*node]struct{}{},
-			weight: float64(entry.CapacityBytes) * float64(len(nodes)) / totalCapacity,
+		added := &node{Node: entry, domainIndex: domainIndexes[entry.FailureDomain], peers: map[*node]struct{}{}, weight: 1}
+		p.nodesByID[entry.ID] = added
+		if entry.State == cluster.NodeActive {
+			p.nodes = append(p.nodes, added)
+			totalCapacity += float64(entry.CapacityBytes)
 		}
-		nodesByID[entry.ID] = added
-		p.nodes = append(p.nodes, added)
-		if added.Up {
-			p.seeds = append(p.seeds, added)
+	}
+	for _, active := range p.nodes {
+		active.weight = float64(active.CapacityBytes) * float64(len(p.nodes)) / totalCapacity
+		if active.Up && len(p.nodes) >= cluster.MemberCount {
+			p.seeds = append(p.seeds, active)
 		}
 	}
 	p.domainCount = len(domainIndexes)
-	return nodesByID
 }
 
 // PlaceAllocation returns the group of a new allocation. If it formed that group, it also returns the group to store.
 func (p *Planner) PlaceAllocation() (cluster.GroupID, *cluster.Group, error) {
-	if len(p.nodes) < cluster.MemberCount {
+	if len(p.nodes) < cluster.MemberCount && len(p.groups) == 0 {
 		return 0, nil, ErrTooFewNodes
 	}
 	if groupMembers, isFormed := p.formGroup(); isFormed {
@@ -162,6 +173,7 @@ func (p *Planner) assignSlots(groupMembers members) members {
 }
 
 func (g *group) addAllocations(count int) {
+	g.allocationCount += count
 	for _, member := range g.members {
 		member.allocationCount += count
 	}
@@ -174,9 +186,12 @@ func (g *group) getAllocationLoad() (load float64) {
 	return load
 }
 
+func (n *node) isAvailable() bool { return n.Up && n.State == cluster.NodeActive }
+
+// countDown includes the members that are draining.
 func (m *members) countDown() (count int) {
 	for _, member := range m {
-		if !member.Up {
+		if !member.isAvailable() {
 			count++
 		}
 	}

@@ -14,8 +14,13 @@ const admissionDelay = 200 * time.Millisecond
 // runListing schedules the admission to each allocation that is older than the node's membership.
 // It uses the catalog, because peers know nothing of an allocation that was never written.
 func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
-	group, _ := r.findMembership(id)
+	group, slot := r.findMembership(id)
 	if group == nil {
+		done(outcomeFinished)
+		return
+	}
+	if group.Incoming.Node == r.Node {
+		r.prepareIncomingSlot(id)
 		done(outcomeFinished)
 		return
 	}
@@ -25,7 +30,7 @@ func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
 			done(outcomeFailed)
 			return
 		}
-		joinEpoch := r.getJoinEpoch(group)
+		joinEpoch := group.Members[slot].JoinEpoch
 		admitted := map[cluster.AllocationID]bool{}
 		snapshot := r.Store.NewSnapshot()
 		for allocation, header := range protocol.ScanReplicas(snapshot, id) {

@@ -48,17 +48,17 @@ type fragmentFetch struct {
 	stripes []missingStripe
 }
 
-// listSources prefers a former member of slot, because a copy moves a sixth of the bytes of a rebuild.
+// listSources prefers a present or former member of slot, because a copy moves a sixth of the bytes of a rebuild.
 func (r *Repairer) listSources(group *cluster.Group, slot cluster.Slot) []cluster.SlotHolder {
 	var predecessors, others []cluster.SlotHolder
-	for _, former := range group.Former {
-		if former.Slot == slot {
-			predecessors = append(predecessors, former)
+	for _, source := range append(r.listPeers(group), group.Former...) {
+		if source.Slot == slot {
+			predecessors = append(predecessors, source)
 		} else {
-			others = append(others, former)
+			others = append(others, source)
 		}
 	}
-	return r.sortByHealth(append(append(predecessors, r.listPeers(group)...), others...))
+	return r.sortByHealth(append(predecessors, others...))
 }
 
 // hasEnoughSources reports whether the sources that are not known to be down could supply a stripe.

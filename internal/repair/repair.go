@@ -43,7 +43,7 @@ type Replicas interface {
 
 // Catalog is what repair needs from the controllers beyond protocol.Directory.
 type Catalog interface {
-	// GetGroups returns the groups of which the node is a member, in order of ID.
+	// GetGroups returns the groups of which the node is a member or the incoming node, in order of ID.
 	GetGroups() []*cluster.Group
 	// ListAllocations does not block, and later calls done with all of the group's allocations.
 	ListAllocations(group cluster.GroupID, done func([]cluster.AllocationID, error))
@@ -77,7 +77,7 @@ type Repairer struct {
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex           sync.Mutex
-	joinEpochs      map[cluster.GroupID]cluster.Epoch
+	memberships     map[cluster.GroupID]protocol.Membership
 	catchUpRequests map[cluster.AllocationID]catchUpRequest
 	rebuildStates   map[cluster.AllocationID]*rebuildState
 	recoveryWaiters map[cluster.AllocationID][]func(error)
@@ -93,7 +93,7 @@ func New(config Config, replicas Replicas) *Repairer {
 		hints:           hints{byPeer: map[cluster.NodeID]*peerHints{}},
 		snapshots:       snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
 		budget:          budget{available: rebuildBudgetBytes},
-		joinEpochs:      map[cluster.GroupID]cluster.Epoch{},
+		memberships:     map[cluster.GroupID]protocol.Membership{},
 		catchUpRequests: map[cluster.AllocationID]catchUpRequest{},
 		rebuildStates:   map[cluster.AllocationID]*rebuildState{},
 		recoveryWaiters: map[cluster.AllocationID][]func(error){},
@@ -125,33 +125,32 @@ func (r *Repairer) Close() { r.snapshots.closeAll() }
 
 // HandleMapChange starts the repair of each group in which the node has a new membership.
 func (r *Repairer) HandleMapChange() {
-	for _, group := range r.Catalog.GetGroups() {
+	groups := r.Catalog.GetGroups()
+	r.forgetOtherGroups(groups)
+	for _, group := range groups {
 		if r.isStarted(group) {
 			continue
 		}
+		membership, _ := GetMembership(group, r.Node)
 		r.inventory.getGroup(group.ID).visitEntries(r.resumeWork)
-		joinEpoch := r.getJoinEpoch(group)
 		// A member of the first epoch votes on every allocation from the start.
-		if joinEpoch > 1 {
+		if membership.JoinEpoch != 1 {
 			r.comparisons.add(group.ID, 0)
 			r.listings.add(group.ID, 0)
 		}
 		r.mutex.Lock()
-		r.joinEpochs[group.ID] = joinEpoch
+		r.memberships[group.ID] = membership
 		r.mutex.Unlock()
 	}
 }
 
-func (r *Repairer) getJoinEpoch(group *cluster.Group) cluster.Epoch {
-	slot, _ := group.FindSlot(r.Node)
-	return group.Members[slot].JoinEpoch
-}
-
 // isStarted reports whether HandleMapChange has scheduled the work for the node's membership in group.
 func (r *Repairer) isStarted(group *cluster.Group) bool {
+	membership, _ := GetMembership(group, r.Node)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.joinEpochs[group.ID] >= r.getJoinEpoch(group)
+	started, isKnown := r.memberships[group.ID]
+	return isKnown && started == membership
 }
 
 func (r *Repairer) resumeWork(entry *inventoryEntry) {

@@ -33,14 +33,17 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 // Options selects the size of a cluster. A zero field selects the default of `ostraka dev up`.
 type Options struct {
 	Nodes, Gateways, Controllers int
+	// Environment has NAME=VALUE entries for every process, such as OSTRAKA_REPLACE_AFTER=2s.
+	Environment []string
 }
 
 // Cluster is a running cluster.
 type Cluster struct {
 	// Directory is the --dir of `ostraka dev`.
-	Directory  string
-	t          testing.TB
-	configPath string
+	Directory   string
+	t           testing.TB
+	configPath  string
+	environment []string
 }
 
 // Start returns a cluster that accepts writes.
@@ -52,7 +55,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	settings.ControllerCount = cmp.Or(options.Controllers, settings.ControllerCount)
 	settings.PortBase = ReservePorts(t, settings.CountPorts())
 
-	c := &Cluster{Directory: MakeDirectory(t), t: t}
+	c := &Cluster{Directory: MakeDirectory(t), t: t, environment: options.Environment}
 	t.Cleanup(c.destroy)
 	c.MustRun("dev", "up", "--detach", "--dir", c.Directory, fmt.Sprint("--port-base=", settings.PortBase),
 		fmt.Sprint("--nodes=", settings.NodeCount), fmt.Sprint("--gateways=", settings.GatewayCount), fmt.Sprint("--controllers=", settings.ControllerCount))
@@ -62,7 +65,7 @@ func Start(t testing.TB, options Options) *Cluster {
 
 // ForSubtest returns the same cluster, reporting failures to t.
 func (c *Cluster) ForSubtest(t testing.TB) *Cluster {
-	return &Cluster{Directory: c.Directory, t: t, configPath: c.configPath}
+	return &Cluster{Directory: c.Directory, t: t, configPath: c.configPath, environment: c.environment}
 }
 
 // ReadManifest returns the cluster.json of directory.

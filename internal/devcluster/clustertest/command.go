@@ -47,7 +47,7 @@ func RunCommand(t testing.TB, command *exec.Cmd) Result {
 func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	c.t.Helper()
 	command := NewCommand(c.t, arguments...)
-	command.Env = append(command.Env, "OSTRAKA_CONFIG="+c.configPath)
+	command.Env = append(append(command.Env, c.environment...), "OSTRAKA_CONFIG="+c.configPath)
 	return command
 }
 

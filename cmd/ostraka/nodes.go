@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/cluster"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func newNodesCommand() *cobra.Command {
+	return newParentCommand("nodes", "List, drain and remove storage nodes",
+		&cobra.Command{Use: "list", Short: "List the nodes and their shares of the data", Args: cobra.NoArgs, RunE: listNodes},
+		newNodesDrainCommand(), newNodesRemoveCommand())
+}
+
+func listNodes(command *cobra.Command, _ []string) error {
+	return useClient(command, func(connection *client.Client) error {
+		nodes, err := connection.ListNodes(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, nodes, func(output io.Writer) {
+			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER")
+			for _, node := range nodes {
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n", escapeText(node.Name), formatNodeState(&node), escapeText(node.Address),
+					escapeText(node.FailureDomain), humanize.IBytes(uint64(node.CapacityBytes)), node.Allocations, node.Groups, node.IncomingGroups, node.FormerGroups)
+			}
+		})
+	})
+}
+
+func formatNodeState(node *client.Node) string {
+	liveness := "down"
+	if node.Up {
+		liveness = "up"
+	}
+	switch {
+	case node.State == cluster.NodeActive:
+		return liveness
+	case node.State == cluster.NodeDraining && node.IsEmpty():
+		return liveness + ",drained"
+	default:
+		return liveness + "," + string(node.State)
+	}
+}
+
+func newNodesDrainCommand() *cobra.Command {
+	var mustWait, isCanceled bool
+	command := &cobra.Command{
+		Use:   "drain NAME...",
+		Short: "Copy the data of nodes to the others, with full redundancy throughout",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				update := connection.DrainNode
+				if isCanceled {
+					update = connection.CancelDrain
+				}
+				for _, name := range names {
+					if err := update(command.Context(), name); err != nil {
+						return err
+					}
+				}
+				if !mustWait {
+					return nil
+				}
+				return waitForNodes(command.Context(), connection, names, (*client.Node).IsEmpty)
+			})
+		},
+	}
+	command.Flags().BoolVar(&mustWait, "wait", false, "return once no group needs the nodes")
+	command.Flags().BoolVar(&isCanceled, "cancel", false, "end the drain; the nodes take their share again")
+	command.MarkFlagsMutuallyExclusive("wait", "cancel")
+	return command
+}
+
+// waitForNodes polls until isDone holds for each named node that is not removed. It outlasts an outage of the controllers.
+func waitForNodes(ctx context.Context, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
+	isPending := func(node client.Node) bool {
+		return slices.Contains(names, node.Name) && node.State != cluster.NodeRemoved && !isDone(&node)
+	}
+	for {
+		nodes, err := connection.ListNodes(ctx)
+		if err == nil && !slices.ContainsFunc(nodes, isPending) || err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(drainPollInterval):
+		}
+	}
+}
+
+func newNodesRemoveCommand() *cobra.Command {
+	var isForced bool
+	command := &cobra.Command{
+		Use:   "remove NAME...",
+		Short: "Permanently remove nodes, and revoke their certificates",
+		Long: "Permanently remove nodes, and revoke their certificates. A running node is drained first, and the command waits for that.\n" +
+			"The data of a node that is down is rebuilt from the other nodes.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				if !isForced {
+					if err := drainRunningNodes(command, connection, names); err != nil {
+						return err
+					}
+				}
+				for _, name := range names {
+					if err := connection.RemoveNode(command.Context(), name, isForced); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		},
+	}
+	command.Flags().BoolVar(&isForced, "force", false, "remove at once, even if a node has the last copy of some data")
+	return command
+}
+
+func drainRunningNodes(command *cobra.Command, connection *client.Client, names []string) error {
+	ctx := command.Context()
+	status, err := connection.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := connection.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	var running []string
+	for _, node := range nodes {
+		if slices.Contains(names, node.Name) && node.Up && !slices.Contains(status.DownNodes, node.Name) && !node.IsEmpty() {
+			if err := connection.DrainNode(ctx, node.Name); err != nil {
+				return err
+			}
+			command.PrintErrf("draining %s, which has %d allocations\n", escapeText(node.Name), node.Allocations)
+			running = append(running, node.Name)
+		}
+	}
+	return waitForNodes(ctx, connection, running, func(node *client.Node) bool { return node.IsEmpty() || !node.Up })
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// NodeInfo is a node with its share of the data.
+type NodeInfo struct {
+	cluster.Node
+	// Groups counts the groups of which the node is a member, and Allocations their allocations.
+	Groups      int `json:"groups"`
+	Allocations int `json:"allocations"`
+	// IncomingGroups counts the groups that it is copying.
+	IncomingGroups int `json:"incoming_groups"`
+	// FormerGroups counts the groups that it has left, and whose fragments it must still keep.
+	FormerGroups int `json:"former_groups"`
+}
+
+// IsEmpty reports whether no group needs the node.
+func (n *NodeInfo) IsEmpty() bool { return n.Groups+n.IncomingGroups+n.FormerGroups == 0 }
+
+// DrainRequest starts or cancels the drain of a node.
+type DrainRequest struct {
+	Name   string `json:"name"`
+	Cancel bool   `json:"cancel,omitempty"`
+}
+
+// RemovalRequest permanently revokes a node.
+type RemovalRequest struct {
+	Name string `json:"name"`
+	// Force accepts that data may be lost.
+	Force bool `json:"force,omitempty"`
+}
+
+// ListNodes returns the nodes in order of ID, and a removed one only until it is
+// replaced in every group. This and the next two methods need an admin key.
+func (c *Client) ListNodes(ctx context.Context) ([]NodeInfo, error) {
+	nodes, err := call(ctx, c.transport, ListNodesEndpoint, &Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return *nodes, nil
+}
+
+// DrainNode returns once the request is stored. The copies follow in the background.
+func (c *Client) DrainNode(ctx context.Context, request DrainRequest) error {
+	_, err := call(ctx, c.transport, DrainNodeEndpoint, &request)
+	return err
+}
+
+// RemoveNode returns once the node is revoked. Other nodes rebuild any slots that it still had.
+func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
+	_, err := call(ctx, c.transport, RemoveNodeEndpoint, &request)
+	return err
+}
+
+// IsRemoved reports whether peer is a node that the cached map shows as removed.
+func (c *Client) IsRemoved(peer security.Peer) bool {
+	return peer.Role == security.RoleNode && c.GetMap().IsRemoved(cluster.NodeID(peer.ID))
+}

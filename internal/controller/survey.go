@@ -1,0 +1,229 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// topology is a copy of the nodes and groups of a state.
+type topology struct {
+	nodes            map[cluster.NodeID]*cluster.Node
+	groups           map[cluster.GroupID]*cluster.Group
+	allocationCounts map[cluster.GroupID]int
+}
+
+func (s *state) copyTopology() *topology {
+	result := &topology{nodes: maps.Clone(s.nodes), groups: maps.Clone(s.groups), allocationCounts: make(map[cluster.GroupID]int, len(s.groups))}
+	for id := range s.groups {
+		result.allocationCounts[id] = s.countAllocations(id)
+	}
+	return result
+}
+
+// survey is evidence about some groups that nodes gathered after it began.
+type survey struct {
+	// first has each node's first report.
+	first  *round
+	groups map[cluster.GroupID]*groupEvidence
+}
+
+// groupEvidence has nil for a node without a report on the group.
+type groupEvidence struct {
+	group    *cluster.Group
+	members  [cluster.MemberCount]*control.GroupReport
+	incoming *control.GroupReport
+	// up has the members that answered, with or without a report on the group.
+	up cluster.SlotSet
+}
+
+// surveyGroups asks the nodes in requests, which it completes, about groups. journal/status.md explains the two rounds.
+func (c *controller) surveyGroups(ctx context.Context, view *topology, groups []*cluster.Group, requests map[cluster.NodeID]*control.ReportRequest) (*survey, error) {
+	leaderChanged := c.member.etcd.Server.LeaderChangedNotify()
+	maps.DeleteFunc(requests, func(id cluster.NodeID, _ *control.ReportRequest) bool { return !view.nodes[id].Up })
+	result := &survey{first: c.reports.collectReports(ctx, requests), groups: map[cluster.GroupID]*groupEvidence{}}
+	verifications := map[cluster.NodeID]*control.ReportRequest{}
+	for _, group := range groups {
+		evidence := &groupEvidence{group: group, incoming: result.first.findReport(group.Incoming.Node, group.ID)}
+		for slot, member := range group.Members {
+			evidence.members[slot] = result.first.findReport(member.Node, group.ID)
+			if result.first.reports[member.Node].NodeReport != nil {
+				evidence.up.Add(cluster.Slot(slot))
+			}
+		}
+		result.groups[group.ID] = evidence
+		evidence.requestVerification(verifications, result.first.number)
+	}
+	second := c.reports.collectReports(ctx, verifications)
+	for id, request := range verifications {
+		for groupID := range request.Targets {
+			evidence := result.groups[groupID]
+			slot, _ := evidence.group.FindSlot(id)
+			evidence.members[slot] = second.findReport(id, groupID)
+		}
+	}
+	select {
+	case <-leaderChanged:
+		return nil, control.NewError(control.ErrUnavailable, "leader changed while nodes reported")
+	default:
+		return result, nil
+	}
+}
+
+// surveySubset asks only the nodes of groups, and only about those.
+func (c *controller) surveySubset(ctx context.Context, view *topology, groups []*cluster.Group) (*survey, error) {
+	requests := map[cluster.NodeID]*control.ReportRequest{}
+	for _, group := range groups {
+		for _, id := range group.GetNodes() {
+			if _, hasReplicas := group.FindReplicaSlot(id); hasReplicas {
+				if requests[id] == nil {
+					requests[id] = &control.ReportRequest{}
+				}
+				requests[id].Groups = append(requests[id].Groups, group.ID)
+			}
+		}
+	}
+	return c.surveyGroups(ctx, view, groups, requests)
+}
+
+func (r *round) findReport(node cluster.NodeID, id cluster.GroupID) *control.GroupReport {
+	if report := r.reports[node].NodeReport; report != nil {
+		if index := slices.IndexFunc(report.Groups, func(group control.GroupReport) bool { return group.Group == id }); index >= 0 {
+			return &report.Groups[index]
+		}
+	}
+	return nil
+}
+
+// requestVerification adds the group to the second round, unless its members were idle or equal.
+func (e *groupEvidence) requestVerification(requests map[cluster.NodeID]*control.ReportRequest, baselineRound uint64) {
+	targets := e.mergeActiveVersions()
+	if len(targets) == 0 || e.isUniform() {
+		for _, report := range e.members {
+			if report != nil {
+				report.Active = nil
+			}
+		}
+		return
+	}
+	for slot, member := range e.group.Members {
+		if e.members[slot] == nil {
+			continue
+		}
+		if requests[member.Node] == nil {
+			requests[member.Node] = &control.ReportRequest{BaselineRound: baselineRound, Targets: map[cluster.GroupID]control.Versions{}}
+		}
+		requests[member.Node].Targets[e.group.ID] = targets
+	}
+}
+
+func (e *groupEvidence) mergeActiveVersions() control.Versions {
+	highest := control.Versions{}
+	for _, report := range e.members {
+		if report != nil {
+			for serial, version := range report.Active {
+				highest[serial] = max(highest[serial], version)
+			}
+		}
+	}
+	return highest
+}
+
+// isUniform reports whether the members that reported have one digest and no pending work.
+func (e *groupEvidence) isUniform() bool {
+	var first *control.GroupReport
+	for _, report := range e.members {
+		if first == nil {
+			first = report
+		}
+		if report != nil && (hasPendingWork(report) || !haveEqualHistories(report, first)) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasPendingWork(report *control.GroupReport) bool {
+	return report.Lagging+report.Tentative+report.MissingFragments > 0
+}
+
+func haveEqualHistories(a, b *control.GroupReport) bool {
+	return a.Digest == b.Digest && a.Allocations == b.Allocations
+}
+
+// groupSummary never overstates: a member without evidence is in none of the sets.
+type groupSummary struct {
+	// voting has the members that answered and vote on every allocation.
+	voting cluster.SlotSet
+	// complete has those that also hold every acknowledged write, with every fragment.
+	complete                                           cluster.SlotSet
+	laggingCount, tentativeCount, missingFragmentCount int
+	isUnverified                                       bool
+}
+
+func (e *groupEvidence) summarize() (summary groupSummary) {
+	required := e.mergeActiveVersions()
+	var settled cluster.SlotSet
+	var first *control.GroupReport
+	for slot := range e.up.All() {
+		report := e.members[slot]
+		isVerified := report != nil && !report.Unverified && report.Epoch == e.group.Epoch
+		summary.isUnverified = summary.isUnverified || !isVerified
+		if !e.group.Joining.Has(slot) || isVerified && report.Joining == 0 {
+			summary.voting.Add(slot)
+		}
+		if report == nil {
+			continue
+		}
+		if first == nil {
+			first = report
+		}
+		if !haveEqualHistories(report, first) {
+			summary.laggingCount = max(summary.laggingCount, 1, report.Allocations-first.Allocations, first.Allocations-report.Allocations)
+		}
+		unreachedCount := countUnreached(report, required)
+		summary.laggingCount = max(summary.laggingCount, report.Lagging, unreachedCount-report.Tentative)
+		summary.tentativeCount = max(summary.tentativeCount, report.Tentative)
+		summary.missingFragmentCount += report.MissingFragments
+		if isVerified && !hasPendingWork(report) && unreachedCount == 0 {
+			settled.Add(slot)
+		}
+	}
+	summary.complete = e.findCurrentMembers(settled)
+	return summary
+}
+
+func countUnreached(report *control.GroupReport, required control.Versions) (count int) {
+	for serial, version := range required {
+		if report.Reached[serial] < version {
+			count++
+		}
+	}
+	return count
+}
+
+// findCurrentMembers returns the subset of settled that shares a history, if it has at least
+// DataCount members. One of them has stored each acknowledged write, so all of them have.
+func (e *groupEvidence) findCurrentMembers(settled cluster.SlotSet) cluster.SlotSet {
+	for reference := range settled.All() {
+		var equal cluster.SlotSet
+		for slot := range settled.All() {
+			if haveEqualHistories(e.members[slot], e.members[reference]) {
+				equal.Add(slot)
+			}
+		}
+		if equal.Count() >= cluster.DataCount {
+			return equal
+		}
+	}
+	return 0
+}
+
+// isCopyFinished reports whether the incoming node has everything that it found in its comparison with the members.
+func (e *groupEvidence) isCopyFinished() bool {
+	report := e.incoming
+	return report != nil && report.Epoch == e.group.Epoch && !report.Unverified && report.Lagging+report.MissingFragments == 0
+}

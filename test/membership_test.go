@@ -1,0 +1,223 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+// replaceAfter also bounds the time before a new node takes its share.
+const replaceAfter = 2 * time.Second
+
+func startMembershipCluster(t *testing.T, nodeCount int, timeout time.Duration) *clustertest.Cluster {
+	return clustertest.Start(t, clustertest.Options{Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()}})
+}
+
+// allocationContents maps the names of allocations to their files.
+type allocationContents map[string]map[string][]byte
+
+// fillAllocations gives each allocation an inline file, and the first one a staged file too.
+func fillAllocations(t *testing.T, c *clustertest.Cluster, count int) allocationContents {
+	connection, contents := c.NewClient(), allocationContents{}
+	for index := range count {
+		name := fmt.Sprint("project-", index)
+		_, err := connection.CreateAllocation(t.Context(), name)
+		require.NoError(t, err)
+		contents[name] = map[string][]byte{"inline": makeContent(name, inlineSize)}
+		if index == 0 {
+			contents[name]["staged"] = makeContent("staged", stagedSize)
+		}
+		for path, content := range contents[name] {
+			putFile(t, connection.Allocation(name), path, content)
+		}
+	}
+	c.WaitHealthy()
+	return contents
+}
+
+func (contents allocationContents) requireReadable(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	for name, files := range contents {
+		requireFiles(t, c, name, files)
+	}
+}
+
+func listNodesByName(c *clustertest.Cluster) map[string]client.Node {
+	var nodes []client.Node
+	c.MustRunJSON(&nodes, "nodes", "list")
+	byName := map[string]client.Node{}
+	for _, node := range nodes {
+		byName[node.Name] = node
+	}
+	return byName
+}
+
+func getClusterStatus(c *clustertest.Cluster) (status client.Status) {
+	c.MustRunJSON(&status, "status")
+	return status
+}
+
+func waitUntilTrue(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); !condition(); time.Sleep(2 * pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+func countLogMatches(t *testing.T, c *clustertest.Cluster, name, text string) int {
+	log, err := os.ReadFile(c.GetProcess(name).LogFile)
+	require.NoError(t, err)
+	return strings.Count(string(log), text)
+}
+
+// startContinuousWrites overwrites one path of each allocation until stop, which adds the last contents to contents.
+func startContinuousWrites(t *testing.T, c *clustertest.Cluster, contents allocationContents, names ...string) (stop func()) {
+	var isStopped atomic.Bool
+	var writers sync.WaitGroup
+	connection := c.NewClient()
+	for _, name := range names {
+		files := contents[name]
+		writers.Go(func() {
+			for index := 0; !isStopped.Load(); index++ {
+				files["busy"] = makeContent(fmt.Sprint(name, index), 100)
+				if _, err := connection.Allocation(name).PutBytes(t.Context(), "busy", files["busy"], client.PutOptions{}); !assert.NoError(t, err) {
+					return
+				}
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+	}
+	stop = func() {
+		isStopped.Store(true)
+		writers.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestNewNodeTakesItsShareAndDrainReturnsIt(t *testing.T) {
+	t.Parallel()
+	const allocationCount, newNode = 24, "node-10"
+	c := startMembershipCluster(t, 10, replaceAfter)
+	contents := fillAllocations(t, c, allocationCount)
+	refusal := c.Run("nodes", "drain", "node-0")
+	require.NotZero(t, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "add a node first")
+	requireExitCode(t, exitNotFound, c.Run("nodes", "drain", "absent"))
+
+	stopWrites := startContinuousWrites(t, c, contents, "project-0", "project-1")
+	c.MustRun("dev", "up", "--detach", "--dir", c.Directory, "--nodes=11")
+	waitUntilTrue(t, "the new node has 90% of its share", func() bool {
+		return listNodesByName(c)[newNode].Allocations >= 20 && getClusterStatus(c).MovingGroups == 0
+	})
+	nodes := listNodesByName(c)
+	require.Equal(t, nodes[newNode].Groups, countLogMatches(t, c, "controller-0", "moved a slot"), "only the new node takes slots")
+	for _, node := range nodes {
+		require.InDelta(t, allocationCount*10/11, node.Allocations, 2, node.Name)
+	}
+
+	// The command drains a running node first.
+	c.MustRun("nodes", "remove", "node-3")
+	require.NotContains(t, listNodesByName(c), "node-3")
+	require.NoError(t, c.GetProcess("node-3").WaitForExit(t.Context()))
+	require.Positive(t, countLogMatches(t, c, "node-3", "erased the replicas"))
+	require.Zero(t, countLogMatches(t, c, "controller-0", "replaced a failed member"))
+	stopWrites()
+	c.WaitHealthy()
+	require.Equal(t, 4, getClusterStatus(c).TolerableLosses)
+
+	// Each read now needs the fragment that the new node copied.
+	c.Kill("node-0", "node-1", "node-2", "node-4")
+	contents.requireReadable(t, c)
+}
+
+func TestAllocationSurvivesTwoPermanentLossesOfFourNodes(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 14, replaceAfter)
+	contents := fillAllocations(t, c, 1)
+	allocation := c.NewClient().Allocation("project-0")
+	members := getMembers(t, allocation)
+
+	c.Wipe(members[:4]...)
+	contents.requireReadable(t, c)
+	waitUntilTrue(t, "the lost nodes are replaced", func() bool {
+		nodes := listNodesByName(c)
+		return !slices.ContainsFunc(members[:4], func(name string) bool { node := nodes[name]; return !node.IsEmpty() })
+	})
+	waitUntilConverged(t, c.NewClient().Allocation("project-0"), 1)
+	contents["project-0"]["new"] = makeContent("new", inlineSize)
+	putFile(t, allocation, "new", contents["project-0"]["new"])
+	c.MustRun(append([]string{"nodes", "remove"}, members[:4]...)...)
+	c.WaitHealthy()
+
+	c.Wipe(members[4:8]...)
+	contents.requireReadable(t, c)
+}
+
+func TestFlapAndMassOutageMoveNothing(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 15, time.Hour)
+	contents := fillAllocations(t, c, 1)
+	members := getMembers(t, c.NewClient().Allocation("project-0"))
+	c.Kill(members[0])
+	waitUntilTrue(t, "the node is marked down", func() bool { return !listNodesByName(c)[members[0]].Up })
+	c.Start(members[0])
+	c.WaitHealthy()
+	require.Equal(t, members, getMembers(t, c.NewClient().Allocation("project-0")))
+
+	c.Kill(members[:5]...)
+	waitUntilTrue(t, "status names the mass outage", func() bool { return strings.Contains(c.MustRun("status"), "mass outage") })
+	c.Kill("controller-0")
+	start := c.NewCommand("dev", "start", "--dir", c.Directory, "controller-0")
+	start.Env = append(start.Env, "OSTRAKA_REPLACE_AFTER=500ms")
+	requireExitCode(t, 0, clustertest.RunCommand(t, start))
+	waitUntilTrue(t, "the controller answers", func() bool { return c.Run("nodes", "list").ExitCode == 0 })
+
+	// With 5 members up, no removal is safe, and no slot may change.
+	refusal := c.Run("nodes", "remove", members[0])
+	require.NotZero(t, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "--force")
+	time.Sleep(replaceAfter)
+	require.Zero(t, countLogMatches(t, c, "controller-0", "slot="))
+	c.Start(members[:5]...)
+	contents.requireReadable(t, c)
+}
+
+func TestStatusIsHealthyUnderWritesAndNamesFaults(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 10, time.Hour)
+	contents := fillAllocations(t, c, 8)
+	var names []string
+	for name := range contents {
+		names = append(names, name)
+	}
+	startContinuousWrites(t, c, contents, names...)
+	for range 3 {
+		var status client.Status
+		c.MustRunJSON(&status, "status", "--wait-healthy", "--timeout", clustertest.ConvergenceTimeout.String())
+		require.Equal(t, []int{4, 3, 8}, []int{status.TolerableLosses, status.TolerableWriteLosses, status.WorstDomain.UnreadableAllocations})
+	}
+
+	c.Pause("node-1")
+	c.Kill("node-2")
+	waitUntilTrue(t, "status names both nodes", func() bool {
+		status := getClusterStatus(c)
+		require.NotEqual(t, client.HealthHealthy, status.Health)
+		require.LessOrEqual(t, status.TolerableLosses, 2)
+		return slices.Equal(status.DownNodes, []string{"node-1", "node-2"}) && status.TolerableLosses == 2 && status.TolerableWriteLosses == 1
+	})
+	c.Resume("node-1")
+	c.Start("node-2")
+	c.WaitHealthy()
+}
