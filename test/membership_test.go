@@ -202,7 +202,7 @@ func TestStatusIsHealthyUnderWritesAndNamesFaults(t *testing.T) {
 	for name := range contents {
 		names = append(names, name)
 	}
-	startContinuousWrites(t, c, contents, names...)
+	defer startContinuousWrites(t, c, contents, names...)()
 	for range 3 {
 		var status client.Status
 		c.MustRunJSON(&status, "status", "--wait-healthy", "--timeout", clustertest.ConvergenceTimeout.String())
