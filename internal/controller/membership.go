@@ -105,13 +105,14 @@ func (s *membershipStep) replaceMembers(group *cluster.Group, failed, voting clu
 		return
 	}
 	for slot := range failed.All() {
-		holder, isFound := group.Incoming, true
+		holder := group.Incoming
 		if holder.Node != 0 && holder.Slot == slot {
 			group.Incoming = cluster.SlotHolder{}
-		} else if holder.Node, isFound = s.getPlanner().PlanReplacement(group.ID, slot); !isFound {
+		} else if target, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
+			holder = cluster.SlotHolder{Node: target, Slot: slot}
+		} else {
 			continue
 		}
-		holder.Slot = slot
 		admitMember(group, holder)
 		s.addEvent("replaced a failed member", group, holder)
 	}
