@@ -96,10 +96,11 @@ func (c *cluster) makeServerArguments(server *process, controllers string) []str
 		peers := joinTexts(c.controllers, func(p *process) string { return p.name + "=" + p.addresses[1] })
 		return append(arguments, "--peers", peers, "--secrets-file", filepath.Join(credentials, "controller-secrets.toml"))
 	}
+	tokenFileName := "join-token"
 	if server.role == roleGateway {
-		arguments = append(arguments, "--forward-listen", server.addresses[1])
+		arguments, tokenFileName = append(arguments, "--forward-listen", server.addresses[1]), "gateway-join-token"
 	}
-	return append(arguments, "--controllers", controllers, "--join-token-file", filepath.Join(credentials, "join-token"))
+	return append(arguments, "--controllers", controllers, "--join-token-file", filepath.Join(credentials, tokenFileName))
 }
 
 func getEndpoint(gateway *process) string { return "http://" + gateway.addresses[0] }
