@@ -44,7 +44,7 @@ func (a *Allocation) startBaseTracker(ctx context.Context, path string) *baseTra
 func (t *baseTracker) readBase() {
 	defer close(t.isRead)
 	// A read of one path does not wait for the undecided writes to others.
-	query := history.Query{Kind: history.QueryFile, Path: t.path}
+	query := history.Query{Kind: history.QueryFile, Path: t.path, HasRange: true}
 	if t.path == "" {
 		query.Kind = history.QueryState
 	}

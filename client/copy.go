@@ -37,7 +37,7 @@ func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation,
 	if a.isSameAllocation(sourceAllocation) {
 		return a.Copy(ctx, source, target, options)
 	}
-	file, err := sourceAllocation.openIf(ctx, source, options.Source)
+	file, err := sourceAllocation.openIf(ctx, source, 0, MaxFileSize, options.Source)
 	if err != nil {
 		return CopyResult{}, err
 	}
@@ -75,9 +75,9 @@ func (a *Allocation) isSameAllocation(other *Allocation) bool {
 	return a.client == other.client && a.name == other.name
 }
 
-// openIf is Open that returns ErrConditionFailed unless the opened version satisfies condition.
-func (a *Allocation) openIf(ctx context.Context, path string, condition Condition) (*File, error) {
-	file, err := a.Open(ctx, path)
+// openIf is OpenRange that returns ErrConditionFailed unless the opened version satisfies condition.
+func (a *Allocation) openIf(ctx context.Context, path string, offset, length int64, condition Condition) (*File, error) {
+	file, err := a.OpenRange(ctx, path, offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -105,21 +105,4 @@ func (a *Allocation) putCopy(ctx context.Context, file *File, target string, opt
 	result, err := a.commitMutation(ctx, &m)
 	result.ETag, result.Size = prepared.content.ETag, prepared.content.Size
 	return result, err
-}
-
-// OpenSection returns a File of the same version that has only length bytes from offset, or fewer if the file ends first.
-// Unlike with io.SectionReader, sequential reads fetch ahead, and nothing beyond the section. Its FileInfo differs only in Size.
-func (f *File) OpenSection(offset, length int64) (*File, error) {
-	length, err := f.clipRange(offset, length)
-	if err != nil {
-		return nil, err
-	}
-	section := &File{ctx: f.ctx, allocation: f.allocation, snapshot: f.snapshot, info: f.info}
-	stored := *f.snapshot.answer.File
-	stored.Size, stored.Extents = length, history.SliceExtents(stored.Extents, offset, length)
-	section.info.Size, section.snapshot.answer = length, &history.Answer{File: &stored}
-	if data := f.snapshot.data; data != nil {
-		section.snapshot.data = data[min(offset, f.info.Size):][:length]
-	}
-	return section, nil
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -93,8 +94,28 @@ func testMultipart(t *testing.T, f *fixture) {
 	f.requireAbsent("file")
 	result, err := upload.Complete(ctx, parts[:4], client.CompleteOptions{Attributes: map[string]string{"shape": "round"}})
 	require.NoError(t, err)
-	info := f.requireFile("file", slices.Concat(content, content[7:][:partSize], content[7:][:partSize], content[partSize:]))
+	expected := slices.Concat(content, content[7:][:partSize], content[7:][:partSize], content[partSize:])
+	info := f.requireFile("file", expected)
+	// The last part is exactly one inline blob, which must not be taken for the whole file.
+	for _, offset := range []int{0, partSize + 50, len(expected) - 100, len(expected) - 1, len(expected)} {
+		f.requireOpenedRange("file", expected, offset)
+	}
+	f.putFile("inline", content[:500])
+	f.requireOpenedRange("inline", content[:500], 200)
 	require.Equal(t, client.WriteResult{Version: info.Version, Size: info.Size, ETag: info.ETag}, result)
 	require.Equal(t, map[string]string{"color": "red", "shape": "round"}, info.Attributes)
 	require.ErrorIs(t, upload.Abort(ctx), client.ErrUploadNotFound)
+}
+
+func (f *fixture) requireOpenedRange(path string, content []byte, offset int) {
+	const length = 100
+	file, err := f.OpenRange(f.t.Context(), path, int64(offset), length)
+	require.NoError(f.t, err)
+	defer file.Close()
+	require.EqualValues(f.t, len(content), file.GetInfo().Size)
+	actual, err := io.ReadAll(file)
+	require.NoError(f.t, err)
+	require.Equal(f.t, content[offset:min(offset+length, len(content))], actual)
+	_, err = file.ReadAt(make([]byte, 1), int64(offset-1))
+	require.ErrorIs(f.t, err, client.ErrInvalid)
 }

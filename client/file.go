@@ -18,6 +18,8 @@ type File struct {
 	snapshot   snapshot
 	info       FileInfo
 	isClosed   atomic.Bool
+	// start and end bound the readable bytes. The snapshot's extents begin at start, but its data at 0.
+	start, end int64
 
 	position int64
 	// download is nil, or continues after unread, which starts at position.
@@ -30,19 +32,19 @@ func (f *File) GetInfo() FileInfo { return f.info }
 
 func (f *File) wrapError(err error) error { return f.allocation.wrapError("read", f.info.Path, err) }
 
-// clipRange returns the part of length that lies within the file.
+// clipRange returns the part of length that is readable.
 func (f *File) clipRange(offset, length int64) (int64, error) {
 	if f.isClosed.Load() {
 		return 0, f.wrapError(fs.ErrClosed)
 	}
-	if offset < 0 || length < 0 {
-		return 0, f.wrapError(makeInvalidError("range has offset %d and length %d", offset, length))
+	if offset < f.start || length < 0 {
+		return 0, f.wrapError(makeInvalidError("range has offset %d and length %d; the lowest offset is %d", offset, length, f.start))
 	}
-	return max(min(length, f.info.Size-offset), 0), nil
+	return max(min(length, f.end-offset), 0), nil
 }
 
 func (f *File) startDownload(offset, length int64, mayStopEarly bool) *transfer.Download {
-	extents := history.SliceExtents(f.snapshot.answer.File.Extents, offset, length)
+	extents := history.SliceExtents(f.snapshot.answer.File.Extents, offset-f.start, length)
 	return transfer.NewDownload(f.ctx, f.allocation.client.env, f.snapshot.allocation, extents, mayStopEarly)
 }
 
@@ -62,7 +64,7 @@ func (f *File) Read(buffer []byte) (int, error) {
 	case remaining == 0:
 		return 0, io.EOF
 	case f.snapshot.data != nil:
-		f.unread = f.snapshot.data[f.position:]
+		f.unread = f.snapshot.data[f.position:f.end]
 	case len(f.unread) == 0:
 		if f.download == nil {
 			f.download = f.startDownload(f.position, remaining, true)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"io"
@@ -163,23 +164,16 @@ func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *All
 }
 
 func (u *Upload) streamPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
-	file, err := sourceAllocation.openIf(ctx, source, options.Source)
+	file, err := sourceAllocation.openIf(ctx, source, options.Offset, cmp.Or(options.Length, MaxFileSize), options.Source)
 	if err != nil {
 		return PartInfo{}, err
 	}
-	length := file.info.Size - options.Offset
+	defer io.Closer(file).Close()
+	length := file.end - file.start
 	if length < options.Length {
 		return PartInfo{}, ErrInvalidRange
 	}
-	if options.Length != 0 {
-		length = options.Length
-	}
-	section, err := file.OpenSection(options.Offset, length)
-	if err != nil {
-		return PartInfo{}, err
-	}
-	defer io.Closer(section).Close()
-	return u.putPart(ctx, number, section, &PutOptions{Size: length, ComputeMD5: true})
+	return u.putPart(ctx, number, file, &PutOptions{Size: length, ComputeMD5: true})
 }
 
 // CompleteOptions are the optional parameters of Complete.

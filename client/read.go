@@ -45,7 +45,7 @@ func decodeAttributes(encoded []history.Attribute) map[string]string {
 
 // Stat describes the current version of a file, or returns ErrNotFound.
 func (a *Allocation) Stat(ctx context.Context, path string) (FileInfo, error) {
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path})
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path, HasRange: true})
 	if err != nil {
 		return FileInfo{}, a.wrapError("stat", path, err)
 	}
@@ -55,14 +55,22 @@ func (a *Allocation) Stat(ctx context.Context, path string) (FileInfo, error) {
 // Open returns the current version of a file. Later writes do not change what it reads, as long as the
 // allocation retains that version. A small file arrives in the same round trip. ctx governs all reads of the File.
 func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
-	result, err := a.readSnapshot(ctx, AccessRead, protocol.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path}, WithData: true})
+	return a.OpenRange(ctx, path, 0, MaxFileSize)
+}
+
+// OpenRange is Open for a caller that reads only length bytes from offset. The File's position starts at offset,
+// it ends with the range, and reading below offset is ErrInvalid. Neither metadata nor data outside the range is fetched.
+func (a *Allocation) OpenRange(ctx context.Context, path string, offset, length int64) (*File, error) {
+	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length}
+	result, err := a.readSnapshot(ctx, AccessRead, protocol.ReadOptions{Query: query, WithData: true})
 	if err == nil {
 		err = convertStatus(result.answer.Status)
 	}
 	if err != nil {
 		return nil, a.wrapError("open", path, err)
 	}
-	return &File{ctx: ctx, allocation: a, snapshot: result, info: makeFileInfo(path, result.answer.File)}, nil
+	info := makeFileInfo(path, result.answer.File)
+	return &File{ctx: ctx, allocation: a, snapshot: result, info: info, start: offset, end: offset + min(length, info.Size-offset), position: offset}, nil
 }
 
 // Get returns the whole content of a file. Use Open for one that may not fit in memory.
@@ -72,7 +80,7 @@ func (a *Allocation) Get(ctx context.Context, path string) ([]byte, FileInfo, er
 
 // GetRange returns length bytes from offset, or fewer if the file ends first.
 func (a *Allocation) GetRange(ctx context.Context, path string, offset, length int64) ([]byte, FileInfo, error) {
-	file, err := a.Open(ctx, path)
+	file, err := a.OpenRange(ctx, path, offset, length)
 	if err != nil {
 		return nil, FileInfo{}, err
 	}

@@ -76,6 +76,9 @@ func (c *Codec) Fail(format string, arguments ...any) {
 	}
 }
 
+// SkipRemainder discards the input that is not decoded yet, for a value that needs only its start.
+func (c *Codec) SkipRemainder() { c.consumeBytes(uint64(len(c.buffer))) }
+
 func (c *Codec) consumeBytes(length uint64) []byte {
 	if length > uint64(len(c.buffer)) {
 		c.Fail("field of %d bytes exceeds the remaining %d", length, len(c.buffer))

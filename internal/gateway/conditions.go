@@ -104,6 +104,16 @@ func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 	return parseRange(text, info.Size)
 }
 
+// boundRange returns a range that contains what selectRange will select from any file.
+func boundRange(r *request) byteRange {
+	if text := r.getHeader("Range"); text != "" && !strings.HasPrefix(text, "bytes=-") && r.getHeader("If-Range") == "" {
+		if bounds, err := parseRange(text, client.MaxFileSize); err == nil {
+			return bounds
+		}
+	}
+	return byteRange{length: client.MaxFileSize}
+}
+
 func parseRange(text string, size int64) (byteRange, error) {
 	if strings.Contains(text, ",") {
 		return byteRange{}, newNotImplemented("a Range with several parts")

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"io"
 	"maps"
 	"net/http"
 	"time"
@@ -52,7 +51,7 @@ func (h *handler) copyObject(r *request) error {
 	if c.source.bucket == r.bucket && !c.options.ReplaceAttributes && c.checksumName == "" && !hasCopyCondition(r) {
 		c.result, err = r.allocation.Copy(r.Context(), c.source.key, r.key, c.options)
 	} else {
-		err = c.source.runOnVersion(r, func(file *client.File) error { return c.copyVersion(r, file) })
+		err = c.source.runOnVersion(r, 0, client.MaxFileSize, func(file *client.File) error { return c.copyVersion(r, file) })
 	}
 	if err != nil {
 		return err
@@ -123,7 +122,7 @@ func (h *handler) uploadPartCopy(r *request) (err error) {
 		return err
 	}
 	var part client.PartInfo
-	err = c.source.runOnVersion(r, func(file *client.File) (err error) {
+	err = c.source.runOnVersion(r, c.selected.offset, cmp.Or(c.selected.length, client.MaxFileSize), func(file *client.File) (err error) {
 		part, err = c.copyVersion(r, file)
 		return err
 	})
@@ -152,12 +151,7 @@ func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, 
 		options := client.CopyPartOptions{Source: client.Condition{IfVersion: info.Version}, Offset: offset, Length: length}
 		return c.upload.CopyPart(r.Context(), c.number, c.source.allocation, c.source.key, options)
 	}
-	section, err := file.OpenSection(offset, length)
-	if err != nil {
-		return client.PartInfo{}, err
-	}
-	defer io.Closer(section).Close()
 	options := client.PutOptions{Size: length, ComputeMD5: true}
-	body := attachChecksum(checksumName, section, &options)
+	body := attachChecksum(checksumName, file, &options)
 	return c.upload.PutPart(r.Context(), c.number, body, options)
 }

@@ -63,12 +63,12 @@ func hasCopyCondition(r *request) bool {
 		func(name string) bool { return r.getHeader(name) != "" })
 }
 
-// runOnVersion calls action with the source's current version, if that satisfies the request's conditions. A metadata-only
+// runOnVersion calls action with a range of the source's current version, if that satisfies the request's conditions. A metadata-only
 // copy commits on the condition that the source still has this version, and is repeated here if it has changed.
-func (s *copySource) runOnVersion(r *request, action func(*client.File) error) error {
+func (s *copySource) runOnVersion(r *request, offset, length int64, action func(*client.File) error) error {
 	var failedVersion uint64
 	for range maxCopyAttemptCount {
-		file, err := s.allocation.Open(r.Context(), s.key)
+		file, err := s.allocation.OpenRange(r.Context(), s.key, offset, length)
 		if err != nil {
 			return err
 		}

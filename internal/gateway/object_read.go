@@ -23,7 +23,8 @@ func (h *handler) headObject(r *request) error {
 }
 
 func (h *handler) getObject(r *request) error {
-	file, err := r.allocation.Open(r.Context(), r.key)
+	bounds := boundRange(r)
+	file, err := r.allocation.OpenRange(r.Context(), r.key, bounds.offset, bounds.length)
 	if err != nil {
 		return err
 	}

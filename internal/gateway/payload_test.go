@@ -115,6 +115,8 @@ func FuzzParseRange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string, size uint32) {
 		if selected, err := parseRange(text, int64(size)); err == nil {
 			require.True(t, selected.offset >= 0 && selected.length > 0 && selected.offset+selected.length <= int64(size))
+			bounds := boundRange(newPayloadRequest("", "", "Range", text))
+			require.True(t, bounds.offset <= selected.offset && selected.offset+selected.length <= bounds.offset+bounds.length)
 		}
 	})
 }

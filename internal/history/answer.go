@@ -56,8 +56,12 @@ func (q *queryContext) readFile() Status {
 	if status != StatusOK {
 		return status
 	}
-	state := pathState{path: q.query.Path, current: decodeFile(q.reader.Get(q.keys.makeFileKey(q.query.Path)))}
-	state.resolvePast(q.reader, q.keys, version)
+	decode := decodeFile
+	if q.query.HasRange {
+		decode = fileRange{offset: q.query.Offset, length: q.query.Length, keepsInlineBlob: true}.decodeFile
+	}
+	state := pathState{path: q.query.Path, current: decode(q.reader.Get(q.keys.makeFileKey(q.query.Path)))}
+	state.resolvePast(q.reader, q.keys, version, decode)
 	if q.answer.File = state.past; state.past == nil {
 		return StatusNotFound
 	}

@@ -123,7 +123,7 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	if condition.Kind == ConditionAllocationVersion {
 		return a.state.LastChangeVersion <= condition.Version && condition.Version < a.version, false
 	}
-	file := a.getFile(condition.Path)
+	file := decodeFileHeader(a.getValue(a.keys.makeFileKey(condition.Path)))
 	switch {
 	case file == nil:
 		return condition.Kind == ConditionAbsent, true

@@ -118,7 +118,7 @@ func (a *applier) applyRestore(change *Change) Status {
 		return status
 	}
 	state := pathState{path: change.Path, current: a.getFile(change.Path)}
-	size := state.resolvePast(a.effects.Writes, a.keys, change.Version)
+	size := state.resolvePast(a.effects.Writes, a.keys, change.Version, decodeFile)
 	a.work += keyWork + size
 	if state.current == nil && state.past == nil {
 		return StatusNotFound

@@ -70,7 +70,11 @@ func (a *applier) applyCopyPart(change *Change) Status {
 	if upload == nil {
 		return StatusNoSuchUpload
 	}
-	source := a.getFile(change.Source)
+	selected := fileRange{offset: change.Offset, length: change.Length}
+	if change.Length == ToEnd {
+		selected.length = MaxFileSize
+	}
+	source := selected.decodeFile(a.getValue(a.keys.makeFileKey(change.Source)))
 	if source == nil {
 		return StatusNotFound
 	}
@@ -81,7 +85,7 @@ func (a *applier) applyCopyPart(change *Change) Status {
 	if remainder < 0 || length > remainder {
 		return StatusInvalidRange
 	}
-	part := &File{Size: length, ETag: deriveRangeETag(source, change.Offset, length), Extents: SliceExtents(source.Extents, change.Offset, length)}
+	part := &File{Size: length, ETag: deriveRangeETag(source, change.Offset, length), Extents: source.Extents}
 	a.retainExtents(part.Extents)
 	a.result.ETag, a.result.Size = part.ETag, part.Size
 	return a.replacePart(change, upload, part)

@@ -22,13 +22,13 @@ func findSupersededValue(reader kv.Reader, keys keyBuilder, path string, version
 //
 // A file is visible from its own version until the one that superseded it.
 // So a create needs no record: the path was absent where no file is visible.
-func (s *pathState) resolvePast(reader kv.Reader, keys keyBuilder, version uint64) int {
+func (s *pathState) resolvePast(reader kv.Reader, keys keyBuilder, version uint64, decode fileDecoder) int {
 	if version == latestVersion || s.current != nil && s.current.Version <= version {
 		s.past = s.current
 		return 0
 	}
 	value := findSupersededValue(reader, keys, s.path, version)
-	if file := decodeFile(value); file != nil && file.Version <= version {
+	if file := decode(value); file != nil && file.Version <= version {
 		s.past = file
 	}
 	return len(value)
@@ -42,6 +42,7 @@ type fileCursor struct {
 	reader  kv.Reader
 	keys    keyBuilder
 	version uint64
+	decode  fileDecoder
 
 	files    kv.Iterator
 	hasFile  bool
@@ -58,7 +59,7 @@ func newPrefixIterator(reader kv.Reader, prefix []byte) kv.Iterator {
 
 // newFileCursor returns an unpositioned cursor that resolves each path at version.
 func newFileCursor(reader kv.Reader, keys keyBuilder, prefix string, version uint64) *fileCursor {
-	cursor := &fileCursor{reader: reader, keys: keys, version: version, files: newPrefixIterator(reader, keys.makeFileKey(prefix))}
+	cursor := &fileCursor{reader: reader, keys: keys, version: version, decode: decodeFile, files: newPrefixIterator(reader, keys.makeFileKey(prefix))}
 	if version != latestVersion {
 		cursor.oldFiles = newPrefixIterator(reader, keys.makeOldFilePrefix(prefix))
 	}
@@ -97,7 +98,7 @@ func (c *fileCursor) readPath() (state pathState, size int, found bool) {
 	switch {
 	case c.hasFile && (!c.hasOldFile || c.filePath <= c.oldFilePath):
 		value := c.files.Value()
-		state, size = pathState{path: c.filePath, current: decodeFile(value)}, len(value)
+		state, size = pathState{path: c.filePath, current: c.decode(value)}, len(value)
 		c.setFilePosition(c.files.Next())
 	case c.hasOldFile:
 		state.path = c.oldFilePath
@@ -110,7 +111,7 @@ func (c *fileCursor) readPath() (state pathState, size int, found bool) {
 		// The path has no superseded file, so it was created after the version.
 		return state, size + len(state.path), true
 	}
-	size += state.resolvePast(c.reader, c.keys, c.version)
+	size += state.resolvePast(c.reader, c.keys, c.version, c.decode)
 	return state, size + len(state.path), true
 }
 
@@ -122,7 +123,6 @@ func (c *fileCursor) readEntry() (entry Entry, path string, size int, found bool
 			return Entry{}, "", 0, false
 		}
 		if state.past != nil {
-			state.past.Extents = nil
 			return Entry{Path: state.path, File: *state.past}, state.path, size, true
 		}
 	}

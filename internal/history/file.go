@@ -9,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/erasure"
 )
 
 // Blob is an immutable, erasure-coded byte string.
@@ -46,20 +47,28 @@ func (e *Extent) Code(c *codec.Codec) {
 // SliceExtents returns the extents of bytes [offset, offset+length) of the concatenation of extents.
 func SliceExtents(extents []Extent, offset, length int64) []Extent {
 	var sliced []Extent
-	for _, extent := range extents {
-		if length == 0 {
-			break
+	for i := 0; i < len(extents) && length > 0; i++ {
+		if extent := extents[i]; extent.clipToRange(&offset, &length) {
+			sliced = append(sliced, extent)
 		}
-		if offset >= extent.Length {
-			offset -= extent.Length
-			continue
-		}
-		extent.Offset += offset
-		extent.Length = min(extent.Length-offset, length)
-		sliced = append(sliced, extent)
-		offset, length = 0, length-extent.Length
 	}
 	return sliced
+}
+
+// clipToRange reduces e to its part of a range that is relative to its start, and reports whether
+// it has one. It then makes the range's remainder relative to the following extent.
+func (e *Extent) clipToRange(offset, length *int64) bool {
+	if *offset >= e.Length {
+		*offset -= e.Length
+		return false
+	}
+	e.Offset, e.Length = e.Offset+*offset, min(e.Length-*offset, *length)
+	*offset, *length = 0, *length-e.Length
+	return e.Length > 0
+}
+
+func (e *Extent) isInlineBlob() bool {
+	return *e == makeWholeExtent(e.Blob) && e.Length <= erasure.StripeSize
 }
 
 // ETag identifies a file's content as S3 does.
@@ -139,12 +148,16 @@ type File struct {
 
 // Code implements codec.Value.
 func (f *File) Code(c *codec.Codec) {
+	f.codeHeader(c)
+	codec.Slice(c, &f.Extents, (*Extent).Code)
+}
+
+func (f *File) codeHeader(c *codec.Codec) {
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
 	codec.Int(c, &f.Size)
 	f.ETag.Code(c)
 	codec.Slice(c, &f.Attributes, (*Attribute).Code)
-	codec.Slice(c, &f.Extents, (*Extent).Code)
 }
 
 func (f *File) getEncodedSize() int {

@@ -87,6 +87,7 @@ func (q *queryContext) listFiles() Status {
 	}
 	cursor := newFileCursor(q.reader, q.keys, q.query.Path, version)
 	defer cursor.close()
+	cursor.decode = decodeFileHeader
 	cursor.seekPath(getNextPath(q.query.StartAfter))
 	q.answer.Entries = listByDelimiter(q, cursor, func(prefix string) Entry { return Entry{Path: prefix, IsPrefix: true} })
 	if q.query.WithoutAttributes {
@@ -153,9 +154,7 @@ func (q *queryContext) listParts() Status {
 			break
 		}
 		page.remainingBytes -= len(value)
-		part := Part{Number: parsePartNumber(key), File: *decodeFile(value)}
-		part.File.Extents = nil
-		q.answer.Parts = append(q.answer.Parts, part)
+		q.answer.Parts = append(q.answer.Parts, Part{Number: parsePartNumber(key), File: *decodeFileHeader(value)})
 	}
 	return StatusOK
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
-	"github.com/picoleta/ostraka/internal/erasure"
 )
 
 // QueryKind selects what a Query reads. Values never change.
@@ -14,7 +13,7 @@ type QueryKind uint8
 
 // The kinds of query, each with the fields of Query that it uses and the fields of Answer that it sets.
 const (
-	// QueryFile reads Path, optionally AtVersion. It sets File, or StatusNotFound.
+	// QueryFile reads Path, optionally AtVersion and with HasRange. It sets File, or StatusNotFound.
 	QueryFile QueryKind = 1 + iota
 	// QueryList lists the files whose paths start with Path, by Delimiter, StartAfter and Limit, optionally AtVersion. It sets Entries.
 	QueryList
@@ -40,6 +39,10 @@ type Query struct {
 	// AtVersion selects Version instead of the current version.
 	AtVersion bool
 	Version   uint64
+	// HasRange reduces File.Extents to those of Length bytes from Offset, unless the file is one inline blob.
+	// Otherwise each read of a small range would transfer up to MaxExtents from every member.
+	HasRange       bool
+	Offset, Length int64
 	// Delimiter groups the paths that contain it after the prefix into one entry for each common prefix.
 	Delimiter string
 	// StartAfter excludes the entries, also common prefixes, that do not sort after it. The next page starts after the last entry.
@@ -59,8 +62,12 @@ type Query struct {
 func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
-	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending)
+	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange)
 	codec.Uint(c, &q.Version)
+	if q.HasRange {
+		codec.Int(c, &q.Offset)
+		codec.Int(c, &q.Length)
+	}
 	if q.Kind == QueryFile {
 		return
 	}
@@ -72,10 +79,13 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.AfterPart)
 }
 
-// Validate checks the kind and the lengths.
+// Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
 	if q.Kind < QueryFile || q.Kind > QueryParts {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
+	}
+	if q.Offset < 0 || q.Length < 0 {
+		return fmt.Errorf("range has offset %d and length %d", q.Offset, q.Length)
 	}
 	return cmp.Or(
 		validatePath(q.Path, q.Kind != QueryFile && q.Kind != QueryParts),
@@ -196,7 +206,7 @@ func (a *Answer) GetInlineBlob() (Blob, bool) {
 		return Blob{}, false
 	}
 	extent := a.File.Extents[0]
-	if extent != makeWholeExtent(extent.Blob) || extent.Blob.Size > erasure.StripeSize {
+	if !extent.isInlineBlob() || extent.Length != a.File.Size {
 		return Blob{}, false
 	}
 	return extent.Blob, true
