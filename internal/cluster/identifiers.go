@@ -77,6 +77,13 @@ const UniqueKeyLength = 16
 // IsZero reports whether the ID is unset.
 func (u UniqueID) IsZero() bool { return u == UniqueID{} }
 
+// inlineBit is set in the Origin of an inline blob's ID. Such a blob has no record that would
+// protect it from an abort, so members refuse to stage or abort these IDs.
+const inlineBit = 1 << 63
+
+// IsInline reports whether the ID comes from IDSource.NewInlineID.
+func (u UniqueID) IsInline() bool { return u.Origin&inlineBit != 0 }
+
 // AppendKey appends a fixed-length form in which consecutive IDs of one origin are adjacent.
 func (u UniqueID) AppendKey(key []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, u.Origin), u.Sequence)
@@ -102,9 +109,14 @@ type IDSource struct {
 }
 
 // NewIDSource returns a source for origin, which must be random and used only once.
-func NewIDSource(origin uint64) *IDSource { return &IDSource{origin: origin} }
+func NewIDSource(origin uint64) *IDSource { return &IDSource{origin: origin &^ inlineBit} }
 
 // NewID returns an ID that the source has not returned before.
 func (s *IDSource) NewID() UniqueID {
 	return UniqueID{Origin: s.origin, Sequence: s.sequence.Add(1)}
+}
+
+// NewInlineID is NewID for an inline blob.
+func (s *IDSource) NewInlineID() UniqueID {
+	return UniqueID{Origin: s.origin | inlineBit, Sequence: s.sequence.Add(1)}
 }

@@ -16,6 +16,8 @@ type uploadRecord struct {
 	attributes []Attribute
 	// extentCount is the sum over the parts. Limiting it keeps the completion and the abort within maxWork.
 	extentCount int
+	// version is the last one that changed the upload.
+	version uint64
 }
 
 // Code implements codec.Value.
@@ -24,6 +26,7 @@ func (r *uploadRecord) Code(c *codec.Codec) {
 	c.String(&r.author)
 	codec.Slice(c, &r.attributes, (*Attribute).Code)
 	codec.Int(c, &r.extentCount)
+	codec.Uint(c, &r.version)
 }
 
 // decodeUploadRecord returns nil for an absent value.
@@ -41,6 +44,7 @@ func (a *applier) getUpload(change *Change) *uploadRecord {
 }
 
 func (a *applier) setUpload(change *Change, upload *uploadRecord) {
+	upload.version = a.version
 	a.setValue(a.keys.makeUploadKey(change.Path, change.Upload), codec.Encode(upload))
 }
 
@@ -167,8 +171,12 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 }
 
 func (a *applier) applyAbortUpload(change *Change) Status {
-	if a.getUpload(change) == nil {
+	upload := a.getUpload(change)
+	if upload == nil {
 		return StatusNoSuchUpload
+	}
+	if change.Version != 0 && upload.version > change.Version {
+		return StatusConflict
 	}
 	a.deleteUpload(change)
 	return StatusOK

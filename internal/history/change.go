@@ -37,10 +37,10 @@ const (
 	ChangeCopyPart
 	// ChangeCompleteUpload sets Path to the concatenation of Parts and ends the upload. Attributes override the upload's by key.
 	ChangeCompleteUpload
-	// ChangeAbortUpload ends (Path, Upload) and releases its parts.
+	// ChangeAbortUpload ends (Path, Upload) and releases its parts. If Version is not 0, a change of the upload above it is StatusConflict.
 	ChangeAbortUpload
 	// ChangeAbortBlob releases the staged blob Blob, and bars later operations from naming it. It does nothing if the blob
-	// is named. Blob must never be the ID of an inline blob, which has no record that could protect it.
+	// is named. The ID of an inline blob is invalid.
 	ChangeAbortBlob
 	// ChangeSettings applies Settings.
 	ChangeSettings
@@ -89,7 +89,7 @@ var changeKinds = [...]struct {
 	ChangePutPart:          {name: "put-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldContent | fieldAttributes, addsData: true},
 	ChangeCopyPart:         {name: "copy-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldSource | fieldRange, addsData: true},
 	ChangeCompleteUpload:   {name: "complete-upload", fields: fieldPath | fieldUpload | fieldParts | fieldAttributes, addsData: true},
-	ChangeAbortUpload:      {name: "abort-upload", fields: fieldPath | fieldUpload},
+	ChangeAbortUpload:      {name: "abort-upload", fields: fieldPath | fieldUpload | fieldVersion},
 	ChangeAbortBlob:        {name: "abort-blob", fields: fieldBlob},
 	ChangeSettings:         {name: "settings", fields: fieldSettings},
 	ChangePrune:            {name: "prune", fields: fieldVersion},

@@ -113,6 +113,9 @@ func (h *Change) validateField(field fieldSet) error {
 		}
 		return checkLimit("part count", len(h.Parts), MaxParts)
 	case fieldBlob:
+		if h.Blob.IsInline() {
+			return fmt.Errorf("blob %s is inline", h.Blob)
+		}
 		return validateID("blob", h.Blob)
 	case fieldSettings:
 		return h.Settings.validate()

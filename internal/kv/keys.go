@@ -19,11 +19,12 @@ const (
 	SpaceOld     Space = 'o' // superseded files: the undo records and tombstones
 	SpaceUpload  Space = 'u' // multipart uploads and their parts
 
-	SpaceFragment Space = 'F' // fragments by blob, stripe and slot
-	SpaceMissing  Space = 'M' // committed blobs of which this node lacks fragments
-	SpaceNode     Space = 'N' // state of the node itself
-	SpaceReplica  Space = 'R' // one header for each replica
-	SpaceStaged   Space = 'S' // staged blobs that no committed batch names
+	SpaceCollection Space = 'C' // ages of versions, and progress of the collector
+	SpaceFragment   Space = 'F' // fragments by blob, stripe and slot
+	SpaceMissing    Space = 'M' // committed blobs of which this node lacks fragments
+	SpaceNode       Space = 'N' // state of the node itself
+	SpaceReplica    Space = 'R' // one header for each replica
+	SpaceStaged     Space = 'S' // staged blobs that no committed batch names
 )
 
 // ReplicatedSpaces lists, in key order, the spaces that a snapshot transfers.

@@ -63,7 +63,11 @@ func (n *Node) handleRepair(sender Sender, kind protocol.Kind, payload []byte, r
 		responder.Fail(fmt.Errorf("%w: request kind %d is not one that a client may send", protocol.ErrPermission, kind))
 		return
 	}
-	if reply, err := n.repairer.Serve(kind, payload); err != nil {
+	if kind >= protocol.KindCollectionBase {
+		if err := n.collector.Serve(kind, payload, responder.Reply); err != nil {
+			responder.Fail(err)
+		}
+	} else if reply, err := n.repairer.Serve(kind, payload); err != nil {
 		responder.Fail(err)
 	} else {
 		responder.Reply(reply)
@@ -87,6 +91,9 @@ func newRequest(kind protocol.Kind) (protocol.Request, *cluster.AllocationID, Ac
 		return request, &request.Allocation, AccessWrite
 	case protocol.KindStage:
 		request := &protocol.Stage{}
+		return request, &request.Allocation, AccessWrite
+	case protocol.KindRenewStaging:
+		request := &protocol.RenewStaging{}
 		return request, &request.Allocation, AccessWrite
 	case protocol.KindRead:
 		request := &protocol.Read{}
@@ -155,6 +162,9 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 		return n.servePrepare(request, responder)
 	case *protocol.Stage:
 		return n.serveStage(request, responder)
+	case *protocol.RenewStaging:
+		responder.Reply(n.collector.RenewStaging(request))
+		return protocol.StatusOK
 	case *protocol.Recover:
 		return n.serveRecover(request, responder)
 	case *protocol.FetchFragments:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -28,15 +29,17 @@ type Config struct {
 	repair.Config
 	// CacheCapacity is the number of replicas that stay loaded. 0 selects the default.
 	CacheCapacity int
+	Collection    collection.Options
 }
 
 // Node is safe for concurrent use.
 type Node struct {
-	id       cluster.NodeID
-	env      *protocol.Environment
-	store    kv.Store
-	repairer *repair.Repairer
-	cache    *replicaCache
+	id        cluster.NodeID
+	env       *protocol.Environment
+	store     kv.Store
+	repairer  *repair.Repairer
+	collector *collection.Collector
+	cache     *replicaCache
 	// isReady is set once the node has compared its histories with its peers.
 	isReady             atomic.Bool
 	pendingRecoverCount atomic.Int64
@@ -53,6 +56,8 @@ func Start(config Config) *Node {
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),
 	}
 	n.repairer = repair.New(config.Config, n)
+	n.collector = collection.New(config.Config, config.Collection, n)
+	n.collector.Start()
 	n.repairer.Start()
 	n.pollReadiness(n.env.Clock.GetElapsed() + startTimeout)
 	return n
@@ -71,6 +76,9 @@ func (n *Node) IsReady() bool { return n.isReady.Load() }
 
 // GetRepairer returns the node's repairer, for map changes, status and shutdown.
 func (n *Node) GetRepairer() *repair.Repairer { return n.repairer }
+
+// GetCollector returns the node's collector, for shutdown.
+func (n *Node) GetCollector() *collection.Collector { return n.collector }
 
 // WithReplica implements repair.Replicas.
 func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*protocol.Replica)) bool {
@@ -132,6 +140,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group) bool {
 	// A change of slot erases the replica, also while it loads.
 	entry.group, entry.summary = group, repair.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
+	n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
 	return true
 }
 
@@ -141,6 +150,9 @@ func (n *Node) unlockReplica(entry *cacheEntry) {
 		n.answerParkedReads(entry)
 	}
 	if summary := repair.Summarize(entry.replica.GetHeader()); summary != entry.summary {
+		if summary.Committed.Version != entry.summary.Committed.Version {
+			n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
+		}
 		entry.summary = summary
 		n.repairer.ObserveReplica(entry.allocation, &entry.summary)
 	}

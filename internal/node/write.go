@@ -16,6 +16,7 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 	reply := write(entry.replica)
 	position := entry.replica.GetSyncPosition()
 	n.unlockReplica(entry)
+	n.collector.ObserveSpaceLevel()
 	n.store.AfterSync(position, func() { responder.Reply(reply) })
 	return protocol.StatusOK
 }
@@ -51,7 +52,11 @@ func (n *Node) serveCertify(request *protocol.Certify, responder Responder) prot
 
 func (n *Node) serveStage(request *protocol.Stage, responder Responder) protocol.Status {
 	return n.serveWrite(request.Allocation, request.Epoch, responder, func(replica *protocol.Replica) codec.Value {
-		return &protocol.StatusReply{Status: replica.Stage(request)}
+		status := replica.Stage(request)
+		if status == protocol.StatusOK && !request.Committed {
+			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
+		}
+		return &protocol.StatusReply{Status: status}
 	})
 }
 

@@ -23,12 +23,14 @@ const (
 	KindFetchFragments
 	KindFetchHistory
 	KindInspect
+	KindRenewStaging
 )
 
 // Other packages number their requests from these bases.
 const (
-	KindRepairBase  Kind = 32
-	KindForwardBase Kind = 64
+	KindRepairBase     Kind = 32
+	KindCollectionBase Kind = 56
+	KindForwardBase    Kind = 64
 )
 
 // Status is a member's answer to a request. It is the first field of every reply.

@@ -202,7 +202,8 @@ func (r *Replica) Stage(request *Stage) Status {
 		return StatusInvalid
 	case r.header.Installing:
 		return StatusNotReady
-	case r.isLowOnSpace():
+	case r.store.GetSpaceLevel() == kv.SpaceReserved, r.isLowOnSpace() && !request.Committed:
+		// Repair may continue while space is low, because a missing fragment keeps earlier versions from being pruned.
 		return StatusNoSpace
 	}
 	t := r.beginTransaction()
@@ -212,8 +213,10 @@ func (r *Replica) Stage(request *Stage) Status {
 			if request.Committed {
 				return StatusBehind
 			}
-			// The marker changes with each stripe, which tells a running upload from an abandoned one.
-			t.setKey(makeBlobKey(kv.SpaceStaged, r.allocation, address.Blob), binary.AppendUvarint(nil, uint64(address.Stripe)))
+			if address.Blob.IsInline() {
+				return StatusInvalid
+			}
+			t.setKey(makeBlobKey(kv.SpaceStaged, r.allocation, address.Blob), []byte{1})
 		}
 		t.setKey(key, request.Fragment)
 	}

@@ -155,7 +155,7 @@ func (e *chainEntry) getResults() []history.Result {
 // encodeInlineBlobs gives the operation's inline blobs new IDs, so that collecting
 // an undone or repeated copy of the operation never touches the copy that is applied.
 func encodeInlineBlobs(fragments []erasure.Fragments, s *Submission, ids *cluster.IDSource) []erasure.Fragments {
-	for i, blob := range s.Operation.AssignInlineBlobs(ids.NewID) {
+	for i, blob := range s.Operation.AssignInlineBlobs(ids.NewInlineID) {
 		fragments = append(fragments, erasure.Encode(blob.ID, 0, s.Payloads[i]))
 	}
 	return fragments

@@ -1,0 +1,70 @@
+package collection
+
+import (
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// The requests of this package, which only nodes may send.
+const (
+	KindCheckPrune = protocol.KindCollectionBase + iota
+	KindCheckStaging
+	KindReportLowSpace
+)
+
+// CheckPrune asks how far within (After, Version] the horizon may advance without
+// releasing an earlier version of a path whose current file the member lacks.
+type CheckPrune struct {
+	Allocation     cluster.AllocationID
+	After, Version uint64
+}
+
+// GetKind implements protocol.Request.
+func (*CheckPrune) GetKind() protocol.Kind { return KindCheckPrune }
+
+// Code implements codec.Value.
+func (m *CheckPrune) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.Version)
+}
+
+// CheckPruneReply describes only durable state. It is zero for a member without a usable replica.
+type CheckPruneReply struct {
+	Committed  uint64
+	MaxHorizon uint64
+	// IsBlocked means that the version after MaxHorizon superseded a path whose current file lacks fragments.
+	IsBlocked bool
+}
+
+// Code implements codec.Value.
+func (r *CheckPruneReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Committed)
+	codec.Uint(c, &r.MaxHorizon)
+	c.Bool(&r.IsBlocked)
+}
+
+// CheckStaging asks which of the staged blobs have a running uploader. Its reply lists those.
+type CheckStaging struct {
+	Allocation cluster.AllocationID
+	Blobs      []cluster.UniqueID
+}
+
+// GetKind implements protocol.Request.
+func (*CheckStaging) GetKind() protocol.Kind { return KindCheckStaging }
+
+// Code implements codec.Value.
+func (m *CheckStaging) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
+}
+
+// ReportLowSpace asks the group's responsible member to shorten the retention. It has no reply.
+type ReportLowSpace struct{ Group cluster.GroupID }
+
+// GetKind implements protocol.Request.
+func (*ReportLowSpace) GetKind() protocol.Kind { return KindReportLowSpace }
+
+// Code implements codec.Value.
+func (m *ReportLowSpace) Code(c *codec.Codec) { codec.Uint(c, &m.Group) }
