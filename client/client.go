@@ -92,10 +92,8 @@ func (c *Client) resolveNode(id cluster.NodeID) (string, *tls.Config, error) {
 }
 
 func (c *Client) resolveGateway(id cluster.GatewayID) (string, *tls.Config, error) {
-	for _, gateway := range c.control.GetMap().Gateways {
-		if gateway.ID == id {
-			return gateway.Address, c.credentials.NewGatewayClientConfig(id), nil
-		}
+	if address, isFound := c.control.GetMap().FindGatewayAddress(id); isFound {
+		return address, c.credentials.NewGatewayClientConfig(id), nil
 	}
 	return "", nil, fmt.Errorf("the cluster map lacks gateway ID %d", id)
 }
@@ -120,6 +118,7 @@ func (c *Client) Close() error {
 		return nil
 	}
 	timer := time.AfterFunc(closeTimeout, c.cancel)
+	c.uploader.StopRenewals()
 	c.uploader.Drain(closeTimeout)
 	c.cleanups.Wait()
 	timer.Stop()

@@ -126,6 +126,7 @@ func (a *Allocation) commitMutation(ctx context.Context, m *mutation) (result hi
 		a.abortBlobs(m.blobs, err)
 		return history.Result{}, err
 	}
+	stopRenewals(m.blobs)
 	return result, nil
 }
 
@@ -165,9 +166,16 @@ func (c *Client) restageBlobs(ctx context.Context, blobs []*transfer.StagedBlob)
 	return collectStaging(blobs), nil
 }
 
+func stopRenewals(blobs []*transfer.StagedBlob) {
+	for _, blob := range blobs {
+		blob.StopRenewal()
+	}
+}
+
 // abortBlobs frees the blobs of a write that failed with cause, in the background.
 // It is only an optimization: nodes expire abandoned blobs themselves.
 func (a *Allocation) abortBlobs(blobs []*transfer.StagedBlob, cause error) {
+	stopRenewals(blobs)
 	// After an unknown outcome the write may still commit. After the other causes an abort would fail too.
 	if len(blobs) == 0 || errors.Is(cause, protocol.ErrOutcomeUnknown) || errors.Is(cause, protocol.ErrUnavailable) ||
 		errors.Is(cause, protocol.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {

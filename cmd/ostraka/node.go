@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/nodeserver"
 )
 
@@ -18,10 +21,23 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to bind, as HOST:PORT")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` that clients and peers dial (default: --listen)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")
+	addSpaceFlags(flags, &config)
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
+		if t := config.Collection; min(t.MinRetention, t.Staging, t.Upload, t.LostFile) < time.Second {
+			return newUsageError("--min-retention, --staging-timeout, --upload-timeout and --lost-file-timeout must each be at least 1s")
+		}
 		config.Logger = logger
 		return nodeserver.Run(ctx, config)
 	})
+}
+
+func addSpaceFlags(flags *pflag.FlagSet, config *nodeserver.Config) {
+	timeouts := &config.Collection
+	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "limit on the `size` of the node's data (default: the filesystem's size)")
+	flags.DurationVar(&timeouts.MinRetention, "min-retention", collection.DefaultMinRetention, "`duration` to which low disk space may shorten an allocation's retention")
+	flags.DurationVar(&timeouts.Staging, "staging-timeout", collection.DefaultStagingTimeout, "`duration` after which the data of a client that ended in mid-upload is freed")
+	flags.DurationVar(&timeouts.Upload, "upload-timeout", collection.DefaultUploadTimeout, "`duration` without a new part after which a multipart upload may be aborted")
+	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", collection.DefaultLostFileTimeout, "`duration` for which a file that cannot be rebuilt keeps its earlier versions")
 }

@@ -43,7 +43,7 @@ type Gateway struct {
 }
 
 // Map is one revision of the cluster map. A published Map is immutable. The
-// map of a node has only its own groups, their nodes, the removed nodes, and no gateway.
+// map of a node has only its own groups, their nodes, and the removed nodes.
 type Map struct {
 	Revision int64
 	Nodes    map[NodeID]*Node
@@ -65,4 +65,14 @@ func (g *Group) GetNodes() []NodeID {
 		nodes = append(nodes, g.Incoming.Node)
 	}
 	return nodes
+}
+
+// FindGatewayAddress returns the address at which a gateway accepts forwarded writes.
+func (m *Map) FindGatewayAddress(id GatewayID) (string, bool) {
+	for _, gateway := range m.Gateways {
+		if gateway.ID == id {
+			return gateway.Address, true
+		}
+	}
+	return "", false
 }

@@ -65,7 +65,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
 	addRoute(c, mux, control.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
 	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
-	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways, leaderOnly, c.deleteAllocation)
+	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
 	addRoute(c, mux, control.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
 	addRoute(c, mux, control.GetKeyEndpoint, authenticated, linearizable, c.getKey)
 	addRoute(c, mux, control.ListKeysEndpoint, admins, linearizable, c.listKeys)

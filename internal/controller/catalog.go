@@ -44,8 +44,11 @@ func (t *transaction) createAllocation(request *control.AllocationCreation) (con
 
 func getTimestamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 
-func (c *controller) deleteAllocation(ctx context.Context, _ caller, id *cluster.AllocationID) (*control.Empty, error) {
+func (c *controller) deleteAllocation(ctx context.Context, from caller, id *cluster.AllocationID) (*control.Empty, error) {
 	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
+		if from.kind == nodes && t.base.groupsByNode[cluster.NodeID(from.ID)][id.Group] == nil {
+			return control.NewError(control.ErrPermission, "%s is not in group %d", from.Peer, id.Group)
+		}
 		// An earlier operation of this batch may have deleted the name, and another created it again.
 		if stored := t.base.getAllocationByID(*id); stored != nil && t.allocations.get(stored.Name) == stored {
 			t.allocations.remove(stored.Name)

@@ -56,16 +56,15 @@ func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
 	addInvalidations(delta, from, changes)
 	if from.kind == nodes {
 		s.addChangesForNode(delta, from, changes)
-		return delta
 	}
 	for _, entry := range changes {
 		switch {
-		case entry.node != 0:
-			delta.Nodes = append(delta.Nodes, s.nodes[entry.node])
-		case entry.group != 0:
-			delta.Groups = append(delta.Groups, s.groups[entry.group])
-		case entry.gateway != 0:
+		case entry.gateway != 0 && !delta.IsFull:
 			delta.Gateways = append(delta.Gateways, *s.gateways[entry.gateway])
+		case entry.node != 0 && from.kind != nodes:
+			delta.Nodes = append(delta.Nodes, s.nodes[entry.node])
+		case entry.group != 0 && from.kind != nodes:
+			delta.Groups = append(delta.Groups, s.groups[entry.group])
 		}
 	}
 	return delta
@@ -73,15 +72,15 @@ func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
 
 func (s *state) addFullMap(delta *control.MapDelta, from caller) {
 	delta.IsFull = true
+	for _, gateway := range s.gateways {
+		delta.Gateways = append(delta.Gateways, *gateway)
+	}
 	if from.kind == nodes {
 		delta.Nodes = slices.Collect(maps.Values(s.getPeers(cluster.NodeID(from.ID))))
 		delta.Groups = slices.Collect(maps.Values(s.groupsByNode[cluster.NodeID(from.ID)]))
 		return
 	}
 	delta.Nodes, delta.Groups = slices.Collect(maps.Values(s.nodes)), slices.Collect(maps.Values(s.groups))
-	for _, gateway := range s.gateways {
-		delta.Gateways = append(delta.Gateways, *gateway)
-	}
 }
 
 // addChangesForNode resends the node's small map when one of its groups changes, which also drops groups that it has left.

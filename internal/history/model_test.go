@@ -16,7 +16,9 @@ type model struct {
 	snapshots []map[string]File
 	files     map[string]File
 	uploads   map[string][]Attribute
-	parts     map[partAddress]File
+	// uploadVersions has the last version that changed each upload.
+	uploadVersions map[string]uint64
+	parts          map[partAddress]File
 	// usedBlobs has each blob that was named or aborted.
 	usedBlobs map[cluster.UniqueID]bool
 	results   map[cluster.UniqueID]Result
@@ -38,7 +40,7 @@ type partAddress struct {
 func newModel() *model {
 	return &model{
 		snapshots: []map[string]File{{}}, files: map[string]File{}, uploads: map[string][]Attribute{}, parts: map[partAddress]File{},
-		usedBlobs: map[cluster.UniqueID]bool{}, results: map[cluster.UniqueID]Result{},
+		usedBlobs: map[cluster.UniqueID]bool{}, results: map[cluster.UniqueID]Result{}, uploadVersions: map[string]uint64{},
 	}
 }
 
@@ -47,6 +49,7 @@ func (m *model) clone() *model {
 	clone.snapshots, clone.aborted = slices.Clip(m.snapshots), slices.Clip(m.aborted)
 	clone.files, clone.uploads, clone.parts = maps.Clone(m.files), maps.Clone(m.uploads), maps.Clone(m.parts)
 	clone.usedBlobs, clone.results, clone.writers = maps.Clone(m.usedBlobs), maps.Clone(m.results), maps.Clone(m.writers)
+	clone.uploadVersions = maps.Clone(m.uploadVersions)
 	return &clone
 }
 
@@ -288,12 +291,15 @@ func (m *model) changeUpload(change Change) Status {
 	case change.Kind == ChangeCreateUpload && found:
 		return StatusConflict
 	case change.Kind == ChangeCreateUpload:
-		m.uploads[change.Path] = change.Attributes
+		m.uploads[change.Path], m.uploadVersions[change.Path] = change.Attributes, m.getBatchVersion()
 		return StatusOK
 	case !found:
 		return StatusNoSuchUpload
 	case change.Kind == ChangePutPart || change.Kind == ChangeCopyPart:
+		m.uploadVersions[change.Path] = m.getBatchVersion()
 		return m.setPart(change)
+	case change.Kind == ChangeAbortUpload && change.Version != 0 && m.uploadVersions[change.Path] > change.Version:
+		return StatusConflict
 	case change.Kind == ChangeCompleteUpload:
 		if status := m.completeUpload(change, attributes); status != StatusOK {
 			return status

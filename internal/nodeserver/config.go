@@ -2,7 +2,11 @@
 // deterministic packages node and repair to the disk, the network and the controllers.
 package nodeserver
 
-import "log/slog"
+import (
+	"log/slog"
+
+	"github.com/picoleta/ostraka/internal/collection"
+)
 
 // Config describes one node process.
 type Config struct {
@@ -21,6 +25,9 @@ type Config struct {
 	Controllers []string
 	// JoinToken authenticates the cluster and the node to each other.
 	JoinToken string
+	// CapacityBytes, if positive, limits the size of the store. The default is the size of the filesystem.
+	CapacityBytes int64
+	Collection    collection.Timeouts
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

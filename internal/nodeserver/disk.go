@@ -27,7 +27,7 @@ type disk struct {
 func newDisk(config *Config, onFatal func(error)) *disk {
 	return &disk{
 		path:    filepath.Join(config.DataDirectory, storeDirectoryName),
-		options: storage.Options{OnFatal: onFatal, Logger: config.Logger},
+		options: storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, Logger: config.Logger},
 	}
 }
 

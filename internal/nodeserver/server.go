@@ -143,6 +143,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.gate.close()
 	pool.Close()
 	s.node.GetRepairer().Close()
+	s.node.GetCollector().Flush()
 	// The final report makes a copy of the disk from just before the shutdown count as old.
 	s.disk.flush()
 	s.control.NotifyPosition(s.disk.GetSyncedPosition())
@@ -153,7 +154,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	id := cluster.NodeID(s.credentials.Self.ID)
 	env := realtime.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
 	env.Clock = gatedClock{env.Clock, &s.gate}
-	s.node = node.Start(node.Config{Config: repair.Config{
+	s.node = node.Start(node.Config{Collection: s.makeCollectionOptions(ctx, env), Config: repair.Config{
 		Node:        id,
 		Environment: env,
 		Store:       s.disk.store,

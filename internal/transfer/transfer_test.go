@@ -65,6 +65,7 @@ func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 		g.env.Clock = g
 		g.uploader = NewUploader(g.env)
 		test(t, g)
+		g.uploader.StopRenewals()
 		g.calls.Wait()
 	})
 }
@@ -86,6 +87,8 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ protocol.TrafficClass, request pro
 	defer g.mutex.Unlock()
 	node := &g.nodes[id]
 	switch request := request.(type) {
+	case *protocol.RenewStaging:
+		return
 	case *protocol.Stage:
 		if reply.(*protocol.StatusReply).Status = node.status; node.status == protocol.StatusOK && node.callError == nil {
 			node.fragments[request.Address] = bytes.Clone(request.Fragment)

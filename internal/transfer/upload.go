@@ -41,6 +41,7 @@ type upload struct {
 // Any other error of body, including io.ErrUnexpectedEOF, fails the upload.
 // The ETag is the content's MD5 if computeMD5 is set. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
 func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool) (history.ETag, error) {
+	b.uploader.renewer.addBlob(b)
 	b.uploader.uploadCount.Add(1)
 	defer b.uploader.uploadCount.Add(-1)
 	u := &upload{blob: b, unhashed: make(chan *uploadStripe, 2), stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool)}

@@ -23,6 +23,7 @@ const (
 // Uploader holds the flow control that the uploads of one process share. It is safe for concurrent use.
 type Uploader struct {
 	env         *protocol.Environment
+	renewer     *renewer
 	uploadCount atomic.Int64
 	// stripeCount is the number of stripes that wait for their quorum.
 	stripeCount atomic.Int64
@@ -37,7 +38,9 @@ type nodeLoad struct {
 }
 
 // NewUploader returns an uploader, which needs no cleanup.
-func NewUploader(env *protocol.Environment) *Uploader { return &Uploader{env: env} }
+func NewUploader(env *protocol.Environment) *Uploader {
+	return &Uploader{env: env, renewer: newRenewer(env)}
+}
 
 func (u *Uploader) getNodeLoad(node cluster.NodeID) *nodeLoad {
 	stored, isFound := u.nodes.Load(node)

@@ -1,0 +1,51 @@
+package nodeserver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/rpc"
+)
+
+// coordinatorCapacity is small, because a node writes to an allocation only once in a retention period.
+const coordinatorCapacity = 256
+
+// makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
+func (s *server) makeCollectionOptions(ctx context.Context, env *protocol.Environment) collection.Options {
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.resolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	context.AfterFunc(ctx, gateways.Close)
+	table := coordinators.NewTable(env, coordinatorCapacity)
+	router := forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, AlwaysForward: true})
+	return collection.Options{
+		Timeouts: s.config.Collection,
+		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
+			go func() {
+				table.GetEntry(allocation).ObserveVersion(operation.KnownVersion)
+				result, err := router.Commit(ctx, forward.Write{Allocation: allocation, Submission: protocol.Submission{Operation: operation}})
+				s.gate.run(func() { done(result, err) })
+			}()
+		},
+		RemoveCatalogEntry: func(allocation cluster.AllocationID, done func(error)) {
+			go func() {
+				err := s.control.DeleteAllocation(ctx, control.Allocation{ID: allocation})
+				s.gate.run(func() { done(err) })
+			}()
+		},
+	}
+}
+
+func (s *server) resolveGateway(id cluster.GatewayID) (string, *tls.Config, error) {
+	address, isFound := s.control.GetMap().FindGatewayAddress(id)
+	if !isFound {
+		return "", nil, fmt.Errorf("the cluster map lacks gateway ID %d", id)
+	}
+	return address, s.credentials.NewGatewayClientConfig(id), nil
+}
