@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// pruneWorkLimit keeps one prune to about 100 versions, because the allocation's requests wait for it.
+	pruneWorkLimit = 64 << 10
 	// permissionTimeout is for how long the steps of a prune share one check of the members.
 	permissionTimeout = time.Second
 	// maxCheckedVersions bounds the records that a member with missing fragments reads for one CheckPrune.
@@ -50,7 +52,8 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 }
 
 func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head, horizon uint64, done func(error)) {
-	c.submitChanges(allocation, head, []history.Change{{Kind: history.ChangePrune, Version: horizon}}, func(version uint64, err error) {
+	change := history.Change{Kind: history.ChangePrune, Version: horizon, WorkLimit: pruneWorkLimit}
+	c.submitChanges(allocation, head, []history.Change{change}, func(version uint64, err error) {
 		c.mutex.Lock()
 		switch {
 		case err != nil:

@@ -44,7 +44,7 @@ const (
 	ChangeAbortBlob
 	// ChangeSettings applies Settings.
 	ChangeSettings
-	// ChangePrune advances the horizon towards Version. Its work is bounded: repeat it until State.IsPrunedTo(Version).
+	// ChangePrune advances the horizon towards Version. Its work is bounded, also by WorkLimit unless that is 0: repeat it until State.IsPrunedTo(Version).
 	ChangePrune
 	// ChangeDeleteAllocation is final. With OnlyIfEmpty it needs an allocation without files.
 	ChangeDeleteAllocation
@@ -69,6 +69,7 @@ const (
 	fieldParts
 	fieldBlob
 	fieldSettings
+	fieldWorkLimit
 )
 
 var changeKinds = [...]struct {
@@ -92,7 +93,7 @@ var changeKinds = [...]struct {
 	ChangeAbortUpload:      {name: "abort-upload", fields: fieldPath | fieldUpload | fieldVersion},
 	ChangeAbortBlob:        {name: "abort-blob", fields: fieldBlob},
 	ChangeSettings:         {name: "settings", fields: fieldSettings},
-	ChangePrune:            {name: "prune", fields: fieldVersion},
+	ChangePrune:            {name: "prune", fields: fieldVersion | fieldWorkLimit},
 	ChangeDeleteAllocation: {name: "delete-allocation", fields: fieldFlags},
 }
 
@@ -167,6 +168,8 @@ type Change struct {
 	ReplaceAttributes bool
 	OnlyIfEmpty       bool
 	PartNumber        uint32
+	// WorkLimit is in approximate bytes read and written.
+	WorkLimit uint32
 
 	// Path is the path or prefix that is written.
 	Path       string
@@ -192,6 +195,9 @@ func (h *Change) Code(c *codec.Codec) {
 	}
 	if h.Kind.hasField(fieldVersion) {
 		codec.Uint(c, &h.Version)
+	}
+	if h.Kind.hasField(fieldWorkLimit) {
+		codec.Uint(c, &h.WorkLimit)
 	}
 	if h.Kind.hasField(fieldBlob) {
 		h.Blob.Code(c)

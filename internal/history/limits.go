@@ -50,8 +50,8 @@ const (
 const (
 	// maxWork limits one operation. Also, no operation starts after its batch has used this much.
 	maxWork = 512 << 20
-	// maxPruneWork keeps a ChangePrune to about a millisecond, because foreground requests wait for it.
-	maxPruneWork = 64 << 10
+	// maxPruneWork limits a ChangePrune, which then takes about 12 ms.
+	maxPruneWork = 1 << 20
 	// keyWork is the fixed cost of accessing one key.
 	keyWork = 48
 	// stagedBytesPerWork accounts for the member's check of each stripe of a newly named blob.

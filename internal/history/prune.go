@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
@@ -9,7 +10,7 @@ import (
 )
 
 // maxChunkWork ends a pathChunk. A prune stops only between chunks.
-const maxChunkWork = maxPruneWork / 4
+const maxChunkWork = 16 << 10
 
 // pathChunk lists paths whose files one batch superseded. It is the index of kv.SpaceOld by version.
 type pathChunk []string
@@ -45,7 +46,7 @@ func (a *applier) indexSupersededPaths(record *Record) {
 // superseded is visible only below V, so it is released when the horizon reaches V.
 func (a *applier) applyPrune(change *Change) Status {
 	state := &a.state
-	for workLimit := a.work + maxPruneWork; a.work < workLimit; {
+	for workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork); a.work < workLimit; {
 		switch {
 		case state.PendingChunks > 0:
 			state.PendingChunks--

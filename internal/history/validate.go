@@ -119,7 +119,7 @@ func (h *Change) validateField(field fieldSet) error {
 		return validateID("blob", h.Blob)
 	case fieldSettings:
 		return h.Settings.validate()
-	case fieldFlags, fieldVersion:
+	case fieldFlags, fieldVersion, fieldWorkLimit:
 	}
 	return nil
 }

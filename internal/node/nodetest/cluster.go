@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -29,6 +30,8 @@ type Cluster struct {
 	Clock *virtualtime.Clock
 	Group *cluster.Group
 	Nodes map[cluster.NodeID]*Node
+	// Collection applies to the nodes that start later.
+	Collection collection.Options
 	// DropRequest, if set, selects the requests that are silently lost.
 	DropRequest func(from *Process, to cluster.NodeID, request protocol.Request) bool
 	// IsDisconnected, if set, selects the connections that fail.
@@ -69,7 +72,7 @@ func (c *Cluster) StartNode(id cluster.NodeID, store *kv.MemoryStore) {
 	store.Crash()
 	store.SetWriteHook(func() { process.AfterFunc(syncDelay, store.Sync) })
 	config := repair.Config{Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}
-	c.Nodes[id] = &Node{Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity})}
+	c.Nodes[id] = &Node{Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity, Collection: c.Collection})}
 }
 
 // KillNodes stops nodes, which lose their unsynced writes.
