@@ -29,3 +29,19 @@ One overlap stays undetectable. If a ballot holder's `Accept` reaches all six ru
 the other client sees exactly what an acknowledged write with a delayed `Commit` leaves behind. A write that starts after an
 acknowledgement must never conflict, so the two are ordered and both succeed. The test therefore starts both clients without the
 ballot; it failed in that form before the fix.
+
+**64 cold clients starve two cores under the race detector.** On two shared cores, 2 of 3 runs failed with dial timeouts: 640
+instrumented TLS handshakes outlast the 4 s after which a stalled write is refused. With `-race` the clients now connect before
+they write (5 of 5 passed); without it they still start cold. A connection storm on a saturated machine does refuse writes.
+
+## The cost of CI
+
+One run with empty build caches, on two cores that other work shared:
+
+| Step | CPU, s | Wall, s |
+|---|---|---|
+| Build golangci-lint, `go vet`, lint | 577 | 385 |
+| Tests | 179 | 207 |
+| Tests with `-race`, including the instrumented build | 831 | 643 |
+
+That is 13 minutes of two dedicated cores at best. Building the linter with `-N -l` saved 88 s of CPU and cost 114 s in its run, so it was dropped.

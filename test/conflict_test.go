@@ -150,12 +150,16 @@ func TestIndependentClientsWriteDifferentPaths(t *testing.T) {
 	files, start := map[string][]byte{}, make(chan struct{})
 	var group errgroup.Group
 	for clientIndex := range clientCount {
-		writer, path := newGoFrontend(t, c, "film"), fmt.Sprint("client-", clientIndex)
+		writer, path := c.NewClient().Allocation("film"), fmt.Sprint("client-", clientIndex)
+		if clustertest.IsRaceEnabled() {
+			// Instrumented, 640 simultaneous TLS handshakes occupy 2 cores for longer than a write may stall.
+			getMembers(t, writer)
+		}
 		files[path] = makeWriterContent(path, writeCount-1)
 		group.Go(func() error {
 			<-start
 			for index := range writeCount {
-				if err := writer.put(path, makeWriterContent(path, index), false); err != nil {
+				if _, err := writer.PutBytes(t.Context(), path, makeWriterContent(path, index), client.PutOptions{}); err != nil {
 					return fmt.Errorf("write %d of %s: %w", index, path, err)
 				}
 			}
