@@ -57,9 +57,13 @@ func newCrashingClient(t *testing.T, c *clustertest.Cluster, allocationName stri
 // startPut submits a put of an inline file, and returns the channel of its result.
 func (c *crashingClient) startPut(path string, content []byte) <-chan error {
 	change := history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: md5.Sum(content)}}}
+	return c.startChange(change, content)
+}
+
+func (c *crashingClient) startChange(change history.Change, payloads ...[]byte) <-chan error {
 	operation := history.Operation{ID: c.environment.IDs.NewID(), Author: "crashing client", Changes: []history.Change{change}}
 	done := make(chan error, 1)
-	c.coordinator.Submit(&protocol.Submission{Operation: operation, Payloads: [][]byte{content}}, func(_ history.Result, err error) { done <- err })
+	c.coordinator.Submit(&protocol.Submission{Operation: operation, Payloads: payloads}, func(_ history.Result, err error) { done <- err })
 	return done
 }
 

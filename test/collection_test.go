@@ -1,0 +1,168 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+const (
+	// largeFileSize gives each node 4 MiB, which is well above maxIdleSegmentBytes.
+	largeFileSize = 24 << 20
+	// maxIdleSegmentBytes covers the dead bytes that a store does not compact.
+	maxIdleSegmentBytes = 2 << 20
+	collectionTimeout   = 2 * time.Second
+)
+
+func measureSegments(c *clustertest.Cluster, node string) (byteCount int64) {
+	directory := filepath.Join(c.GetProcess(node).DataDirectory, "store", "segments")
+	// A segment may be removed during the walk.
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if info, err := entry.Info(); err == nil {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}
+
+func waitUntilSegmentsBelow(t *testing.T, c *clustertest.Cluster, nodes []string, limit int64) {
+	t.Helper()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for _, node := range nodes {
+			require.Less(collect, measureSegments(c, node), limit, node)
+		}
+	}, clustertest.ConvergenceTimeout, pollInterval)
+}
+
+// listCollectorChanges returns the kinds of the collector's changes in the retained history.
+func listCollectorChanges(t *testing.T, allocation *client.Allocation) (kinds []string) {
+	t.Helper()
+	for record, err := range allocation.Log(t.Context()) {
+		require.NoError(t, err)
+		for _, operation := range record.Operations {
+			if operation.Author == collection.Author {
+				kinds = append(kinds, operation.Changes[0].Kind)
+			}
+		}
+	}
+	return kinds
+}
+
+func waitUntilCollectorCommits(t *testing.T, allocation *client.Allocation, kind history.ChangeKind) {
+	t.Helper()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, listCollectorChanges(t, allocation), kind.String())
+	}, clustertest.ConvergenceTimeout, pollInterval)
+}
+
+// TestCollection leaves each kind of garbage on one cluster, and then requires that the disks are nearly empty.
+func TestCollection(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{
+		fmt.Sprint("OSTRAKA_STAGING_TIMEOUT=", collectionTimeout), fmt.Sprint("OSTRAKA_UPLOAD_TIMEOUT=", collectionTimeout),
+	}})
+	nodes := getMembers(t, createAllocation(t, c, "members"))
+	t.Run("a member is down", func(t *testing.T) { testCollectionWithMemberDown(t, c.ForSubtest(t), nodes[0]) })
+	t.Run("all members are up", func(t *testing.T) {
+		for name, test := range map[string]func(*testing.T, *clustertest.Cluster){
+			"killed upload": testKilledUploadIsAborted, "stalled upload": testStalledUploadSurvives,
+			"multipart upload": testMultipartUploadExpires, "interrupted deletion": testInterruptedDeletionIsFinished,
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(t, c.ForSubtest(t))
+			})
+		}
+	})
+	waitUntilSegmentsBelow(t, c, nodes, maxIdleSegmentBytes)
+	requireFiles(t, c, "overwritten", map[string][]byte{"file": []byte("current")})
+	c.WaitHealthy()
+}
+
+func testCollectionWithMemberDown(t *testing.T, c *clustertest.Cluster, node string) {
+	overwritten, deleted := createAllocation(t, c, "overwritten"), createAllocation(t, c, "deleted")
+	content := makeContent("large", largeFileSize)
+	putFile(t, overwritten, "file", content)
+	waitUntilConverged(t, deleted, putFile(t, deleted, "file", content).Version)
+
+	c.Kill(node)
+	putFile(t, overwritten, "file", []byte("current"))
+	c.MustRun("allocation", "set", "overwritten", "--retention", "0s")
+	require.NoError(t, c.NewClient().DeleteAllocation(t.Context(), "deleted", client.DeleteAllocationOptions{Force: true}))
+	time.Sleep(time.Second)
+	require.Empty(t, listCollectorChanges(t, overwritten), "the current file is on 9 members")
+	c.Start(node)
+	waitUntilCollectorCommits(t, overwritten, history.ChangePrune)
+}
+
+func testKilledUploadIsAborted(t *testing.T, c *clustertest.Cluster) {
+	allocation := createAllocation(t, c, "killed")
+	command := c.NewCommand("put", "-", "killed/file")
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = io.Copy(input, newContentReader("killed", 2*largeFileSize))
+	require.NoError(t, err)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	waitUntilCollectorCommits(t, allocation, history.ChangeAbortBlob)
+}
+
+// stallingReader is an empty reader that takes its duration to end.
+type stallingReader time.Duration
+
+func (r stallingReader) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(r))
+	return 0, io.EOF
+}
+
+func testStalledUploadSurvives(t *testing.T, c *clustertest.Cluster) {
+	allocation, content := createAllocation(t, c, "stalled"), makeContent("stalled", stagedSize)
+	_, err := allocation.Put(t.Context(), "file", io.MultiReader(bytes.NewReader(content), stallingReader(3*collectionTimeout)), client.PutOptions{})
+	require.NoError(t, err)
+	requireFiles(t, c, "stalled", map[string][]byte{"file": content})
+	require.Empty(t, listCollectorChanges(t, allocation))
+}
+
+func testMultipartUploadExpires(t *testing.T, c *clustertest.Cluster) {
+	allocation := createAllocation(t, c, "multipart")
+	upload, err := allocation.CreateUpload(t.Context(), "file", nil)
+	require.NoError(t, err)
+	_, err = upload.PutPart(t.Context(), 1, newContentReader("part", largeFileSize), client.PutOptions{})
+	require.NoError(t, err)
+	waitUntilCollectorCommits(t, allocation, history.ChangeAbortUpload)
+	page, err := allocation.ListUploads(t.Context(), client.ListUploadsOptions{})
+	require.NoError(t, err)
+	require.Empty(t, page.Entries)
+}
+
+// testInterruptedDeletionIsFinished has a client crash with the final batch tentative and the catalog entry in place.
+func testInterruptedDeletionIsFinished(t *testing.T, c *clustertest.Cluster) {
+	putFile(t, createAllocation(t, c, "interrupted"), "file", makeContent("interrupted", largeFileSize))
+	crashing := newCrashingClient(t, c, "interrupted")
+	crashing.transport.dropCommits()
+	crashing.requireSuccess(crashing.startChange(history.Change{Kind: history.ChangeDeleteAllocation}))
+	crashing.transport.crashAfterAccepts(nil)
+	connection := c.NewClient()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for allocation, err := range connection.ListAllocations(t.Context()) {
+			require.NoError(collect, err)
+			require.NotEqual(collect, "interrupted", allocation.Name)
+		}
+	}, clustertest.ConvergenceTimeout, pollInterval)
+}
