@@ -70,6 +70,7 @@ type controller struct {
 	credentials *security.Credentials
 	logger      *slog.Logger
 	member      *etcdMember
+	peers       *peerPort
 	mirror      *mirror
 	writer      *writer
 	liveness    *liveness
@@ -98,21 +99,38 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	member, err := startEtcd(config, credentials)
+	etcdConfig, err := newEtcdConfig(config, credentials)
 	if err != nil {
 		return err
+	}
+	positions, err := openPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)
+	if err != nil {
+		return err
+	}
+	peers, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, positions)
+	if err != nil {
+		return err
+	}
+	defer peers.close()
+	member, err := peers.startMember(ctx, etcdConfig)
+	if err != nil {
+		return ignoreIfCanceled(ctx, err)
 	}
 	defer member.close()
 	mirror := newMirror(member)
 	c := &controller{
-		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, mirror: mirror,
+		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
 		replaceAfter: config.ReplaceAfter,
 	}
-	if err := c.serve(ctx, listener); ctx.Err() == nil {
-		return err
+	return ignoreIfCanceled(ctx, c.serve(ctx, listener))
+}
+
+func ignoreIfCanceled(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // serve accepts requests at once. Until the mirror is loaded, they get ErrUnavailable and move on to another controller.
@@ -132,6 +150,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return server.ServeTLS(listener, "", "") })
 	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
 	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
+	tasks.Go(func() error { return c.peers.exchangePositions(ctx) })
 	tasks.Go(func() error { return c.mirror.run(ctx) })
 	tasks.Go(func() error { return c.writer.run(ctx) })
 	tasks.Go(func() error { return c.monitorLiveness(ctx) })

@@ -117,5 +117,11 @@ func (t *topology) countDownMembers() int {
 }
 
 func (t *topology) isMassOutage(downCount int) bool {
-	return downCount > maxReplacedCount && float64(downCount) > maxReplacedFraction*float64(len(t.nodes))
+	nodeCount := 0
+	for _, node := range t.nodes {
+		if node.State != cluster.NodeRemoved {
+			nodeCount++
+		}
+	}
+	return downCount > maxReplacedCount && float64(downCount) > maxReplacedFraction*float64(nodeCount)
 }

@@ -49,27 +49,24 @@ func (p *Planner) PlanRebalancing(isEligible func(cluster.NodeID) bool) (moves [
 	var groups []*group
 	for _, id := range slices.Sorted(maps.Keys(p.groups)) {
 		if g := p.groups[id]; g.isSettled() && g.allocationCount > 0 {
+			for _, member := range g.members {
+				g.maxDomainCount = max(g.maxDomainCount, g.countInDomain(member, cluster.MemberCount))
+			}
 			groups = append(groups, g)
 		}
 	}
 	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.Up || !isEligible(n.ID) })
 	fairLoad := p.getFairLoad()
-	spreadable := slices.DeleteFunc(slices.Clone(groups), func(g *group) bool { return !p.canImproveSpread(g) })
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, func(a, b *node) int { return cmp.Compare(a.getLoad(0), b.getLoad(0)) })
-		pool := spreadable
-		if target.getLoad(0) < minShare*fairLoad {
-			pool = groups
-		}
-		best := findBestMove(target, pool, fairLoad)
+		best := findBestMove(target, groups, fairLoad)
 		if best == nil {
 			targets = slices.DeleteFunc(targets, func(n *node) bool { return n == target })
 			continue
 		}
 		best.group.moveSlot(best.slot, target)
 		moves = append(moves, Move{best.group.id, cluster.SlotHolder{Node: target.ID, Slot: best.slot}})
-		isMoved := func(g *group) bool { return g == best.group }
-		groups, spreadable = slices.DeleteFunc(groups, isMoved), slices.DeleteFunc(spreadable, isMoved)
+		groups = slices.DeleteFunc(groups, func(g *group) bool { return g == best.group })
 	}
 	return moves
 }
@@ -80,22 +77,24 @@ type candidateMove struct {
 	// spreadGain is the number of pairs of members that no longer share a failure domain.
 	spreadGain      int
 	excessPeerCount int
-	sourceLoad      float64
+	// sourceShare is the load of the slot's member, relative to the fair load.
+	sourceShare float64
 }
 
 func findBestMove(target *node, groups []*group, fairLoad float64) (best *candidateMove) {
+	isUnderloaded := target.getLoad(0) < minShare*fairLoad
 	for _, g := range groups {
 		targetLoad := target.getLoad(g.allocationCount)
-		if !g.canAdd(target) {
+		maySpread := targetLoad <= maxSpreadShare*fairLoad && g.maxDomainCount-g.countInDomain(target, cluster.MemberCount) >= 2
+		if !isUnderloaded && !maySpread || !g.canAdd(target) {
 			continue
 		}
 		excessPeerCount := target.countExcessPeers(g.members[:])
 		for slot := range cluster.AllSlots.All() {
 			source := g.members[slot]
-			move := candidateMove{g, slot, g.countInDomain(source, slot) - g.countInDomain(target, slot), excessPeerCount, source.getLoad(0)}
-			evensLoad := target.getLoad(0) < minShare*fairLoad && move.sourceLoad > fairLoad && targetLoad <= source.getLoad(-g.allocationCount)
-			isUseful := move.spreadGain >= 0 && evensLoad || move.spreadGain > 0 && targetLoad <= maxSpreadShare*fairLoad
-			if isUseful && (best == nil || move.isBetter(best)) {
+			move := candidateMove{g, slot, g.countInDomain(source, slot) - g.countInDomain(target, slot), excessPeerCount, source.getLoad(0) / fairLoad}
+			evensLoad := isUnderloaded && source.getLoad(-g.allocationCount) >= max(targetLoad, minShare*fairLoad)
+			if (move.spreadGain >= 0 && evensLoad || move.spreadGain > 0 && maySpread) && (best == nil || move.isBetter(best)) {
 				best = &move
 			}
 		}
@@ -104,16 +103,11 @@ func findBestMove(target *node, groups []*group, fairLoad float64) (best *candid
 }
 
 func (m *candidateMove) isBetter(other *candidateMove) bool {
-	return cmp.Or(cmp.Compare(other.spreadGain, m.spreadGain), cmp.Compare(m.excessPeerCount, other.excessPeerCount), cmp.Compare(other.sourceLoad, m.sourceLoad)) < 0
-}
-
-// canImproveSpread reports whether some failure domain has at least 2 members fewer than another.
-func (p *Planner) canImproveSpread(g *group) bool {
-	memberCounts := make([]int, p.domainCount)
-	for _, member := range g.members {
-		memberCounts[member.domainIndex]++
-	}
-	return slices.Max(memberCounts)-slices.Min(memberCounts) >= 2
+	return cmp.Or(
+		cmp.Compare(other.spreadGain, m.spreadGain),
+		compareFalseFirst(m.sourceShare <= 1, other.sourceShare <= 1),
+		cmp.Compare(m.excessPeerCount, other.excessPeerCount),
+		cmp.Compare(other.sourceShare, m.sourceShare)) < 0
 }
 
 // getFairLoad returns the load of every active node in a balanced cluster.
@@ -145,7 +139,7 @@ func (g *group) canAdd(n *node) bool {
 		!slices.ContainsFunc(stored.Former, func(holder cluster.SlotHolder) bool { return holder.Node == n.ID })
 }
 
-// countInDomain counts the members in the failure domain of n, apart from that of excluded.
+// countInDomain counts the members in the failure domain of n, apart from that of excluded, which may be no slot.
 func (g *group) countInDomain(n *node, excluded cluster.Slot) (count int) {
 	for slot, member := range g.members {
 		if cluster.Slot(slot) != excluded && member.domainIndex == n.domainIndex {

@@ -45,6 +45,8 @@ type group struct {
 	id              cluster.GroupID
 	members         members
 	allocationCount int
+	// maxDomainCount is the most members in one failure domain. Only PlanRebalancing sets it.
+	maxDomainCount int
 	// stored is nil for a group that this Planner formed.
 	stored *cluster.Group
 }

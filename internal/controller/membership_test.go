@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// newStep returns one group on nodes 1 to 10, five spare nodes, and clean reports of all members.
+func newStep() (*membershipStep, *groupEvidence) {
+	group := &cluster.Group{ID: 1, Epoch: 1}
+	evidence := &groupEvidence{group: group, up: cluster.AllSlots}
+	view := &topology{nodes: map[cluster.NodeID]*cluster.Node{}, groups: map[cluster.GroupID]*cluster.Group{1: group}, allocationCounts: map[cluster.GroupID]int{1: 1}}
+	for id := cluster.NodeID(1); id <= 15; id++ {
+		view.nodes[id] = &cluster.Node{ID: id, CapacityBytes: 1, Up: true}
+	}
+	for slot := range group.Members {
+		group.Members[slot] = cluster.Member{Node: cluster.NodeID(slot + 1), JoinEpoch: 1}
+		evidence.members[slot] = &control.GroupReport{Group: 1, Epoch: 1}
+	}
+	return &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, evidence: &survey{groups: map[cluster.GroupID]*groupEvidence{1: evidence}}}, evidence
+}
+
+func (s *membershipStep) stopMember(slot cluster.Slot, isPastTimeout bool) {
+	evidence := s.evidence.groups[1]
+	id := evidence.group.Members[slot].Node
+	s.view.nodes[id].Up, s.failed[id], evidence.members[slot] = false, isPastTimeout, nil
+	evidence.up.Remove(slot)
+}
+
+func TestReplacementNeverMakesAFifthMemberNonVoting(t *testing.T) {
+	for joiningCount := range 6 {
+		for failedCount := 1; failedCount <= 5; failedCount++ {
+			step, evidence := newStep()
+			for slot := range cluster.Slot(joiningCount) {
+				evidence.group.Joining.Add(slot)
+				evidence.members[slot].Joining = 1
+			}
+			for index := range cluster.Slot(failedCount) {
+				step.stopMember(9-index, true)
+			}
+			if step.plan(); joiningCount+failedCount > 4 {
+				require.Empty(t, step.updated, "%d joining, %d failed", joiningCount, failedCount)
+				continue
+			}
+			require.Equal(t, joiningCount+failedCount, step.updated[1].Joining.Count())
+			require.Len(t, step.updated[1].Former, failedCount)
+		}
+	}
+}
+
+func TestEpochRisesOnlyAfterTheCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		report    *control.GroupReport
+		downCount cluster.Slot
+		isMoved   bool
+	}{
+		"no report":         {},
+		"not compared":      {report: &control.GroupReport{Epoch: 1, Unverified: true}},
+		"lagging":           {report: &control.GroupReport{Epoch: 1, Lagging: 1}},
+		"missing fragments": {report: &control.GroupReport{Epoch: 1, MissingFragments: 1}},
+		"two others down":   {report: &control.GroupReport{Epoch: 1}, downCount: 2},
+		"one other down":    {report: &control.GroupReport{Epoch: 1}, downCount: 1, isMoved: true},
+	} {
+		step, evidence := newStep()
+		evidence.group.Incoming, evidence.incoming = cluster.SlotHolder{Node: 11, Slot: 9}, test.report
+		for slot := range test.downCount {
+			step.stopMember(slot, false)
+		}
+		step.plan()
+		require.Equal(t, test.isMoved, len(step.updated) == 1, name)
+	}
+}
+
+func TestFormerMembersStayUntilAllTenAreComplete(t *testing.T) {
+	for _, report := range []control.GroupReport{{}, {Digest: 1}, {MissingFragments: 1}, {Joining: 1, Lagging: 1}, {Tentative: 1}, {Unverified: true}} {
+		step, evidence := newStep()
+		isComplete := report.Digest == 0 && !report.Unverified && !hasPendingWork(&report)
+		report.Epoch = 1
+		evidence.group.Former, evidence.members[4] = []cluster.SlotHolder{{Node: 11, Slot: 4}}, &report
+		step.plan()
+		require.Equal(t, isComplete, len(step.updated) == 1, "%+v", report)
+	}
+}
+
+func TestSecondRoundRequiresTheHighestBaselineVersion(t *testing.T) {
+	_, evidence := newStep()
+	for _, report := range evidence.members {
+		report.Active, report.Reached = control.Versions{7: 40}, control.Versions{7: 41}
+	}
+	require.Equal(t, cluster.AllSlots, evidence.summarize().complete)
+
+	// Only this member listed the allocation as active, so its own version was the target.
+	evidence.members[0].Active, evidence.members[0].Reached = control.Versions{7: 5}, control.Versions{7: 39}
+	summary := evidence.summarize()
+	require.Equal(t, []int{9, 1}, []int{summary.complete.Count(), summary.laggingCount})
+}

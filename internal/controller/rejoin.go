@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+)
+
+const (
+	startRetryInterval = 100 * time.Millisecond
+	startLogInterval   = 5 * time.Second
+	// maxUnfinishedStarts in a row suggest damage on which etcd panics without a log entry.
+	maxUnfinishedStarts = 2
+	// witnessInterval, twice over, bounds the age of a copy of a disk that positions do not reveal.
+	witnessInterval = 250 * time.Millisecond
+)
+
+var errTooFewAnswers = errors.New("too few of the other controllers answer to verify the data directory")
+
+// startMember starts etcd on the data directory if the other controllers confirm that
+// it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
+// journal/control-plane.md has the reasons.
+func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*etcdMember, error) {
+	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
+		member, err := p.tryStartMember(ctx, *etcdConfig)
+		switch {
+		case err == nil:
+			p.member.Store(member)
+			return member, nil
+		case ctx.Err() != nil || len(p.config.Peers) == 1:
+			return nil, err
+		case time.Now().After(logAt):
+			p.config.Logger.Warn("waiting for the other controllers", "error", err)
+			logAt = time.Now().Add(startLogInterval)
+		}
+	}
+}
+
+func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
+	own, answers := p.positions.load(), p.fetchPositions(ctx)
+	var witnessed uint64
+	for _, answer := range answers {
+		witnessed = max(witnessed, answer.Witnessed[p.config.Name])
+	}
+	isEmpty := !wal.Exist(filepath.Join(etcdConfig.Dir, "member", "wal"))
+	var cause error
+	switch otherCount := len(p.config.Peers) - 1; {
+	case p.damage != nil:
+		cause = p.damage
+	case own.IsLost:
+		cause = errors.New("data directory is old, or belongs to another controller")
+	case isEmpty && max(witnessed, own.Position) > 0:
+		cause = errors.New("data directory is empty")
+	case own.Position < witnessed:
+		cause = fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
+	case len(answers) < (otherCount+1)/2 || isEmpty && len(answers) < otherCount:
+		// Two empty controllers must not form a new cluster while the one with the data is down.
+		return nil, errTooFewAnswers
+	case own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 && p.requestRejoin(ctx) == nil:
+		return p.startLearner(etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
+	default:
+		var member *etcdMember
+		if member, cause = p.startVoter(etcdConfig); cause == nil {
+			return member, nil
+		}
+	}
+	if len(p.config.Peers) == 1 {
+		return nil, cause
+	}
+	if err := p.requestRejoin(ctx); err != nil {
+		return nil, fmt.Errorf("%w, so a majority of the other controllers must admit this one again: %w", cause, err)
+	}
+	return p.startLearner(etcdConfig, witnessed, cause)
+}
+
+func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
+	if err := p.positions.update(func(own *positions) { own.UnfinishedStarts++ }); err != nil {
+		return nil, err
+	}
+	member, err := startEtcd(&etcdConfig, p.config.Logger, p.positions)
+	if errors.Is(err, errDamaged) {
+		p.damage = err
+	}
+	return member, err
+}
+
+func (p *peerPort) startLearner(etcdConfig embed.Config, witnessed uint64, cause error) (*etcdMember, error) {
+	p.damage = nil
+	p.config.Logger.Warn("rejoining the other controllers with an empty state", "cause", cause)
+	if err := p.discardState(etcdConfig.Dir, witnessed); err != nil {
+		return nil, err
+	}
+	etcdConfig.ClusterState = embed.ClusterStateFlagExisting
+	return startEtcd(&etcdConfig, p.config.Logger, p.positions)
+}
+
+// discardState keeps the last discarded directory for inspection. The new position makes every earlier copy old.
+func (p *peerPort) discardState(directory string, witnessed uint64) error {
+	if err := os.RemoveAll(directory + ".unusable"); err != nil {
+		return err
+	}
+	if err := os.Rename(directory, directory+".unusable"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return p.positions.update(func(own *positions) { own.Position, own.IsLost = max(own.Position, witnessed)+1, false })
+}
+
+// exchangePositions stores this controller's position and those of the others. It also asks for a learner's promotion.
+func (p *peerPort) exchangePositions(ctx context.Context) error {
+	server := p.member.Load().etcd.Server
+	for len(p.config.Peers) > 1 {
+		answers := p.fetchPositions(ctx)
+		err := p.positions.update(func(own *positions) {
+			own.Position, own.UnfinishedStarts = max(own.Position, server.AppliedIndex()), 0
+			for name, answer := range answers {
+				own.Witnessed[name] = max(own.Witnessed[name], answer.Position)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
+			// etcd refuses until the learner has caught up.
+			if _, err := server.PromoteMember(ctx, uint64(self.ID)); err == nil {
+				p.config.Logger.Info("controller has caught up, and votes again")
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(witnessInterval):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package test
+
+import (
+	"crypto/tls"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+func TestJoinTokenAdmitsOnlyItsRole(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 10, time.Hour)
+	for role, otherRole := range map[security.Role]security.Role{security.RoleNode: security.RoleGateway, security.RoleGateway: security.RoleNode} {
+		token, err := os.ReadFile(filepath.Join(filepath.Dir(c.GetManifest().Config), security.GetJoinTokenFileName(otherRole)))
+		require.NoError(t, err)
+		_, err = control.LoadOrJoin(t.Context(), control.JoinConfig{
+			Controllers: c.GetClientConfig().Controllers, DataDirectory: t.TempDir(), Role: role, Name: "extra", JoinToken: security.Secret(token),
+		})
+		require.ErrorIs(t, err, control.ErrPermission)
+		require.ErrorContains(t, err, "needs the "+security.GetJoinTokenFileName(role))
+	}
+}
+
+func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 11, time.Hour)
+	contents := fillAllocations(t, c, 1)
+	members, nodes := getMembers(t, c.NewClient().Allocation("project-0")), listNodesByName(c)
+	removed, peer := nodes[members[0]], nodes[members[1]]
+	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(removed.Name).DataDirectory, control.IdentityFileName))
+	require.NoError(t, err)
+	newCaller := func() func() error {
+		pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(id cluster.NodeID) (string, *tls.Config, error) {
+			return peer.Address, credentials.NewNodeClientConfig(id), nil
+		}})
+		t.Cleanup(pool.Close)
+		return func() error {
+			result := make(chan error, 1)
+			pool.Call(peer.ID, protocol.ClassRepair, &repair.Announce{}, &protocol.StatusReply{}, func(err error) { result <- err })
+			return <-result
+		}
+	}
+	callOnOpenConnection := newCaller()
+	require.NoError(t, callOnOpenConnection())
+
+	c.Kill(removed.Name)
+	c.MustRun("nodes", "remove", removed.Name)
+	waitUntilTrue(t, "the open connection is refused", func() bool { return errors.Is(callOnOpenConnection(), protocol.ErrPermission) })
+	require.ErrorIs(t, newCaller()(), protocol.ErrPermission)
+	_, err = control.Connect(t.Context(), control.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials})
+	require.ErrorContains(t, err, "was removed")
+	c.WaitHealthy()
+
+	// The name is free for a node with an empty data directory, which gets a new ID.
+	c.Wipe(removed.Name)
+	c.Start(removed.Name)
+	waitUntilTrue(t, "the name has joined again", func() bool { return listNodesByName(c)[removed.Name].Up })
+	require.NotEqual(t, removed.ID, listNodesByName(c)[removed.Name].ID)
+	c.WaitHealthy()
+	contents.requireReadable(t, c)
+}

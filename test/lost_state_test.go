@@ -1,0 +1,146 @@
+package test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+// positionReportDelay exceeds the time within which a process's position is recorded by others.
+const positionReportDelay = 2 * time.Second
+
+// copyDataDirectory returns an image of the process's disk at one instant, as a snapshot of a volume is.
+func copyDataDirectory(t *testing.T, c *clustertest.Cluster, name string) string {
+	image := filepath.Join(t.TempDir(), "image")
+	c.Pause(name)
+	defer c.Resume(name)
+	// SIGSTOP is asynchronous, so a file may still be renamed during the first attempt.
+	waitUntilTrue(t, "the directory is copied", func() bool {
+		return os.RemoveAll(image) == nil && os.CopyFS(image, os.DirFS(c.GetProcess(name).DataDirectory)) == nil
+	})
+	return image
+}
+
+func restoreDataDirectory(t *testing.T, c *clustertest.Cluster, name, image string) {
+	c.Wipe(name)
+	require.NoError(t, os.CopyFS(c.GetProcess(name).DataDirectory, os.DirFS(image)))
+}
+
+// damageFiles inverts the first 64 KiB of each file below directory whose path contains pattern.
+func damageFiles(t *testing.T, directory, pattern string) {
+	damagedCount := 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.Contains(strings.TrimPrefix(path, directory), pattern) {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for index := range content[:min(len(content), 64<<10)] {
+			content[index] ^= 0xff
+		}
+		damagedCount++
+		return os.WriteFile(path, content, 0o600)
+	}))
+	require.Positive(t, damagedCount, "files that match %q in %s", pattern, directory)
+}
+
+func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
+	t.Parallel()
+	c, foreign := startMembershipCluster(t, 10, time.Hour), startMembershipCluster(t, 10, time.Hour)
+	contents := fillAllocations(t, c, 2)
+	foreignImage := copyDataDirectory(t, foreign, "node-6")
+	foreign.Kill(foreign.GetManifest().GetNames()...)
+	getStore := func(name string) string { return filepath.Join(c.GetProcess(name).DataDirectory, "store") }
+	oldImage := copyDataDirectory(t, c, "node-1")
+	allocation := c.NewClient().Allocation("project-0")
+	contents["project-0"]["inline"] = makeContent("overwritten", inlineSize)
+	putFile(t, allocation, "inline", contents["project-0"]["inline"])
+	c.WaitHealthy()
+	time.Sleep(positionReportDelay)
+
+	for _, faults := range []map[string]func(name string){{
+		"node-0": func(name string) { c.Wipe(name) },
+		"node-1": func(name string) { restoreDataDirectory(t, c, name, oldImage) },
+		"node-2": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/segments/") },
+	}, {
+		"node-3": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/index/") },
+		"node-4": func(name string) { restoreDataDirectory(t, c, name, copyDataDirectory(t, c, "node-9")) },
+		"node-6": func(name string) { restoreDataDirectory(t, c, name, foreignImage) },
+	}} {
+		for name, injectFault := range faults {
+			injectFault(name)
+			c.Start(name)
+		}
+		contents.requireReadable(t, c)
+		c.WaitHealthy()
+		for name := range faults {
+			require.Equal(t, 1, countLogMatches(t, c, name, "the node rejoins its groups"), name)
+		}
+	}
+
+	// Only the six rebuilt nodes remain.
+	c.Kill("node-5", "node-7", "node-8", "node-9")
+	contents.requireReadable(t, c)
+}
+
+func TestControllersWithLostStateRejoin(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	contents := fillAllocations(t, c, 1)
+	oldImage := copyDataDirectory(t, c, "controller-1")
+	createdCount := 0
+	createNext := func() {
+		createdCount++
+		name := fmt.Sprint("created-", createdCount)
+		c.WaitHealthy()
+		c.MustRun("allocation", "create", name)
+	}
+	requireRejoin := func(name string) {
+		c.Start(name)
+		waitUntilTrue(t, name+" votes again", func() bool { return countLogMatches(t, c, name, "votes again") > 0 })
+		createNext()
+	}
+	createNext()
+	time.Sleep(positionReportDelay)
+
+	// With one other controller down, the old disk would complete a majority.
+	c.Kill("controller-2")
+	restoreDataDirectory(t, c, "controller-1", oldImage)
+	c.Start("controller-1")
+	waitUntilTrue(t, "the old disk is recognized", func() bool { return countLogMatches(t, c, "controller-1", "data directory is old") > 0 })
+	require.NotZero(t, c.Run("status", "--timeout=1s").ExitCode)
+	c.Start("controller-2")
+	requireRejoin("controller-1")
+
+	c.Wipe("controller-0")
+	requireRejoin("controller-0")
+
+	c.Kill("controller-2")
+	damageFiles(t, c.GetProcess("controller-2").DataDirectory, "/etcd/")
+	requireRejoin("controller-2")
+
+	// Every controller has lost its disk once, and they restart together.
+	controllers := []string{"controller-0", "controller-1", "controller-2"}
+	allocation := c.NewClient().Allocation("project-0")
+	putFile(t, allocation, "before", nil)
+	c.Kill(controllers...)
+	contents["project-0"]["during"] = makeContent("during", stagedSize)
+	putFile(t, allocation, "during", contents["project-0"]["during"])
+	actual, _, err := allocation.Get(t.Context(), "inline")
+	require.NoError(t, err)
+	requireContent(t, contents["project-0"]["inline"], actual, "read while all controllers are down")
+	c.Start(controllers...)
+	c.WaitHealthy()
+	require.Equal(t, 1+createdCount, getClusterStatus(c).Allocations)
+	contents.requireReadable(t, c)
+}
