@@ -36,10 +36,9 @@ func newMovingCluster(t *testing.T, nodeCount, domainCount, allocationCount int)
 	return c
 }
 
-func (c *movingCluster) addNode(domain string, capacity int64) cluster.NodeID {
+func (c *movingCluster) addNode(domain string, capacity int64) {
 	id := cluster.NodeID(len(c.nodes) + 1)
 	c.nodes = append(c.nodes, cluster.Node{ID: id, FailureDomain: domain, CapacityBytes: capacity, Up: true})
-	return id
 }
 
 func (c *movingCluster) newPlanner() *Planner {

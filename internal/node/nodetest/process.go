@@ -126,7 +126,7 @@ func (p *Process) RequestRefresh() { p.cluster.RefreshCount++ }
 
 // GetGroups implements repair.Catalog.
 func (p *Process) GetGroups() []*cluster.Group {
-	if _, isMember := p.cluster.Group.FindSlot(p.ID); !isMember {
+	if _, isMember := p.cluster.Group.FindReplicaSlot(p.ID); !isMember {
 		return nil
 	}
 	return []*cluster.Group{p.cluster.Group}

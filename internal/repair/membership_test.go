@@ -1,0 +1,68 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/node/nodetest"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+func TestIncomingNodeCopiesEachFragmentOnceAndDoesNotVote(t *testing.T) {
+	const slot, source, incoming = 3, 4, 11
+	c, client := startCluster(t)
+	client.Put("small", "content")
+	content := makeContent(3 * erasure.StripeSize)
+	blob := client.PutStaged("large", content, cluster.AllSlots)
+	c.RequireConverged(time.Second)
+	fetchCounts := map[cluster.NodeID]int{}
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request protocol.Request) bool {
+		if fetch, isFetch := request.(*protocol.FetchFragments); isFetch && from.ID == incoming {
+			fetchCounts[to] += len(fetch.Addresses)
+		}
+		return false
+	}
+
+	copying := *c.Group
+	copying.Incoming = cluster.SlotHolder{Node: incoming, Slot: slot}
+	c.Group = &copying
+	c.StartNode(incoming, kv.NewMemoryStore(kv.SyncManual))
+	c.Clock.Advance(3 * time.Second)
+	require.Equal(t, c.GetStatus(source), c.GetStatus(incoming))
+	require.Equal(t, map[cluster.NodeID]int{source: 4}, fetchCounts)
+	prepareReply, readReply := &protocol.PrepareReply{}, &protocol.ReadReply{}
+	require.NoError(t, client.CallNode(incoming, &protocol.Prepare{Allocation: client.Allocation, Ballot: cluster.Ballot{Epoch: 1}}, prepareReply))
+	require.NoError(t, client.CallNode(incoming, &protocol.Read{Allocation: client.Allocation, Query: history.Query{}}, readReply))
+	require.Equal(t, []protocol.Status{protocol.StatusNotMember, protocol.StatusNotMember}, []protocol.Status{prepareReply.Status, readReply.Status})
+
+	// A write between the copy and the new epoch is copied from the former member.
+	client.Put("late", "content")
+	moved := copying
+	moved.Incoming = cluster.SlotHolder{}
+	c.Group = &moved
+	c.ReplaceMember(slot, incoming, c.Nodes[incoming].Store)
+	c.RequireConverged(3 * time.Second)
+	require.Equal(t, map[cluster.NodeID]int{source: 5}, fetchCounts)
+	client.RequireFragments(slot, blob, content)
+
+	former, store := c.Nodes[source].Node, c.Nodes[source].Store
+	countKeys := func() (count int) {
+		for range kv.ScanRange(store, []byte{0}, []byte{0xff}) {
+			count++
+		}
+		return count
+	}
+	former.EraseReplica(client.Allocation, slot)
+	require.Positive(t, countKeys(), "a former member keeps its fragments")
+	settled := *c.Group
+	settled.Former = nil
+	c.Group = &settled
+	require.True(t, former.EraseReplica(client.Allocation, slot))
+	require.Zero(t, countKeys())
+}
