@@ -22,6 +22,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` that clients and peers dial (default: --listen)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")
 	addSpaceFlags(flags, &config)
+	flags.Var((*repairShare)(&config.Repair.FixedShare), "repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {

@@ -49,7 +49,15 @@ type Map struct {
 	Nodes    map[NodeID]*Node
 	Groups   map[GroupID]*Group
 	// Gateways is sorted by ID, and includes those that are down.
-	Gateways []Gateway
+	Gateways    []Gateway
+	Maintenance Maintenance
+}
+
+// Maintenance holds an operator's orders for the background work of all nodes.
+type Maintenance struct {
+	IsRepairPaused bool `json:"is_repair_paused,omitempty"`
+	// ScrubSerial rises with each request for a scrub.
+	ScrubSerial uint64 `json:"scrub_serial,omitempty"`
 }
 
 // GetNodes returns the members of the group, followed by its former members and its incoming node.

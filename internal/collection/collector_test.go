@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 // responsibleNode holds slot 1, which prunes group 1.
@@ -133,7 +134,8 @@ func TestPruneWaitsForAllMembers(t *testing.T) {
 	f.requireFragmentCount(time.Minute, 2)
 
 	f.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
-		return request.GetKind() == protocol.KindFetchFragments
+		batch, isBatch := request.(*repair.FetchBatch)
+		return isBatch && len(batch.Fragments) > 0
 	}
 	f.RestartNodes(10)
 	f.requireFragmentCount(collection.DefaultLostFileTimeout/100, 2)

@@ -113,10 +113,11 @@ func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
 	gateways := slices.Concat(delta.Gateways, base.Gateways)
 	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
 	return &cluster.Map{
-		Revision: delta.Revision,
-		Nodes:    mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
-		Groups:   mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
-		Gateways: slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
+		Revision:    delta.Revision,
+		Maintenance: *cmp.Or(delta.Maintenance, &base.Maintenance),
+		Nodes:       mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
+		Groups:      mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		Gateways:    slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
 	}
 }
 

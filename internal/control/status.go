@@ -15,6 +15,8 @@ type ReportRequest struct {
 	Round uint64 `json:"round"`
 	// Groups selects the groups of a first round. Nil selects all.
 	Groups []cluster.GroupID `json:"groups,omitempty"`
+	// IsRepairOnly asks for no group.
+	IsRepairOnly bool `json:"is_repair_only,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -23,7 +25,7 @@ type ReportRequest struct {
 
 // IncludesGroup reports whether a first round selects the group.
 func (r *ReportRequest) IncludesGroup(id cluster.GroupID) bool {
-	return r.Groups == nil || slices.Contains(r.Groups, id)
+	return !r.IsRepairOnly && (r.Groups == nil || slices.Contains(r.Groups, id))
 }
 
 // Versions maps the serials of allocations to versions.
@@ -59,6 +61,7 @@ type GroupReport struct {
 type NodeReport struct {
 	// Groups has an entry for each group of which the node is a member or the incoming node. A group without one is not healthy.
 	Groups    []GroupReport `json:"groups"`
+	Repair    RepairReport  `json:"repair,omitzero"`
 	UsedBytes int64         `json:"used_bytes"`
 }
 

@@ -117,6 +117,8 @@ type MapDelta struct {
 	Nodes    []*cluster.Node   `json:"nodes,omitempty"`
 	Groups   []*cluster.Group  `json:"groups,omitempty"`
 	Gateways []cluster.Gateway `json:"gateways,omitempty"`
+	// Maintenance is nil if it has not changed.
+	Maintenance *cluster.Maintenance `json:"maintenance,omitempty"`
 	// ClearCaches replaces the two lists below when the controller no longer has them in full.
 	ClearCaches        bool     `json:"clear_caches,omitempty"`
 	DeletedAllocations []string `json:"deleted_allocations,omitempty"`
@@ -127,7 +129,7 @@ type MapDelta struct {
 
 // HasMapChanges reports whether the delta changes a client's cluster.Map.
 func (d *MapDelta) HasMapChanges() bool {
-	return d.IsFull || len(d.Nodes)+len(d.Groups)+len(d.Gateways) > 0
+	return d.IsFull || d.Maintenance != nil || len(d.Nodes)+len(d.Groups)+len(d.Gateways) > 0
 }
 
 // IsEmpty reports whether the delta only advances the revision.

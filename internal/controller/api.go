@@ -74,6 +74,8 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.ListNodesEndpoint, admins, linearizable, c.listNodes)
 	addRoute(c, mux, control.DrainNodeEndpoint, admins, leaderOnly, c.drainNode)
 	addRoute(c, mux, control.RemoveNodeEndpoint, admins, leaderOnly, c.removeNode)
+	addRoute(c, mux, control.RepairStatusEndpoint, admins, leaderOnly, c.getRepairStatus)
+	addRoute(c, mux, control.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
 	return mux
 }

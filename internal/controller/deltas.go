@@ -24,6 +24,7 @@ type change struct {
 	groupNodes        []cluster.NodeID
 	deletedAllocation *control.Allocation
 	keyID             string
+	isMaintenance     bool
 }
 
 // changeLog has every change above startRevision, in order.
@@ -55,6 +56,9 @@ func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
 	changes := s.changes.listAfter(revision)
 	addInvalidations(delta, from, changes)
 	if from.kind == nodes {
+		if slices.ContainsFunc(changes, func(entry change) bool { return entry.isMaintenance }) {
+			delta.Maintenance = new(s.header.Maintenance)
+		}
 		s.addChangesForNode(delta, from, changes)
 	}
 	for _, entry := range changes {
@@ -76,6 +80,7 @@ func (s *state) addFullMap(delta *control.MapDelta, from caller) {
 		delta.Gateways = append(delta.Gateways, *gateway)
 	}
 	if from.kind == nodes {
+		delta.Maintenance = new(s.header.Maintenance)
 		delta.Nodes = slices.Collect(maps.Values(s.getPeers(cluster.NodeID(from.ID))))
 		delta.Groups = slices.Collect(maps.Values(s.groupsByNode[cluster.NodeID(from.ID)]))
 		return

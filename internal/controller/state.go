@@ -31,10 +31,11 @@ const (
 
 // header is written by every transaction, so its revision identifies the whole state.
 type header struct {
-	FormatVersion int               `json:"format_version"`
-	LastNodeID    cluster.NodeID    `json:"last_node_id"`
-	LastGatewayID cluster.GatewayID `json:"last_gateway_id"`
-	LastSerial    uint64            `json:"last_serial"`
+	FormatVersion int                 `json:"format_version"`
+	LastNodeID    cluster.NodeID      `json:"last_node_id"`
+	LastGatewayID cluster.GatewayID   `json:"last_gateway_id"`
+	LastSerial    uint64              `json:"last_serial"`
+	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
 }
 
 type allocationRecord struct {
@@ -150,11 +151,7 @@ func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	s.revision = max(s.revision, revision)
 	switch table, name, _ := strings.Cut(key, "/"); table {
 	case headerKey:
-		s.headerRevision = revision
-		if err := json.Unmarshal(value, &s.header); err != nil || s.header.FormatVersion == formatVersion {
-			return err
-		}
-		return fmt.Errorf("format version is %d, expected %d", s.header.FormatVersion, formatVersion)
+		return s.applyHeader(value, revision)
 	case nameTable:
 		return decodeRecord(value, func(id *uint32) { s.ids[name] = id })
 	case nodeTable:
@@ -187,6 +184,21 @@ func decodeRecord[Record any](value []byte, apply func(*Record)) error {
 		return err
 	}
 	apply(record)
+	return nil
+}
+
+func (s *state) applyHeader(value []byte, revision int64) error {
+	var next header
+	if err := json.Unmarshal(value, &next); err != nil {
+		return err
+	}
+	if next.FormatVersion != formatVersion {
+		return fmt.Errorf("format version is %d, expected %d", next.FormatVersion, formatVersion)
+	}
+	if next.Maintenance != s.header.Maintenance {
+		s.changes.append(change{revision: revision, isMaintenance: true})
+	}
+	s.header, s.headerRevision = next, revision
 	return nil
 }
 

@@ -142,6 +142,27 @@ func Rebuild(blob cluster.UniqueID, stripe uint32, fragments *Fragments, size in
 	return nil
 }
 
+// scratchBuffers recycles the memory of RebuildFragment, which is 16 times its result.
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// RebuildFragment is Rebuild for one slot. It does not modify fragments.
+func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragments *Fragments, size int) ([]byte, error) {
+	if fragments[slot] != nil {
+		return fragments[slot], nil
+	}
+	if _, err := checkFragments(fragments, size); err != nil {
+		return nil, err
+	}
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], size+GetBufferSize(size))
+	data, err := Decode(*scratch, fragments, size)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(EncodeInto(data[size:], blob, stripe, data)[slot]), nil
+}
+
 // checkFragments returns the stripe checksum of fragments that suffice for a stripe of size bytes.
 func checkFragments(fragments *Fragments, size int) (stripeChecksum uint64, err error) {
 	if size < 0 || size > StripeSize {

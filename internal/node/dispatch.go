@@ -63,14 +63,12 @@ func (n *Node) handleRepair(sender Sender, kind protocol.Kind, payload []byte, r
 		responder.Fail(fmt.Errorf("%w: request kind %d is not one that a client may send", protocol.ErrPermission, kind))
 		return
 	}
+	serve := n.repairer.Serve
 	if kind >= protocol.KindCollectionBase {
-		if err := n.collector.Serve(kind, payload, responder.Reply); err != nil {
-			responder.Fail(err)
-		}
-	} else if reply, err := n.repairer.Serve(kind, payload); err != nil {
+		serve = n.collector.Serve
+	}
+	if err := serve(kind, payload, responder.Reply); err != nil {
 		responder.Fail(err)
-	} else {
-		responder.Reply(reply)
 	}
 }
 
@@ -138,6 +136,9 @@ func makeRefusal(kind protocol.Kind, status protocol.Status) codec.Value {
 // serveRequest runs an authorized request.
 func (n *Node) serveRequest(sender Sender, request protocol.Request, responder Responder) {
 	kind := request.GetKind()
+	if kind != protocol.KindInspect && !sender.IsNode() {
+		n.repairer.ObserveRequest()
+	}
 	status := protocol.StatusNotReady
 	if n.IsReady() || sender.IsNode() && (kind == protocol.KindFetchHistory || kind == protocol.KindFetchFragments) {
 		status = n.routeRequest(sender, request, responder)

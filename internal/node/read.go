@@ -1,13 +1,11 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
-	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -16,9 +14,6 @@ const (
 	parkTimeout = 100 * time.Millisecond
 	// maxParkedReads applies to one replica. Further reads are answered at once.
 	maxParkedReads = 4096
-
-	// A FetchFragments beyond maxFetchBytes is refused, because nil would mean that a fragment is absent.
-	maxFetchBytes = 8 << 20
 )
 
 type parkedRead struct {
@@ -88,19 +83,8 @@ func (n *Node) serveQuery(allocation cluster.AllocationID, responder Responder, 
 	return protocol.StatusOK
 }
 
-// serveFetchFragments needs neither a membership nor a lock: fragments are immutable, and former members serve them too.
 func (n *Node) serveFetchFragments(request *protocol.FetchFragments, responder Responder) protocol.Status {
-	reply, byteCount := &protocol.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
-	for i, address := range request.Addresses {
-		fragment, err := protocol.ReadFragment(n.store, request.Allocation, address)
-		if errors.Is(err, kv.ErrFragmentDamaged) {
-			n.WithReplica(request.Allocation, func(replica *protocol.Replica) { replica.ReportDamagedFragment(address) })
-		}
-		if byteCount += len(fragment); byteCount > maxFetchBytes {
-			return protocol.StatusInvalid
-		}
-		reply.Fragments[i] = fragment
-	}
-	responder.Reply(reply)
+	reply := n.repairer.ReadFragments(request)
+	responder.Reply(&reply)
 	return protocol.StatusOK
 }

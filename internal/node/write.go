@@ -9,6 +9,7 @@ import (
 
 // serveWrite runs write on the locked replica, and sends its reply once all of the replica's writes are durable.
 func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write func(*protocol.Replica) codec.Value) protocol.Status {
+	start := n.env.Clock.GetElapsed()
 	entry, status := n.lockReplica(allocation, epoch)
 	if status != protocol.StatusOK {
 		return status
@@ -17,7 +18,10 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 	position := entry.replica.GetSyncPosition()
 	n.unlockReplica(entry)
 	n.collector.ObserveSpaceLevel()
-	n.store.AfterSync(position, func() { responder.Reply(reply) })
+	n.store.AfterSync(position, func() {
+		responder.Reply(reply)
+		n.repairer.ObserveWrite(start)
+	})
 	return protocol.StatusOK
 }
 

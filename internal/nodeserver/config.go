@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 // Config describes one node process.
@@ -28,6 +29,7 @@ type Config struct {
 	// CapacityBytes, if positive, limits the size of the store. The default is the size of the filesystem.
 	CapacityBytes int64
 	Collection    collection.Timeouts
+	Repair        repair.Options
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

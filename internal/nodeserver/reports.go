@@ -37,7 +37,7 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 	s.gate.run(func() {
 		isReady := s.node.IsReady()
 		if request.BaselineRound == 0 {
-			report.Groups = s.takeBaseline(request)
+			report.Groups, report.Repair = s.takeBaseline(request), s.makeRepairReport()
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}

@@ -160,6 +160,8 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 		Store:       s.disk.store,
 		Catalog:     &catalog{lifetime: ctx, node: id, control: s.control.Client, gate: &s.gate},
 		Logger:      s.config.Logger,
+		Options:     s.config.Repair,
+		Maintenance: s.control.GetMap().Maintenance,
 	}})
 }
 
@@ -174,7 +176,8 @@ func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
 
 func (s *server) followMap(ctx context.Context) {
 	for {
-		_, replaced := s.control.WatchMap()
+		clusterMap, replaced := s.control.WatchMap()
+		s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
 		s.node.GetRepairer().HandleMapChange()
 		select {
 		case <-ctx.Done():

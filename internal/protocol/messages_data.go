@@ -124,6 +124,8 @@ func (r *FetchFragmentsReply) Code(c *codec.Codec) {
 type FetchHistory struct {
 	Allocation cluster.AllocationID
 	After      uint64
+	// MaxBatches, unless it is 0, bounds the page.
+	MaxBatches uint32
 }
 
 // GetKind implements Request.
@@ -133,6 +135,7 @@ func (*FetchHistory) GetKind() Kind { return KindFetchHistory }
 func (m *FetchHistory) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.MaxBatches)
 }
 
 // FetchHistoryReply is one page of committed batches.

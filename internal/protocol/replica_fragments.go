@@ -58,6 +58,8 @@ type MissingBlob struct {
 	// Version is the committed version at which the lack was recorded.
 	Version       uint64
 	FragmentCount uint32
+	// IsSuperseded means that a file with the blob was overwritten or deleted. It only orders repair.
+	IsSuperseded bool
 }
 
 // Code implements codec.Value. The key has the ID.
@@ -65,6 +67,7 @@ func (m *MissingBlob) Code(c *codec.Codec) {
 	codec.Int(c, &m.Size)
 	codec.Uint(c, &m.Version)
 	codec.Uint(c, &m.FragmentCount)
+	c.Bool(&m.IsSuperseded)
 }
 
 // ScanMissingBlobs iterates over the allocation's missing blobs whose IDs are at least start, in key order.

@@ -59,7 +59,9 @@ func (r *Replica) FetchHistory(request *FetchHistory) *FetchHistoryReply {
 			break
 		}
 		reply.Batches = append(reply.Batches, record.Encoded)
-		byteCount += len(record.Encoded)
+		if byteCount += len(record.Encoded); len(reply.Batches) == int(request.MaxBatches) {
+			break
+		}
 	}
 	return reply
 }

@@ -100,10 +100,10 @@ func (r *Replica) InstallSnapshotPage(page []kv.Mutation) error {
 // history released, and lets the replica answer again. The promise is unchanged.
 func (r *Replica) FinishSnapshot() {
 	var named []history.Blob
-	isNamed := map[cluster.UniqueID]bool{}
-	for blob := range history.ScanBlobs(r.store, r.allocation) {
+	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}
+	for blob, isCurrent := range history.ScanBlobs(r.store, r.allocation) {
 		if !isNamed[blob.ID] {
-			isNamed[blob.ID] = true
+			isNamed[blob.ID], isSuperseded[blob.ID] = true, !isCurrent
 			named = append(named, blob)
 		}
 	}
@@ -128,6 +128,9 @@ func (r *Replica) FinishSnapshot() {
 		t := r.beginTransaction()
 		for _, blob := range blobs {
 			r.recordMissing(t, blob)
+			if isSuperseded[blob.ID] {
+				r.markSuperseded(t, blob.ID)
+			}
 		}
 		r.writeTransaction(t)
 	}

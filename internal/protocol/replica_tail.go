@@ -132,6 +132,7 @@ func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
 	t.mutations = t.mutations[:start+len(added)]
 	r.header.State = entry.effects.State
 	r.trackNamedBlobs(t, entry)
+	r.trackSupersededBlobs(t, added)
 	for _, blob := range entry.effects.Released {
 		r.releaseBlob(t, blob)
 	}

@@ -52,7 +52,8 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 		done(outcomeFinished)
 		return
 	}
-	r.requestCatchUp(allocation, catchUpRequest{waiters: []func(){func() {
+	r.throttle.charge(roleTarget, recoveryCost)
+	r.requestCatchUp(catchUpKey{allocation, false}, catchUpRequest{waiters: []func(){func() {
 		// A writer's recovery may have admitted the node meanwhile, and should then keep its ballot.
 		if !r.isJoining(allocation) {
 			done(outcomeFinished)
@@ -68,6 +69,7 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 				r.Environment.Clock.AfterFunc(admissionDelay, func() { r.admissions.add(allocation, urgent) })
 				done(repeatAfter(admissionDelay))
 			default:
+				r.progress.addItems(1)
 				done(outcomeFinished)
 			}
 		})

@@ -7,142 +7,199 @@ import (
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-// comparisonRetryDelay separates a catch-up that peers failed from the comparison that derives it again.
-const comparisonRetryDelay = time.Second
+const (
+	// comparisonRetryDelay separates a catch-up that peers failed from the comparison that derives it again.
+	comparisonRetryDelay = time.Second
+	// loadedPageLength bounds the batches of a page under load, and so the time for which it locks the replica.
+	loadedPageLength = 32
+	// metadataBacklogLength is the number of pending catch-ups above which other work yields.
+	metadataBacklogLength = 256
+)
 
-// catchUpRequest merges the requests for one allocation that arrive before its next run.
+// catchUpKey separates the two kinds of catch-up, so that an urgent one never waits for a throttled one.
+// Both may run at once, because copying a batch twice has no effect.
+type catchUpKey struct {
+	allocation cluster.AllocationID
+	// isUrgent means that a request of a client waits. It selects the foreground class, and no throttle or pause applies.
+	isUrgent bool
+}
+
+// catchUpRequest merges the requests for one key that arrive before its next run.
 type catchUpRequest struct {
 	// version is the committed version to reach. For 0, it is that of the first peer that answers.
 	version uint64
-	// isUrgent means that a request of a client waits. It selects the front of the queue and the foreground class.
-	isUrgent bool
-	// waiters are called when the run ends, whatever it achieved.
+	// waiters are called when the catch-up ends, whatever it achieved.
 	waiters []func()
 }
 
 // CatchUp copies committed batches from peers at once, up to at least version
 // if any peer has it. For version 0 it asks one peer. It may be called with the replica locked.
 func (r *Repairer) CatchUp(allocation cluster.AllocationID, version uint64) {
-	r.requestCatchUp(allocation, catchUpRequest{version: version, isUrgent: true})
+	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: version})
 }
 
 // hasMetadataBacklog reports whether other work should yield, because metadata lets the member accept writes again.
 func (r *Repairer) hasMetadataBacklog() bool {
-	return r.catchUps.countProgressingTasks() > 2*catchUpConcurrency
+	return r.catchUps.countProgressingTasks() > metadataBacklogLength
 }
 
 // catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node.
 func (r *Repairer) catchUpTo(versions []AllocationVersion) {
 	for _, peer := range versions {
 		if r.inventory.getEntry(peer.Allocation).version < peer.Version {
-			r.requestCatchUp(peer.Allocation, catchUpRequest{version: peer.Version})
+			r.requestCatchUp(catchUpKey{allocation: peer.Allocation}, catchUpRequest{version: peer.Version})
 		}
 	}
 }
 
-func (r *Repairer) requestCatchUp(allocation cluster.AllocationID, request catchUpRequest) {
+func (r *Repairer) requestCatchUp(key catchUpKey, request catchUpRequest) {
 	r.mutex.Lock()
-	merged := r.catchUpRequests[allocation]
-	merged.version, merged.isUrgent = max(merged.version, request.version), merged.isUrgent || request.isUrgent
-	merged.waiters = append(merged.waiters, request.waiters...)
-	r.catchUpRequests[allocation] = merged
+	merged := r.catchUpRequests[key]
+	merged.version, merged.waiters = max(merged.version, request.version), append(merged.waiters, request.waiters...)
+	r.catchUpRequests[key] = merged
 	r.mutex.Unlock()
-	if request.isUrgent {
-		r.catchUps.add(allocation, urgent)
+	if key.isUrgent {
+		r.urgentCatchUps.add(key.allocation, 0)
 	} else {
-		r.catchUps.add(allocation, 0)
+		r.catchUps.add(key.allocation, 0)
 	}
 }
 
 // catchUp is one run: it asks one peer after another until it has the requested version.
 type catchUp struct {
+	catchUpKey
 	catchUpRequest
-	repairer   *Repairer
-	allocation cluster.AllocationID
+	repairer *Repairer
 	// peers[0] is being asked.
 	peers                []cluster.SlotHolder
 	hasAnswer, hasFailed bool
 	done                 func(outcome)
 }
 
-func (r *Repairer) runCatchUp(allocation cluster.AllocationID, done func(outcome)) {
-	c := &catchUp{repairer: r, allocation: allocation, done: done}
+func (r *Repairer) runBackgroundCatchUp(allocation cluster.AllocationID, done func(outcome)) {
+	r.runCatchUp(catchUpKey{allocation, false}, done)
+}
+
+func (r *Repairer) runUrgentCatchUp(allocation cluster.AllocationID, done func(outcome)) {
+	r.runCatchUp(catchUpKey{allocation, true}, done)
+}
+
+func (r *Repairer) runCatchUp(key catchUpKey, done func(outcome)) {
+	c := &catchUp{repairer: r, catchUpKey: key, done: done}
 	r.mutex.Lock()
-	c.catchUpRequest = r.catchUpRequests[allocation]
-	delete(r.catchUpRequests, allocation)
+	c.catchUpRequest = r.catchUpRequests[key]
+	delete(r.catchUpRequests, key)
 	r.mutex.Unlock()
-	if group, _ := r.findMembership(allocation.Group); group != nil {
+	if group, _ := r.findMembership(key.allocation.Group); group != nil {
 		c.peers = r.sortByHealth(r.listPeers(group))
 	}
 	c.advance(0)
 }
 
-// advance takes the next step. peerVersion is what peers[0] is known to have.
+// advance takes the next step. peerVersion is what peers[0] is known to have after it has sent a page.
 func (c *catchUp) advance(peerVersion uint64) {
+	r := c.repairer
 	var local Summary
-	isMember := c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) { local = Summarize(replica.GetHeader()) })
+	isMember := r.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) { local = Summarize(replica.GetHeader()) })
 	switch {
 	case !isMember:
-		c.finish(outcomeFinished)
-	case !local.IsInstalling && local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer):
-		c.finish(outcomeFinished)
-	case len(c.peers) > 0 && local.IsInstalling:
-		c.fetchSnapshot(&FetchSnapshot{Allocation: c.allocation})
+		c.finish()
+	case local.IsInstalling:
+		c.awaitSnapshot(0)
+	case local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer):
+		c.finish()
+	case peerVersion > 0 && !c.isUrgent:
+		// Each page takes its turn in the queue, where the throttle applies.
+		r.requestCatchUp(c.catchUpKey, catchUpRequest{version: max(c.version, peerVersion), waiters: c.waiters})
+		c.done(outcomeFinished)
 	case len(c.peers) > 0:
 		c.fetchHistory(local.Committed.Version)
-	case local.IsInstalling:
-		c.finish(outcomeFailed)
 	default:
 		// The requested version may be one that no peer has committed, so it is not retried on trust.
 		if c.hasFailed {
-			c.repairer.comparisons.add(c.allocation.Group, comparisonRetryDelay)
+			r.comparisons.add(c.allocation.Group, comparisonRetryDelay)
 		}
-		c.finish(outcomeFinished)
+		c.finish()
 	}
 }
 
-func (c *catchUp) skipPeer(hasFailed bool) {
-	c.peers, c.hasFailed = c.peers[1:], c.hasFailed || hasFailed
-	c.advance(0)
-}
-
-func (c *catchUp) finish(result outcome) {
-	c.done(result)
+func (c *catchUp) finish() {
+	if !c.isUrgent {
+		c.repairer.progress.addItems(1)
+	}
+	c.done(outcomeFinished)
 	for _, waiter := range c.waiters {
 		waiter()
 	}
 }
 
-func (c *catchUp) fetchHistory(after uint64) {
-	class, timeout := protocol.ClassRepair, backgroundPeerTimeout
-	if c.isUrgent {
-		class, timeout = protocol.ClassForeground, foregroundPeerTimeout
-	}
-	peer, reply := c.peers[0].Node, &protocol.FetchHistoryReply{}
-	proceed := c.repairer.addTimeout(timeout, func(err error) {
-		c.hasAnswer = c.hasAnswer || err == nil
-		switch {
-		case err == nil && len(reply.Batches) > 0:
-			c.advance(reply.Committed)
-		case err == nil && reply.Pruned:
-			c.fetchSnapshot(&FetchSnapshot{Allocation: c.allocation})
-		default:
-			c.skipPeer(err != nil)
+// awaitSnapshot ends the run, and continues the catch-up in a new one after the snapshot. peer is 0 or the preferred source.
+func (c *catchUp) awaitSnapshot(peer cluster.NodeID) {
+	r := c.repairer
+	r.requestSnapshot(c.allocation, snapshotRequest{peer: peer, isUrgent: c.isUrgent, waiters: []func(bool){func(isInstalled bool) {
+		if isInstalled {
+			r.requestCatchUp(c.catchUpKey, c.catchUpRequest)
+			return
 		}
-	})
-	c.repairer.Environment.Transport.Call(peer, class, &protocol.FetchHistory{Allocation: c.allocation, After: after}, reply, func(err error) {
-		// A late reply is copied too, or a large batch could never cross a slow network.
-		if err = protocol.GetReplyError(reply.Status, err); err == nil && len(reply.Batches) > 0 {
-			err = c.repairer.copyBatches(c.allocation, peer, reply.Batches)
+		r.comparisons.add(c.allocation.Group, comparisonRetryDelay)
+		for _, waiter := range c.waiters {
+			waiter()
 		}
-		proceed(err)
-	})
+	}}})
+	c.done(outcomeFinished)
 }
 
-func (r *Repairer) copyBatches(allocation cluster.AllocationID, peer cluster.NodeID, batches [][]byte) (err error) {
-	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { err = replica.CopyCommitted(batches) })
+func (c *catchUp) fetchHistory(after uint64) {
+	r, peer := c.repairer, c.peers[0].Node
+	request := protocol.FetchHistory{Allocation: c.allocation, After: after}
+	if c.isUrgent {
+		reply := &protocol.FetchHistoryReply{}
+		proceed := r.addTimeout(foregroundPeerTimeout, func(err error) { c.handlePage(reply, err) })
+		r.Environment.Transport.Call(peer, protocol.ClassForeground, &request, reply, func(err error) {
+			// A late reply is copied too, or a large batch could never cross a slow network.
+			if err == nil {
+				err = c.storePage(peer, reply)
+			}
+			proceed(err)
+		})
+		return
+	}
+	request.MaxBatches = uint32(r.throttle.selectLimit(0, loadedPageLength))
+	// The expected cost is charged now, so that the queue starts no more than one burst.
+	expectedCount := min(max(c.version, after+1)-after, loadedPageLength)
+	r.throttle.charge(roleTarget, time.Duration(expectedCount+1)*batchCopyCost)
+	r.fetchHistoryBatched(peer, request, historyCall{done: c.handlePage, store: func(reply *protocol.FetchHistoryReply) error {
+		r.throttle.charge(roleTarget, time.Duration(max(len(reply.Batches)-int(expectedCount), 0))*batchCopyCost+time.Duration(countBytes(reply.Batches))*byteCost)
+		return c.storePage(peer, reply)
+	}})
+}
+
+func (c *catchUp) storePage(peer cluster.NodeID, reply *protocol.FetchHistoryReply) error {
+	err := protocol.GetReplyError(reply.Status, nil)
+	if err != nil || len(reply.Batches) == 0 {
+		return err
+	}
+	c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) {
+		if !replica.GetHeader().Installing {
+			err = replica.CopyCommitted(reply.Batches)
+		}
+	})
 	if err != nil {
-		r.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
+		c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
 	}
 	return err
+}
+
+// handlePage must not read reply if err is set.
+func (c *catchUp) handlePage(reply *protocol.FetchHistoryReply, err error) {
+	c.hasAnswer = c.hasAnswer || err == nil
+	switch {
+	case err == nil && len(reply.Batches) > 0:
+		c.advance(reply.Committed)
+	case err == nil && reply.Pruned:
+		c.awaitSnapshot(c.peers[0].Node)
+	default:
+		c.peers, c.hasFailed = c.peers[1:], c.hasFailed || err != nil
+		c.advance(0)
+	}
 }

@@ -41,6 +41,7 @@ func (r *Repairer) scheduleTick() {
 		} else if r.Environment.Random()%periodicComparisonTicks == 0 && !r.hasMetadataBacklog() {
 			r.compareWithRandomPeer()
 		}
+		r.progress.takeSample(clock.GetElapsed())
 		r.scheduleTick()
 	})
 }

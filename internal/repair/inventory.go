@@ -58,7 +58,11 @@ func Summarize(header *protocol.ReplicaHeader) Summary {
 	if header.Installing {
 		return Summary{IsInstalling: true}
 	}
-	return Summary{Committed: header.State.Head, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
+	summary := Summary{Committed: header.State.Head, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
+	if header.State.Deleted {
+		summary.MissingFragments = 0
+	}
+	return summary
 }
 
 func getBucket(allocation cluster.AllocationID) int {

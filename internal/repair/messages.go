@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"fmt"
+
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/history"
@@ -13,6 +15,8 @@ const (
 	KindCompare = protocol.KindRepairBase + iota
 	KindAnnounce
 	KindFetchSnapshot
+	KindFetchBatch
+	KindListIncomplete
 )
 
 // AllocationVersion says that the sender has committed Version.
@@ -74,7 +78,7 @@ func (*Announce) GetKind() protocol.Kind { return KindAnnounce }
 // Code implements codec.Value.
 func (m *Announce) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Versions, (*AllocationVersion).Code)
-	codec.Slice(c, &m.Groups, func(id *cluster.GroupID, c *codec.Codec) { codec.Uint(c, id) })
+	codec.Slice(c, &m.Groups, codeGroupID)
 }
 
 // FetchSnapshot asks for the page of a snapshot that follows the key After. A zero Snapshot opens a new one.
@@ -82,6 +86,8 @@ type FetchSnapshot struct {
 	Allocation cluster.AllocationID
 	Snapshot   cluster.UniqueID
 	After      []byte
+	// IsUrgent bypasses the throttle of the source.
+	IsUrgent bool
 }
 
 // GetKind implements protocol.Request.
@@ -92,6 +98,7 @@ func (m *FetchSnapshot) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	m.Snapshot.Code(c)
 	c.Bytes(&m.After)
+	c.Bool(&m.IsUrgent)
 }
 
 // FetchSnapshotReply has an empty Page at the end of the snapshot.
@@ -111,4 +118,68 @@ func (r *FetchSnapshotReply) Code(c *codec.Codec) {
 		c.Bytes(&entry.Key)
 		c.Bytes(&entry.Value)
 	})
+}
+
+// FetchBatch holds background requests for any allocations. The receiver may delay its reply to protect its clients.
+type FetchBatch struct {
+	Histories []protocol.FetchHistory
+	Fragments []protocol.FetchFragments
+}
+
+// GetKind implements protocol.Request.
+func (*FetchBatch) GetKind() protocol.Kind { return KindFetchBatch }
+
+// Code implements codec.Value.
+func (m *FetchBatch) Code(c *codec.Codec) {
+	codec.LimitedSlice(c, &m.Histories, maxBatchRequests, (*protocol.FetchHistory).Code)
+	codec.LimitedSlice(c, &m.Fragments, maxBatchRequests, (*protocol.FetchFragments).Code)
+}
+
+// FetchBatchReply answers all of the request's Fragments, and a prefix of its Histories.
+type FetchBatchReply struct {
+	// HasClients means that the node serves foreground requests.
+	HasClients bool
+	Histories  []protocol.FetchHistoryReply
+	Fragments  []protocol.FetchFragmentsReply
+}
+
+// Code implements codec.Value.
+func (r *FetchBatchReply) Code(c *codec.Codec) {
+	c.Bool(&r.HasClients)
+	codec.Slice(c, &r.Histories, (*protocol.FetchHistoryReply).Code)
+	codec.Slice(c, &r.Fragments, (*protocol.FetchFragmentsReply).Code)
+}
+
+func (r *FetchBatchReply) checkCounts(request *FetchBatch) error {
+	if len(r.Fragments) != len(request.Fragments) || len(r.Histories) > len(request.Histories) || len(r.Histories) < min(len(request.Histories), 1) {
+		return fmt.Errorf("%w: reply has %d histories and %d fragment lists, request has %d and %d",
+			codec.ErrMalformed, len(r.Histories), len(r.Fragments), len(request.Histories), len(request.Fragments))
+	}
+	return nil
+}
+
+// ListIncomplete asks in which allocations of Groups the peer lacks history or fragments.
+type ListIncomplete struct {
+	Groups []cluster.GroupID
+}
+
+// GetKind implements protocol.Request.
+func (*ListIncomplete) GetKind() protocol.Kind { return KindListIncomplete }
+
+// Code implements codec.Value.
+func (m *ListIncomplete) Code(c *codec.Codec) { codec.Slice(c, &m.Groups, codeGroupID) }
+
+func codeGroupID(id *cluster.GroupID, c *codec.Codec) { codec.Uint(c, id) }
+
+// ListIncompleteReply answers ListIncomplete.
+type ListIncompleteReply struct {
+	Allocations []cluster.AllocationID
+	// Groups have too many incomplete allocations to list.
+	Groups []cluster.GroupID
+}
+
+// Code implements codec.Value.
+func (r *ListIncompleteReply) Code(c *codec.Codec) {
+	codec.Slice(c, &r.Allocations, (*cluster.AllocationID).Code)
+	codec.Slice(c, &r.Groups, codeGroupID)
 }

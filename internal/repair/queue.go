@@ -2,6 +2,8 @@ package repair
 
 import (
 	"container/heap"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +15,8 @@ const (
 	// timerResolution rounds deadlines up, so that tasks share timer wake-ups.
 	timerResolution = 20 * time.Millisecond
 	initialBackoff  = 50 * time.Millisecond
-	// throttledConcurrency is above 0, so throttled work still finishes, and its completions notice the end of the throttling.
-	throttledConcurrency = 2
+	// maxStartCount bounds the tasks that one expiry of the timer starts.
+	maxStartCount = 256
 	// urgent is a delay that orders a task before those that are already due.
 	urgent = -24 * time.Hour
 )
@@ -40,27 +42,34 @@ type queue[K comparable] struct {
 	env         *protocol.Environment
 	concurrency int
 	maxBackoff  time.Duration
-	// isThrottled, if set, lowers the concurrency to throttledConcurrency. It is called with the mutex held.
-	isThrottled func() bool
 	// run must call done exactly once.
 	run func(key K, done func(outcome))
+	// The optional gate and getPriority are called with the mutex held. Of the due tasks, the lowest priority starts first.
+	gate        *gate
+	getPriority func(key K) int
 
-	mutex        sync.Mutex
-	tasks        map[K]*task[K]
-	waiting      taskHeap[K]
-	runningCount int
-	failingCount int
-	sequence     uint64
+	mutex sync.Mutex
+	tasks map[K]*task[K]
+	// A task moves from delayed to ready when it is due.
+	delayed, ready taskHeap[K]
+	runningCount   int
+	failingCount   int
+	sequence       uint64
+	// No task starts before blockedUntil.
+	blockedUntil time.Duration
 	timer        protocol.Timer
 	timerArmed   bool
 	timerDue     time.Duration
 }
 
 type task[K comparable] struct {
-	key      K
+	key K
+	// priority is 0 while the task is delayed.
+	priority int
 	due      time.Duration
 	sequence uint64
-	// heapIndex is -1 while the task runs.
+	// heap is nil while the task runs.
+	heap      *taskHeap[K]
 	heapIndex int
 	// addedAgain means that add was called during the run, and due is set.
 	addedAgain   bool
@@ -82,15 +91,62 @@ func (q *queue[K]) add(key K, delay time.Duration) {
 		t = &task[K]{key: key}
 		q.tasks[key] = t
 		q.pushTask(t, due)
-	case t.heapIndex < 0:
+	case t.heap == nil:
 		if !t.addedAgain || due < t.due {
 			t.addedAgain, t.due = true, due
 		}
-	case due < t.due:
-		t.due = due
-		heap.Fix(&q.waiting, t.heapIndex)
+	default:
+		t.due = min(t.due, due)
+		if t.heap == &q.ready {
+			q.updatePriority(t)
+		}
+		heap.Fix(t.heap, t.heapIndex)
 	}
 	q.armTimer(now)
+}
+
+// wake must be called when the gate may have opened for another reason than time or the end of a run.
+func (q *queue[K]) wake() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.armTimer(q.env.Clock.GetElapsed())
+}
+
+// updatePriorities must be called when getPriority has changed for many keys.
+func (q *queue[K]) updatePriorities() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, t := range q.ready {
+		q.updatePriority(t)
+	}
+	heap.Init(&q.ready)
+}
+
+func (q *queue[K]) updatePriority(t *task[K]) {
+	if q.getPriority != nil {
+		t.priority = q.getPriority(t.key)
+	}
+}
+
+// hasTask reports whether key has a waiting or running task.
+func (q *queue[K]) hasTask(key K) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.tasks[key] != nil
+}
+
+// listKeys returns the keys of the waiting and running tasks, in no defined order.
+func (q *queue[K]) listKeys() []K {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Collect(maps.Keys(q.tasks))
+}
+
+// countTasks counts the waiting and running tasks.
+func (q *queue[K]) countTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks)
 }
 
 // countTasksByGroup counts the waiting and running tasks.
@@ -113,24 +169,21 @@ func (q *queue[K]) countProgressingTasks() int {
 
 func (q *queue[K]) pushTask(t *task[K], due time.Duration) {
 	q.sequence++
-	t.due, t.sequence, t.addedAgain = due, q.sequence, false
-	heap.Push(&q.waiting, t)
+	t.priority, t.due, t.sequence, t.addedAgain = 0, due, q.sequence, false
+	heap.Push(&q.delayed, t)
 }
 
 func (q *queue[K]) hasCapacity() bool {
-	if q.isThrottled != nil && q.isThrottled() {
-		return q.runningCount < throttledConcurrency
-	}
-	return q.runningCount < q.concurrency
+	return q.runningCount < q.concurrency && (q.gate == nil || q.gate.isOpen(q.runningCount))
 }
 
 func (q *queue[K]) armTimer(now time.Duration) {
-	if len(q.waiting) == 0 || !q.hasCapacity() {
+	if len(q.ready)+len(q.delayed) == 0 || !q.hasCapacity() {
 		return
 	}
-	due := now
-	if first := q.waiting[0].due; first > now {
-		due = (first + timerResolution - 1).Truncate(timerResolution)
+	due := max(now, q.blockedUntil)
+	if len(q.ready) == 0 && q.delayed[0].due > now {
+		due = max(due, (q.delayed[0].due + timerResolution - 1).Truncate(timerResolution))
 	}
 	if q.timerArmed && q.timerDue <= due {
 		return
@@ -143,20 +196,44 @@ func (q *queue[K]) armTimer(now time.Duration) {
 	}
 }
 
+// startDueTasks runs each task before it takes the next, so that the gate sees the cost that the task has charged.
 func (q *queue[K]) startDueTasks() {
-	now := q.env.Clock.GetElapsed()
-	var started []*task[K]
 	q.mutex.Lock()
 	q.timerArmed = false
-	for len(q.waiting) > 0 && q.waiting[0].due <= now && q.hasCapacity() {
-		q.runningCount++
-		started = append(started, heap.Pop(&q.waiting).(*task[K]))
+	if q.gate != nil && q.timerDue == q.blockedUntil {
+		q.gate.throttle.observeWakeUp(q.timerDue)
 	}
-	q.armTimer(now)
-	q.mutex.Unlock()
-	for _, t := range started {
+	for range maxStartCount {
+		t := q.takeTask(q.env.Clock.GetElapsed())
+		if t == nil {
+			break
+		}
+		q.mutex.Unlock()
 		q.run(t.key, func(result outcome) { q.finishRun(t, result) })
+		q.mutex.Lock()
 	}
+	q.armTimer(q.env.Clock.GetElapsed())
+	q.mutex.Unlock()
+}
+
+// takeTask returns nil if no task may start now.
+func (q *queue[K]) takeTask(now time.Duration) *task[K] {
+	for len(q.delayed) > 0 && q.delayed[0].due <= now {
+		t := heap.Pop(&q.delayed).(*task[K])
+		q.updatePriority(t)
+		heap.Push(&q.ready, t)
+	}
+	if len(q.ready) == 0 || now < q.blockedUntil || !q.hasCapacity() {
+		return nil
+	}
+	if q.gate != nil {
+		if delay := q.gate.admitTask(now); delay > 0 {
+			q.blockedUntil = now + delay
+			return nil
+		}
+	}
+	q.runningCount++
+	return heap.Pop(&q.ready).(*task[K])
 }
 
 func (q *queue[K]) finishRun(t *task[K], result outcome) {
@@ -195,12 +272,15 @@ func drawDelay(env *protocol.Environment, limit time.Duration) time.Duration {
 	return time.Duration(env.Random() % uint64(limit))
 }
 
-// taskHeap orders tasks by deadline, then by insertion.
+// taskHeap orders tasks by priority, then by deadline, then by insertion.
 type taskHeap[K comparable] []*task[K]
 
 func (h taskHeap[K]) Len() int { return len(h) }
 
 func (h taskHeap[K]) Less(i, j int) bool {
+	if h[i].priority != h[j].priority {
+		return h[i].priority < h[j].priority
+	}
 	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
 }
 
@@ -211,14 +291,14 @@ func (h taskHeap[K]) Swap(i, j int) {
 
 func (h *taskHeap[K]) Push(element any) {
 	t := element.(*task[K])
-	t.heapIndex = len(*h)
+	t.heap, t.heapIndex = h, len(*h)
 	*h = append(*h, t)
 }
 
 func (h *taskHeap[K]) Pop() any {
 	last := len(*h) - 1
 	t := (*h)[last]
-	(*h)[last], t.heapIndex = nil, -1
+	(*h)[last], t.heap = nil, nil
 	*h = (*h)[:last]
 	return t
 }

@@ -72,14 +72,3 @@ func TestQueueBacksOffOnlyTheFailedTask(t *testing.T) {
 	f.clock.Advance(0)
 	require.Equal(t, "other", f.started[len(f.started)-1])
 }
-
-func TestBudgetAdmitsWaitersInOrder(t *testing.T) {
-	b := budget{available: 10}
-	var admitted []int
-	for _, byteCount := range []int{8, 6, 1} {
-		b.acquire(byteCount, func() { admitted = append(admitted, byteCount) })
-	}
-	require.Equal(t, []int{8}, admitted)
-	b.release(8)
-	require.Equal(t, []int{8, 6, 1}, admitted)
-}

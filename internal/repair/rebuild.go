@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -12,13 +13,15 @@ import (
 const (
 	// rebuildGracePeriod lets a coordinator deliver a late fragment, which costs a sixth of a rebuild.
 	rebuildGracePeriod = 150 * time.Millisecond
+	// metadataGracePeriod bounds the wait for a pending catch-up, which may release missing blobs.
+	metadataGracePeriod = 5 * time.Second
 	// One step rebuilds at most this much, and then yields to other allocations.
-	maxStepStripes       = 256
-	maxStepFragmentBytes = 1 << 20
+	maxStepStripes          = 256
+	loadedStepStripes       = 32
+	maxStepFragmentBytes    = 512 << 10
+	loadedStepFragmentBytes = 128 << 10
 	// maxStepScanCount bounds the records that a step reads with the replica locked.
 	maxStepScanCount = 2048
-	// rebuildBudgetBytes bounds the fetched fragments of all steps.
-	rebuildBudgetBytes = 48 << 20
 )
 
 // rebuildState belongs to the allocation's rebuild task, which makes passes over
@@ -31,15 +34,30 @@ type rebuildState struct {
 	failedVersion uint64
 	failureCount  int
 	retryAt       time.Duration
+	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
+	hasNewWork bool
 }
 
 // rebuildPass covers the missing blobs whose recorded versions are within [minVersion, maxVersion].
+// It scans them once for the blobs of current files, and again if it found blobs of earlier versions.
 type rebuildPass struct {
-	minVersion, maxVersion uint64
-	startAt                time.Duration
-	nextBlob               cluster.UniqueID
-	nextStripe             uint32
-	isScanned, hasFailed   bool
+	minVersion, maxVersion      uint64
+	startAt                     time.Duration
+	nextBlob                    cluster.UniqueID
+	nextStripe                  uint32
+	isScanned, hasFailed        bool
+	hasRetained, isRetainedScan bool
+}
+
+// scheduleRebuild may be called with any lock but the Repairer's held.
+func (r *Repairer) scheduleRebuild(allocation cluster.AllocationID, hasNewWork bool) {
+	r.mutex.Lock()
+	if state := r.rebuildStates[allocation]; state != nil && hasNewWork {
+		state.hasNewWork = true
+	}
+	r.mutex.Unlock()
+	r.rebuilds.add(allocation, timerResolution)
+	r.startRanking()
 }
 
 // runRebuild takes one step of the allocation's pass.
@@ -52,18 +70,41 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 		return
 	}
 	if state.pass == nil {
-		state.pass = &rebuildPass{maxVersion: entry.version, startAt: now + rebuildGracePeriod}
-		if now < state.retryAt {
-			state.pass.minVersion = state.failedVersion + 1
-		}
+		r.beginPass(state, entry.version, now)
 	}
 	switch pass := state.pass; {
 	case now < pass.startAt:
 		done(repeatAfter(pass.startAt - now))
 	case pass.isScanned:
 		done(repeatAfter(r.endPass(state, entry.version, now)))
+	case now < pass.startAt+metadataGracePeriod && r.catchUps.hasTask(allocation):
+		done(repeatAfter(rebuildGracePeriod))
 	default:
-		r.rebuildNextStripes(allocation, group, slot, state, func() { done(repeatAfter(0)) })
+		r.rebuildNextStripes(allocation, group, slot, state, func() {
+			if r.loadRebuildState(allocation, r.inventory.getEntry(allocation).missingFragments > 0) == nil {
+				done(outcomeFinished)
+				return
+			}
+			pass.beginRetainedScan()
+			done(repeatAfter(0))
+		})
+	}
+}
+
+func (r *Repairer) beginPass(state *rebuildState, version uint64, now time.Duration) {
+	state.pass = &rebuildPass{maxVersion: version, startAt: now + rebuildGracePeriod}
+	if now < state.retryAt {
+		state.pass.minVersion = state.failedVersion + 1
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.hasNewWork = false
+}
+
+// beginRetainedScan does nothing unless the first scan has ended and has skipped a blob.
+func (p *rebuildPass) beginRetainedScan() {
+	if p.isScanned && p.hasRetained && !p.isRetainedScan {
+		p.isScanned, p.isRetainedScan, p.nextBlob, p.nextStripe = false, true, cluster.UniqueID{}, 0
 	}
 }
 
@@ -90,7 +131,7 @@ func (r *Repairer) endPass(state *rebuildState, version uint64, now time.Duratio
 	case pass.hasFailed:
 		state.failedVersion = pass.maxVersion
 	case isComplete:
-		*state = rebuildState{}
+		state.failedVersion, state.failureCount, state.retryAt = 0, 0, 0
 	}
 	if version > pass.maxVersion {
 		return 0
@@ -101,39 +142,47 @@ func (r *Repairer) endPass(state *rebuildState, version uint64, now time.Duratio
 func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func()) {
 	pass := state.pass
 	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
+	limits := stepLimits{r.throttle.selectLimit(maxStepStripes, loadedStepStripes), r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)}
 	byteCount := 0
 	if !fetch.hasEnoughSources() || !r.replicas.WithReplica(allocation, func(*protocol.Replica) {
-		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot)
+		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot, limits)
 	}) {
 		pass.isScanned, pass.hasFailed = true, true
 	}
 	if len(fetch.stripes) == 0 {
+		r.throttle.charge(roleTarget, readCost)
 		done()
 		return
 	}
-	byteCount *= cluster.DataCount
+	if fetch.sources[0].Slot != slot {
+		byteCount *= cluster.DataCount
+	}
+	r.throttle.charge(roleTarget, time.Duration(len(fetch.stripes)+1)*fragmentRepairCost+time.Duration(byteCount)*byteCost)
+	r.budget.usedBytes.Add(int64(byteCount))
 	fetch.done = func() {
-		position, succeeded := r.storeStripes(allocation, group.Epoch, slot, fetch.stripes)
+		position, succeeded := r.storeStripes(allocation, slot, fetch.stripes)
 		pass.hasFailed = pass.hasFailed || !succeeded
 		// Holding the budget until the sync keeps repair from outrunning the disk.
-		r.Store.AfterSync(position, func() { r.budget.release(byteCount) })
+		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
 		done()
 	}
-	r.budget.acquire(byteCount, fetch.startRound)
+	fetch.startRound()
 }
 
+type stepLimits struct{ stripeCount, byteCount int }
+
 // scanStripes advances the pass by one step, and returns its stripes and the size of their fragments.
-func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot) (stripes []missingStripe, byteCount int) {
+func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits) (stripes []missingStripe, byteCount int) {
 	scanCount := 0
 	isFull := func() bool {
 		scanCount++
-		return len(stripes) == maxStepStripes || byteCount >= maxStepFragmentBytes || scanCount > maxStepScanCount
+		return len(stripes) == limits.stripeCount || byteCount >= limits.byteCount || scanCount > maxStepScanCount
 	}
 	for missing := range protocol.ScanMissingBlobs(store, allocation, p.nextBlob) {
 		if missing.ID != p.nextBlob {
 			p.nextBlob, p.nextStripe = missing.ID, 0
 		}
-		if missing.Version < p.minVersion || missing.Version > p.maxVersion {
+		if !p.selectBlob(store, allocation, &missing) {
 			if isFull() {
 				return stripes, byteCount
 			}
@@ -155,27 +204,37 @@ func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationI
 	return stripes, byteCount
 }
 
-// storeStripes rebuilds and stores the fragments of slot. It locks the replica for one at a time, so that requests are not delayed.
-func (r *Repairer) storeStripes(allocation cluster.AllocationID, epoch cluster.Epoch, slot cluster.Slot, stripes []missingStripe) (position kv.Position, succeeded bool) {
-	succeeded = true
+// selectBlob reports whether the present scan covers missing.
+func (p *rebuildPass) selectBlob(store kv.Store, allocation cluster.AllocationID, missing *protocol.MissingBlob) bool {
+	if missing.Version < p.minVersion || missing.Version > p.maxVersion {
+		return false
+	}
+	// A copy or a rename keeps the blob of a superseded file current.
+	if missing.IsSuperseded && !p.isRetainedScan && !history.IsBlobShared(store, allocation, missing.ID) {
+		p.hasRetained = true
+		return false
+	}
+	return missing.IsSuperseded || !p.isRetainedScan
+}
+
+// storeStripes rebuilds the fragments of slot, and then stores them in one write.
+func (r *Repairer) storeStripes(allocation cluster.AllocationID, slot cluster.Slot, stripes []missingStripe) (position kv.Position, succeeded bool) {
+	rebuilt := make([]protocol.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]
-		if stripe.fragments[slot] == nil {
-			if err := erasure.Rebuild(stripe.blob, stripe.index, &stripe.fragments, stripe.size); err != nil {
-				r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob, "stripe", stripe.index, "error", err)
-				succeeded = false
-				continue
-			}
+		fragment, err := erasure.RebuildFragment(stripe.blob, stripe.index, slot, &stripe.fragments, stripe.size)
+		if err != nil {
+			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob, "stripe", stripe.index, "error", err)
+			continue
 		}
-		address := protocol.FragmentAddress{Blob: stripe.blob, Stripe: stripe.index, Slot: slot}
-		request := &protocol.Stage{Allocation: allocation, Epoch: epoch, Address: address, Committed: true, Fragment: stripe.fragments[slot]}
-		status := protocol.StatusNotMember
-		r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
-			status = replica.Stage(request)
-			position = max(position, replica.GetSyncPosition())
-		})
-		// StatusBehind means that the blob was released meanwhile.
-		succeeded = succeeded && (status == protocol.StatusOK || status == protocol.StatusBehind)
+		rebuilt = append(rebuilt, protocol.RebuiltFragment{Blob: stripe.blob, Stripe: stripe.index, Fragment: fragment})
 	}
-	return position, succeeded
+	status := protocol.StatusNotMember
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
+		status, position = replica.StoreRebuilt(slot, rebuilt), replica.GetSyncPosition()
+	})
+	if status == protocol.StatusOK {
+		r.progress.addItems(len(rebuilt))
+	}
+	return position, status == protocol.StatusOK && len(rebuilt) == len(stripes)
 }

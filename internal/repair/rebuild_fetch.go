@@ -39,7 +39,6 @@ type fragmentFetch struct {
 	slot       cluster.Slot
 	// sources lists those that have not been asked, in order of preference.
 	sources []cluster.SlotHolder
-	// isRetry selects the transport's long timeout, so that a rebuild also finishes on a slow network.
 	isRetry bool
 	done    func()
 
@@ -98,21 +97,17 @@ func (f *fragmentFetch) startRound() {
 }
 
 func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingStripe, round *round) {
-	request := &protocol.FetchFragments{Allocation: f.allocation, Addresses: make([]protocol.FragmentAddress, len(stripes))}
+	request, byteCount := protocol.FetchFragments{Allocation: f.allocation, Addresses: make([]protocol.FragmentAddress, len(stripes))}, 0
 	for i, stripe := range stripes {
 		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob, Stripe: stripe.index, Slot: source.Slot}
+		byteCount += erasure.GetFragmentSize(stripe.size)
 	}
-	reply := &protocol.FetchFragmentsReply{}
-	done := func(err error) {
-		if err == nil && len(reply.Fragments) == len(stripes) {
-			f.addFragments(source.Slot, stripes, reply.Fragments)
+	f.repairer.fetchFragmentsBatched(batchKey{source.Node, f.isRetry}, request, byteCount, func(fragments [][]byte) {
+		if len(fragments) == len(stripes) {
+			f.addFragments(source.Slot, stripes, fragments)
 		}
-		round.finishCall(err)
-	}
-	if !f.isRetry {
-		done = f.repairer.addTimeout(backgroundPeerTimeout, done)
-	}
-	f.repairer.Environment.Transport.Call(source.Node, protocol.ClassRepair, request, reply, done)
+		round.finishCall(nil)
+	})
 }
 
 func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe, fragments [][]byte) {

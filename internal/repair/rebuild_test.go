@@ -14,7 +14,26 @@ import (
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
+
+// observeFetches calls observe for each request for fragments that a rebuild sends.
+func observeFetches(c *nodetest.Cluster, observe func(from, to cluster.NodeID, fetch *protocol.FetchFragments)) {
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request protocol.Request) bool {
+		if batch, isBatch := request.(*repair.FetchBatch); isBatch {
+			for i := range batch.Fragments {
+				observe(from.ID, to, &batch.Fragments[i])
+			}
+		}
+		return false
+	}
+}
+
+func countFetches(c *nodetest.Cluster) *int {
+	fetchCount := 0
+	observeFetches(c, func(_, _ cluster.NodeID, _ *protocol.FetchFragments) { fetchCount++ })
+	return &fetchCount
+}
 
 const firstSevenSlots cluster.SlotSet = 1<<cluster.WriteQuorum - 1
 
@@ -44,9 +63,11 @@ func TestRebuildBatchesRequests(t *testing.T) {
 	for i := range 600 {
 		client.Put(fmt.Sprint("file", i), "content")
 	}
+	c.Clock.Advance(time.Second)
+	fetchCount := countFetches(c)
 	c.RestartNodes(10)
 	c.RequireConverged(time.Second)
-	require.Equal(t, 3*cluster.DataCount, c.RequestCounts[protocol.KindFetchFragments])
+	require.Equal(t, 3*cluster.DataCount, *fetchCount)
 }
 
 func TestRebuildAvoidsPausedSources(t *testing.T) {
@@ -64,9 +85,10 @@ func TestRebuildAvoidsPausedSources(t *testing.T) {
 func TestFormerMemberIsCopiedFrom(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
+	fetchCount := countFetches(c)
 	c.ReplaceMember(3, 11, kv.NewMemoryStore(kv.SyncManual))
 	c.RequireConverged(3 * time.Second)
-	require.Equal(t, 1, c.RequestCounts[protocol.KindFetchFragments])
+	require.Equal(t, 1, *fetchCount)
 }
 
 func TestDamagedFragmentIsNeverServedAndIsReplaced(t *testing.T) {
@@ -97,12 +119,11 @@ func TestLostBlobBacksOffAndBlocksNoOther(t *testing.T) {
 	require.Equal(t, 1, c.GetStatus(10).MissingFragmentCount)
 
 	attemptCount := 0
-	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request protocol.Request) bool {
-		if fetch, isFetch := request.(*protocol.FetchFragments); isFetch && from.ID == 10 && to == 5 && fetch.Addresses[0].Blob == lost.ID {
+	observeFetches(c, func(from, to cluster.NodeID, fetch *protocol.FetchFragments) {
+		if from == 10 && to == 5 && fetch.Addresses[0].Blob == lost.ID {
 			attemptCount++
 		}
-		return false
-	}
+	})
 	disconnectClients(c, 10)
 	for i := range 20 {
 		client.Put(fmt.Sprint("file", i), "content")

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -19,15 +20,17 @@ import (
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-// The limits of the queues.
+// The limits of the queues. gate.go lowers some of them under load.
 const (
-	comparisonConcurrency   = 64
-	announcementConcurrency = 256
-	catchUpConcurrency      = 128
-	rebuildConcurrency      = 256
-	rollbackConcurrency     = 128
-	admissionConcurrency    = 256
-	listingConcurrency      = 2
+	comparisonConcurrency    = 64
+	announcementConcurrency  = 256
+	catchUpConcurrency       = 1024
+	urgentCatchUpConcurrency = 256
+	installationConcurrency  = 32
+	rebuildConcurrency       = 1024
+	rollbackConcurrency      = 128
+	admissionConcurrency     = 256
+	listingConcurrency       = 2
 
 	// maxRollbackBackoff leaves time to resolve a tail within 10 s of a quorum's return.
 	maxRollbackBackoff = 4 * time.Second
@@ -56,6 +59,18 @@ type Config struct {
 	Store       kv.Store
 	Catalog     Catalog
 	Logger      *slog.Logger
+	Options     Options
+	// Maintenance applies until SetMaintenance is called.
+	Maintenance cluster.Maintenance
+}
+
+// Options are an operator's settings. The zero value is the default.
+type Options struct {
+	// FixedShare, unless it is 0, replaces the adaptive throttle with this share of one core, also while
+	// the node is idle. Above 4, nothing is throttled. A fixed share makes the repair time predictable, and
+	// a high one shortens it at the cost of foreground p99: use that when redundancy matters more than
+	// latency. journal/repair-throttle.md compares the settings.
+	FixedShare float64
 }
 
 // Repairer repairs one node. It is safe for concurrent use.
@@ -66,46 +81,60 @@ type Repairer struct {
 	hints     hints
 	snapshots snapshotSource
 	budget    budget
+	batcher   batcher
+	throttle  *throttle
+	progress  progress
+	isPaused  atomic.Bool
+	isRanking atomic.Bool
 
-	comparisons   *queue[cluster.GroupID]
-	announcements *queue[cluster.NodeID]
-	catchUps      *queue[cluster.AllocationID]
-	rebuilds      *queue[cluster.AllocationID]
-	rollbacks     *queue[cluster.AllocationID]
-	listings      *queue[cluster.GroupID]
-	admissions    *queue[cluster.AllocationID]
+	comparisons    *queue[cluster.GroupID]
+	announcements  *queue[cluster.NodeID]
+	catchUps       *queue[cluster.AllocationID]
+	urgentCatchUps *queue[cluster.AllocationID]
+	installations  *queue[cluster.AllocationID]
+	rebuilds       *queue[cluster.AllocationID]
+	rollbacks      *queue[cluster.AllocationID]
+	listings       *queue[cluster.GroupID]
+	admissions     *queue[cluster.AllocationID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
-	mutex           sync.Mutex
-	memberships     map[cluster.GroupID]protocol.Membership
-	catchUpRequests map[cluster.AllocationID]catchUpRequest
-	rebuildStates   map[cluster.AllocationID]*rebuildState
-	recoveryWaiters map[cluster.AllocationID][]func(error)
+	mutex            sync.Mutex
+	memberships      map[cluster.GroupID]protocol.Membership
+	catchUpRequests  map[catchUpKey]catchUpRequest
+	snapshotRequests map[cluster.AllocationID]snapshotRequest
+	ranking          ranking
+	rebuildStates    map[cluster.AllocationID]*rebuildState
+	recoveryWaiters  map[cluster.AllocationID][]func(error)
 }
 
 // New reads the header of each stored replica. Nothing may write to the store meanwhile.
 func New(config Config, replicas Replicas) *Repairer {
 	env := config.Environment
 	r := &Repairer{
-		Config:          config,
-		replicas:        replicas,
-		inventory:       inventory{groups: map[cluster.GroupID]*groupInventory{}},
-		hints:           hints{byPeer: map[cluster.NodeID]*peerHints{}},
-		snapshots:       snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
-		budget:          budget{available: rebuildBudgetBytes},
-		memberships:     map[cluster.GroupID]protocol.Membership{},
-		catchUpRequests: map[cluster.AllocationID]catchUpRequest{},
-		rebuildStates:   map[cluster.AllocationID]*rebuildState{},
-		recoveryWaiters: map[cluster.AllocationID][]func(error){},
+		Config:           config,
+		replicas:         replicas,
+		inventory:        inventory{groups: map[cluster.GroupID]*groupInventory{}},
+		hints:            hints{byPeer: map[cluster.NodeID]*peerHints{}},
+		snapshots:        snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
+		throttle:         newThrottle(env.Clock, config.Options.FixedShare),
+		memberships:      map[cluster.GroupID]protocol.Membership{},
+		catchUpRequests:  map[catchUpKey]catchUpRequest{},
+		snapshotRequests: map[cluster.AllocationID]snapshotRequest{},
+		rebuildStates:    map[cluster.AllocationID]*rebuildState{},
+		recoveryWaiters:  map[cluster.AllocationID][]func(error){},
 	}
 	r.comparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
 	r.announcements = newQueue(env, announcementConcurrency, maxBackoff, r.runAnnouncement)
-	r.catchUps = newQueue(env, catchUpConcurrency, maxBackoff, r.runCatchUp)
+	r.catchUps = newQueue(env, catchUpConcurrency, maxBackoff, r.runBackgroundCatchUp)
+	r.urgentCatchUps = newQueue(env, urgentCatchUpConcurrency, maxBackoff, r.runUrgentCatchUp)
+	r.installations = newQueue(env, installationConcurrency, maxBackoff, r.runInstallation)
 	r.rebuilds = newQueue(env, rebuildConcurrency, maxBackoff, r.runRebuild)
-	r.rebuilds.isThrottled = r.hasMetadataBacklog
 	r.rollbacks = newQueue(env, rollbackConcurrency, maxRollbackBackoff, r.runRollback)
 	r.listings = newQueue(env, listingConcurrency, maxBackoff, r.runListing)
 	r.admissions = newQueue(env, admissionConcurrency, maxBackoff, r.runAdmission)
+	r.installGates()
+	r.progress.latest.time = env.Clock.GetElapsed()
+	r.progress.previous = r.progress.latest
 	for allocation, header := range protocol.ScanReplicas(config.Store, 0) {
 		summary := Summarize(header)
 		r.inventory.updateEntry(allocation, &summary, env.Clock.GetElapsed())
@@ -115,6 +144,7 @@ func New(config Config, replicas Replicas) *Repairer {
 
 // Start resumes the work that the stored replicas call for, and compares all groups with peers.
 func (r *Repairer) Start() {
+	r.SetMaintenance(r.Maintenance)
 	r.HandleMapChange()
 	r.CompareAll()
 	r.scheduleTick()
@@ -155,13 +185,13 @@ func (r *Repairer) isStarted(group *cluster.Group) bool {
 
 func (r *Repairer) resumeWork(entry *inventoryEntry) {
 	if entry.isInstalling {
-		r.requestCatchUp(entry.allocation, catchUpRequest{})
+		r.installations.add(entry.allocation, 0)
 	}
 	if entry.hasTail {
 		r.rollbacks.add(entry.allocation, tailTimeout)
 	}
 	if entry.missingFragments > 0 {
-		r.rebuilds.add(entry.allocation, 0)
+		r.scheduleRebuild(entry.allocation, false)
 	}
 }
 
@@ -173,33 +203,43 @@ func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summ
 	}
 	// A commit may release one missing blob and name another.
 	if summary.MissingFragments > previous.missingFragments || summary.MissingFragments > 0 && summary.Committed.Version != previous.version {
-		r.rebuilds.add(allocation, timerResolution)
+		r.scheduleRebuild(allocation, summary.MissingFragments > previous.missingFragments)
 	}
 }
 
 // IsCaughtUp reports whether no comparison or catch-up is pending, apart from those that wait for unreachable peers.
 func (r *Repairer) IsCaughtUp() bool {
-	// A comparison schedules its catch-ups before it ends, so the order of the two tests matters.
-	return r.comparisons.countProgressingTasks() == 0 && r.catchUps.countProgressingTasks() == 0
+	// A comparison schedules its catch-ups before it ends, so the order of the tests matters.
+	return r.comparisons.countProgressingTasks() == 0 && r.catchUps.countProgressingTasks() == 0 &&
+		r.urgentCatchUps.countProgressingTasks() == 0 && r.installations.countProgressingTasks() == 0
 }
 
-// Serve answers another node's request of this package.
-func (r *Repairer) Serve(kind protocol.Kind, payload []byte) (codec.Value, error) {
+// Serve answers another node's request of this package. Unless it returns an error, it calls reply once, possibly later.
+func (r *Repairer) Serve(kind protocol.Kind, payload []byte, reply func(codec.Value)) error {
 	switch kind {
 	case KindCompare:
-		return decodeAndServe(payload, &Compare{}, r.serveCompare)
+		return decodeAndServe(payload, func(request *Compare) { reply(r.serveCompare(request)) })
 	case KindAnnounce:
-		return decodeAndServe(payload, &Announce{}, r.serveAnnounce)
+		return decodeAndServe(payload, func(request *Announce) { reply(r.serveAnnounce(request)) })
 	case KindFetchSnapshot:
-		return decodeAndServe(payload, &FetchSnapshot{}, r.serveFetchSnapshot)
+		return decodeAndServe(payload, func(request *FetchSnapshot) { r.serveFetchSnapshot(request, reply) })
+	case KindFetchBatch:
+		return decodeAndServe(payload, func(request *FetchBatch) { r.serveFetchBatch(request, reply) })
+	case KindListIncomplete:
+		return decodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
 	default:
-		return nil, fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
+		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
 	}
 }
 
-func decodeAndServe[Request, Reply codec.Value](payload []byte, request Request, serve func(Request) Reply) (codec.Value, error) {
-	if err := codec.Decode(payload, request); err != nil {
-		return nil, err
+func decodeAndServe[Request any, Pointer interface {
+	*Request
+	codec.Value
+}](payload []byte, serve func(Pointer)) error {
+	request := Pointer(new(Request))
+	err := codec.Decode(payload, request)
+	if err == nil {
+		serve(request)
 	}
-	return serve(request), nil
+	return err
 }

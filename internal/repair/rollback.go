@@ -44,7 +44,7 @@ func (r *Repairer) runRollback(allocation cluster.AllocationID, done func(outcom
 // committed it, a copy is enough and fences nobody. Otherwise it runs a recovery.
 func (r *Repairer) ResolveTail(allocation cluster.AllocationID, done func(error)) {
 	nextVersion := r.inventory.getEntry(allocation).version + 1
-	r.requestCatchUp(allocation, catchUpRequest{version: nextVersion, isUrgent: true, waiters: []func(){func() {
+	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: nextVersion, waiters: []func(){func() {
 		if r.inventory.getEntry(allocation).version < nextVersion {
 			r.runRecovery(allocation, done)
 			return

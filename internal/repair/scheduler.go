@@ -32,15 +32,15 @@ func (s *Scheduler[K]) Cancel(key K) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	t := q.tasks[key]
-	if t == nil || t.heapIndex < 0 {
+	if t == nil || t.heap == nil {
 		return
 	}
-	heap.Remove(&q.waiting, t.heapIndex)
+	heap.Remove(t.heap, t.heapIndex)
 	delete(q.tasks, key)
 	if t.failureCount > 0 {
 		q.failingCount--
 	}
-	if len(q.waiting) == 0 && q.timerArmed {
+	if len(q.delayed)+len(q.ready) == 0 && q.timerArmed {
 		q.timerArmed = !q.timer.Stop()
 	}
 }

@@ -1,11 +1,11 @@
 package repair
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -27,7 +27,19 @@ type openSnapshot struct {
 	idleTimer protocol.Timer
 }
 
-func (r *Repairer) serveFetchSnapshot(request *FetchSnapshot) *FetchSnapshotReply {
+func (r *Repairer) serveFetchSnapshot(request *FetchSnapshot, reply func(codec.Value)) {
+	if request.IsUrgent {
+		reply(r.readSnapshotPage(request))
+		return
+	}
+	r.throttle.runPaced(roleSource, messageCost, func() {
+		page := r.readSnapshotPage(request)
+		r.throttle.charge(roleSource, getPageCost(page))
+		reply(page)
+	})
+}
+
+func (r *Repairer) readSnapshotPage(request *FetchSnapshot) *FetchSnapshotReply {
 	id := request.Snapshot
 	if id.IsZero() {
 		var snapshot *protocol.Snapshot
@@ -85,42 +97,4 @@ func (s *snapshotSource) closeAll() {
 	for id := range s.open {
 		s.closeSnapshot(id)
 	}
-}
-
-var errSnapshotRefused = errors.New("snapshot is not ahead of the replica")
-
-// fetchSnapshot installs the page that request names, and then the following ones. After a
-// failure the replica stays incomplete, and advance begins again with the next peer.
-// Restarting is costly, so the calls have the transport's long timeout.
-func (c *catchUp) fetchSnapshot(request *FetchSnapshot) {
-	reply := &FetchSnapshotReply{}
-	c.repairer.Environment.Transport.Call(c.peers[0].Node, protocol.ClassRepair, request, reply, func(err error) {
-		if err = protocol.GetReplyError(reply.Status, err); err == nil {
-			err = errSnapshotRefused
-			c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) {
-				err = installPage(replica, reply, request.Snapshot.IsZero())
-			})
-		}
-		switch {
-		case err != nil:
-			c.repairer.Logger.Debug("snapshot transfer failed", "allocation", c.allocation, "peer", c.peers[0].Node, "error", err)
-			c.skipPeer(true)
-		case len(reply.Page) == 0:
-			c.hasAnswer = true
-			c.advance(0)
-		default:
-			c.fetchSnapshot(&FetchSnapshot{Allocation: c.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
-		}
-	})
-}
-
-func installPage(replica *protocol.Replica, reply *FetchSnapshotReply, isFirst bool) error {
-	if isFirst && !replica.BeginSnapshot(reply.State) {
-		return errSnapshotRefused
-	}
-	err := replica.InstallSnapshotPage(reply.Page)
-	if err == nil && len(reply.Page) == 0 {
-		replica.FinishSnapshot()
-	}
-	return err
 }

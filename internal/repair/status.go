@@ -65,13 +65,27 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	getID := func(id cluster.GroupID) cluster.GroupID { return id }
 	getGroup := func(allocation cluster.AllocationID) cluster.GroupID { return allocation.Group }
 	listings, comparisons := r.listings.countTasksByGroup(getID), r.comparisons.countTasksByGroup(getID)
-	admissions, catchUps := r.admissions.countTasksByGroup(getGroup), r.catchUps.countTasksByGroup(getGroup)
+	admissions, catchUps := r.admissions.countTasksByGroup(getGroup), map[cluster.GroupID]int{}
+	for allocation := range r.findLaggingAllocations() {
+		catchUps[allocation.Group]++
+	}
 	for _, baseline := range baselines {
 		baseline.isUnverified = baseline.isUnverified || comparisons[baseline.Group]+listings[baseline.Group] > 0
 		baseline.admissionCount, baseline.catchUpCount = admissions[baseline.Group], catchUps[baseline.Group]
 		r.copyInventory(baseline)
 	}
 	return baselines
+}
+
+// findLaggingAllocations reads the installations twice, because work moves between them and the catch-ups in both directions.
+func (r *Repairer) findLaggingAllocations() map[cluster.AllocationID]bool {
+	lagging := map[cluster.AllocationID]bool{}
+	for _, tasks := range []*queue[cluster.AllocationID]{r.installations, r.catchUps, r.urgentCatchUps, r.installations} {
+		for _, allocation := range tasks.listKeys() {
+			lagging[allocation] = true
+		}
+	}
+	return lagging
 }
 
 func (r *Repairer) copyInventory(baseline *Baseline) {

@@ -1,0 +1,22 @@
+package client
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// RepairStatus is the background work of the cluster, with the fields that `ostraka repair status --json` prints.
+type RepairStatus = control.RepairStatus
+
+// GetRepairStatus returns the backlog, from reports that the nodes make after the call begins. It needs an admin key.
+func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {
+	status, err := c.control.GetRepairStatus(ctx)
+	return status, translateError(err)
+}
+
+// SetRepairPaused pauses or resumes background repair on all nodes. It needs an admin key.
+// The catch-up that a write needs, and the rollback of abandoned writes, are never paused.
+func (c *Client) SetRepairPaused(ctx context.Context, isPaused bool) error {
+	return translateError(c.control.SetRepairPaused(ctx, isPaused))
+}

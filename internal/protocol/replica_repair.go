@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// RebuiltFragment is a fragment that the member itself has rebuilt or verified.
+type RebuiltFragment struct {
+	Blob     cluster.UniqueID
+	Stripe   uint32
+	Fragment []byte
+}
+
+// StoreRebuilt stores, in one write, the fragments of slot whose blobs are still missing.
+// It continues while space is low, because a missing fragment keeps earlier versions from being pruned.
+func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment) Status {
+	switch {
+	case slot != r.header.Slot:
+		return StatusNotMember
+	case r.header.Installing:
+		return StatusNotReady
+	case r.store.GetSpaceLevel() == kv.SpaceReserved:
+		return StatusNoSpace
+	}
+	t := r.beginTransaction()
+	for _, rebuilt := range fragments {
+		r.storeMissingFragment(t, rebuilt.Blob, rebuilt.Stripe, rebuilt.Fragment)
+	}
+	if len(t.mutations) > 0 {
+		r.writeTransaction(t)
+	}
+	return StatusOK
+}
+
+// trackSupersededBlobs lowers the repair priority of the missing blobs of the files that writes supersede.
+func (r *Replica) trackSupersededBlobs(t *transaction, writes []kv.Mutation) {
+	if r.header.MissingFragments == 0 {
+		return
+	}
+	for _, write := range writes {
+		for _, extent := range history.GetSupersededExtents(write) {
+			r.markSuperseded(t, extent.Blob.ID)
+		}
+	}
+}
+
+func (r *Replica) markSuperseded(t *transaction, blob cluster.UniqueID) {
+	if missing := r.loadMissing(t, blob); missing.FragmentCount > 0 && !missing.IsSuperseded {
+		missing.IsSuperseded = true
+		t.setKey(makeBlobKey(kv.SpaceMissing, r.allocation, blob), codec.Encode(&missing))
+	}
+}

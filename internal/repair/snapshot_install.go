@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+var errSnapshotRefused = errors.New("snapshot is not ahead of the replica")
+
+// snapshotRequest merges the requests for a snapshot of one allocation, until a run has ended.
+type snapshotRequest struct {
+	// peer is asked first, unless it is 0.
+	peer     cluster.NodeID
+	isUrgent bool
+	waiters  []func(isInstalled bool)
+}
+
+// requestSnapshot has one task for each allocation, because the pages of two snapshots must not mix.
+func (r *Repairer) requestSnapshot(allocation cluster.AllocationID, request snapshotRequest) {
+	r.mutex.Lock()
+	merged, isPending := r.snapshotRequests[allocation]
+	merged.peer, merged.isUrgent = request.peer, merged.isUrgent || request.isUrgent
+	merged.waiters = append(merged.waiters, request.waiters...)
+	r.snapshotRequests[allocation] = merged
+	r.mutex.Unlock()
+	if request.isUrgent {
+		r.installations.add(allocation, urgent)
+	} else if !isPending {
+		r.installations.add(allocation, 0)
+	}
+}
+
+func (r *Repairer) getSnapshotRequest(allocation cluster.AllocationID) (request snapshotRequest, isPending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request, isPending = r.snapshotRequests[allocation]
+	return request, isPending
+}
+
+// installation is one run: it asks one peer after another for a snapshot.
+type installation struct {
+	repairer   *Repairer
+	allocation cluster.AllocationID
+	// peers[0] is being asked.
+	peers        []cluster.SlotHolder
+	refusedCount int
+	done         func(outcome)
+}
+
+func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
+	s := &installation{repairer: r, allocation: allocation, done: done}
+	request, isPending := r.getSnapshotRequest(allocation)
+	if group, _ := r.findMembership(allocation.Group); group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
+		s.peers = r.sortByHealth(r.listPeers(group))
+	}
+	if index := slices.IndexFunc(s.peers, func(peer cluster.SlotHolder) bool { return peer.Node == request.peer }); index > 0 {
+		s.peers[0], s.peers[index] = s.peers[index], s.peers[0]
+	}
+	s.askNextPeer()
+}
+
+func (s *installation) askNextPeer() {
+	if len(s.peers) == 0 {
+		s.finish(false)
+	} else {
+		s.fetchPage(&FetchSnapshot{Allocation: s.allocation})
+	}
+}
+
+// fetchPage installs the page that request names, and then the following ones. After a
+// failure the replica stays incomplete, and the next peer begins again.
+// Restarting is costly, so the calls have the transport's long timeout.
+func (s *installation) fetchPage(request *FetchSnapshot) {
+	r := s.repairer
+	pending, _ := r.getSnapshotRequest(s.allocation)
+	if delay := r.throttle.getDelay(roleTarget); delay > 0 && !pending.isUrgent {
+		// Polling notices a request that has become urgent.
+		r.Environment.Clock.AfterFunc(min(delay, timerResolution), func() { s.fetchPage(request) })
+		return
+	}
+	r.throttle.charge(roleTarget, 4*messageCost)
+	request.IsUrgent = pending.isUrgent
+	reply := &FetchSnapshotReply{}
+	r.Environment.Transport.Call(s.peers[0].Node, protocol.ClassRepair, request, reply, func(err error) {
+		if err = protocol.GetReplyError(reply.Status, err); err == nil {
+			r.throttle.charge(roleTarget, getPageCost(reply))
+			err = errSnapshotRefused
+			r.replicas.WithReplica(s.allocation, func(replica *protocol.Replica) { err = installPage(replica, reply, request.Snapshot.IsZero()) })
+		}
+		switch {
+		case err != nil:
+			r.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", err)
+			if errors.Is(err, errSnapshotRefused) {
+				s.refusedCount++
+			}
+			s.peers = s.peers[1:]
+			s.askNextPeer()
+		case len(reply.Page) == 0:
+			s.finish(true)
+		default:
+			s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+		}
+	})
+}
+
+func getPageCost(reply *FetchSnapshotReply) time.Duration {
+	return time.Duration(len(reply.Page)) * readCost / 2
+}
+
+func installPage(replica *protocol.Replica, reply *FetchSnapshotReply, isFirst bool) error {
+	if isFirst && !replica.BeginSnapshot(reply.State) {
+		return errSnapshotRefused
+	}
+	err := replica.InstallSnapshotPage(reply.Page)
+	if err == nil && len(reply.Page) == 0 {
+		replica.FinishSnapshot()
+	}
+	return err
+}
+
+// finish retries while the replica is incomplete, because it answers nothing until then.
+func (s *installation) finish(isInstalled bool) {
+	r := s.repairer
+	r.mutex.Lock()
+	waiters := r.snapshotRequests[s.allocation].waiters
+	delete(r.snapshotRequests, s.allocation)
+	r.mutex.Unlock()
+	// The waiters schedule their work first, so that the status never misses it.
+	for _, waiter := range waiters {
+		waiter(isInstalled)
+	}
+	switch group, _ := r.findMembership(s.allocation.Group); {
+	case group == nil || !r.inventory.getEntry(s.allocation).isInstalling:
+		s.done(outcomeFinished)
+	case s.refusedCount >= cluster.WriteQuorum:
+		// The replica discarded a tail whose versions no peer has decided. Each recovery decides at least one more.
+		r.runRecovery(s.allocation, func(error) { s.done(outcomeFailed) })
+	default:
+		s.done(outcomeFailed)
+	}
+}
