@@ -11,6 +11,9 @@ import (
 // CopyOptions are the optional parameters of a copy.
 type CopyOptions struct {
 	Source, Target Condition
+	// SourceVersion, unless 0, is Source.IfVersion for a caller that derived Attributes from that version.
+	// It is no Condition, so the copy still returns ErrConcurrentWrite if another write changes the target meanwhile.
+	SourceVersion uint64
 	// ReplaceAttributes gives the copy Attributes instead of the source's.
 	ReplaceAttributes bool
 	Attributes        map[string]string
@@ -42,6 +45,9 @@ func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation,
 		return CopyResult{}, err
 	}
 	defer io.Closer(file).Close()
+	if options.SourceVersion != 0 && options.SourceVersion != file.info.Version {
+		return CopyResult{}, sourceAllocation.wrapError("open", source, ErrConditionFailed)
+	}
 	result, err := a.putCopy(ctx, file, target, &options)
 	return makeCopyResult(&result), a.wrapError("copy to", target, err)
 }
@@ -56,6 +62,9 @@ func (b *Batch) Copy(source, target string, options CopyOptions) {
 func (m *mutation) addCopy(source, target string, options *CopyOptions) {
 	m.addCondition(source, options.Source)
 	m.addCondition(target, options.Target)
+	if options.SourceVersion != 0 {
+		m.operation.Conditions = append(m.operation.Conditions, history.Condition{Kind: history.ConditionSourceVersion, Path: source, Version: options.SourceVersion})
+	}
 	change := history.Change{Kind: history.ChangeCopy, Source: source, Path: target, ReplaceAttributes: options.ReplaceAttributes}
 	if options.ReplaceAttributes {
 		change.Attributes = encodeAttributes(options.Attributes)

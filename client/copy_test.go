@@ -33,7 +33,9 @@ func testCopy(t *testing.T, f *fixture) {
 			}
 			_, err = copyFile(client.CopyOptions{Source: client.Condition{IfVersion: source.Version + 1}})
 			require.ErrorIs(t, err, client.ErrConditionFailed)
-			result, err := copyFile(client.CopyOptions{Source: client.Condition{IfETag: source.ETag}})
+			_, err = copyFile(client.CopyOptions{SourceVersion: source.Version + 1})
+			require.ErrorIs(t, err, client.ErrConditionFailed)
+			result, err := copyFile(client.CopyOptions{SourceVersion: source.Version, Source: client.Condition{IfETag: source.ETag}})
 			require.NoError(t, err)
 			_, err = copyFile(client.CopyOptions{Target: client.Condition{IfAbsent: true}})
 			require.ErrorIs(t, err, client.ErrConditionFailed)

@@ -87,7 +87,7 @@ func (c *objectCopy) copyVersion(r *request, file *client.File) (err error) {
 		delete(attributes, previousName)
 	}
 	c.checksum.storeIn(attributes)
-	options := client.CopyOptions{Source: client.Condition{IfVersion: info.Version}, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
+	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
 	c.result, err = r.allocation.CopyFrom(r.Context(), c.source.allocation, c.source.key, r.key, options)
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -105,7 +106,8 @@ func testMultipart(f *fixture) {
 	_, _, err = f.get(*upload.key, s3.GetObjectInput{PartNumber: aws.Int32(3)})
 	f.requireError(err, http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber")
 
-	aborted := f.createUpload(*upload.key, s3.CreateMultipartUploadInput{})
+	// s3fs sends this header when it renames a large file.
+	aborted := f.withOptions(s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-amz-metadata-directive", "REPLACE"))).createUpload(*upload.key, s3.CreateMultipartUploadInput{})
 	_, err = aborted.abort()
 	require.NoError(f, err)
 	requireEnded := f.expectError(http.StatusNotFound, "NoSuchUpload")

@@ -25,6 +25,8 @@ type applier struct {
 	operationIndex int
 	result         *Result
 	workLimit      int
+	// hasWriteCondition replaces the check of BaseVersion.
+	hasWriteCondition bool
 }
 
 // revertible is the part of an applier that is restored by assignment when an operation fails. Its slices only grow.
@@ -73,6 +75,7 @@ func (a *applier) checkWork() Status {
 // applyOperation sets results[index], and leaves no other effect if the operation fails.
 func (a *applier) applyOperation(index int, operation *Operation, isStale bool) {
 	a.operation, a.operationIndex, a.result, a.workLimit = operation, index, &a.results[index], a.work+maxWork
+	a.hasWriteCondition = operation.hasWriteCondition()
 	result := a.result
 	result.Version, result.Time = a.version, a.state.Time
 	switch {
@@ -127,7 +130,7 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	switch {
 	case file == nil:
 		return condition.Kind == ConditionAbsent, true
-	case condition.Kind == ConditionVersion:
+	case condition.Kind == ConditionVersion || condition.Kind == ConditionSourceVersion:
 		return file.Version == condition.Version && condition.Version < a.version, false
 	case condition.Kind == ConditionETag:
 		return file.ETag == condition.ETag, false

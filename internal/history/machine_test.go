@@ -290,3 +290,17 @@ func TestStoreAccessesOfAPut(t *testing.T) {
 		r.commitEffects(effects)
 	}
 }
+
+func TestSourceVersionKeepsTheConflictCheck(t *testing.T) {
+	r := newTestReplica(t)
+	r.commitChanges(makePut("source", "1"))
+	r.commitChanges(makePut("target", "2"))
+	commitCopy := func(kind ConditionKind, sourceVersion uint64) Status {
+		operation := r.newOperation(Change{Kind: ChangeCopy, Source: "source", Path: "target"})
+		operation.BaseVersion, operation.Conditions = 1, []Condition{{Kind: kind, Path: "source", Version: sourceVersion}}
+		return r.commitOperation(operation).Status
+	}
+	require.Equal(t, StatusConditionFailed, commitCopy(ConditionSourceVersion, 2))
+	require.Equal(t, StatusConflict, commitCopy(ConditionSourceVersion, 1))
+	require.Equal(t, StatusOK, commitCopy(ConditionVersion, 1))
+}

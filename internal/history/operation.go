@@ -24,6 +24,8 @@ const (
 	// ConditionAllocationVersion requires that Version exists and that no file has changed since.
 	// Batches that change no file, such as those of recovery and pruning, do not fail it.
 	ConditionAllocationVersion
+	// ConditionSourceVersion is ConditionVersion for a path that the operation only reads. It leaves the check of BaseVersion in effect.
+	ConditionSourceVersion
 )
 
 // Condition is a precondition, evaluated before any change of its operation.
@@ -73,6 +75,10 @@ func (o *Operation) Code(c *codec.Codec) {
 	c.String(&o.Author)
 	codeBoundedSlice(c, &o.Conditions, (*Condition).Code, (*Condition).getEncodedSize)
 	codeBoundedSlice(c, &o.Changes, (*Change).Code, (*Change).getEncodedSize)
+}
+
+func (o *Operation) hasWriteCondition() bool {
+	return slices.ContainsFunc(o.Conditions, func(condition Condition) bool { return condition.Kind != ConditionSourceVersion })
 }
 
 // GetEncodedSize returns an upper bound of the encoded size of a valid operation.

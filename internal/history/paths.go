@@ -69,7 +69,7 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 func (a *applier) hasConflict(write pathWrite, current, next *File) bool {
 	base := a.operation.BaseVersion
 	switch {
-	case base >= a.version || len(a.operation.Conditions) > 0 || a.state.Settings.LastWriterWins:
+	case base >= a.version || a.hasWriteCondition || a.state.Settings.LastWriterWins:
 		return false
 	case write.previousWriter == a.operationIndex:
 		return false

@@ -69,7 +69,7 @@ func (o *Operation) Validate() error {
 }
 
 func (n *Condition) validate() error {
-	if n.Kind < ConditionAbsent || n.Kind > ConditionAllocationVersion {
+	if n.Kind < ConditionAbsent || n.Kind > ConditionSourceVersion {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
 	return validatePath(n.Path, n.Kind == ConditionAllocationVersion)
