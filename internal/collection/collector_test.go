@@ -113,6 +113,7 @@ func TestWallClocksDoNotAffectExpiry(t *testing.T) {
 		f.overwriteFile("a", 3)
 		f.requireFragmentCount(59*time.Second, 3)
 		f.requireFragmentCount(40*time.Second, 1)
+		require.WithinDuration(t, f.Clock.GetWallTime(), time.Unix(0, f.getState().Time), time.Minute)
 	}
 }
 

@@ -1,12 +1,10 @@
 package collection
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -19,7 +17,8 @@ const (
 )
 
 // pressure limits the retention in a group while one of its members is low on space.
-// The limit halves in each report interval, so the oldest versions go first, and newer ones only if that was too little.
+// The limit starts at half the age of the oldest version, and halves in each report interval,
+// so newer versions go only if the older ones freed too little.
 type pressure struct {
 	retentionLimit       time.Duration
 	loweredAt, expiresAt time.Duration
@@ -58,20 +57,24 @@ func (c *Collector) recordPressure(group cluster.GroupID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := c.pressures[group]
-	isNew := p == nil || now >= p.expiresAt
-	if isNew {
-		p = &pressure{retentionLimit: 2 * history.DefaultRetention}
+	if p == nil || now >= p.expiresAt {
+		p = &pressure{retentionLimit: maxRetention, loweredAt: now - interval}
 		c.pressures[group] = p
 	}
 	p.expiresAt = now + pressureIntervalCount*interval
-	limit := max(p.retentionLimit/2, c.Timeouts.MinRetention)
-	if !isNew && (limit == p.retentionLimit || now-p.loweredAt < interval) {
+	if p.retentionLimit == c.Timeouts.MinRetention || now-p.loweredAt < interval {
 		return
 	}
-	p.retentionLimit, p.loweredAt = limit, now
-	for _, allocation := range slices.SortedFunc(maps.Keys(c.trackers), cluster.AllocationID.Compare) {
-		if allocation.Group == group {
-			c.schedulePrune(allocation, c.trackers[allocation])
+	var allocations []cluster.AllocationID
+	var maxAge time.Duration
+	for allocation, t := range c.trackers {
+		if allocation.Group == group && len(t.timeline) > 0 {
+			allocations, maxAge = append(allocations, allocation), max(maxAge, now-t.timeline[0].uptime)
 		}
+	}
+	p.retentionLimit, p.loweredAt = max(min(p.retentionLimit, maxAge)/2, c.Timeouts.MinRetention), now
+	slices.SortFunc(allocations, cluster.AllocationID.Compare)
+	for _, allocation := range allocations {
+		c.schedulePrune(allocation, c.trackers[allocation])
 	}
 }

@@ -13,6 +13,8 @@ const (
 	minSilentChecks = 2
 	// firstSilentChecks applies until a gateway's first reply, which waits for a TLS handshake and a key lookup.
 	firstSilentChecks = 15
+	// backgroundSilentChecks, about 3 s, keeps a background write from taking the ballot of a gateway that is merely busy.
+	backgroundSilentChecks = 200
 	// maxProbeLatency separates overload, which raises the timeout, from a pause, which does not.
 	maxProbeLatency = 500 * time.Millisecond
 	// latencyHalfLife is the rate at which the timeout falls again after an overload.

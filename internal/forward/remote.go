@@ -107,7 +107,8 @@ func (r *Router) awaitReply(ctx context.Context, gateway cluster.GatewayID, stat
 			continue
 		}
 		r.probeGateway(gateway, state)
-		if silentCheckCount++; silentCheckCount > state.getSilenceLimit(r.getElapsed()) {
+		silentCheckCount++
+		if silentCheckCount > state.getSilenceLimit(r.getElapsed()) && (!r.config.IsBackground || silentCheckCount > backgroundSilentChecks) {
 			state.isSuspected.Store(true)
 		}
 		if state.isSuspected.Load() {

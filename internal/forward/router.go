@@ -48,8 +48,8 @@ type RouterConfig struct {
 	GetMap       func() *cluster.Map
 	// Self is the ID of this gateway, which always forwards. If it is 0, the process forwards only under contention.
 	Self cluster.GatewayID
-	// AlwaysForward makes a process without Self coordinate only if no gateway answers.
-	AlwaysForward bool
+	// IsBackground is for writes that can wait. They are always forwarded, and bypass a silent gateway only after seconds.
+	IsBackground bool
 }
 
 // Router commits writes. It is safe for concurrent use.
@@ -88,7 +88,7 @@ type routedWrite struct {
 func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
 	w.assignID()
-	if r.config.Self == 0 && !r.config.AlwaysForward {
+	if r.config.Self == 0 && !r.config.IsBackground {
 		if err := w.refreshIdleVersion(ctx); err != nil {
 			return history.Result{}, err
 		}
@@ -149,7 +149,7 @@ func (w *routedWrite) qualifyError(ctx context.Context, cause error) error {
 
 // routeWrite tries coordinators until one of them answers.
 func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
-	for w.router.config.Self == 0 && !w.router.config.AlwaysForward {
+	for w.router.config.Self == 0 && !w.router.config.IsBackground {
 		startedAt := w.router.getElapsed()
 		if int64(startedAt) < w.entry.ForwardUntil.Load() {
 			break

@@ -69,6 +69,7 @@ func (q *queryContext) readFile() Status {
 }
 
 // FindVersionAtTime returns the last version whose State.Time is at most unixNanoseconds.
+// Where a wrong clock made that time step back, it returns one such version, which need not be the last.
 // If that version is below the horizon, it returns the horizon and StatusVersionPruned.
 func FindVersionAtTime(reader kv.Reader, allocation cluster.AllocationID, state *State, unixNanoseconds int64) (uint64, Status) {
 	if state.Horizon > 0 && unixNanoseconds < state.HorizonTime {

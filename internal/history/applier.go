@@ -47,7 +47,10 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 		lastWriters: make(map[string]int, len(batch.Operations)),
 	}
 	a.state = parent
-	a.state.Time = max(parent.Time, batch.Time)
+	// The unsigned difference cannot overflow.
+	if batch.Time > parent.Time || uint64(parent.Time-batch.Time) > uint64(maxClockSkew) {
+		a.state.Time = batch.Time
+	}
 	a.pathWrites = make([]pathWrite, 0, len(batch.Operations))
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a

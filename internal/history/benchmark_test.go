@@ -98,9 +98,15 @@ func BenchmarkPrune(b *testing.B) {
 	for i := range 5000 {
 		r.commitChanges(makeTypicalPut(i % 1000))
 	}
-	var effects *Effects
-	for b.Loop() {
-		effects = r.evaluateBatch(r.newOperation(makePrune(r.state.Head.Version)))
+	for _, workLimit := range []uint32{64 << 10, maxPruneWork} {
+		b.Run(fmt.Sprint("work limit ", workLimit), func(b *testing.B) {
+			change := makePrune(r.state.Head.Version)
+			change.WorkLimit = workLimit
+			var effects *Effects
+			for b.Loop() {
+				effects = r.evaluateBatch(r.newOperation(change))
+			}
+			b.ReportMetric(float64(effects.State.Horizon), "versions/op")
+		})
 	}
-	b.ReportMetric(float64(effects.State.Horizon), "versions/op")
 }

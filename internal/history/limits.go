@@ -39,6 +39,10 @@ const (
 	// DefaultRetention applies until a ChangeSettings sets another.
 	DefaultRetention = 24 * time.Hour
 
+	// maxClockSkew separates skew between coordinators, which State.Time hides, from a wrong clock,
+	// which would otherwise fix the modification time of all later files.
+	maxClockSkew = time.Hour
+
 	// MaxQueryLimit caps the entries of one answer.
 	MaxQueryLimit = 10_000
 	// MaxAnswerBytes ends a page early. The entry that exceeds it is still included.

@@ -23,7 +23,7 @@ func (s *server) makeCollectionOptions(ctx context.Context, env *protocol.Enviro
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.resolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
 	context.AfterFunc(ctx, gateways.Close)
 	table := coordinators.NewTable(env, coordinatorCapacity)
-	router := forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, AlwaysForward: true})
+	router := forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
 	return collection.Options{
 		Timeouts: s.config.Collection,
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
