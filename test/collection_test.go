@@ -16,6 +16,7 @@ import (
 	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 const (
@@ -82,6 +83,7 @@ func TestCollection(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *clustertest.Cluster){
 			"killed upload": testKilledUploadIsAborted, "stalled upload": testStalledUploadSurvives,
 			"multipart upload": testMultipartUploadExpires, "interrupted deletion": testInterruptedDeletionIsFinished,
+			"home gateway": testPruneUsesTheGatewayBallot,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -108,6 +110,24 @@ func testCollectionWithMemberDown(t *testing.T, c *clustertest.Cluster, node str
 	require.Empty(t, listCollectorChanges(t, overwritten), "the current file is on 9 members")
 	c.Start(node)
 	waitUntilCollectorCommits(t, overwritten, history.ChangePrune)
+}
+
+func testPruneUsesTheGatewayBallot(t *testing.T, c *clustertest.Cluster) {
+	allocation, gateway := createAllocation(t, c, "forwarded"), newS3Frontend(t, c, "forwarded", 0)
+	require.NoError(t, allocation.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	for _, content := range []string{"old", "new"} {
+		require.NoError(t, gateway.put("file", []byte(content), false))
+	}
+	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
+	reader, done := newCrashingClient(t, c, "forwarded"), make(chan error, 1)
+	var result *protocol.ReadResult
+	reader.coordinator.Read(protocol.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *protocol.ReadResult, err error) {
+		result = read
+		done <- err
+	})
+	reader.requireSuccess(done)
+	prune, put := result.Answer.Log[0].Batch, result.Answer.Log[1].Batch
+	require.Equal(t, put.Ballot.Coordinator, prune.Ballot.Coordinator)
 }
 
 func testKilledUploadIsAborted(t *testing.T, c *clustertest.Cluster) {

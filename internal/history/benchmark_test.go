@@ -98,6 +98,8 @@ func BenchmarkPrune(b *testing.B) {
 	for i := range 5000 {
 		r.commitChanges(makeTypicalPut(i % 1000))
 	}
+	// The first batch, which created all files, would use up a small limit.
+	r.commitChanges(makePrune(1))
 	for _, workLimit := range []uint32{64 << 10, maxPruneWork} {
 		b.Run(fmt.Sprint("work limit ", workLimit), func(b *testing.B) {
 			change := makePrune(r.state.Head.Version)
