@@ -31,6 +31,17 @@ func OpenEmbedded(config EmbeddedConfig) *Client {
 	return newClient(config.Control, config.Credentials, config.CacheBytes, config.Logger)
 }
 
+// ConnectToCluster is for Ostraka's gateway. It starts to dial every node and gateway, so that no request waits for a handshake.
+func (c *Client) ConnectToCluster() {
+	clusterMap := c.control.GetMap()
+	for node := range clusterMap.Nodes {
+		c.nodes.Connect(node)
+	}
+	for _, gateway := range clusterMap.Gateways {
+		c.gateways.Connect(gateway.ID)
+	}
+}
+
 // ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends.
 func (c *Client) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {
 	server := rpc.NewServer(rpc.ServerConfig{TLS: c.credentials.NewServerConfig(), Accept: c.acceptForwarder, Logger: c.logger})

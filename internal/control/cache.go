@@ -24,6 +24,8 @@ type cache[Value any] struct {
 
 	mutex  sync.Mutex
 	queues map[string]*fetchQueue[Value]
+	// prefetch is nil unless the cache loads all entries.
+	prefetch *prefetchState
 }
 
 // fetchQueue exists while a goroutine fetches one name.
@@ -138,6 +140,7 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 	switch {
 	case result.err == nil && !queue.isInvalidated:
 		c.values.Store(name, result.value)
+		c.prefetch.recordMiss()
 	case !isRetryable(result.err):
 		c.values.Delete(name)
 	}
@@ -148,6 +151,7 @@ func (c *cache[Value]) invalidate(names ...string) {
 	defer c.mutex.Unlock()
 	for _, name := range names {
 		c.values.Delete(name)
+		c.prefetch.recordInvalidation(name)
 		if queue := c.queues[name]; queue != nil {
 			queue.isInvalidated = true
 			signal(queue.wake)
@@ -159,6 +163,7 @@ func (c *cache[Value]) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.values.Clear()
+	c.prefetch.recordClear()
 	for _, queue := range c.queues {
 		queue.isInvalidated = true
 	}

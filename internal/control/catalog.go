@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
+
+	"github.com/picoleta/ostraka/internal/cluster"
 )
 
 // CreateAllocation adds name to the catalog, or returns ErrAlreadyExists or
@@ -40,12 +42,17 @@ func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation,
 	if err != nil {
 		return nil, err
 	}
-	if group := c.GetGroup(allocation.ID.Group); group == nil || group.Epoch < allocation.ID.CreationEpoch {
+	if !c.hasGroupOf(allocation.ID) {
 		if err := c.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return allocation, nil
+}
+
+func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {
+	group := c.GetGroup(allocation.Group)
+	return group != nil && group.Epoch >= allocation.CreationEpoch
 }
 
 // DeleteAllocation removes the catalog entry with this ID, if there is one. The

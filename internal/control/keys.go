@@ -28,10 +28,10 @@ func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
 	return err
 }
 
-// ScanKeys iterates over all keys that are not revoked. It ends after an error.
+// ScanKeys iterates over all keys that are not revoked, with their secrets if the caller is a gateway. It ends after an error.
 func (c *Client) ScanKeys(ctx context.Context) iter.Seq2[Key, error] {
 	return scanPages("", func(after string) (*Page[Key], error) {
-		return call(ctx, c.transport, ListKeysEndpoint, &KeyQuery{After: after})
+		return call(ctx, c.transport, ListKeysEndpoint, &KeyQuery{After: after, Limit: prefetchPageSize})
 	})
 }
 

@@ -119,18 +119,23 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*contro
 	if key == nil {
 		return nil, newKeyNotFoundError(*id)
 	}
-	if from.kind == gateways {
-		return key, nil
-	}
-	return new(removeSecret(*key)), nil
+	return new(from.getVisibleKey(*key)), nil
 }
 
-func (c *controller) listKeys(_ context.Context, _ caller, query *control.KeyQuery) (*control.Page[control.Key], error) {
+// getVisibleKey keeps the secret only for a gateway, which needs it to verify signatures.
+func (from caller) getVisibleKey(key control.Key) control.Key {
+	if from.kind == gateways {
+		return key
+	}
+	return removeSecret(key)
+}
+
+func (c *controller) listKeys(_ context.Context, from caller, query *control.KeyQuery) (*control.Page[control.Key], error) {
 	return readState(c.mirror, func(s *state) *control.Page[control.Key] {
-		publicKeys := func(yield func(control.Key) bool) {
-			s.scanKeys(query.After)(func(key *control.Key) bool { return yield(removeSecret(*key)) })
+		visibleKeys := func(yield func(control.Key) bool) {
+			s.scanKeys(query.After)(func(key *control.Key) bool { return yield(from.getVisibleKey(*key)) })
 		}
-		return collectPage(publicKeys, query.Limit, func(key control.Key) string { return key.ID })
+		return collectPage(visibleKeys, query.Limit, func(key control.Key) string { return key.ID })
 	}), nil
 }
 

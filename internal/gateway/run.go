@@ -32,18 +32,6 @@ const (
 // Run joins the cluster and serves S3 until ctx ends. It then lets the requests in progress finish, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s3Listener, err := net.Listen("tcp", config.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen for S3: %w", err)
-	}
-	defer s3Listener.Close()
-	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		tlsConfig, err := newTLSConfig(&config)
-		if err != nil {
-			return err
-		}
-		s3Listener = tls.NewListener(s3Listener, tlsConfig)
-	}
 	forwardListener, err := net.Listen("tcp", config.ForwardListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for forwarded writes: %w", err)
@@ -53,13 +41,28 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("forward listen address %q is a wildcard, so a forward advertise address is required", config.ForwardListenAddress)
 	}
 	config.ForwardAdvertiseAddress = cmp.Or(config.ForwardAdvertiseAddress, forwardListener.Addr().String())
-	if err := joinAndServe(ctx, &config, s3Listener, forwardListener); ctx.Err() == nil {
+	if err := joinAndServe(ctx, &config, forwardListener); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-func joinAndServe(ctx context.Context, config *Config, s3Listener, forwardListener net.Listener) error {
+func listenForS3(config *Config) (net.Listener, error) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for S3: %w", err)
+	}
+	if config.TLSCertificateFile == "" && config.TLSKeyFile == "" {
+		return listener, nil
+	}
+	tlsConfig, err := newTLSConfig(config)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return tls.NewListener(listener, tlsConfig), nil
+}
+
+func joinAndServe(ctx context.Context, config *Config, forwardListener net.Listener) error {
 	credentials, err := control.LoadOrJoin(ctx, control.JoinConfig{
 		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleGateway,
 		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
@@ -76,10 +79,17 @@ func joinAndServe(ctx context.Context, config *Config, s3Listener, forwardListen
 	store := client.OpenEmbedded(client.EmbeddedConfig{
 		Control: controlClient, Credentials: credentials, CacheBytes: config.CacheBytes, Logger: config.Logger,
 	})
-	config.Logger.Info("gateway is serving", "s3_address", s3Listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
+	store.ConnectToCluster()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return store.ServeForwardedWrites(ctx, forwardListener) })
 	group.Go(func() error {
+		// Until the gateway is ready, a refused connection sends S3 clients to another one.
+		controlClient.PrefetchAll(ctx)
+		s3Listener, err := listenForS3(config)
+		if err != nil {
+			return err
+		}
+		config.Logger.Info("gateway is serving", "s3_address", s3Listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
 		return serveHTTP(ctx, s3Listener, newHandler(controlClient, store, config), config.Logger)
 	})
 	return errors.Join(group.Wait(), store.Close())
