@@ -91,9 +91,18 @@ func decodeWrite(payload []byte) (*writeRequest, error) {
 	return request, nil
 }
 
+// maxAcceptedLag also bounds the batches that members search for a duplicate.
+const maxAcceptedLag = 256
+
+// isLikelyStale lets a moderate lag pass: among dozens of gateways it is common, its
+// records are rarely pruned yet, and each refusal would add a round trip to a save.
+func isLikelyStale(knownVersion, version uint64) bool {
+	return history.MayBeStale(knownVersion, version) && (knownVersion == 0 || version-knownVersion > maxAcceptedLag)
+}
+
 func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder) {
 	entry, submission := c.coordinators.GetEntry(request.Allocation), request.Submission
-	if version := entry.GetKnownVersion(); request.MayRefuseVersion && history.MayBeStale(submission.Operation.KnownVersion, version) {
+	if version := entry.GetKnownVersion(); request.MayRefuseVersion && isLikelyStale(submission.Operation.KnownVersion, version) {
 		responder.Reply(&writeReply{attempt: attempt{err: errVersionBehind}, knownVersion: version})
 		return
 	}
