@@ -210,7 +210,7 @@ func TestParkedReadEndsAtCommitOrTimeout(t *testing.T) {
 
 	handleRequest(c.Nodes[1], client, &protocol.Commit{Allocation: client.Allocation, Decided: decided})
 	require.Equal(t, protocol.StatusOK, reached.getStatus(t))
-	require.EqualValues(t, 1, reached.replies[0].(*protocol.ReadReply).Committed)
+	require.EqualValues(t, 1, reached.replies[0].(*protocol.ReadReply).AnswerVersion)
 	c.Clock.Advance(99 * time.Millisecond)
 	require.Empty(t, unreached.replies)
 	c.Clock.Advance(time.Millisecond)

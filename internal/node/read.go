@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// parkTimeout bounds the wait of a Read for its MinVersion.
+	// parkTimeout bounds the wait of a Read for a commit.
 	parkTimeout = 100 * time.Millisecond
 	// maxParkedReads applies to one replica. Further reads are answered at once.
 	maxParkedReads = 4096
@@ -18,6 +18,7 @@ const (
 
 type parkedRead struct {
 	request   *protocol.Read
+	reply     *protocol.ReadReply
 	responder Responder
 	deadline  time.Duration
 }
@@ -31,13 +32,14 @@ func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Respon
 	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version && sender.HasCachedGrant(request.Allocation, AccessWrite) {
 		n.commitOrCatchUp(entry, *request.Decided)
 	}
-	if request.MinVersion > entry.replica.GetCommitted().Version && len(entry.parkedReads) < maxParkedReads && request.Query.Validate() == nil {
-		entry.parkedReads = append(entry.parkedReads, parkedRead{request, responder, n.env.Clock.GetElapsed() + parkTimeout})
+	reply := entry.replica.BeginRead(request)
+	if reply.Status == protocol.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
+		entry.parkedReads = append(entry.parkedReads, parkedRead{request, reply, responder, n.env.Clock.GetElapsed() + parkTimeout})
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
 		return protocol.StatusOK
 	}
-	reply := entry.replica.Read(request)
+	entry.replica.FinishRead(request, reply)
 	n.unlockReplica(entry)
 	responder.Reply(reply)
 	return protocol.StatusOK
@@ -63,9 +65,10 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 func (n *Node) answerParkedReads(entry *cacheEntry) {
 	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
 	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read parkedRead) bool {
-		isDue := read.request.MinVersion <= committed || read.deadline <= now
+		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
-			read.responder.Reply(entry.replica.Read(read.request))
+			entry.replica.FinishRead(read.request, read.reply)
+			read.responder.Reply(read.reply)
 		}
 		return isDue
 	})

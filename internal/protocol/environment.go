@@ -67,6 +67,9 @@ type Transport interface {
 	GetHealth(node cluster.NodeID) Health
 	// GetHedgeDelay returns how long a foreground read may take before further members are asked.
 	GetHedgeDelay() time.Duration
+	// ShouldSendSpares reports whether requests beyond a quorum are worth their cost:
+	// reply times vary widely, and connections are mostly idle.
+	ShouldSendSpares() bool
 }
 
 // Clock provides timeouts and timestamps. No safety rule depends on it.

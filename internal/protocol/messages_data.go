@@ -12,7 +12,7 @@ type Read struct {
 	Query      history.Query
 	// Decided is a piggybacked Commit, or nil. It is ignored unless the sender may write.
 	Decided *history.Head
-	// MinVersion delays the reply, for a bounded time, until the member has committed that version.
+	// MinVersion delays the answer, for a bounded time, until the member has committed that version. See GetAwaitedVersion.
 	MinVersion uint64
 	WithAnswer bool
 	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
@@ -34,15 +34,31 @@ func (m *Read) Code(c *codec.Codec) {
 	m.CachedBlob.Code(c)
 }
 
-// ReadReply answers Read.
+// GetAwaitedVersion returns the version that a member should commit before it finishes reply.
+// A first request waits for the member's own tentative batches, which saves the reader a second
+// round. The coordinator's does not, because it skips them.
+func (m *Read) GetAwaitedVersion(reply *ReadReply) uint64 {
+	if m.MinVersion == 0 && m.Decided == nil && len(reply.Tentative) > 0 {
+		return reply.Tentative[len(reply.Tentative)-1].Version
+	}
+	return m.MinVersion
+}
+
+// ReadReply answers Read. The fields up to Tentative are the member's state when the request
+// arrived. The others may be later, and count as a second reply of the same member.
 type ReadReply struct {
 	Status    Status
 	Promised  cluster.Ballot
 	Committed uint64
 	// Tentative lists the batches of the tail that change the query's answer.
 	Tentative []history.Head
-	// Answer is an encoded history.Answer at Committed. The reader decodes only the one that it uses.
-	Answer   []byte
+
+	// AnswerVersion is the committed version when the reply was sent.
+	AnswerVersion uint64
+	// Answer is an encoded history.Answer at AnswerVersion. The reader decodes only the one that it uses.
+	Answer []byte
+	// Blob is that of Fragment, or the request's CachedBlob if the answer names it.
+	Blob     cluster.UniqueID
 	Fragment []byte
 }
 
@@ -52,7 +68,9 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	r.Promised.Code(c)
 	codec.Uint(c, &r.Committed)
 	codec.Slice(c, &r.Tentative, (*history.Head).Code)
+	codec.Uint(c, &r.AnswerVersion)
 	c.Bytes(&r.Answer)
+	r.Blob.Code(c)
 	c.Bytes(&r.Fragment)
 }
 

@@ -14,7 +14,9 @@ import (
 
 const (
 	// hedgeCount further members are asked each time that a read's timer fires.
-	hedgeCount       = 2
+	hedgeCount = 2
+	// spareCount further members are asked from the start if the transport advises it, so that the slowest two set no latency.
+	spareCount       = 2
 	maxHedgeInterval = 100 * time.Millisecond
 	// minRecoveryDelay is how long a reader waits for a Commit before it fences the
 	// batch's coordinator. It is long enough not to preempt one that is merely busy.
@@ -44,6 +46,9 @@ func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
 	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
 	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
+	if c.env.Transport.ShouldSendSpares() {
+		r.spareCount = spareCount
+	}
 	if r.group = c.env.Directory.GetGroup(c.allocation.Group); r.hasStaleMap() {
 		c.env.Directory.RequestRefresh()
 	} else {
@@ -78,6 +83,7 @@ type quorumRead struct {
 	coordinator *Coordinator
 	options     ReadOptions
 	startedAt   time.Duration
+	spareCount  int
 	group       *cluster.Group
 	done        func(*ReadResult, error)
 
@@ -90,8 +96,8 @@ type quorumRead struct {
 	// timerCount is the number of times that the timer has fired in this phase.
 	timerCount int
 	errors     slotErrors
-	// newest is the reply with the highest version among those with an answer.
-	newest       *ReadReply
+	// answerers are the members that the quorum phase asked for an answer.
+	answerers    cluster.SlotSet
 	result       ReadResult
 	fragments    erasure.Fragments
 	timer        Timer
@@ -138,14 +144,13 @@ func (r *quorumRead) advance() {
 	case !r.rule.isResolved():
 		r.enterPhase(phaseDecision)
 		r.askMembers(r.getAnswerCount(), 0)
-	case r.newest == nil || r.newest.Committed < r.rule.version:
-		if r.newest == nil && r.phase == phaseQuorum && r.pending != 0 && r.timerCount == 0 {
-			return
-		}
-		r.enterPhase(phaseAnswer)
-		r.askMembers(r.getAnswerCount(), 0)
 	default:
-		r.adoptAnswer()
+		if reply := r.rule.chooseAnswer(r.options.CachedBlob); reply != nil {
+			r.adoptAnswer(reply)
+		} else if r.phase != phaseQuorum || r.pending&r.answerers == 0 || r.timerCount > 0 {
+			r.enterPhase(phaseAnswer)
+			r.askMembers(r.getAnswerCount(), 0)
+		}
 	}
 }
 
@@ -159,7 +164,7 @@ func (r *quorumRead) getAnswerCount() int {
 
 // askMembers keeps count requests pending, plus the hedges. It prefers healthy members, then low slots, whose fragments need no decoding.
 func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
-	count += hedgeCount*r.timerCount - r.pending.Count()
+	count += r.spareCount + hedgeCount*r.timerCount - r.pending.Count()
 	if count <= 0 {
 		return
 	}
@@ -178,17 +183,20 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 	request := &Read{
 		Allocation: r.coordinator.allocation,
 		Query:      r.options.Query,
-		// One member's answer is enough for a listing, which is costly.
-		WithAnswer:   r.phase != phaseQuorum || r.asked == 0 || r.options.Query.IsSinglePath(),
+		// A listing is costly, so only one member and the spares compute it.
+		WithAnswer:   r.phase != phaseQuorum || r.answerers.Count() <= r.spareCount || r.options.Query.IsSinglePath(),
 		WithFragment: r.options.WithData,
 		CachedBlob:   r.options.CachedBlob,
 	}
 	if r.rule.leadership != nil {
 		request.Decided = &r.rule.leadership.decided
 	}
-	// A member's first reply must not wait: it may show that a candidate has too few holders.
+	// A member's first reply must not wait for a batch that it lacks: it may show that a candidate has too few holders.
 	if r.rule.replied.Has(slot) {
 		request.MinVersion = r.rule.getAwaitedVersion()
+	}
+	if request.WithAnswer {
+		r.answerers.Add(slot)
 	}
 	r.asked.Add(slot)
 	r.pending.Add(slot)
@@ -218,12 +226,8 @@ func (r *quorumRead) handleReply(slot cluster.Slot, reply *ReadReply, err error)
 		r.restartOnNewerMap()
 		return
 	}
-	if reply.Status != StatusOK {
-		return
-	}
-	r.rule.addReply(slot, reply)
-	if reply.Answer != nil && (r.newest == nil || reply.Committed > r.newest.Committed) {
-		r.newest = reply
+	if reply.Status == StatusOK {
+		r.rule.addReply(slot, reply)
 	}
 }
 
@@ -235,12 +239,12 @@ func (r *quorumRead) restartOnNewerMap() {
 	}
 }
 
-func (r *quorumRead) adoptAnswer() {
-	if err := codec.Decode(r.newest.Answer, &r.result.Answer); err != nil {
-		r.failRead(fmt.Errorf("%w: answer at version %d: %w", ErrUnavailable, r.newest.Committed, err))
+func (r *quorumRead) adoptAnswer(reply *ReadReply) {
+	if err := codec.Decode(reply.Answer, &r.result.Answer); err != nil {
+		r.failRead(fmt.Errorf("%w: answer at version %d: %w", ErrUnavailable, reply.AnswerVersion, err))
 		return
 	}
-	r.coordinator.ObserveVersion(r.newest.Committed)
+	r.coordinator.ObserveVersion(reply.AnswerVersion)
 	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
 		r.conclusion = func() { r.done(&r.result, nil) }
 		return

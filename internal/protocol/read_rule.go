@@ -25,6 +25,8 @@ type readRule struct {
 	candidates []history.Head
 	// version is final once isResolved.
 	version uint64
+	// decidedVersion is the highest that any member has reported as committed.
+	decidedVersion uint64
 }
 
 func (r *readRule) hasQuorum() bool { return r.replied.Count() >= cluster.DataCount }
@@ -38,13 +40,22 @@ func (r *readRule) addReply(slot cluster.Slot, reply *ReadReply) {
 	if wasResolved {
 		return
 	}
-	r.version = max(r.version, reply.Committed)
-	if !hadQuorum && r.hasQuorum() {
-		r.collectCandidates()
+	r.decidedVersion = max(r.decidedVersion, reply.Committed, reply.AnswerVersion)
+	if !hadQuorum {
+		r.version = max(r.version, reply.Committed)
+		if r.hasQuorum() {
+			r.collectCandidates()
+		}
 	}
 	silentCount := cluster.MemberCount - r.replied.Count()
 	r.candidates = slices.DeleteFunc(r.candidates, func(candidate history.Head) bool {
-		return candidate.Version <= r.version || r.countHolders(candidate)+silentCount < cluster.DataCount
+		if r.countHolders(candidate)+silentCount < cluster.DataCount {
+			return true
+		}
+		if candidate.Version <= r.decidedVersion {
+			r.version = max(r.version, candidate.Version)
+		}
+		return candidate.Version <= r.version
 	})
 }
 
@@ -65,9 +76,10 @@ func (r *readRule) collectCandidates() {
 	}
 }
 
+// countHolders includes the members that have committed the version, because that may be this batch.
 func (r *readRule) countHolders(head history.Head) (count int) {
 	for slot := range r.replied.All() {
-		if slices.Contains(r.replies[slot].Tentative, head) {
+		if reply := r.replies[slot]; reply.Committed >= head.Version || slices.Contains(reply.Tentative, head) {
 			count++
 		}
 	}
@@ -81,4 +93,32 @@ func (r *readRule) getAwaitedVersion() uint64 {
 		version = max(version, candidate.Version)
 	}
 	return version
+}
+
+// chooseAnswer returns a reply whose answer a resolved read may return, or nil. Of
+// several it prefers the cached blob, and then the blob with the most fragments at hand.
+func (r *readRule) chooseAnswer(cachedBlob cluster.UniqueID) (chosen *ReadReply) {
+	chosenCount := 0
+	for slot := range r.replied.All() {
+		reply := r.replies[slot]
+		if reply.Answer == nil || reply.AnswerVersion < r.version || chosen != nil && chosen.Blob == reply.Blob {
+			continue
+		}
+		if reply.Blob == cachedBlob && !cachedBlob.IsZero() {
+			return reply
+		}
+		if count := r.countFragments(reply.Blob); chosen == nil || count > chosenCount {
+			chosen, chosenCount = reply, count
+		}
+	}
+	return chosen
+}
+
+func (r *readRule) countFragments(blob cluster.UniqueID) (count int) {
+	for slot := range r.replied.All() {
+		if reply := r.replies[slot]; reply.Blob == blob && reply.Fragment != nil {
+			count++
+		}
+	}
+	return count
 }

@@ -11,39 +11,51 @@ import (
 // historyPageBytes ends a page of FetchHistory, which bounds how long it holds the replica.
 const historyPageBytes = 256 << 10
 
-// Read answers from the committed state, and names the tentative batches that
-// would change the answer. The caller handles Decided and MinVersion.
-func (r *Replica) Read(request *Read) *ReadReply {
+// BeginRead reports the committed version, and the tentative batches that would change the answer.
+// The caller first handles Decided, and may wait for Read.GetAwaitedVersion before FinishRead.
+func (r *Replica) BeginRead(request *Read) *ReadReply {
 	reply := &ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version}
 	switch {
 	case request.Query.Validate() != nil:
 		reply.Status = StatusInvalid
-	case r.header.Installing:
-		reply.Status = StatusNotReady
 	case !r.IsVoting():
 		reply.Status = StatusJoining
-	}
-	if reply.Status != StatusOK {
-		return reply
-	}
-	for i := range r.tail {
-		if entry := &r.tail[i]; entry.effects.Affects(&request.Query) {
-			reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
-		}
-	}
-	if !request.WithAnswer {
-		return reply
-	}
-	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
-	reply.Answer = codec.Encode(answer)
-	if blob, inline := answer.GetInlineBlob(); inline && request.WithFragment && blob.ID != request.CachedBlob {
-		var err error
-		reply.Fragment, err = ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
-		if errors.Is(err, kv.ErrFragmentDamaged) {
-			r.DiscardFragment(blob, 0)
+	case r.header.Installing:
+		reply.Status = StatusNotReady
+	default:
+		for i := range r.tail {
+			if entry := &r.tail[i]; entry.effects.Affects(&request.Query) {
+				reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
+			}
 		}
 	}
 	return reply
+}
+
+// FinishRead adds the answer from the present committed state.
+func (r *Replica) FinishRead(request *Read, reply *ReadReply) {
+	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
+		reply.Status = StatusNotReady
+	}
+	reply.AnswerVersion = r.GetCommitted().Version
+	if reply.Status != StatusOK || !request.WithAnswer {
+		return
+	}
+	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
+	reply.Answer = codec.Encode(answer)
+	blob, inline := answer.GetInlineBlob()
+	if !inline || !request.WithFragment {
+		return
+	}
+	var err error
+	if blob.ID != request.CachedBlob {
+		reply.Fragment, err = ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+	}
+	if err == nil {
+		reply.Blob = blob.ID
+	} else if errors.Is(err, kv.ErrFragmentDamaged) {
+		r.DiscardFragment(blob, 0)
+	}
 }
 
 // FetchHistory returns a page of committed batches. A joining member answers too, because they are decided.

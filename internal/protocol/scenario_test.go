@@ -154,13 +154,14 @@ func (s *scenario) requireContent(slots, path, expected string) {
 // testClient is a coordinator with its own clock, map and undelivered messages. It implements its Environment.
 type testClient struct {
 	*Coordinator
-	scenario *scenario
-	group    *cluster.Group
-	now      time.Duration
-	timers   []*testTimer
-	messages []*testMessage
-	health   [cluster.MemberCount]Health
-	isDenied bool
+	scenario    *scenario
+	group       *cluster.Group
+	now         time.Duration
+	timers      []*testTimer
+	messages    []*testMessage
+	health      [cluster.MemberCount]Health
+	isDenied    bool
+	sendsSpares bool
 }
 
 type testMessage struct {
@@ -182,6 +183,7 @@ func (s *scenario) newClient() *testClient {
 func (c *testClient) GetGroup(cluster.GroupID) *cluster.Group { return c.group }
 func (c *testClient) RequestRefresh()                         {}
 func (c *testClient) GetElapsed() time.Duration               { return c.now }
+func (c *testClient) ShouldSendSpares() bool                  { return c.sendsSpares }
 func (c *testClient) GetHedgeDelay() time.Duration            { return time.Millisecond }
 
 func (c *testClient) GetWallTime() time.Time {
@@ -287,7 +289,9 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		if request.Decided != nil {
 			member.replica.Commit(*request.Decided)
 		}
-		reply = member.replica.Read(request)
+		readReply := member.replica.BeginRead(request)
+		member.replica.FinishRead(request, readReply)
+		reply = readReply
 	case KindFetchFragments:
 		fragment, _ := ReadFragment(member.store, testAllocation, decodeRequest[FetchFragments](t, message).Addresses[0])
 		reply = &FetchFragmentsReply{Fragments: [][]byte{fragment}}

@@ -94,6 +94,9 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 		return markNotSent(err)
 	}
 	if call.done != nil {
+		if call.category == categoryRead {
+			c.peer.pool.latency.addOccupancy(len(c.pending) == 0)
+		}
 		c.addCall(call)
 	}
 	c.wasUsed = true

@@ -15,6 +15,11 @@ const (
 	// A reply is late if it takes lateFactor times the pool's median, and at least minLateLatency.
 	lateFactor     = 4
 	minLateLatency = 10 * time.Millisecond
+	// Spare requests need this much between the median and the 95th percentile of reads,
+	// and this fraction, of fractionScale, of the reads on connections without another call.
+	minSpareJitter       = time.Millisecond
+	minSpareIdleFraction = fractionScale / 2
+	fractionScale        = 1 << 16
 )
 
 // latencyCategory groups the foreground calls whose latencies are comparable.
@@ -78,6 +83,22 @@ type latencyStatistics struct {
 	medians [categoryPing]quantileEstimate
 	// readTail omits slow peers, because hedging exists to avoid them.
 	readTail quantileEstimate
+	// idleFraction is a moving average. Concurrent samples may overwrite each other.
+	idleFraction atomic.Int64
+}
+
+// addOccupancy records whether a read found its connection without other calls.
+func (s *latencyStatistics) addOccupancy(isIdle bool) {
+	fraction, sample := s.idleFraction.Load(), int64(0)
+	if isIdle {
+		sample = fractionScale
+	}
+	s.idleFraction.Store(fraction + (sample-fraction)/256)
+}
+
+// shouldSendSpares is false on a busy pool, where the variation comes from queues that spares would lengthen.
+func (s *latencyStatistics) shouldSendSpares() bool {
+	return s.idleFraction.Load() >= minSpareIdleFraction && s.readTail.getValue()-s.getMedian(categoryRead) >= minSpareJitter
 }
 
 func (s *latencyStatistics) addSample(category latencyCategory, latency time.Duration, isFromHealthyPeer bool) {

@@ -104,6 +104,12 @@ func (p *Pool[K]) GetHealth(key K) protocol.Health {
 // GetHedgeDelay returns how long a foreground read may take before further members are asked.
 func (p *Pool[K]) GetHedgeDelay() time.Duration { return p.latency.getHedgeDelay() }
 
+// ShouldSendSpares reports whether requests beyond a quorum would shorten reads without queueing.
+func (p *Pool[K]) ShouldSendSpares() bool { return p.latency.shouldSendSpares() }
+
+// Connect dials the foreground connection of a peer that has none, so that the first call does not wait for a handshake.
+func (p *Pool[K]) Connect(key K) { _, _ = p.getPeer(key).getConnection(protocol.ClassForeground) }
+
 // Close waits briefly until the peers that are up have read all requests and answered all calls,
 // so that a short-lived client delivers its last Commit. The remaining calls fail with ErrClosed.
 func (p *Pool[K]) Close() {

@@ -113,6 +113,9 @@ func (p *Process) GetHealth(to cluster.NodeID) protocol.Health {
 // GetHedgeDelay implements protocol.Transport.
 func (p *Process) GetHedgeDelay() time.Duration { return 2 * time.Millisecond }
 
+// ShouldSendSpares implements protocol.Transport.
+func (p *Process) ShouldSendSpares() bool { return false }
+
 // GetGroup implements protocol.Directory.
 func (p *Process) GetGroup(id cluster.GroupID) *cluster.Group {
 	if id != p.cluster.Group.ID {
