@@ -132,7 +132,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group) bool {
 	} else {
 		// A parked read must not be answered from a replica that the new membership has erased.
 		for _, read := range entry.parkedReads {
-			read.responder.Reply(entry.replica.Read(read.request))
+			read.finishReply(entry.replica)
 		}
 		entry.parkedReads = nil
 		entry.replica.SetMembership(membership)

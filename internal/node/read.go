@@ -23,6 +23,11 @@ type parkedRead struct {
 	deadline  time.Duration
 }
 
+func (p *parkedRead) finishReply(replica *protocol.Replica) {
+	replica.FinishRead(p.request, p.reply)
+	p.responder.Reply(p.reply)
+}
+
 func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Responder) protocol.Status {
 	entry, status := n.lockReplica(request.Allocation, 0)
 	if status != protocol.StatusOK {
@@ -67,8 +72,7 @@ func (n *Node) answerParkedReads(entry *cacheEntry) {
 	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read parkedRead) bool {
 		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
-			entry.replica.FinishRead(read.request, read.reply)
-			read.responder.Reply(read.reply)
+			read.finishReply(entry.replica)
 		}
 		return isDue
 	})

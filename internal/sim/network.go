@@ -80,6 +80,9 @@ func (p *process) GetHealth(to cluster.NodeID) protocol.Health {
 // GetHedgeDelay implements protocol.Transport.
 func (p *process) GetHedgeDelay() time.Duration { return hedgeDelay }
 
+// ShouldSendSpares implements protocol.Transport.
+func (p *process) ShouldSendSpares() bool { return p.sim.random.Uint64()%2 == 0 }
+
 func (p *process) isCutOff(target *machine) bool {
 	return p.machine != target && (p.unreachable.Has(target.slot) || target.isIsolated || p.machine != nil && p.machine.isIsolated)
 }
