@@ -38,7 +38,7 @@ start_node() {
 
 start_gateway() {
   start_process "gateway-$HOST_INDEX" gateway --listen 0.0.0.0:9000 --forward-listen 0.0.0.0:9001 --forward-advertise "$HOST:9001" \
-    --controllers "$controllers" --join-token-file "$CREDENTIALS/join-token"
+    --controllers "$controllers" --join-token-file "$CREDENTIALS/gateway-join-token"
 }
 
 wait_until_offset() {
