@@ -21,9 +21,10 @@ const (
 	toleratedLossCount = cluster.MemberCount - cluster.DataCount
 )
 
-// machine is a node's identity and disk, across restarts. It has one slot for good.
+// machine is a node's identity and disk, across restarts.
 type machine struct {
-	id      cluster.NodeID
+	id cluster.NodeID
+	// slot is the last one that the controller has given it.
 	slot    cluster.Slot
 	process *process
 	disk    *disk
@@ -65,11 +66,12 @@ func (s *simulation) startNode(m *machine, store *kv.MemoryStore) {
 	if m.process != nil {
 		m.process.crashProcess()
 	}
-	p := s.newProcess(fmt.Sprintf("node%d/%d", m.id, m.slot))
+	p := s.newProcess(fmt.Sprintf("node%d", m.id))
 	s.logf("%s starts", p.name)
 	p.machine, m.process, m.disk = m, p, &disk{MemoryStore: store, process: p}
 	config := repair.Config{Node: m.id, Environment: p.env, Store: m.disk, Catalog: p, Logger: slog.New(slog.DiscardHandler)}
 	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1})
+	p.eraseIfLeft()
 }
 
 // restartNode loses a random suffix of the unsynced writes.
@@ -81,21 +83,87 @@ func (s *simulation) restartNode(m *machine) {
 	s.startNode(m, m.disk.MemoryStore)
 }
 
-// installMember makes m the joining member of its slot under a new epoch, and starts it on store.
-func (s *simulation) installMember(m *machine, store *kv.MemoryStore) {
+// publishGroup makes group the controller's map. Each process learns of it after its own delay.
+func (s *simulation) publishGroup(group *cluster.Group) {
+	s.logf("map: %+v", group)
+	s.epochs = append(s.epochs[:group.Epoch], group)
+	for _, p := range s.listProcesses() {
+		p.AfterFunc(s.drawDuration(time.Millisecond, s.profile.mapDelay), p.refreshMap)
+	}
+}
+
+// admitMember makes m the joining member of its slot under a new epoch.
+func (s *simulation) admitMember(m *machine) {
 	group := *s.getGroup()
 	group.Epoch++
 	if previous := group.Members[m.slot].Node; previous != m.id {
 		group.Former = slices.Concat([]cluster.SlotHolder{{Node: previous, Slot: m.slot}}, group.Former)
 	}
-	group.Members[m.slot] = cluster.Member{Node: m.id, JoinEpoch: group.Epoch}
-	s.epochs = append(s.epochs, &group)
-	s.lossSlots.Add(m.slot)
-	s.logf("epoch %d: node%d joins slot %d", group.Epoch, m.id, m.slot)
-	s.startNode(m, store)
-	for _, p := range s.listProcesses() {
-		p.AfterFunc(s.drawDuration(time.Millisecond, s.profile.mapDelay), p.refreshMap)
+	if group.Incoming.Node == m.id {
+		group.Incoming = cluster.SlotHolder{}
 	}
+	group.Members[m.slot] = cluster.Member{Node: m.id, JoinEpoch: group.Epoch}
+	s.lossSlots.Add(m.slot)
+	s.publishGroup(&group)
+}
+
+// restartWithLostState is the start of a member whose disk the controller finds to be empty or old.
+func (s *simulation) restartWithLostState(m *machine, store *kv.MemoryStore) {
+	s.admitMember(m)
+	s.startNode(m, store)
+}
+
+// drawSpareMachine returns a running machine for slot: a new one, or one that has left
+// the group. That one may not know of it, and may still have the data of another slot.
+func (s *simulation) drawSpareMachine(slot cluster.Slot) *machine {
+	for _, m := range s.machines[1:] {
+		if !m.process.isDead && !slices.Contains(s.getGroup().GetNodes(), m.id) {
+			s.markIf(m.slot != slot, markReturnInAnotherSlot)
+			m.slot, m.isIsolated = slot, false
+			m.images = m.images[:1]
+			s.freezeMap(m.process)
+			return m
+		}
+	}
+	m := s.addMachine(slot)
+	s.startNode(m, kv.NewMemoryStore(kv.SyncManual))
+	return m
+}
+
+// advanceMembership takes the next step of a drain: it starts to copy a slot, hands it over, or lets the former members go.
+func (s *simulation) advanceMembership() {
+	if len(s.getGroup().Former) > 0 && s.drawChance(2) {
+		s.runWithHealthyNetwork(func() { s.clock.Advance(4 * time.Second) })
+	}
+	switch group := *s.getGroup(); {
+	case len(group.Former) > 0 && s.isGroupComplete():
+		for _, former := range group.Former {
+			s.machines[former.Node].process.isMapFrozen = s.drawChance(3)
+		}
+		group.Former = nil
+		s.publishGroup(&group)
+	case group.Incoming.Node == 0:
+		for slot := range s.drawSlots(1).All() {
+			group.Incoming = cluster.SlotHolder{Node: s.drawSpareMachine(slot).id, Slot: slot}
+		}
+		s.publishGroup(&group)
+	case s.isLossTolerated(group.Incoming.Slot):
+		// The copy need not be complete: an incoming node also takes over at once from a member that fails.
+		s.mark(markSlotHandedOver)
+		s.admitMember(s.machines[group.Incoming.Node])
+	}
+}
+
+// isGroupComplete reports whether every member has all that is decided, as far as it knows.
+func (s *simulation) isGroupComplete() bool {
+	for _, model := range s.models {
+		for slot := range cluster.AllSlots.All() {
+			if m := s.getMember(slot); s.compareReplica(model, m) != nil || m.disk.getHeader(model).MissingFragments > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (s *simulation) createAllocation() {
@@ -123,7 +191,7 @@ func (s *simulation) getJoiningSlots() (joining cluster.SlotSet) {
 
 // isLossTolerated reports whether the protocol promises to survive if slot loses data too.
 func (s *simulation) isLossTolerated(slot cluster.Slot) bool {
-	faulty := s.getJoiningSlots() | s.corruptSlots | s.profile.amnesiac
+	faulty := s.getJoiningSlots() | s.corruptSlots | s.amnesiac
 	faulty.Add(slot)
 	return faulty.Count() <= toleratedLossCount && s.getGroup().Epoch < maxEpoch
 }

@@ -116,8 +116,8 @@ func (s *simulation) compareBlob(model *allocationModel, id cluster.UniqueID) (d
 
 // getFragmentSlots returns the slots of which a running node has an intact fragment of blob.
 func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.UniqueID) (slots cluster.SlotSet) {
-	for _, m := range s.machines[1:] {
-		if !m.process.isDead && m.disk.hasFragment(model.id, protocol.FragmentAddress{Blob: blob, Slot: m.slot}) {
+	for _, id := range s.getGroup().GetNodes() {
+		if m := s.machines[id]; id != s.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, protocol.FragmentAddress{Blob: blob, Slot: m.slot}) {
 			slots.Add(m.slot)
 		}
 	}

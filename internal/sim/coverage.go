@@ -63,6 +63,10 @@ const (
 	markReplacedMemberReply
 	markFormerMemberFragment
 	markFourMembersReplaced
+	markFragmentCopiedAhead
+	markSlotHandedOver
+	markReplicaErased
+	markReturnInAnotherSlot
 	markDetectedOldDisk
 	markUndetectedOldDisk
 	markFifthOldDisk
@@ -123,6 +127,10 @@ var markNames = [markCount]string{
 	markReplacedMemberReply:    "replaced member answers Prepare",
 	markFormerMemberFragment:   "former member serves a fragment",
 	markFourMembersReplaced:    "four members replaced and rebuilt",
+	markFragmentCopiedAhead:    "incoming node copies a fragment",
+	markSlotHandedOver:         "slot handed over during faults",
+	markReplicaErased:          "node erases a group that it has left",
+	markReturnInAnotherSlot:    "node returns in another slot",
 	markDetectedOldDisk:        "old disk, detected",
 	markUndetectedOldDisk:      "old disk, undetected",
 	markFifthOldDisk:           "fifth old disk does not vote",

@@ -28,7 +28,9 @@ func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 		case kv.SpaceReplica:
 			model := s.getModel(cluster.ParseAllocationKey(mutation.Key[1:]))
 			header := decodeHeader(mutation.Value)
-			model.checkHeader(d.process, d.getHeader(model), header)
+			if mutation.Value != nil {
+				model.checkHeader(d.process, d.getHeader(model), header)
+			}
 			d.headers[model.id.Serial] = header
 		default:
 		}

@@ -82,7 +82,7 @@ func (s *simulation) setIsolation(slots cluster.SlotSet, isIsolated bool) {
 }
 
 func (s *simulation) freezeMap(p *process) {
-	p.isMapFrozen = true
+	p.isMapFrozen = !s.areFaultsStopped
 	s.scheduleFaultEnd(func() {
 		p.isMapFrozen = false
 		p.RequestRefresh()
@@ -91,7 +91,7 @@ func (s *simulation) freezeMap(p *process) {
 
 // getAmnesiac returns nil if the schedule has none.
 func (s *simulation) getAmnesiac() *machine {
-	for slot := range s.profile.amnesiac.All() {
+	for slot := range s.amnesiac.All() {
 		return s.getMember(slot)
 	}
 	return nil
@@ -122,13 +122,13 @@ func (s *simulation) replaceMembers() {
 		}
 		switch m := s.getMember(slot); s.random.IntN(4) {
 		case 0:
-			s.installMember(m, kv.NewMemoryStore(kv.SyncManual))
+			s.restartWithLostState(m, kv.NewMemoryStore(kv.SyncManual))
 		case 1:
 			s.mark(markDetectedOldDisk)
-			s.installMember(m, s.drawImage(m))
+			s.restartWithLostState(m, s.drawImage(m))
 		default:
 			m.process.isMapFrozen = s.drawChance(2)
-			s.installMember(s.addMachine(slot), kv.NewMemoryStore(kv.SyncManual))
+			s.admitMember(s.drawSpareMachine(slot))
 		}
 	}
 }
@@ -179,9 +179,7 @@ func (s *simulation) jumpClock() {
 func (s *simulation) stopFaults() {
 	s.logf("faults stop")
 	s.areFaultsStopped = true
-	amnesiac := s.profile.amnesiac
 	s.profile = healthyProfile
-	s.profile.amnesiac = amnesiac
 	for _, p := range s.listProcesses() {
 		p.unreachable, p.sendsUntilCrash, p.isMapFrozen = 0, 0, false
 		p.RequestRefresh()
@@ -190,7 +188,7 @@ func (s *simulation) stopFaults() {
 	for _, m := range s.machines[1:] {
 		m.isIsolated = false
 		m.disk.SetSpaceLevel(kv.SpaceAvailable)
-		if m.process.isDead && s.isMember(m) {
+		if _, hasSlot := s.getGroup().FindReplicaSlot(m.id); hasSlot && m.process.isDead {
 			s.restartNode(m)
 		}
 	}

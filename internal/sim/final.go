@@ -2,11 +2,11 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -24,6 +24,7 @@ func (s *simulation) runFinalPhase() {
 		s.checkWriteWithSevenMembers()
 	}
 	s.waitUntilConverged()
+	s.checkDrain()
 	lost := s.drawSlots(toleratedLossCount)
 	for slot := range lost.All() {
 		s.getMember(slot).process.crashProcess()
@@ -72,6 +73,24 @@ func (s *simulation) checkWriteWithSevenMembers() {
 	s.setIsolation(absent, false)
 }
 
+// checkDrain requires that an incoming node copies its slot, and is complete once it has taken it over.
+func (s *simulation) checkDrain() {
+	incoming := s.machines[s.getGroup().Incoming.Node]
+	if incoming == nil {
+		return
+	}
+	hasCopied := func() bool {
+		return !slices.ContainsFunc(s.models, func(model *allocationModel) bool {
+			return incoming.disk.getHeader(model).State != model.getLatest().state
+		})
+	}
+	if !s.clock.AdvanceUntil(convergenceTimeout, hasCopied) {
+		s.failf("convergence: the incoming %s does not copy its slot", incoming.process.name)
+	}
+	s.admitMember(incoming)
+	s.waitUntilConverged()
+}
+
 // checkReads reads every path. Only a file that has lost too many fragments may be unavailable.
 func (s *simulation) checkReads() {
 	for _, model := range s.models {
@@ -105,7 +124,7 @@ func (s *simulation) checkRefusal() {
 // checkReplacement requires that the group returns to ten complete members after four are lost for good.
 func (s *simulation) checkReplacement(lost cluster.SlotSet) {
 	for slot := range lost.All() {
-		s.installMember(s.addMachine(slot), kv.NewMemoryStore(kv.SyncManual))
+		s.admitMember(s.drawSpareMachine(slot))
 	}
 	s.lossSlots = 0
 	s.waitUntilConverged()
@@ -118,7 +137,7 @@ func (s *simulation) checkFifthLoss(lost cluster.SlotSet) {
 		lost |= s.drawSlots(1)
 	}
 	for slot := range lost.All() {
-		s.installMember(s.getMember(slot), s.drawImage(s.getMember(slot)))
+		s.restartWithLostState(s.getMember(slot), s.drawImage(s.getMember(slot)))
 	}
 	c := s.newClient(s.models[0])
 	c.startRead(c.drawQuery(), func(_ *protocol.ReadResult, err error) {

@@ -5,6 +5,7 @@ import (
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 // maxTailLength is the most that coordinators leave tentative, however often their recoveries fail.
@@ -169,10 +170,12 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	p, model := d.process, s.getModel(allocation)
 	blob := model.getBlob(address.Blob)
 	if mutation.Value != nil {
-		blob.joinEpochs[address.Slot] |= 1 << p.group.Members[address.Slot].JoinEpoch
+		membership, _ := repair.GetMembership(p.group, p.machine.id)
+		blob.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
+		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
 		return
 	}
-	if !s.isMember(p.machine) || !d.hasFragment(allocation, address) {
+	if !p.isCurrentMember(address.Slot) || !d.hasFragment(allocation, address) {
 		return
 	}
 	if model.isLive(address.Blob) {
@@ -194,7 +197,7 @@ func (m *allocationModel) checkHeader(p *process, previous, header *protocol.Rep
 	if len(header.TailWithoutFragments) > maxTailLength {
 		s.failf("%s has %d tentative batches", p.name, len(header.TailWithoutFragments))
 	}
-	if !s.isMember(p.machine) {
+	if !p.isCurrentMember(header.Slot) || header.Slot != previous.Slot && previous.Promised.Epoch > 0 {
 		return
 	}
 	if header.Promised.IsBelow(previous.Promised) || head.Version < previous.State.Head.Version {

@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 const (
@@ -123,6 +124,8 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 			if s.trace != nil {
 				s.logf("%s -> %s: %s", c.sender.name, server.name, summary)
 			}
+			membership, _ := repair.GetMembership(server.group, c.target.id)
+			c.vote.joinEpoch = membership.JoinEpoch
 			server.node.Handle(c.sender, c.kind, payload, c)
 		})
 	})

@@ -23,13 +23,15 @@ type ballotProgress struct {
 type pendingVote struct {
 	progress            *ballotProgress
 	accepted, certified uint64
+	// joinEpoch is the receiver's when the request arrives.
+	joinEpoch cluster.Epoch
 }
 
 // observeRequest checks a request as it is sent, even if it is then lost.
 func (s *simulation) observeRequest(p *process, to cluster.NodeID, request protocol.Request) pendingVote {
 	switch m := request.(type) {
 	case *protocol.Prepare:
-		if s.epochs[m.Ballot.Epoch].Members[s.machines[to].slot].Node != to {
+		if _, isMember := s.epochs[m.Ballot.Epoch].FindSlot(to); !isMember {
 			s.failf("%s sends ballot %v to node%d, which is not a member of that epoch", p.name, m.Ballot, to)
 		}
 		p.ballots[m.Allocation.Serial] = m.Ballot
@@ -116,10 +118,7 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		s.markIf(m.Status == protocol.StatusPreempted, markPreemption)
 	case *protocol.AcceptReply:
 		if m.Status == protocol.StatusOK {
-			if member := c.server.group.Members[c.target.slot]; member.Node == c.target.id && c.vote.progress.ballot.Epoch < member.JoinEpoch {
-				s.failf("%s, which joined at epoch %d, accepts ballot %v", c.server.name, member.JoinEpoch, c.vote.progress.ballot)
-			}
-			c.vote.progress.recordVote(c.target.slot, c.vote)
+			c.vote.progress.recordVote(c.server, c.vote)
 		}
 		if m.Status == protocol.StatusInvalid {
 			s.failf("%s refuses a request of %s as invalid", c.server.name, c.sender.name)
@@ -139,7 +138,12 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 }
 
 // recordVote decides what all N members have accepted, or W have certified.
-func (b *ballotProgress) recordVote(slot cluster.Slot, vote pendingVote) {
+func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
+	s := b.model.sim
+	slot, _ := s.epochs[b.ballot.Epoch].FindSlot(voter.machine.id)
+	if vote.joinEpoch > b.ballot.Epoch {
+		s.failf("%s, which joined at epoch %d, accepts ballot %v", voter.name, vote.joinEpoch, b.ballot)
+	}
 	b.accepted[slot], b.certified[slot] = max(b.accepted[slot], vote.accepted), max(b.certified[slot], vote.certified)
 	certified := b.certified
 	slices.Sort(certified[:])

@@ -119,12 +119,28 @@ func (p *process) refreshMap() {
 	}
 	if p.group = p.sim.getGroup(); p.node != nil {
 		p.node.GetRepairer().HandleMapChange()
+		p.eraseIfLeft()
 	}
+}
+
+// eraseIfLeft does what the node's server does when a group leaves its map.
+func (p *process) eraseIfLeft() {
+	if p.node.HasLeft(groupID) {
+		for allocation, header := range protocol.ScanReplicas(p.machine.disk.NewSnapshot(), groupID) {
+			p.sim.markIf(p.node.EraseReplica(allocation, header.Slot), markReplicaErased)
+		}
+	}
+}
+
+// isCurrentMember reports whether the process's own map and the controller's agree that it is the member of slot.
+func (p *process) isCurrentMember(slot cluster.Slot) bool {
+	member := p.group.Members[slot]
+	return member.Node == p.machine.id && member == p.sim.getGroup().Members[slot]
 }
 
 // GetGroups implements repair.Catalog.
 func (p *process) GetGroups() []*cluster.Group {
-	if _, isMember := p.group.FindSlot(p.machine.id); !isMember {
+	if _, isMember := p.group.FindReplicaSlot(p.machine.id); !isMember {
 		return nil
 	}
 	return []*cluster.Group{p.group}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
 )
 
@@ -21,8 +20,6 @@ type profile struct {
 	newClientRate, otherOperationRate int
 	// isFocused limits the schedule to what recovery verdicts depend on: each broadcast is partial, and commits rarely spread.
 	isFocused bool
-	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
-	amnesiac cluster.SlotSet
 }
 
 var healthyProfile = profile{
@@ -54,9 +51,6 @@ func (s *simulation) drawProfile() profile {
 		p.disruptionRate, p.replyLossRate, p.jitter, p.syncDelay = 0, 0, baseLatency, healthyProfile.syncDelay
 		p.lateDeliveryRate, p.listingDelay = drawElement(s, 0, 0, 4), 2*time.Second
 	}
-	if s.drawChance(2) {
-		p.amnesiac = s.drawSlots(1)
-	}
 	return p
 }
 
@@ -82,6 +76,7 @@ var steps = []step{
 	{weight: 4, run: (*simulation).partitionNetwork},
 	{weight: 12, focusedWeight: 40, run: (*simulation).revertAmnesiac},
 	{weight: 6, focusedWeight: 12, run: (*simulation).replaceMembers},
+	{weight: 12, run: (*simulation).advanceMembership},
 	{weight: 4, focusedWeight: 2, run: (*simulation).corruptFragments},
 	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
 	{weight: 3, run: (*simulation).jumpClock},
@@ -90,7 +85,10 @@ var steps = []step{
 // runFaultPhase runs random steps. The time between two ranges from less than a message delay to more than a timeout.
 func (s *simulation) runFaultPhase() {
 	s.profile = s.drawProfile()
-	s.logf("profile: %+v", s.profile)
+	if s.drawChance(2) {
+		s.amnesiac = s.drawSlots(1)
+	}
+	s.logf("profile: %+v, amnesiac %010b", s.profile, s.amnesiac)
 	cumulativeWeights, totalWeight := make([]int, len(steps)), 0
 	for i, step := range steps {
 		if s.profile.isFocused {
@@ -182,14 +180,20 @@ func (s *simulation) startRecovery() {
 	}
 }
 
+func (s *simulation) runWithHealthyNetwork(run func()) {
+	saved := s.profile
+	s.profile = healthyProfile
+	run()
+	s.profile = saved
+}
+
 // writeLongHistory decides more batches than are retained while some members are
 // cut off, and prunes them, so that those members need a snapshot.
 func (s *simulation) writeLongHistory() {
 	if s.models[0].declared > history.RetainedRecords {
 		return
 	}
-	isolated, saved := s.drawSlots(1, 2, 3), s.profile
-	s.profile = healthyProfile
+	isolated := s.drawSlots(1, 2, 3)
 	s.setIsolation(isolated, true)
 	c, remainingCount := s.newClient(s.models[0]), history.RetainedRecords+3
 	var submitNext func(history.Result, error)
@@ -198,9 +202,10 @@ func (s *simulation) writeLongHistory() {
 			c.submitWrite(c.newOperation(history.Change{Kind: history.ChangePrune, Version: c.model.declared}), submitNext)
 		}
 	}
-	c.submitWrite(c.newInlinePut(s.drawPath()), submitNext)
-	s.clock.AdvanceUntil(time.Second, func() bool { return c.pendingCount == 0 })
-	s.profile = saved
+	s.runWithHealthyNetwork(func() {
+		c.submitWrite(c.newInlinePut(s.drawPath()), submitNext)
+		s.clock.AdvanceUntil(time.Second, func() bool { return c.pendingCount == 0 })
+	})
 	s.setIsolation(isolated, false)
 	// An operation from before the pruning, whose copies may no longer be recognized.
 	o := c.newInlinePut(s.drawPath())

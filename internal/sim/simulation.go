@@ -35,6 +35,8 @@ type simulation struct {
 	clients  []*client
 	models   []*allocationModel
 
+	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
+	amnesiac cluster.SlotSet
 	// previousSlots is the last result of drawSlots.
 	previousSlots cluster.SlotSet
 	// lossSlots have lost durable data to a fault. corruptSlots are those of them that had a fragment corrupted.
