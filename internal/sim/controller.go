@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -48,6 +49,12 @@ func (s *simulation) startCluster() {
 	for slot := range cluster.AllSlots.All() {
 		group.Members[slot] = cluster.Member{Node: s.addMachine(slot).id, JoinEpoch: 1}
 	}
+	// The shorter timeouts expire while the client is still at work.
+	s.timeouts = collection.Timeouts{
+		MinRetention: time.Second,
+		Staging:      drawElement(s, 100*time.Millisecond, 4*time.Second, 4*time.Second),
+		Upload:       drawElement(s, 100*time.Millisecond, 4*time.Second),
+	}
 	s.createAllocation()
 	for _, m := range s.machines[1:] {
 		s.startNode(m, kv.NewMemoryStore(kv.SyncManual))
@@ -70,7 +77,7 @@ func (s *simulation) startNode(m *machine, store *kv.MemoryStore) {
 	s.logf("%s starts", p.name)
 	p.machine, m.process, m.disk = m, p, &disk{MemoryStore: store, process: p}
 	config := repair.Config{Node: m.id, Environment: p.env, Store: m.disk, Catalog: p, Logger: slog.New(slog.DiscardHandler)}
-	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1})
+	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1, Collection: collection.Options{Timeouts: s.timeouts}})
 	p.eraseIfLeft()
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -80,8 +79,7 @@ func (s *simulation) compareFragments(model *allocationModel) error {
 	}
 	for slot := range cluster.AllSlots.All() {
 		for key := range kv.ScanPrefix(s.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
-			if _, address := protocol.ParseFragmentKey(key); !isLive[address.Blob] && !model.getLatest().state.Deleted {
-				s.abortStagedBlob(model, address.Blob)
+			if _, address := protocol.ParseFragmentKey(key); !isLive[address.Blob] {
 				return fmt.Errorf("slot %d has a fragment of blob %v, which nothing names", slot, address.Blob)
 			}
 		}
@@ -122,14 +120,6 @@ func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.Uniqu
 		}
 	}
 	return slots
-}
-
-// abortStagedBlob stands for the expiry of an abandoned upload.
-func (s *simulation) abortStagedBlob(model *allocationModel, blob cluster.UniqueID) {
-	if model.getBlob(blob).isStaged {
-		c := s.newClient(model)
-		c.submitWrite(c.newOperation(history.Change{Kind: history.ChangeAbortBlob, Blob: blob}), nil)
-	}
 }
 
 func hashReplicatedKeys(reader kv.Reader, allocation cluster.AllocationID) (hash uint64) {

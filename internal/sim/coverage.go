@@ -54,6 +54,9 @@ const (
 	markFragmentRebuilt
 	markCorruptFragmentFound
 	markFragmentCollected
+	markFileExpired
+	markBlobExpired
+	markUploadExpired
 	markRestore
 	markRestoreOfReleased
 	markJoiningReply
@@ -118,6 +121,9 @@ var markNames = [markCount]string{
 	markFragmentRebuilt:        "missing fragment stored",
 	markCorruptFragmentFound:   "corrupt fragment replaced",
 	markFragmentCollected:      "fragment collected",
+	markFileExpired:            "collector prunes an overwritten file",
+	markBlobExpired:            "collector aborts a staged blob",
+	markUploadExpired:          "collector aborts an upload",
 	markRestore:                "restore",
 	markRestoreOfReleased:      "restore of a released version",
 	markJoiningReply:           "member answers joining",

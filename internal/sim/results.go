@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -32,7 +34,9 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 	s, o := m.sim, m.operations[decided.ID]
 	s.markResult(&decided.Changes[0], &result)
 	switch {
-	case o == nil, result.Duplicate:
+	case decided.Author == collection.Author:
+		m.checkCollection(decided, &result)
+	case result.Duplicate:
 	case result.Status == history.StatusStale:
 		o.hasStaleCopy = true
 	case o.result != nil && result.Status != history.StatusDeleted:
@@ -47,6 +51,46 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 			m.checkConflict(o, decided.BaseVersion)
 		}
 	}
+}
+
+// checkCollection requires that a file is pruned only after each member has stored a later state of its path.
+func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
+	s, kind := m.sim, decided.Changes[0].Kind
+	if result.Status != history.StatusOK {
+		return
+	}
+	s.markIf(kind == history.ChangeAbortBlob, markBlobExpired)
+	s.markIf(kind == history.ChangeAbortUpload, markUploadExpired)
+	oldHorizon, horizon := m.versions[result.Version-1].state.Horizon, min(m.getLatest().state.Horizon, decided.Changes[0].Version)
+	if kind != history.ChangePrune || horizon <= oldHorizon || m.getLatest().state.Deleted {
+		return
+	}
+	for _, path := range paths {
+		pruned, successor := m.getFile(path, oldHorizon), m.getFile(path, horizon)
+		if pruned == nil || successor != nil && successor.Version == pruned.Version {
+			continue
+		}
+		s.mark(markFileExpired)
+		for slot := range cluster.AllSlots.All() {
+			if !m.hasStoredPath(slot, path, horizon) {
+				s.failf("collection: version %d of %q is pruned before slot %d has a later one", pruned.Version, path, slot)
+			}
+		}
+	}
+}
+
+// hasStoredPath reports whether slot has ever had all that it needs of path at minVersion or later.
+func (m *allocationModel) hasStoredPath(slot cluster.Slot, path string, minVersion uint64) bool {
+	for version := minVersion; version < uint64(len(m.versions)); version++ {
+		if file := m.getFile(path, version); file == nil || len(file.Extents) == 0 || m.getBlob(file.Extents[0].Blob.ID).joinEpochs[slot] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *allocationModel) getFile(path string, version uint64) *history.File {
+	return history.AnswerQuery(m.versions[version].view, m.id, &m.versions[version].state, &history.Query{Kind: history.QueryFile, Path: path}).File
 }
 
 // checkConflict requires an earlier write of the same path that was not acknowledged before o began.

@@ -97,6 +97,10 @@ func (s *simulation) runFaultPhase() {
 		totalWeight += step.weight * max(drawElement(s, 0, 0, 1, 1, 1, 3), countTrue(step.isRequired))
 		cumulativeWeights[i] = totalWeight
 	}
+	if !s.profile.isFocused && s.drawChance(3) {
+		c := s.newClient(s.models[0])
+		c.submitWrite(c.newOperation(makeRetentionChange(0)), nil)
+	}
 	longGapRate := drawElement(s, 0, 30, 8)
 	for range 4 + s.random.IntN(10+s.random.IntN(50)) {
 		for _, m := range []*machine{s.drawMachine(), s.getAmnesiac()} {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/virtualtime"
 )
 
@@ -27,6 +28,7 @@ type simulation struct {
 	// eventCount orders the events of all processes.
 	eventCount int
 	profile    profile
+	timeouts   collection.Timeouts
 
 	// epochs[e] is the group at epoch e. The last element is the controller's present map.
 	epochs []*cluster.Group

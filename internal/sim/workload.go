@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"encoding/binary"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
@@ -110,6 +111,8 @@ func (c *client) drawMaintenanceChange(version uint64) history.Change {
 	switch {
 	case s.drawChance(20):
 		return history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: s.drawChance(2)}
+	case s.drawChance(3):
+		return makeRetentionChange(drawElement(s, 0, time.Second))
 	case s.drawChance(6):
 		return history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(drawElement[int64](s, 0, 40))}}
 	case s.drawChance(2) && len(c.model.stagedBlobs) > 0:
@@ -117,6 +120,10 @@ func (c *client) drawMaintenanceChange(version uint64) history.Change {
 	default:
 		return history.Change{Kind: history.ChangePrune, Version: version}
 	}
+}
+
+func makeRetentionChange(retention time.Duration) history.Change {
+	return history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: &retention}}
 }
 
 // startUpload runs a multipart upload with one staged part. Each step starts when the one before has succeeded.
