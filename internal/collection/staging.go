@@ -19,6 +19,8 @@ const (
 	maxSweepInterval = time.Minute
 	// maxAbortCount bounds the blobs of one operation.
 	maxAbortCount = 64
+	// maxStagedBlobs bounds the entries of one allocation. An entry takes more memory than the smallest blob takes on disk.
+	maxStagedBlobs = 1 << 20
 )
 
 var errTooFewReplies = errors.New("fewer than a write quorum of members replied")
@@ -28,6 +30,14 @@ type stagedBlob struct{ startedAt, renewedAt, checkedAt time.Duration }
 
 func (c *Collector) getSweepInterval() time.Duration {
 	return min(c.Timeouts.Staging/renewalsPerTimeout, maxSweepInterval)
+}
+
+// HasStagingCapacity reports whether a fragment of the uncommitted blob may be stored.
+func (c *Collector) HasStagingCapacity(allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isFound := c.stagedBlobs[allocation][blob]
+	return isFound || len(c.stagedBlobs[allocation]) < maxStagedBlobs
 }
 
 // ObserveStage must be called when a fragment of an uncommitted blob is stored.

@@ -53,7 +53,7 @@ func (g *requestGenerator) drawChange() history.Change {
 	change := history.Change{
 		Kind: drawElement(g, history.ChangePut, history.ChangeKind(1+g.IntN(int(history.ChangePrune)))),
 		Path: g.drawPath(), Source: g.drawPath(), Version: g.drawVersion(), Upload: g.drawID(), Blob: g.drawID(),
-		PartNumber: 1, Parts: []history.CompletedPart{{Number: 1}}, Offset: drawElement[int64](g, 0, 1, math.MaxInt64), Length: drawElement[int64](g, history.ToEnd, 1, math.MaxInt64),
+		WorkLimit: g.Uint32() >> g.IntN(33), PartNumber: 1, Parts: []history.CompletedPart{{Number: 1}}, Offset: drawElement[int64](g, 0, 1, math.MaxInt64), Length: drawElement[int64](g, history.ToEnd, 1, math.MaxInt64),
 		Content: history.Content{Size: g.Int64N(20), Inline: g.drawID()},
 	}
 	if g.IntN(3) == 0 {
@@ -122,7 +122,8 @@ func (g *requestGenerator) drawRequest() protocol.Request {
 	case 8:
 		return &protocol.FetchHistory{Allocation: g.allocation, After: g.drawVersion()}
 	case 9:
-		return drawElement[protocol.Request](g, &protocol.Inspect{Allocation: g.allocation}, &protocol.Recover{Allocation: g.allocation})
+		return drawElement[protocol.Request](g, &protocol.Inspect{Allocation: g.allocation}, &protocol.Recover{Allocation: g.allocation},
+			&protocol.RenewStaging{Allocation: g.allocation, Blobs: []cluster.UniqueID{address.Blob}})
 	default:
 		return g.drawAccept()
 	}
@@ -230,6 +231,15 @@ func TestWaitingRecoverRequestsAreBounded(t *testing.T) {
 	require.Equal(t, protocol.StatusNotReady, handleRequest(c.Nodes[1], client, &protocol.Recover{Allocation: client.Allocation}).getStatus(t))
 	c.Clock.Advance(5 * time.Second)
 	require.Equal(t, protocol.StatusOK, requestStatus(t, c, client, &protocol.Recover{Allocation: client.Allocation}))
+}
+
+func TestStagedBlobsAreBounded(t *testing.T) {
+	c, client := startCluster(t)
+	stage := makeWrites(client.Allocation, 1)[3]
+	for range 1 << 20 {
+		c.Nodes[1].Node.GetCollector().ObserveStage(client.Allocation, client.Environment.IDs.NewID())
+	}
+	require.Equal(t, protocol.StatusBacklogged, requestStatus(t, c, client, stage))
 }
 
 // Each request ends with a slice. Zero bytes decode as its elements, which are far larger in memory.

@@ -55,6 +55,9 @@ func (n *Node) serveCertify(request *protocol.Certify, responder Responder) prot
 }
 
 func (n *Node) serveStage(request *protocol.Stage, responder Responder) protocol.Status {
+	if !request.Committed && !n.collector.HasStagingCapacity(request.Allocation, request.Address.Blob) {
+		return protocol.StatusBacklogged
+	}
 	return n.serveWrite(request.Allocation, request.Epoch, responder, func(replica *protocol.Replica) codec.Value {
 		status := replica.Stage(request)
 		if status == protocol.StatusOK && !request.Committed {

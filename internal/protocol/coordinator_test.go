@@ -95,6 +95,16 @@ func TestMembersAtTheUndoneLimitResumeAfterACommit(t *testing.T) {
 	s.completeWrite(firstSeven)
 }
 
+func TestMemberInAnotherSlotAnswersOldAcceptWithItsEpoch(t *testing.T) {
+	s := newScenario(t)
+	client, _ := s.startWrite("", "x", "X")
+	replica := s.getMember(0).replica
+	replica.SetMembership(Membership{Slot: 1, JoinEpoch: 3})
+	reply := replica.Accept(decodeRequest[Accept](t, client.takeMessages(KindAccept, "0")[0]))
+	require.Equal(t, StatusPreempted, reply.Status)
+	require.Equal(t, cluster.Epoch(3), reply.Promised.Epoch)
+}
+
 func TestWriteWithoutInlineFragmentsTakesOneRound(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")
@@ -240,6 +250,16 @@ func TestReadRecoversTailOfCrashedWriter(t *testing.T) {
 	s := newScenario(t)
 	s.startWrite("01234567", "x", "X")
 	s.requireContent(allMembers, "x", "X")
+}
+
+func TestLaterBatchesDoNotDelayARead(t *testing.T) {
+	var rule readRule
+	for slot := range parseSlots("012345").All() {
+		rule.addReply(slot, &ReadReply{Tentative: []history.Head{{Version: 1}}})
+	}
+	require.False(t, rule.isResolved())
+	rule.addReply(0, &ReadReply{Committed: 1, Tentative: []history.Head{{Version: 2}}})
+	require.True(t, rule.isResolved())
 }
 
 func TestFileWithFiveFragmentsIsUnavailable(t *testing.T) {

@@ -57,12 +57,12 @@ const (
 	StatusNoSpace
 	// StatusInvalid: the request is malformed.
 	StatusInvalid
-	// StatusBacklogged: the member holds too many undecided batches to store more.
+	// StatusBacklogged: the member holds too many undecided batches or staged blobs to store more.
 	StatusBacklogged
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too many undecided batches"}
+	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too much uncommitted data"}
 	if int(s) < len(names) {
 		return names[s]
 	}

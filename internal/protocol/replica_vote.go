@@ -43,7 +43,8 @@ func (r *Replica) Prepare(request *Prepare) *PrepareReply {
 func (r *Replica) Accept(request *Accept) *AcceptReply {
 	reply := &AcceptReply{LowSpace: r.isLowOnSpace()}
 	batches, valid := r.parseAccept(request)
-	if !valid {
+	// A sender with an old map may have sent the fragments of another slot. It must learn of the newer epoch.
+	if !valid && !request.Ballot.IsBelow(r.header.Promised) {
 		reply.Status = StatusInvalid
 		return reply
 	}

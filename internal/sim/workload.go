@@ -118,7 +118,7 @@ func (c *client) drawMaintenanceChange(version uint64) history.Change {
 	case s.drawChance(2) && len(c.model.stagedBlobs) > 0:
 		return history.Change{Kind: history.ChangeAbortBlob, Blob: c.model.stagedBlobs[len(c.model.stagedBlobs)-1]}
 	default:
-		return history.Change{Kind: history.ChangePrune, Version: version}
+		return history.Change{Kind: history.ChangePrune, Version: version, WorkLimit: drawElement[uint32](s, 0, 1, 500)}
 	}
 }
 

@@ -91,5 +91,6 @@ var mutants = []mutant{
 	{"stale-operation-is-applied", simulatorTest, []edit{{"history/applier.go", "case isStale:", "case false:"}}},
 	{"listing-ignores-tentative", simulatorTest, []edit{{"history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},
 	{"snapshot-drops-promise", simulatorTest, []edit{{"protocol/replica_snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
+	{"prune-before-replication", simulatorTest, []edit{{"collection/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
 	{"abort-releases-named-blob", simulatorTest, []edit{{"history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
 }
