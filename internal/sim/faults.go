@@ -170,7 +170,8 @@ func (s *simulation) fillDisks() {
 func (s *simulation) jumpClock() {
 	for _, p := range s.listProcesses() {
 		if s.drawChance(3) {
-			p.wallOffset += s.drawDuration(time.Second, time.Hour, 100*24*time.Hour) - s.drawDuration(time.Second, time.Hour, 100*24*time.Hour)
+			jump := s.drawDuration(time.Second, time.Hour, 100*24*time.Hour)
+			p.wallOffset += drawElement(s, jump, -jump)
 		}
 	}
 }
