@@ -127,6 +127,31 @@ func TestAgesSurviveRestarts(t *testing.T) {
 	f.requireFragmentCount(2*time.Hour, 1)
 }
 
+func TestMemberWithAnotherEpochPermitsNoPrune(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.overwriteFile("a", 2)
+	f.Clock.Advance(time.Second)
+	for epoch, expectedHorizon := range map[cluster.Epoch]uint64{0: 0, 1: 3, 2: 0} {
+		reply := new(collection.CheckPruneReply)
+		request := &collection.CheckPrune{Allocation: f.client.Allocation, Epoch: epoch, Version: 3}
+		f.Nodes[responsibleNode].Call(1, protocol.ClassRepair, request, reply, func(err error) { require.NoError(t, err) })
+		f.Clock.Advance(time.Second)
+		require.Equal(t, expectedHorizon, reply.MaxHorizon, "epoch %d", epoch)
+	}
+}
+
+func TestMemberThatReturnsToItsSlotAbortsItsStagedBlobs(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	require.Equal(t, protocol.StatusOK, f.stageFragment(f.client.Environment.IDs.NewID(), 0))
+	f.ReplaceMember(0, 11, kv.NewMemoryStore(kv.SyncManual))
+	f.requireFragmentCount(10*time.Minute, 1)
+	group := *f.Group
+	group.Epoch++
+	group.Members[0] = cluster.Member{Node: 1, JoinEpoch: group.Epoch}
+	f.Group = &group
+	f.requireFragmentCount(collection.DefaultStagingTimeout, 0)
+}
+
 func TestPruneWaitsForAllMembers(t *testing.T) {
 	f := newFixture(t, time.Second)
 	f.client.Put("a", "old")

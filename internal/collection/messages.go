@@ -16,7 +16,9 @@ const (
 // CheckPrune asks how far within (After, Version] the horizon may advance without
 // releasing an earlier version of a path whose current file the member lacks.
 type CheckPrune struct {
-	Allocation     cluster.AllocationID
+	Allocation cluster.AllocationID
+	// Epoch is that of the sender's map. Under another, the receiver may hold another slot, or none.
+	Epoch          cluster.Epoch
 	After, Version uint64
 }
 
@@ -26,11 +28,12 @@ func (*CheckPrune) GetKind() protocol.Kind { return KindCheckPrune }
 // Code implements codec.Value.
 func (m *CheckPrune) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
+	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.After)
 	codec.Uint(c, &m.Version)
 }
 
-// CheckPruneReply describes only durable state. It is zero for a member without a usable replica.
+// CheckPruneReply describes only durable state. It is zero for a member without a usable replica, or with another epoch.
 type CheckPruneReply struct {
 	Committed  uint64
 	MaxHorizon uint64

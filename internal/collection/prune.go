@@ -47,7 +47,7 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	if t.requiredVersion < t.target {
 		t.requiredVersion = head
 	}
-	request := &CheckPrune{Allocation: allocation, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target}
+	request := &CheckPrune{Allocation: allocation, Epoch: group.Epoch, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target}
 	return func() { c.checkMembers(group, t, request, done) }
 }
 
@@ -136,6 +136,9 @@ func (c *Collector) serveCheckPrune(request *CheckPrune, done func(*CheckPruneRe
 // checkReplica returns this member's reply, and the position that makes it durable. It scans without the replica's lock.
 func (c *Collector) checkReplica(request *CheckPrune) (reply *CheckPruneReply, position kv.Position) {
 	reply = new(CheckPruneReply)
+	if group, _ := c.findMembership(request.Allocation.Group); group == nil || group.Epoch != request.Epoch {
+		return reply, position
+	}
 	var snapshot kv.Snapshot
 	var horizon uint64
 	c.replicas.WithReplica(request.Allocation, func(replica *protocol.Replica) {

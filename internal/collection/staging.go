@@ -87,17 +87,15 @@ func (c *Collector) serveCheckStaging(request *CheckStaging) *CheckStaging {
 func (c *Collector) runStagingExpiry(allocation cluster.AllocationID, done func(error)) {
 	group, slot := c.findMembership(allocation.Group)
 	var state history.State
-	var expired []cluster.UniqueID
 	// The members take turns, so that one abort usually serves all.
 	timeout := c.Timeouts.Staging + time.Duration(slot)*c.getSweepInterval()
-	if group == nil || !c.replicas.WithReplica(allocation, func(replica *protocol.Replica) { state = replica.GetHeader().State }) {
-		c.mutex.Lock()
-		delete(c.stagedBlobs, allocation)
-		c.mutex.Unlock()
-	} else if expired = c.sweepStagedBlobs(allocation, timeout); state.Deleted {
+	isMember := group != nil && c.replicas.WithReplica(allocation, func(replica *protocol.Replica) { state = replica.GetHeader().State })
+	// A replaced member keeps its entries until it erases the blobs, because it may return to its slot first.
+	expired := c.sweepStagedBlobs(allocation, timeout)
+	if state.Deleted {
 		c.deletions.Add(allocation, 0)
 	}
-	if len(expired) == 0 || state.Deleted {
+	if !isMember || len(expired) == 0 || state.Deleted {
 		done(nil)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 // ballotProgress holds the chain of one ballot, and the versions for which each member has sent a positive reply.
@@ -132,6 +133,10 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		}
 		s.markIf(!c.server.node.IsReady(), markRefusalAtStartup)
 		s.markIf(len(m.Tentative) > 0, markTentativeRead)
+	case *repair.FetchBatchReply:
+		for i := range m.Fragments {
+			s.observeReply(c, &m.Fragments[i])
+		}
 	case *protocol.FetchFragmentsReply:
 		s.markIf(!s.isMember(c.target) && len(m.Fragments) > 0 && m.Fragments[0] != nil, markFormerMemberFragment)
 	}
