@@ -141,6 +141,16 @@ func TestControllersWithLostStateRejoin(t *testing.T) {
 	requireContent(t, contents["project-0"]["inline"], actual, "read while all controllers are down")
 	c.Start(controllers...)
 	c.WaitHealthy()
+
+	c.Wipe(controllers[1:]...)
+	c.Kill(controllers[0])
+	c.Start(controllers[1:]...)
+	startWithVariable(t, c, controllers[0], "OSTRAKA_SOLE_SURVIVOR=true")
+	for _, name := range controllers[1:] {
+		waitUntilTrue(t, name+" votes again", func() bool { return countLogMatches(t, c, name, "votes again") > 1 })
+	}
+	c.Kill(controllers[0])
+	c.WaitHealthy()
 	require.Equal(t, 1+createdCount, getClusterStatus(c).Allocations)
 	contents.requireReadable(t, c)
 }

@@ -24,6 +24,12 @@ func startMembershipCluster(t *testing.T, nodeCount int, timeout time.Duration) 
 	return clustertest.Start(t, clustertest.Options{Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()}})
 }
 
+func startWithVariable(t *testing.T, c *clustertest.Cluster, name, variable string) {
+	start := c.NewCommand("dev", "start", "--dir", c.Directory, name)
+	start.Env = append(start.Env, variable)
+	requireExitCode(t, 0, clustertest.RunCommand(t, start))
+}
+
 // allocationContents maps the names of allocations to their files.
 type allocationContents map[string]map[string][]byte
 
@@ -179,9 +185,7 @@ func TestFlapAndMassOutageMoveNothing(t *testing.T) {
 	c.Kill(members[:5]...)
 	waitUntilTrue(t, "status names the mass outage", func() bool { return strings.Contains(c.MustRun("status"), "mass outage") })
 	c.Kill("controller-0")
-	start := c.NewCommand("dev", "start", "--dir", c.Directory, "controller-0")
-	start.Env = append(start.Env, "OSTRAKA_REPLACE_AFTER=500ms")
-	requireExitCode(t, 0, clustertest.RunCommand(t, start))
+	startWithVariable(t, c, "controller-0", "OSTRAKA_REPLACE_AFTER=500ms")
 	waitUntilTrue(t, "the controller answers", func() bool { return c.Run("nodes", "list").ExitCode == 0 })
 
 	// With 5 members up, no removal is safe, and no slot may change.

@@ -22,6 +22,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringToStringVar(&config.Peers, "peers", nil, "comma-separated `NAME=ADDRESS` of every controller's peer port, this one included")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`address` to bind for the other controllers (default: this one's entry in --peers)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
+	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger

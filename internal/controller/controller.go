@@ -39,6 +39,9 @@ type Config struct {
 	Peers map[string]string
 	// PeerListenAddress serves etcd's peer traffic. The default is Peers[Name].
 	PeerListenAddress string
+	// IsSoleSurvivor makes this controller's state that of the cluster, if all other controllers run with empty
+	// data directories. It is off by default, because that state may lack the last changes: journal/control-plane.md.
+	IsSoleSurvivor bool
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// Logger defaults to slog.Default().

@@ -89,7 +89,11 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	writeJSON(w, http.StatusOK, struct{}{})
+	var peerURLs []string
+	for _, current := range member.etcd.Server.Cluster().Members() {
+		peerURLs = append(peerURLs, current.PeerURLs...)
+	}
+	writeJSON(w, http.StatusOK, peerURLs)
 }
 
 func (m *etcdMember) replaceWithLearner(ctx context.Context, peerURL url.URL) error {
@@ -150,15 +154,15 @@ func (p *peerPort) fetchPositions(ctx context.Context) map[string]positions {
 	return answers
 }
 
-// requestRejoin returns nil once a majority has made this controller a learner.
-func (p *peerPort) requestRejoin(ctx context.Context) (err error) {
+// requestRejoin returns the peer URLs of etcd's members, once a majority has made this controller a learner.
+func (p *peerPort) requestRejoin(ctx context.Context) (peerURLs []string, err error) {
 	for name := range p.config.Peers {
 		if name == p.config.Name {
 			continue
 		}
-		if err = p.callPeer(ctx, http.MethodPost, name, rejoinPath+url.PathEscape(p.config.Name), rejoinTimeout, &struct{}{}); err == nil {
+		if err = p.callPeer(ctx, http.MethodPost, name, rejoinPath+url.PathEscape(p.config.Name), rejoinTimeout, &peerURLs); err == nil {
 			break
 		}
 	}
-	return err
+	return peerURLs, err
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -22,7 +24,10 @@ const (
 	witnessInterval = 250 * time.Millisecond
 )
 
-var errTooFewAnswers = errors.New("too few of the other controllers answer to verify the data directory")
+var (
+	errTooFewAnswers = errors.New("too few of the other controllers answer to verify the data directory")
+	errNotAdmitted   = errors.New("no majority of the controllers has admitted this one again")
+)
 
 // startMember starts etcd on the data directory if the other controllers confirm that
 // it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
@@ -44,40 +49,49 @@ func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*
 }
 
 func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
-	own, answers := p.positions.load(), p.fetchPositions(ctx)
+	own, answers, otherCount := p.positions.load(), p.fetchPositions(ctx), len(p.config.Peers)-1
 	var witnessed uint64
+	emptyCount := 0
 	for _, answer := range answers {
-		witnessed = max(witnessed, answer.Witnessed[p.config.Name])
-	}
-	isEmpty := !wal.Exist(filepath.Join(etcdConfig.Dir, "member", "wal"))
-	var cause error
-	switch otherCount := len(p.config.Peers) - 1; {
-	case p.damage != nil:
-		cause = p.damage
-	case own.IsLost:
-		cause = errors.New("data directory is old, or belongs to another controller")
-	case isEmpty && max(witnessed, own.Position) > 0:
-		cause = errors.New("data directory is empty")
-	case own.Position < witnessed:
-		cause = fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
-	case len(answers) < (otherCount+1)/2 || isEmpty && len(answers) < otherCount:
-		// Two empty controllers must not form a new cluster while the one with the data is down.
-		return nil, errTooFewAnswers
-	case own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 && p.requestRejoin(ctx) == nil:
-		return p.startLearner(etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
-	default:
-		var member *etcdMember
-		if member, cause = p.startVoter(etcdConfig); cause == nil {
-			return member, nil
+		if witnessed = max(witnessed, answer.Witnessed[p.config.Name]); answer.Position == 0 {
+			emptyCount++
 		}
 	}
-	if len(p.config.Peers) == 1 {
-		return nil, cause
+	isEmpty := !wal.Exist(filepath.Join(etcdConfig.Dir, "member", "wal"))
+	if cause := p.findLostState(own, witnessed, isEmpty); cause != nil {
+		return p.rejoin(ctx, etcdConfig, witnessed, cause)
 	}
-	if err := p.requestRejoin(ctx); err != nil {
-		return nil, fmt.Errorf("%w, so a majority of the other controllers must admit this one again: %w", cause, err)
+	// Two empty controllers must not form a new cluster while the one with the data is down.
+	if len(answers) < (otherCount+1)/2 || (isEmpty || p.config.IsSoleSurvivor) && len(answers) < otherCount {
+		return nil, errTooFewAnswers
 	}
-	return p.startLearner(etcdConfig, witnessed, cause)
+	if own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 {
+		member, err := p.rejoin(ctx, etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
+		if !errors.Is(err, errNotAdmitted) {
+			return member, err
+		}
+	}
+	// The option does nothing while another controller has state, so it cannot split a working cluster.
+	etcdConfig.ForceNewCluster = p.config.IsSoleSurvivor && !isEmpty && emptyCount == otherCount
+	member, err := p.startVoter(etcdConfig)
+	if err != nil {
+		return p.rejoin(ctx, etcdConfig, witnessed, err)
+	}
+	return member, nil
+}
+
+// findLostState returns nil unless the data directory is known not to be current.
+func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty bool) error {
+	switch {
+	case own.IsLost:
+		return errors.New("data directory is old, or belongs to another controller")
+	case isEmpty && max(witnessed, own.Position) > 0:
+		return errors.New("data directory is empty")
+	case own.Position < witnessed:
+		return fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
+	default:
+		return p.damage
+	}
 }
 
 func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
@@ -91,13 +105,26 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 	return member, err
 }
 
-func (p *peerPort) startLearner(etcdConfig embed.Config, witnessed uint64, cause error) (*etcdMember, error) {
-	p.damage = nil
+// rejoin changes nothing on the disk until the other controllers have made this one a learner.
+func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, witnessed uint64, cause error) (*etcdMember, error) {
+	if len(p.config.Peers) == 1 {
+		return nil, cause
+	}
+	peerURLs, err := p.requestRejoin(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
+	}
 	p.config.Logger.Warn("rejoining the other controllers with an empty state", "cause", cause)
 	if err := p.discardState(etcdConfig.Dir, witnessed); err != nil {
 		return nil, err
 	}
-	etcdConfig.ClusterState = embed.ClusterStateFlagExisting
+	// etcd requires exactly the present members, and another controller may have yet to rejoin.
+	members := slices.DeleteFunc(strings.Split(etcdConfig.InitialCluster, ","), func(member string) bool {
+		_, peerURL, _ := strings.Cut(member, "=")
+		return !slices.Contains(peerURLs, peerURL)
+	})
+	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members, ","), embed.ClusterStateFlagExisting, false
+	p.damage = nil
 	return startEtcd(&etcdConfig, p.config.Logger, p.positions)
 }
 
