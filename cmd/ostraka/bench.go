@@ -51,6 +51,7 @@ func addBenchTargetFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.StringVar(&config.SecretKey, "secret-key", "", "S3 secret `key` (default $AWS_SECRET_ACCESS_KEY)")
 	flags.StringVar(&config.Region, "region", config.Region, "S3 `region`")
 	flags.BoolVar(&config.UnsignedPayload, "unsigned-payload", false, "omit the SHA-256 of uploads, as S3 clients do over HTTPS")
+	flags.DurationVar(&config.Retention, "retention", 0, "retention to set on the allocations, so that collection runs (default: unchanged)")
 	flags.IntVar(&config.KeyCount, "keys", 0, "number of access keys to create for the run; without --endpoints, each is an independent client")
 }
 
@@ -88,7 +89,7 @@ func runBench(command *cobra.Command, config bench.Config) error {
 	if err != nil {
 		return usageError{err}
 	}
-	if len(config.Endpoints) == 0 || config.KeyCount > 0 {
+	if config.NeedsClient() {
 		if config.ClientConfigPath, err = findConfigPath(command); err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func openBackend(ctx context.Context, config *Config) (b *clusterBackend, err er
 		b.endpoints = append(b.endpoints, parsed)
 	}
 	b.credentials[0] = &credential{accessKey: config.AccessKey, secretKey: config.SecretKey}
-	if len(b.endpoints) > 0 && config.KeyCount == 0 {
+	if !config.NeedsClient() {
 		return b, nil
 	}
 	if b.clientConfig, err = client.LoadConfig(config.ClientConfigPath); err != nil {
@@ -78,6 +78,10 @@ func (b *clusterBackend) createKeys(ctx context.Context, workload *workload) err
 		}
 		return err
 	})
+}
+
+func (b *clusterBackend) setRetention(ctx context.Context, allocation string) error {
+	return b.clients[0].Allocation(allocation).UpdateSettings(ctx, client.SettingsUpdate{Retention: &b.config.Retention})
 }
 
 // close revokes the created keys, also if the run was cancelled.

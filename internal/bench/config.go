@@ -24,6 +24,8 @@ type Config struct {
 	// KeyCount is the number of access keys that the run creates with the admin key of ClientConfigPath, and revokes
 	// at its end. Without Endpoints, each is an independent Go client. Zero uses the configured key.
 	KeyCount int `json:"key_count"`
+	// Retention, unless 0, is set on the allocations with that admin key.
+	Retention time.Duration `json:"retention,omitempty"`
 
 	Mix Mix `json:"mix"`
 	// Sizes are log-uniform on each side of MedianSize. MedianSize is clamped to the range of MinSize and MaxSize.
@@ -88,7 +90,7 @@ func (c *Config) Validate() error {
 			failures = append(failures, fmt.Errorf(format, arguments...))
 		}
 	}
-	check(len(c.Endpoints) == 0 || c.KeyCount > 0 || (c.AccessKey != "" && c.SecretKey != ""), "S3 endpoints require an access key and a secret key")
+	check(c.NeedsClient() || (c.AccessKey != "" && c.SecretKey != ""), "S3 endpoints require an access key and a secret key")
 	check(c.KeyCount >= 0, "key count %d is negative", c.KeyCount)
 	check(c.Mix.getTotal() > 0, "mix %q has no positive weight", c.Mix.String())
 	check(c.MinSize >= descriptorSize, "minimum size %d is below %d, the size of a file's descriptor", c.MinSize, descriptorSize)
@@ -176,4 +178,9 @@ func (m *Mix) getTotal() (total uint64) {
 		total += uint64(weight)
 	}
 	return total
+}
+
+// NeedsClient reports whether the run uses ClientConfigPath.
+func (c *Config) NeedsClient() bool {
+	return len(c.Endpoints) == 0 || c.KeyCount > 0 || c.Retention > 0
 }

@@ -174,3 +174,5 @@ func (s *fakeStore) listFiles(_ context.Context, target request, output []fileEn
 	}
 	return output, nil
 }
+
+func (s *fakeStore) setRetention(context.Context, string) error { return nil }

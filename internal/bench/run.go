@@ -39,6 +39,7 @@ type backend interface {
 	newStore(workerIndex int) store
 	// createKeys makes the key indexes from 1 to Config.KeyCount usable. The allocations exist.
 	createKeys(ctx context.Context, workload *workload) error
+	setRetention(ctx context.Context, allocation string) error
 }
 
 // generator is one load generator.
@@ -73,6 +74,9 @@ func (g *generator) run(ctx context.Context, target backend) (*Report, error) {
 		g.workers = append(g.workers, &worker{workload: g.workload, checkers: g.checkers, store: store, random: g.newRandom(index)})
 	}
 	if err := g.createAllocations(ctx); err != nil {
+		return nil, err
+	}
+	if err := g.setRetention(ctx, target); err != nil {
 		return nil, err
 	}
 	if err := target.createKeys(ctx, g.workload); err != nil {
@@ -112,6 +116,16 @@ func (g *generator) createAllocations(ctx context.Context) error {
 		g.config.Logger.Info("allocations exist", "count", count, "duration", time.Since(startTime))
 	}
 	return err
+}
+
+// setRetention updates this generator's share of the allocations.
+func (g *generator) setRetention(ctx context.Context, target backend) error {
+	return g.distribute(ctx, g.config.AllocationCount, func(_ *worker, index int) error {
+		if g.config.Retention == 0 || !g.workload.isOwned(location{allocation: uint32(index)}) {
+			return nil
+		}
+		return target.setRetention(ctx, g.workload.allocationNames[index])
+	})
 }
 
 func (g *generator) preloadFiles(ctx context.Context) error {
