@@ -28,7 +28,7 @@ func buildFaultTest(t *testing.T) func(arguments ...string) string {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--recovery-timeout", clustertest.ConvergenceTimeout.String(),
-		"--episodes=minority,rotation,quorum-loss,partial-write,old-disk,wipe-four,kill-all",
+		"--episodes=minority,lost-commit,quorum-loss,partial-write,old-disk,wipe-four,kill-all",
 		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)))
 	require.Regexp(t, `required to succeed on exactly 7 nodes: [1-9]\d*; required to fail: [1-9]`, output)
 	require.Contains(t, output, "read back with 4 members down")

@@ -25,6 +25,7 @@ type episode struct {
 var episodes = []episode{
 	{"minority", false, (*injector).disableMinority},
 	{"rotation", false, (*injector).rotateMinority},
+	{"lost-commit", false, (*injector).loseCommits},
 	{"quorum-loss", false, (*injector).disableQuorum},
 	{"frontends", false, (*injector).disableFrontends},
 	{"controllers", false, (*injector).disableControllers},
@@ -116,6 +117,30 @@ func (i *injector) rotateMinority() {
 	i.sleepBetween(time.Second, 2*time.Second)
 }
 
+// loseCommits leaves acknowledged writes with 4 reachable holders that never learn of the decision, beside 3 nodes
+// that lack them. That looks like the writes of a crashed client, and must not be rolled back (P1).
+func (i *injector) loseCommits() {
+	nodes := shuffleElements(i.random, i.nodes)
+	stragglers, lost, holders := nodes[:toleratedCount], nodes[toleratedCount:2*toleratedCount], nodes[2*toleratedCount:]
+	returning := i.injectIntoEach(stragglers, i.killProcess)
+	i.sleepBetween(500*time.Millisecond, time.Second)
+	// These kills must fall into a burst of writes. The other 3 holders can then still complete a quorum of replies.
+	i.runStep(i.waitForAnswer)
+	returning = append(returning, i.killTogether(holders))
+	i.sleep(50 * time.Millisecond)
+	returning = append(returning, i.killTogether(slices.Concat(i.clients, i.gateways)))
+	i.injectIntoEach(lost, i.killProcess)
+	i.healFaults(returning...)
+	i.sleepBetween(500*time.Millisecond, time.Second)
+}
+
+func (*injector) injectIntoEach(targets []*process, inject func(*process) *fault) (faults []*fault) {
+	for _, target := range targets {
+		faults = append(faults, inject(target))
+	}
+	return faults
+}
+
 // disableQuorum lasts long enough to expose a write that exceeds checker.RefusalLimit, also if its home gateway fails meanwhile.
 func (i *injector) disableQuorum() {
 	i.disableProcesses(i.drawProcesses(i.nodes, toleratedCount+1, toleratedCount+3))
@@ -201,14 +226,4 @@ func (i *injector) wipeFourNodes() {
 	i.waitForRepair()
 }
 
-// killEverything pauses all processes first, so that none sees another die.
-func (i *injector) killEverything() {
-	processes := i.getProcesses()
-	crash := &fault{processes: processes, undo: func() error { return applyToAll(processes, (*process).start) }}
-	for _, target := range processes {
-		crash.outages = append(crash.outages, &record.Outage{Kind: record.OutageKillAll, Process: target.name})
-	}
-	i.injectFault(crash, "kill all processes", func() error {
-		return errors.Join(applyToAll(processes, (*process).pause), applyToAll(processes, (*process).kill))
-	})
-}
+func (i *injector) killEverything() { i.killTogether(i.getProcesses()) }

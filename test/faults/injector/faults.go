@@ -72,6 +72,17 @@ func (i *injector) pauseProcess(target *process) *fault {
 	return i.injectProcessFault(record.OutagePause, target, target.pause, target.resume)
 }
 
+// killTogether is one fault. It pauses all targets first, so that none sees another die.
+func (i *injector) killTogether(targets []*process) *fault {
+	crash := &fault{processes: targets, undo: func() error { return applyToAll(targets, (*process).start) }}
+	for _, target := range targets {
+		crash.outages = append(crash.outages, &record.Outage{Kind: record.OutageGroupKill, Process: target.name})
+	}
+	return i.injectFault(crash, "kill "+joinNames(targets), func() error {
+		return errors.Join(applyToAll(targets, (*process).pause), applyToAll(targets, (*process).kill))
+	})
+}
+
 // replaceDisk gives a killed node the disk in image, or an empty one if image is empty. The fault ends with waitForRepair.
 func (i *injector) replaceDisk(node *process, image string) {
 	kind := record.OutageOldDisk

@@ -127,6 +127,15 @@ func (i *injector) countAnswers() error {
 	return err
 }
 
+// waitForAnswer returns just after the clients have recorded a new answer, or after a second without one.
+func (i *injector) waitForAnswer(ctx context.Context) error {
+	err := i.countAnswers()
+	for previous, start := i.answerCount, time.Now(); err == nil && i.answerCount == previous && time.Since(start) < time.Second; err = i.countAnswers() {
+		workload.Sleep(ctx, time.Millisecond)
+	}
+	return err
+}
+
 // verifyFinalState records the members' hashes, then reads everything from 6 nodes.
 func (i *injector) verifyFinalState() {
 	i.logEvent("final verification")

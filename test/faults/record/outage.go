@@ -16,7 +16,7 @@ type OutageKind string
 // The kinds of outage.
 const (
 	OutageKill      OutageKind = "kill"
-	OutageKillAll   OutageKind = "kill-all"
+	OutageGroupKill OutageKind = "group-kill"
 	OutagePause     OutageKind = "pause"
 	OutagePartition OutageKind = "partition"
 	// OutageWipe and OutageOldDisk last until repair has replaced the node's fragments.
