@@ -1,0 +1,58 @@
+# Fault tests on real processes
+
+`test/faults` checks what clients see against P1 to P7. It was written by a model that did not write the system, from the promises and the documented API.
+`checker` and `record` import no code of the system. [docs/guarantees.md](../docs/guarantees.md) is the manual. All figures here are from a shared 32-core machine at a load of 40 to 100.
+
+## Design
+
+**The partition is a directory, not a key.** Rename, copy, batch and list span paths, so a register for each key cannot express their atomicity. No operation leaves
+a directory of 4 paths, and the model's state is those 4 values with their versions. What spans directories, the order of an allocation's versions, is checked in one pass without a search.
+
+**The workload keeps the search small.** Porcupine's memory is quadratic in a history's length, and its time is exponential in the concurrency and in the unknown outcomes.
+
+- All clients change directories every 2 s, which bounds the length and the unknown outcomes. It also leaves files from every moment for the final reads; fixed hot keys would verify only their last write. 4% of the operations revisit old directories.
+- A worker stays in its lane, so a directory has about 12 concurrent operations. With a free choice, a stall would collect all 60 workers in one directory.
+- A write with an unknown outcome returns at infinity. The model refuses to order it where it has no effect, except after an end marker, which means "never applied". If a read returned its value, it must precede that read.
+- Cheap rules run first (stale read, refused write visible, conflict without an overlap). They name the promise, and spare the search most illegal histories.
+
+These were not measured one by one. Together, 10.1 million operations take 735 s of CPU and 820 MiB, and no history of the unmodified system reached the search timeout of 60 s.
+
+**Values identify themselves.** Each aligned 8-byte word reveals the seed of the content, so any range is verified without a lookup. The value's ID comes from the ETag, so stat and list observe it too.
+
+**Requests are written before they are sent**, unbuffered. A killed client then leaves requests without a response, which are unknown outcomes.
+
+**Availability needs four times for each fault.** A fault *may* hold from before its injection until its process serves again, and *certainly* holds between injection and healing.
+A failure is excused by the first interval; a success or a slow refusal is a violation only in the second. The report counts the writes that each rule constrained, and the CI test
+requires both counts to be positive, because faults in quick succession excuse everything.
+
+**Partitions.** A TCP proxy on the advertised address was rejected without building it: it cannot tell the callers apart, and it acknowledges packets that a real partition drops.
+Each process has a network namespace, and blackhole routing rules in the test's own namespace drop packets by source and destination. That needs no firewall and changes nothing on the host.
+
+## Bugs found
+
+| Symptom | Cause | Fix and regression test |
+|---|---|---|
+| Not linearizable, 4 times in the first 33,000 operations: `Rename` returned version 377, and a read showed the file at 378. A condition on that result fails although nobody changed the file. | An operation reports the preceding version if a later one in its batch overwrites its file. That also applied when the later one wrote a path that it had *removed*. The state machine's own naive model had the same rule. | Only a replaced file counts. `TestRenameReportsTheTargetVersionWhenItsSourceIsWrittenAgain` |
+| P6: writes ran for 5.4 to 5.5 s without a quorum. | The home gateway refused after 1.4 to 1.5 s, then the local attempt had its own 4 s. A home that fails after 3 s gives 7 s in the same way. | All later attempts end 4.6 s after the first began. `TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeFails` |
+| P6: a client that reached 9 nodes got "unavailable" or "outcome unknown" (`split`, seed 4). | Its home gateway was cut off from the nodes, but not from the client. The client tried locally only after an "unavailable" within 1.5 s, a limit that was meant to keep the 5 s. | It now always does. `TestHomeWithoutAQuorumLeadsToALocalAttemptWithinFiveSeconds` |
+
+No run lost an acknowledged write or returned stale or mixed data.
+
+The first run also showed that `Batch.Commit` has no right answer if the same version overwrites one of several files: that file needs the preceding version, the others the new one.
+It returns the safe one, and its documentation now says so. The checker therefore learns the versions of such a batch from reads; for all other writes it compares them exactly.
+
+Still slow: behind a home gateway that is cut off from the nodes, each write waits 1 to 4 s for its refusal before the local attempt.
+
+## Can it fail?
+
+Besides the planted histories of `checker_test.go`, three faults were built into the system with `go build -overlay`:
+
+| Mutant | Result |
+|---|---|
+| A read ignores tentative batches | 17 violations in 12,000 operations: stale reads, decreasing versions |
+| An unknown outcome is reported as its cause | 122 violations in 12,000 operations: refused writes applied |
+| Recovery ignores certificates ("roll back below 6") | **Not detected** by `rotation` and six other episodes, in 12,500 operations |
+
+The wrong guess was that swapping 3 stale nodes for 3 current ones suffices. `Commit` follows the acknowledgement at once, and any holder that has it protects the write.
+`lost-commit` kills the 4 holders that will return in the middle of a burst, and the coordinators 50 ms later. With it the mutant gives 55 violations in 12 episodes, among them 2 lost writes.
+One episode, as in CI, will often miss it; the simulator and `test/mutants` cover that rule deterministically.
