@@ -35,6 +35,7 @@ Each process has a network namespace, and blackhole routing rules in the test's 
 | Not linearizable, 4 times in the first 33,000 operations: `Rename` returned version 377, and a read showed the file at 378. A condition on that result fails although nobody changed the file. | An operation reports the preceding version if a later one in its batch overwrites its file. That also applied when the later one wrote a path that it had *removed*. The state machine's own naive model had the same rule. | Only a replaced file counts. `TestRenameReportsTheTargetVersionWhenItsSourceIsWrittenAgain` |
 | P6: writes ran for 5.4 to 5.5 s without a quorum. | The home gateway refused after 1.4 to 1.5 s, then the local attempt had its own 4 s. A home that fails after 3 s gives 7 s in the same way. | All later attempts end 4.6 s after the first began. `TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeFails` |
 | P6: a client that reached 9 nodes got "unavailable" or "outcome unknown" (`split`, seed 4). | Its home gateway was cut off from the nodes, but not from the client. The client tried locally only after an "unavailable" within 1.5 s, a limit that was meant to keep the 5 s. | It now always does. `TestHomeWithoutAQuorumLeadsToALocalAttemptWithinFiveSeconds` |
+| P6: writes ran for 7.5 s without a quorum (`quorum-loss`, seed 6), and their errors named members as "preempted". | Losing a ballot restarted the 4 s timeout, and added the backoff. But one member suffices to preempt an `Accept`, so a competing recovery on the 4 remaining nodes counted as progress. | Only 7 replies to `Prepare`, or a decision, are progress. `TestPreemptionWithoutAQuorumDoesNotExtendTheTimeout` |
 
 No run lost an acknowledged write or returned stale or mixed data.
 

@@ -283,10 +283,10 @@ func (c *Coordinator) yieldTerm() {
 	c.endTerm()
 	if c.contentionLevel > 0 {
 		window := min(max(c.prepareLatency, time.Millisecond)<<c.contentionLevel, maxBackoff)
-		c.backoffUntil = c.now + time.Duration(c.env.Random()%uint64(window))
+		// A preemption is no progress, since one member suffices for it. So the backoff must leave time for a further ballot.
+		c.backoffUntil = min(c.now+time.Duration(c.env.Random()%uint64(window)), c.progressAt+maxBackoff)
 	}
 	c.contentionLevel = min(c.contentionLevel+1, maxContentionLevel)
-	c.progressAt = max(c.progressAt, c.now, c.backoffUntil)
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
 		if s.preemptionCount++; s.preemptionCount != s.PreemptionLimit {
 			return false

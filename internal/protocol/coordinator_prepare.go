@@ -63,10 +63,10 @@ func (c *Coordinator) advancePrepare(t *term) {
 	case len(c.queue) == 0:
 		c.endTerm()
 	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
-		c.prepareLatency = c.now - p.startedAt
+		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.now
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t):
-		c.prepareLatency = p.quorumAt - p.startedAt
+		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, max(c.progressAt, p.quorumAt)
 		c.activateTerm(t)
 	default:
 		c.sendPrepares(t)

@@ -158,6 +158,22 @@ func TestSequentialWritesOfTwoCoordinatorsNeverConflict(t *testing.T) {
 	s.requireContent(allMembers, "x", "5")
 }
 
+func TestPreemptionWithoutAQuorumDoesNotExtendTheTimeout(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	client.run(allMembers)
+	write, start := client.put("y", "Y"), client.now
+	client.advanceClock(3 * time.Second)
+	// Another coordinator fences the 4 members that are left, and they refuse the Accept.
+	rival := s.newClient()
+	rival.put("z", "Z")
+	rival.deliver(KindPrepare, "0123")
+	for ; client.now < start+5*time.Second; client.advanceClock(retryInterval) {
+		client.deliver(0, "0123")
+	}
+	require.ErrorIs(t, write.err, ErrOutcomeUnknown)
+}
+
 func TestWriteIsRefusedWithFourMembersDown(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")
