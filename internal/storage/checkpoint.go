@@ -117,10 +117,9 @@ func (s *Store) ingestFrozenMemtable() error {
 	err := retryWhileDiskFull(s.waitForSpace, func() error {
 		return s.index.ingestTable(func(add func(key, value []byte)) {
 			c.addStateEntries(changes, add)
-			frozen.tree.Ascend(func(item entry) bool {
+			for item := range frozen.scanEntries(nil, nil) {
 				add(item.getKey(), item.getValue())
-				return true
-			})
+			}
 		})
 	})
 	if errors.Is(err, errClosed) {
@@ -147,7 +146,7 @@ func (s *Store) computeLiveByteChanges(frozen *memtable) map[segmentID]int64 {
 	}
 	iterator, err := s.index.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	s.checkIndexRead(err)
-	frozen.tree.AscendRange(newSearchEntry(fragmentLowerBound), newSearchEntry(fragmentUpperBound), func(item entry) bool {
+	for item := range frozen.scanEntries(fragmentLowerBound, fragmentUpperBound) {
 		// With Pebble's default comparer, the prefix is the whole key.
 		if iterator.SeekPrefixGE(item.getKey()) {
 			addChange(item.getKey(), iterator.Value(), -1)
@@ -156,8 +155,7 @@ func (s *Store) computeLiveByteChanges(frozen *memtable) map[segmentID]int64 {
 		if value := item.getValue(); value != nil {
 			addChange(item.getKey(), value, +1)
 		}
-		return true
-	})
+	}
 	s.checkIndexRead(iterator.Close())
 	return changes
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // cursorBatchSize is the number of entries that a cursor copies for each acquisition of the lock.
-const cursorBatchSize = 8
+const cursorBatchSize = 16
 
 // memtableCursor walks a range of a memtable that may change between its steps.
 type memtableCursor struct {
@@ -19,15 +19,16 @@ type memtableCursor struct {
 func (c *memtableCursor) isValid() bool { return c.index < c.size }
 
 // loadBatch moves to the first key from start on. It requires the store's read lock.
-func (c *memtableCursor) loadBatch(start, upper entry, includeStart bool) {
+func (c *memtableCursor) loadBatch(start, upper []byte, includeStart bool) {
 	c.index, c.size = 0, 0
-	c.table.tree.AscendRange(start, upper, func(item entry) bool {
-		if includeStart || c.size > 0 || isEntryLess(start, item) {
+	for item := range c.table.scanEntries(start, upper) {
+		if includeStart || c.size > 0 || !bytes.Equal(start, item.getKey()) {
 			c.batch[c.size] = item
-			c.size++
+			if c.size++; c.size == len(c.batch) {
+				return
+			}
 		}
-		return c.size < len(c.batch)
-	})
+	}
 }
 
 // mergingIterator overlays memtables on the index.
@@ -36,7 +37,7 @@ type mergingIterator struct {
 	cursors []memtableCursor // newest first
 	base    *pebble.Iterator
 	lower   []byte
-	upper   entry
+	upper   []byte
 	// key is nil when the iterator is not at a key.
 	key, value []byte
 }
@@ -53,7 +54,7 @@ func newMergingIterator(store *Store, memtables memtableStack, reader pebble.Rea
 	for i, table := range memtables {
 		cursors[i].table = table
 	}
-	return &mergingIterator{store: store, cursors: cursors, base: base, lower: lower, upper: newSearchEntry(upper)}, err
+	return &mergingIterator{store: store, cursors: cursors, base: base, lower: lower, upper: upper}, err
 }
 
 func (m *mergingIterator) SeekGE(key []byte) bool {
@@ -62,7 +63,7 @@ func (m *mergingIterator) SeekGE(key []byte) bool {
 	}
 	m.store.mutex.RLock()
 	for i := range m.cursors {
-		m.cursors[i].loadBatch(newSearchEntry(key), m.upper, true)
+		m.cursors[i].loadBatch(key, m.upper, true)
 	}
 	m.store.mutex.RUnlock()
 	m.base.SeekGE(key)
@@ -108,7 +109,7 @@ func (m *mergingIterator) skipKey() {
 		}
 		if cursor.index++; cursor.index == cursorBatchSize {
 			m.store.mutex.RLock()
-			cursor.loadBatch(cursor.batch[cursorBatchSize-1], m.upper, false)
+			cursor.loadBatch(cursor.batch[cursorBatchSize-1].getKey(), m.upper, false)
 			m.store.mutex.RUnlock()
 		}
 	}

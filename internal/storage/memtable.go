@@ -2,58 +2,29 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
-	"slices"
-
-	"github.com/google/btree"
+	"iter"
 )
 
-const (
-	memtableDegree = 16
-	// entryOverhead approximates the memory of an entry besides its key and value.
-	entryOverhead = 64
-	// filterWordCount gives about 16 bits for each key of a full memtable.
-	filterWordCount = 1 << 15
-)
+// entryOverhead approximates the memory of an entry besides its key and value.
+const entryOverhead = 64
 
 var hashSeed = maphash.MakeSeed()
 
-// keyHash selects a key's cache slot and filter bits.
+// keyHash selects a key's cache slot and memtable cell.
 type keyHash uint64
 
 func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(hashSeed, key)) }
 
-func (h keyHash) getFilterBits() (wordIndex int, mask uint64) {
-	return int(h % filterWordCount), 1<<(h>>40%64) | 1<<(h>>46%64) | 1<<(h>>52%64)
-}
-
 // entry is an immutable key with its value. An empty value means that the key is deleted or absent.
 type entry struct {
-	// prefix is the start of the key, padded with zeros. It covers the space and the
-	// allocation, so most comparisons do not miss the CPU cache on data.
-	prefix    [3]uint64
 	data      []byte
 	keyLength int
 }
 
-// newSearchEntry returns an entry without value that aliases key.
-func newSearchEntry(key []byte) entry {
-	padded := key
-	if len(key) < 24 {
-		padded = make([]byte, 24)
-		copy(padded, key)
-	}
-	prefix := [3]uint64{binary.BigEndian.Uint64(padded), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
-	return entry{prefix, key, len(key)}
-}
-
 // newEntry copies key and value, because they may alias a much larger message.
 func newEntry(key, value []byte) entry {
-	data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	result := newSearchEntry(data[:len(key)])
-	result.data = data
-	return result
+	return entry{append(append(make([]byte, 0, len(key)+len(value)), key...), value...), len(key)}
 }
 
 func (e *entry) getKey() []byte { return e.data[:e.keyLength:e.keyLength] }
@@ -65,43 +36,81 @@ func (e *entry) getValue() []byte {
 	return e.data[e.keyLength:]
 }
 
-func isEntryLess(a, b entry) bool {
-	for i := range a.prefix {
-		if a.prefix[i] != b.prefix[i] {
-			return a.prefix[i] < b.prefix[i]
-		}
-	}
-	return bytes.Compare(a.getKey(), b.getKey()) < 0
+// cell holds the last entry of one key.
+type cell struct {
+	entry
+	// epoch is the memtable's at the time of the write.
+	epoch uint64
+	// older is the last entry of an earlier epoch, which a clone may still read.
+	older *cell
+	// collision is another key's cell with the same hash.
+	collision *cell
 }
 
 // memtable holds the last change of each key since a checkpoint, so a key that
 // is overwritten many times reaches the index once.
+//
+// It is a hash table, because a search in a tree of this size misses the CPU cache at each level.
+// Keys are put in order only for a scan. Reads may be concurrent with each other.
 type memtable struct {
-	tree *btree.BTreeG[entry]
-	// filter is a Bloom filter of the keys. It is nil while the tree is empty.
-	filter []uint64
+	cells map[keyHash]*cell
+	order *keyOrder
+	// epoch is the number of earlier clones. Entries of later epochs are invisible.
+	epoch uint64
 	// appliedBytes includes overwritten entries, because replay has to apply them.
 	appliedBytes int64
 	logBytes     int64
 }
 
-func newMemtable() *memtable {
-	return &memtable{tree: btree.NewG(memtableDegree, isEntryLess)}
+func newMemtable() *memtable { return &memtable{cells: map[keyHash]*cell{}, order: newKeyOrder()} }
+
+// findCell searches the cells that share the hash of first.
+func findCell(first *cell, key []byte) *cell {
+	for first != nil && !bytes.Equal(first.getKey(), key) {
+		first = first.collision
+	}
+	return first
 }
 
 func (m *memtable) setEntry(item entry, hash keyHash) {
-	if m.filter == nil {
-		m.filter = make([]uint64, filterWordCount)
-	}
-	wordIndex, mask := hash.getFilterBits()
-	m.filter[wordIndex] |= mask
-	m.tree.ReplaceOrInsert(item)
 	m.appliedBytes += int64(len(item.data)) + entryOverhead
+	first := m.cells[hash]
+	target := findCell(first, item.getKey())
+	if target == nil {
+		target = &cell{entry: item, epoch: m.epoch, collision: first}
+		m.cells[hash] = target
+		m.order.addCell(target)
+		return
+	}
+	if target.epoch != m.epoch {
+		target.older = new(*target)
+	}
+	target.entry, target.epoch = item, m.epoch
 }
 
-// clone returns a copy that later writes to m do not affect.
+// selectVisible returns the version of c that m shows, or nil.
+func (m *memtable) selectVisible(c *cell) *cell {
+	for c != nil && c.epoch > m.epoch {
+		c = c.older
+	}
+	return c
+}
+
+// scanEntries iterates in key order over [lower, upper). A nil upper is no bound.
+func (m *memtable) scanEntries(lower, upper []byte) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		m.order.visitCells(lower, upper, func(c *cell) bool {
+			visible := m.selectVisible(c)
+			return visible == nil || yield(visible.entry)
+		})
+	}
+}
+
+// clone returns a view that later writes to m do not affect. It shares m's memory, and so the lock that guards it.
 func (m *memtable) clone() *memtable {
-	return &memtable{tree: m.tree.Clone(), filter: slices.Clone(m.filter)}
+	view := *m
+	m.epoch++
+	return &view
 }
 
 // exceedsLimits reports whether the memtable has reached factor times the size that triggers a checkpoint.
@@ -113,13 +122,9 @@ func (m *memtable) exceedsLimits(limits *limits, factor int64) bool {
 type memtableStack []*memtable
 
 func (s memtableStack) findEntry(key []byte, hash keyHash) (entry, bool) {
-	wordIndex, mask := hash.getFilterBits()
 	for _, table := range s {
-		if table.filter == nil || table.filter[wordIndex]&mask != mask {
-			continue
-		}
-		if item, found := table.tree.Get(newSearchEntry(key)); found {
-			return item, true
+		if visible := table.selectVisible(findCell(table.cells[hash], key)); visible != nil {
+			return visible.entry, true
 		}
 	}
 	return entry{}, false

@@ -94,7 +94,9 @@ type snapshot struct {
 }
 
 func (s *snapshot) Get(key []byte) []byte {
+	s.store.mutex.RLock()
 	item, found := s.memtables.findEntry(key, hashKey(key))
+	s.store.mutex.RUnlock()
 	if !found {
 		var err error
 		item, err = loadEntry(s.base, key)

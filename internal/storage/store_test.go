@@ -114,7 +114,7 @@ func TestIdleStoreCheckpointsAndStopsTimers(t *testing.T) {
 		defer store.mutex.Unlock()
 		store.log.mutex.Lock()
 		defer store.log.mutex.Unlock()
-		return !store.isTimerArmed && !store.log.isTimerArmed && len(store.memtables) == 1 && store.memtables[0].tree.Len() == 0
+		return !store.isTimerArmed && !store.log.isTimerArmed && len(store.memtables) == 1 && len(store.memtables[0].cells) == 0
 	}, testTimeout, pollInterval)
 }
 
