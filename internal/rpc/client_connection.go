@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +36,6 @@ type clientConnection struct {
 	cancel context.CancelFunc
 	// isProbe is set during the redial of a peer that is down. Calls fail rather than wait for it.
 	isProbe atomic.Bool
-	// runWriter is the method value of writeQueued, which a go statement would otherwise allocate.
-	runWriter func()
 
 	mutex  sync.Mutex
 	stream *stream // nil until the server has admitted the client
@@ -70,7 +67,6 @@ func newClientConnection(p *peer, class protocol.TrafficClass) *clientConnection
 		c.monitor = &p.pool.backgroundMonitor
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.runWriter = c.writeQueued
 	return c
 }
 
@@ -127,25 +123,30 @@ func (c *clientConnection) addCall(call pendingCall) {
 
 func (c *clientConnection) startWriter() {
 	if c.stream != nil && c.queue.claimWriter() {
-		go c.runWriter()
+		c.peer.pool.writers.addConnection(c)
 	}
 }
 
-func (c *clientConnection) writeQueued() {
-	// A new goroutine runs ahead of all others. Yielding lets those that are runnable add their requests to this write.
-	runtime.Gosched()
+// writeQueued writes once, and reports whether the caller is still responsible for the queue.
+// It calls beforeDelay before a write that is large, and before it waits for the peer.
+func (c *clientConnection) writeQueued(beforeDelay func()) (hasMore bool) {
 	var err error
 	c.mutex.Lock()
-	for err == nil && len(c.queue.chunks) > 0 {
-		c.lastWrittenID = c.lastCallID
-		err = c.queue.writeAll(c.stream, &c.mutex)
+	if len(c.queue.chunks) > 1 || c.class != protocol.ClassForeground {
+		beforeDelay()
 	}
+	if len(c.queue.chunks) > 0 {
+		c.lastWrittenID = c.lastCallID
+		err = c.queue.writeAll(c.stream, &c.mutex, beforeDelay)
+	}
+	hasMore = err == nil && len(c.queue.chunks) > 0
 	// After an error, no other writer may start.
-	c.queue.hasWriter = err != nil
+	c.queue.hasWriter = hasMore || err != nil
 	c.mutex.Unlock()
 	if err != nil {
 		c.fail(err)
 	}
+	return hasMore
 }
 
 // run dials, and then is the reader goroutine.

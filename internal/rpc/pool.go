@@ -61,6 +61,7 @@ type poolState struct {
 	logger         *slog.Logger
 	closed         atomic.Bool
 	latency        latencyStatistics
+	writers        writerPool
 	// foregroundMonitor also detects stalls, so it runs far more often than backgroundMonitor.
 	foregroundMonitor monitor
 	backgroundMonitor monitor

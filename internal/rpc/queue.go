@@ -70,11 +70,11 @@ func (q *sendQueue) claimWriter() bool {
 }
 
 // writeAll writes everything that is queued. It releases mutex during the write.
-func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex) error {
+func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex, beforeWait func()) error {
 	chunks, byteCount := q.chunks, q.byteCount
 	q.chunks = q.spare
 	mutex.Unlock()
-	err := s.writeChunks(chunks)
+	err := s.writeChunks(chunks, beforeWait)
 	mutex.Lock()
 	q.spare = chunks[:0]
 	q.byteCount -= byteCount

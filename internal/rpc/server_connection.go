@@ -202,7 +202,7 @@ func (c *serverConnection) writeQueued() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.queue.chunks) > 0 {
-		if err := c.queue.writeAll(c.stream, &c.mutex); err != nil {
+		if err := c.queue.writeAll(c.stream, &c.mutex, nil); err != nil {
 			// The reader still serves what a departed client has sent, and then ends the connection.
 			c.queue.byteCount = 0
 			c.queue.discard()

@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"sync"
+	"syscall"
 )
 
 const socketBufferSize = 320 << 10
@@ -24,6 +25,11 @@ type socket struct {
 	writeMutex  sync.Mutex
 	writeBuffer *[socketBufferSize]byte
 	writeLength int
+	beforeWait  func() // if set, called before a write waits for the peer
+	// raw is nil if Conn has no descriptor. tryWrite is the method value of writeUnwritten, which a call would otherwise allocate.
+	raw       syscall.RawConn
+	tryWrite  func(descriptor uintptr) bool
+	unwritten []byte
 }
 
 func (s *socket) Read(output []byte) (int, error) {
@@ -55,7 +61,7 @@ func (s *socket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.writeBuffer == nil {
-		return s.Conn.Write(record)
+		return len(record), s.writeFully(record)
 	}
 	if s.writeLength+len(record) > socketBufferSize {
 		if err := s.flushLocked(); err != nil {
@@ -67,24 +73,62 @@ func (s *socket) Write(record []byte) (int, error) {
 	return count, nil
 }
 
-// startBuffering collects the records that are written until stopBuffering.
-func (s *socket) startBuffering() {
+// beginWrite applies to the records that are written until endWrite. If isBuffered, they share system calls.
+func (s *socket) beginWrite(isBuffered bool, beforeWait func()) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.writeBuffer = socketBuffers.Get().(*[socketBufferSize]byte)
+	s.beforeWait = beforeWait
+	if isBuffered {
+		s.writeBuffer = socketBuffers.Get().(*[socketBufferSize]byte)
+	}
 }
 
-func (s *socket) stopBuffering() error {
+func (s *socket) endWrite() (err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	err := s.flushLocked()
-	socketBuffers.Put(s.writeBuffer)
-	s.writeBuffer = nil
+	if s.writeBuffer != nil {
+		err = s.flushLocked()
+		socketBuffers.Put(s.writeBuffer)
+	}
+	s.writeBuffer, s.beforeWait = nil, nil
 	return err
 }
 
 func (s *socket) flushLocked() error {
-	_, err := s.Conn.Write(s.writeBuffer[:s.writeLength])
+	data := s.writeBuffer[:s.writeLength]
 	s.writeLength = 0
+	return s.writeFully(data)
+}
+
+func (s *socket) enableRawWrites() {
+	if connection, hasDescriptor := s.Conn.(syscall.Conn); hasDescriptor {
+		// This fails only on a closed connection, which the first write reports.
+		s.raw, _ = connection.SyscallConn()
+		s.tryWrite = s.writeUnwritten
+	}
+}
+
+// writeFully requires writeMutex.
+func (s *socket) writeFully(data []byte) error {
+	if s.beforeWait != nil {
+		if s.raw != nil {
+			s.unwritten = data
+			// The blocking write below reports any error again.
+			_ = s.raw.Write(s.tryWrite)
+			if data, s.unwritten = s.unwritten, nil; len(data) == 0 {
+				return nil
+			}
+		}
+		s.beforeWait()
+	}
+	_, err := s.Conn.Write(data)
 	return err
+}
+
+// writeUnwritten makes one attempt, which does not block.
+func (s *socket) writeUnwritten(descriptor uintptr) (isDone bool) {
+	if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
+		s.unwritten = s.unwritten[count:]
+	}
+	return true
 }

@@ -26,6 +26,7 @@ func newStream(connection net.Conn, config *tls.Config, wrap func(net.Conn, *tls
 		_ = tcp.SetKeepAlive(false)
 	}
 	s := &stream{socket: socket{Conn: connection}}
+	s.socket.enableRawWrites()
 	s.tls = wrap(&s.socket, config)
 	s.source = s.tls
 	return s
@@ -43,11 +44,10 @@ func adaptTLSConfig(config *tls.Config, protocols []string) *tls.Config {
 }
 
 // writeChunks writes and releases chunks, with one system call for each socketBufferSize bytes.
-func (s *stream) writeChunks(chunks []*chunk) (err error) {
-	if len(chunks) > 1 || len(chunks[0].data) > maxRecordSize {
-		s.socket.startBuffering()
-		defer func() { err = cmp.Or(err, s.socket.stopBuffering()) }()
-	}
+// It calls beforeWait, unless that is nil, whenever the kernel's buffer is full.
+func (s *stream) writeChunks(chunks []*chunk, beforeWait func()) (err error) {
+	s.socket.beginWrite(len(chunks) > 1 || len(chunks[0].data) > maxRecordSize, beforeWait)
+	defer func() { err = cmp.Or(err, s.socket.endWrite()) }()
 	for index, chunk := range chunks {
 		if _, err := s.tls.Write(chunk.data); err != nil {
 			return err
