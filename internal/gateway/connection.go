@@ -57,6 +57,18 @@ type coalescingConnection struct {
 	*net.TCPConn
 	isCoalescing bool
 	pending      []byte
+	// wasProbeSkipped is set if the last read was a probe.
+	wasProbeSkipped bool
+}
+
+// Read returns nothing to the one-byte probe with which net/http watches for a disconnect during each request. The probe
+// costs a system call and two wake-ups. A handler learns of a disconnect when it reads or writes, and all else that it
+// waits for has a timeout. A reader that really needs one byte calls again.
+func (c *coalescingConnection) Read(buffer []byte) (int, error) {
+	if c.wasProbeSkipped = len(buffer) == 1 && !c.wasProbeSkipped; c.wasProbeSkipped {
+		return 0, nil
+	}
+	return c.TCPConn.Read(buffer)
 }
 
 func (c *coalescingConnection) Write(data []byte) (int, error) {
