@@ -21,8 +21,8 @@ controller serves reads, after a read index. The cost: a node that reaches only 
 down after 1 s, and silence after 8 s. A node's map has only its groups and peers.
 
 **Reports are gathered on demand.** Periodic reports would be stale by their period, so `status` would say "healthy" just after a kill.
-Each request starts a numbered round, which the held heartbeats deliver at once. A node that has not answered in 1.5 s counts as down.
-So there is no separate fresh mode, and no comparison of clocks.
+Each request starts a numbered round, which the held heartbeats deliver at once. So there is no separate fresh mode, and no comparison of clocks.
+status.md has the rest.
 
 **Negative lookups are paced, not cached.** With a negative cache, "not found" on gateway A, create on B, put on A fails until the entry
 expires. Instead, callers share the next lookup that is sent after they arrive, and one name is looked up about 10 times a second at most.
@@ -55,10 +55,30 @@ TLS and fsync. The nodes' reports were synthetic. `BenchmarkCreateAllocation`, w
 
 When all controllers stopped together, the leader waited 7 s to hand over to a member that was gone. The handover now has 1 s.
 
+## A controller with lost state
+
+etcd assumes that a member never forgets. An empty member refuses to start ("already bootstrapped"). An old one votes, and then panics when the leader
+that remembers its log length sends a heartbeat.
+
+| Option | Verdict |
+|---|---|
+| Rejoin as a new member at every start | Needs no detection, but discards a good disk at each rolling restart, and has no answer when all restart together. |
+| Record each controller's position in etcd, as for nodes | Every record is a write that moves the position, and it cannot be read before etcd runs. |
+| Ask peers for the commit index that they saw | etcd can advance it before its own log is synced, so a power loss on all three could make two look old, and nothing would start. |
+| **Each controller syncs its applied index to `positions.json`, then publishes it; peers store what they saw** | A current disk is never behind a published value. Chosen. |
+
+The exchange runs every 250 ms on the peer port, which the controller now serves itself, so that it answers before etcd starts. A controller
+needs the answer of one peer to start on its own disk, and of all to start a new cluster: otherwise two empty controllers would form one while
+the third, with the data, is down. With lost state it has a majority remove its member and add a learner, and only then sets its directory aside.
+
+- Wrong guess: `recover` around `StartEtcd` would catch a damaged database. etcd opens it on another goroutine. A hook of its logger now parks the goroutine
+  that is about to panic. For panics without a log entry, two unfinished starts in a row lead to a rejoin; no test reaches that branch.
+- An image that is too recent for the positions hits Raft's panic, which the same hook turns into a durable mark and an exit. If the leader has changed
+  meanwhile, nothing detects it, and it catches up as a follower that is behind.
+- `--sole-survivor` (etcd's `ForceNewCluster`) is off by default, because the survivor may lack the last commits, such as a raised epoch. It is ignored
+  unless all other controllers answer with an empty state.
+
 ## Limits
 
-- Digests are compared at one instant, so a group that is being written shows as lagging, and a busy cluster as degraded. An exact test needs
-  two rounds: each member's version in the second is at least the highest in the first.
-- One join token admits nodes and gateways, and a gateway may read every secret. A node needs the token only while its data directory is empty.
-- Certificates neither expire nor can be revoked. A process cut off from the controllers honours a revoked key until it reconnects.
-- A controller with an empty data directory does not rejoin by itself.
+- Certificates do not expire. Only a node's can be revoked, by removing the node. A process cut off from the controllers honours a revoked key or node until it reconnects.
+- The controllers' state has no backup, so the loss of all their disks is final. Nodes refuse to register with controllers that do not know their disk.

@@ -55,5 +55,5 @@ of movement, and spreads the data slots. When 4 failures do share a set, about 2
   at 71 groups and 67 peers. Preferring members below the limit gave 67 and 72. Allowing the exception only for a node with no group gave
   66 and 68. The limit is now 56, which leaves room for the exception.
 - The last row still exceeds 60 peers. While there are fewer than ten domains, an even spread puts nodes of the first domain into every
-  group. Only moving slots can undo that, and the same holds for the uneven load of both growth rows.
+  group. Only moving slots can undo that, and the same holds for the uneven load of both growth rows: see membership.md.
 - Forming a group scans all nodes, about 1 ms at 600. At 6,000 nodes it would need an index by load.

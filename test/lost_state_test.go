@@ -154,3 +154,34 @@ func TestControllersWithLostStateRejoin(t *testing.T) {
 	require.Equal(t, 1+createdCount, getClusterStatus(c).Allocations)
 	contents.requireReadable(t, c)
 }
+
+// An etcd directory that is older than the positions file stands for an image that the positions do not reveal.
+func TestControllerWithTruncatedLogExitsAndThenRejoins(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	// Only the leader logs this, and it remembers the log length of each follower.
+	c.Kill("node-0")
+	follower := ""
+	waitUntilTrue(t, "the leader is known", func() bool {
+		for leader, other := range map[string]string{"controller-0": "controller-1", "controller-1": "controller-2", "controller-2": "controller-0"} {
+			if countLogMatches(t, c, leader, "process=node/node-0 up=false") > 0 {
+				follower = other
+			}
+		}
+		return follower != ""
+	})
+	image := copyDataDirectory(t, c, follower)
+	c.MustRun("allocation", "create", "film")
+	time.Sleep(positionReportDelay)
+	c.Kill(follower)
+	directory := filepath.Join(c.GetProcess(follower).DataDirectory, "etcd")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(image, "etcd"))))
+
+	c.Run("dev", "start", "--dir", c.Directory, follower)
+	waitUntilTrue(t, "the controller exits", func() bool { return !c.GetProcess(follower).IsRunning() })
+	require.Equal(t, 1, countLogMatches(t, c, follower, "start it again, and it rejoins"))
+	c.Start(follower, "node-0")
+	waitUntilTrue(t, "the controller votes again", func() bool { return countLogMatches(t, c, follower, "votes again") > 0 })
+	c.WaitHealthy()
+}

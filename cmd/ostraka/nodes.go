@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,10 @@ func listNodes(command *cobra.Command, _ []string) error {
 		if err != nil {
 			return err
 		}
+		// Comparing lengths first puts node-9 before node-10.
+		slices.SortStableFunc(nodes, func(a, b client.Node) int {
+			return cmp.Or(cmp.Compare(a.FailureDomain, b.FailureDomain), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+		})
 		return printResult(command, nodes, func(output io.Writer) {
 			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER")
 			for _, node := range nodes {

@@ -71,6 +71,11 @@ func (l *liveness) isUp(p process, wasUp bool, now time.Time) bool {
 	return wasUp && now.Before(l.defaultDeadline)
 }
 
+// isConnected is false as soon as the node's heartbeat has lost its connection.
+func (l *liveness) isConnected(id cluster.NodeID) bool {
+	return l.isUp(process{security.RoleNode, uint32(id)}, false, time.Now().Add(disconnectTimeout))
+}
+
 // monitorLiveness stores changes of liveness while this controller leads.
 func (c *controller) monitorLiveness(ctx context.Context) error {
 	ticker := time.NewTicker(monitorInterval)

@@ -42,12 +42,12 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) 
 			status.GatewaysUp++
 		}
 	}
-	view.summarizeNodes(status, evidence.first)
+	view.summarizeNodes(status, evidence.first, c.liveness.isConnected)
 	judgeHealth(status, view.summarizeGroups(status, evidence))
 	return status, nil
 }
 
-func (t *topology) summarizeNodes(status *control.Status, first *round) {
+func (t *topology) summarizeNodes(status *control.Status, first *round, isConnected func(cluster.NodeID) bool) {
 	slowLatency := max(minSlowLatency, slowFactor*first.getMedianLatency())
 	for id, node := range t.nodes {
 		if node.State == cluster.NodeRemoved {
@@ -56,7 +56,7 @@ func (t *topology) summarizeNodes(status *control.Status, first *round) {
 		status.NodesTotal++
 		status.CapacityBytes += node.CapacityBytes
 		report := first.reports[id]
-		if report.latency > slowLatency || report.NodeReport == nil && node.Up {
+		if report.latency > slowLatency || report.NodeReport == nil && isConnected(id) {
 			status.SlowNodes = append(status.SlowNodes, node.Name)
 		}
 		if report.NodeReport == nil {

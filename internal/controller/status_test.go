@@ -26,6 +26,13 @@ func TestStatusNeverOverstates(t *testing.T) {
 		c.waitUntilHealthy()
 	}
 
+	// The node's heartbeats continue while its report blocks.
+	nodes[5].mutex.Lock()
+	status = c.getStatus()
+	nodes[5].mutex.Unlock()
+	require.Contains(t, status.SlowNodes, "node-5")
+	require.LessOrEqual(t, status.TolerableLosses, 3)
+
 	for _, node := range nodes[:3] {
 		node.Client.Close()
 	}
