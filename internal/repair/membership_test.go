@@ -10,7 +10,6 @@ import (
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
-	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -22,12 +21,11 @@ func TestIncomingNodeCopiesEachFragmentOnceAndDoesNotVote(t *testing.T) {
 	blob := client.PutStaged("large", content, cluster.AllSlots)
 	c.RequireConverged(time.Second)
 	fetchCounts := map[cluster.NodeID]int{}
-	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request protocol.Request) bool {
-		if fetch, isFetch := request.(*protocol.FetchFragments); isFetch && from.ID == incoming {
+	observeFetches(c, func(from, to cluster.NodeID, fetch *protocol.FetchFragments) {
+		if from == incoming {
 			fetchCounts[to] += len(fetch.Addresses)
 		}
-		return false
-	}
+	})
 
 	copying := *c.Group
 	copying.Incoming = cluster.SlotHolder{Node: incoming, Slot: slot}
