@@ -103,8 +103,8 @@ run_storage_faults() {
     set_fault "${kinds[index]}" "${faulty_nodes[index]}" off
     faulty_nodes[index]=$drawn_node
     set_fault "${kinds[index]}" "$drawn_node" on
-    if ((offset == duration / 15 * 5)); then set_machine_fault on; fi
-    if ((offset == duration / 15 * 10)); then
+    if ((offset / 5 == duration / 15)); then set_machine_fault on; fi
+    if ((offset / 5 == 2 * duration / 15)); then
       draw_node
       faulty_nodes+=("$drawn_node")
       set_fault wiped "$drawn_node" on
