@@ -42,10 +42,10 @@ No run lost an acknowledged write or returned stale or mixed data.
 The first run also showed that `Batch.Commit` has no right answer if the same version overwrites one of several files: that file needs the preceding version, the others the new one.
 It returns the safe one, and its documentation now says so. The checker therefore learns the versions of such a batch from reads; for all other writes it compares them exactly.
 
-**Open.** With those fixes, one write in 221,000 operations ran for 5.33 s without a quorum. The quorum was lost 0.4 s after a partition had healed
+**Late replies.** With those fixes, one write in 221,000 operations ran for 5.33 s without a quorum. The quorum was lost 0.4 s after a partition had healed
 (`run --seed 6 --rate 4000 --duration 130s --episodes lost-commit,wipe,old-disk,wipe-four,minority,controllers,split,quorum-loss`).
 It returned 4.5 s after an instant, 0.83 s into the outage, at which other workers of its allocation began new requests. The likely cause, not confirmed: TCP then delivered replies from before the loss,
-the home gateway counted that as progress and waited 4 s more, and the local attempt added its minimum of 0.5 s. Dating progress from when the answered request was sent would bound this.
+the home gateway counted that as progress and waited 4 s more, and the local attempt added its minimum of 0.5 s. Progress now dates from when the answered request was sent (`TestLateRepliesDoNotExtendTheStallTimeout`).
 
 Still slow: behind a home gateway that is cut off from the nodes, each write waits 1 to 4 s for its refusal before the local attempt.
 

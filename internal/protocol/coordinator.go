@@ -64,7 +64,8 @@ type Coordinator struct {
 	// prepareLatency scales the backoff to the cost of a takeover.
 	prepareLatency time.Duration
 	backoffUntil   time.Duration
-	// progressAt is the last time at which a quorum was known to be reachable.
+	// progressAt is the last time at which a quorum was known to be reachable. It dates
+	// from requests, not replies, which the network may deliver long after the quorum is lost.
 	progressAt time.Duration
 
 	timer Timer

@@ -190,9 +190,10 @@ func (c *Coordinator) decideBatches(t *term) {
 	if len(undecided) == 0 {
 		return
 	}
-	t.decided = undecided[len(undecided)-1].batch.GetHead()
+	last := undecided[len(undecided)-1]
+	t.decided = last.batch.GetHead()
 	c.ObserveVersion(t.decided.Version)
-	c.progressAt = c.now
+	c.progressAt = max(c.progressAt, last.createdAt)
 	c.contentionLevel = max(0, c.contentionLevel-1)
 	var repeated []*Submission
 	for _, entry := range undecided {

@@ -23,6 +23,8 @@ type preparation struct {
 	startedAt, retryAt       time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
+	// answeredSentAt is when the latest Prepare was sent that a member has promised or refused.
+	answeredSentAt time.Duration
 	// highestVersion is the highest PrepareReply.HeadVersion of versionReporters.
 	highestVersion   uint64
 	versionReporters cluster.SlotSet
@@ -63,10 +65,10 @@ func (c *Coordinator) advancePrepare(t *term) {
 	case len(c.queue) == 0:
 		c.endTerm()
 	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
-		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.now
+		c.prepareLatency, c.progressAt = c.now-p.startedAt, max(c.progressAt, p.answeredSentAt)
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t):
-		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, max(c.progressAt, p.quorumAt)
+		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, max(c.progressAt, p.answeredSentAt)
 		c.activateTerm(t)
 	default:
 		c.sendPrepares(t)
@@ -122,14 +124,17 @@ func (c *Coordinator) sendPrepares(t *term) {
 	p.retryAt = c.now + retryInterval
 	c.scheduleRetry()
 	p.pending |= slots
-	request := &Prepare{Allocation: c.allocation, Ballot: t.ballot}
+	request, sentAt := &Prepare{Allocation: c.allocation, Ballot: t.ballot}, c.now
 	for slot := range slots.All() {
 		reply := new(PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
-			if c.term == t && !t.isActive() {
-				c.handlePrepareReply(t, slot, reply, err)
+			if c.term != t || t.isActive() {
+				return
+			}
+			if c.handlePrepareReply(t, slot, reply, err); (p.getAnswered() | t.fenced).Has(slot) {
+				p.answeredSentAt = max(p.answeredSentAt, sentAt)
 			}
 		})
 	}

@@ -62,7 +62,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	c.env.Transport.Call(t.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 		c.beginEvent()
 		defer c.endEvent()
-		if errors.Is(err, ErrNotSent) || errors.Is(GetReplyError(reply.Status, err), ErrPermission) {
+		if isRefusedForGood(reply.Status, err) {
 			lastExposure.acceptCount--
 		}
 		if !c.handleAcceptReply(t, slot, certified, reply, err) {
@@ -75,6 +75,11 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 			}
 		}
 	})
+}
+
+// isRefusedForGood reports whether a member has not stored an Accept, and cannot store that message later.
+func isRefusedForGood(status Status, err error) bool {
+	return errors.Is(err, ErrNotSent) || errors.Is(GetReplyError(status, err), ErrPermission) || err == nil && status == StatusPreempted
 }
 
 // handleAcceptReply handles a reply to Accept or Certify, and reports whether the member stored the request.

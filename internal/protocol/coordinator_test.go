@@ -370,3 +370,27 @@ func TestWritesConflictAtTheVersionOfARolledBackBatch(t *testing.T) {
 	first.requireApplied()
 	second.requireStatus(history.StatusConflict)
 }
+
+func TestLateRepliesDoNotExtendTheStallTimeout(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	first, second := client.put("y", "Y"), client.put("z", "Z")
+	accepts := client.takeMessages(KindAccept, allMembers)
+	client.advanceClock(2 * time.Second)
+	for _, message := range accepts[:cluster.MemberCount] {
+		client.deliverMessage(message)
+	}
+	first.requireApplied()
+	client.advanceClock(stallTimeout - 2*time.Second)
+	require.ErrorIs(t, second.err, ErrOutcomeUnknown)
+}
+
+func TestAcceptThatEveryMemberRefusedIsNoCopy(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	s.completeWrite(allMembers)
+	write := client.put("y", "Y")
+	client.run(allMembers)
+	write.requireApplied()
+	require.False(t, write.submission.IsRepeated())
+}
