@@ -9,6 +9,9 @@ import (
 // RepairStatus is the background work of the cluster, with the fields that `ostraka repair status --json` prints.
 type RepairStatus = control.RepairStatus
 
+// UnrebuildableFile is a file, with the fields Allocation, Path and Kind, of which too few intact fragments remain.
+type UnrebuildableFile = control.UnrebuildableFile
+
 // GetRepairStatus returns the backlog, from reports that the nodes make after the call begins. It needs an admin key.
 func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {
 	status, err := c.control.GetRepairStatus(ctx)
@@ -19,4 +22,9 @@ func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {
 // The catch-up that a write needs, and the rollback of abandoned writes, are never paused.
 func (c *Client) SetRepairPaused(ctx context.Context, isPaused bool) error {
 	return translateError(c.control.SetRepairPaused(ctx, isPaused))
+}
+
+// StartScrub makes every node verify all of its fragments. GetRepairStatus shows the progress. It needs an admin key.
+func (c *Client) StartScrub(ctx context.Context) error {
+	return translateError(c.control.StartScrub(ctx))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/nodeserver"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -23,11 +24,15 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")
 	addSpaceFlags(flags, &config)
 	flags.Var((*repairShare)(&config.Repair.FixedShare), "repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
+	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", repair.DefaultScrubInterval, "time between the starts of two background scrubs")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
 		if t := config.Collection; min(t.MinRetention, t.Staging, t.Upload, t.LostFile) < time.Second {
 			return newUsageError("--min-retention, --staging-timeout, --upload-timeout and --lost-file-timeout must each be at least 1s")
+		}
+		if config.Repair.ScrubInterval <= 0 {
+			return newUsageError("--scrub-interval is %v, expected a positive duration", config.Repair.ScrubInterval)
 		}
 		config.Logger = logger
 		return nodeserver.Run(ctx, config)

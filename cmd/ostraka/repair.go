@@ -13,6 +13,8 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
+const pausedDescription = "paused; continue with `ostraka repair resume`"
+
 func newRepairCommand() *cobra.Command {
 	return newParentCommand("repair", "Show, pause and resume background repair",
 		&cobra.Command{Use: "status", Short: "Show the backlog and the estimated time", Args: cobra.NoArgs, RunE: showRepairStatus},
@@ -39,7 +41,7 @@ func showRepairStatus(command *cobra.Command, _ []string) error {
 func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 	state := "idle"
 	if status.IsPaused {
-		state = "paused; continue with `ostraka repair resume`"
+		state = pausedDescription
 	} else if status.CountItems() > 0 {
 		state = "running"
 	}
@@ -51,6 +53,8 @@ func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 	} else {
 		fmt.Fprintf(output, "estimated time:\t%s\n", time.Duration(math.Ceil(*status.EstimatedSeconds))*time.Second)
 	}
+	fmt.Fprintf(output, "scrub:\t%d nodes pending, %d fragments checked, %d damaged\n", status.Scrub.PendingNodes, status.Scrub.CheckedFragments, status.Scrub.DamagedFragments)
+	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
 	if len(status.DownNodes) > 0 {
 		fmt.Fprintf(output, "not counted:\t%s\n", escapeText(strings.Join(status.DownNodes, " ")))
 	}
@@ -63,6 +67,12 @@ func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 			throttle = fmt.Sprintf("%.0f%% of a core", 100*node.ThrottleShare)
 		}
 		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%.0f\t%s\n", escapeText(node.Node), node.LaggingAllocations, node.JoiningAllocations, node.MissingFragments, node.ItemsPerSecond, throttle)
+	}
+}
+
+func writeUnrebuildableFiles(output io.Writer, files []client.UnrebuildableFile) {
+	for _, file := range files {
+		fmt.Fprintf(output, "cannot rebuild:\t%s (%s)\n", escapeText(file.Allocation+"/"+file.Path), escapeText(file.Kind))
 	}
 }
 

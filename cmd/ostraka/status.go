@@ -80,6 +80,10 @@ func writeStatus(output io.Writer, status *client.Status) {
 	for _, cause := range status.Causes {
 		fmt.Fprintf(output, "cause:\t%s\n", escapeText(cause))
 	}
+	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
+	if status.IsRepairPaused {
+		fmt.Fprintf(output, "repair:\t%s\n", pausedDescription)
+	}
 	fmt.Fprintf(output, "nodes:\t%d of %d up\n", status.NodesUp, status.NodesTotal)
 	if len(status.DownNodes) > 0 {
 		fmt.Fprintf(output, "down:\t%s\n", escapeText(strings.Join(status.DownNodes, " ")))

@@ -60,9 +60,11 @@ type GroupReport struct {
 // NodeReport is a node's answer to a status request.
 type NodeReport struct {
 	// Groups has an entry for each group of which the node is a member or the incoming node. A group without one is not healthy.
-	Groups    []GroupReport `json:"groups"`
-	Repair    RepairReport  `json:"repair,omitzero"`
-	UsedBytes int64         `json:"used_bytes"`
+	Groups             []GroupReport       `json:"groups"`
+	Repair             RepairReport        `json:"repair,omitzero"`
+	Scrub              ScrubReport         `json:"scrub,omitzero"`
+	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
+	UsedBytes          int64               `json:"used_bytes"`
 }
 
 // Health summarizes a cluster.
@@ -110,6 +112,9 @@ type Status struct {
 	SlowNodes []string `json:"slow_nodes,omitempty"`
 	// MovingGroups counts the groups with a slot that is being copied to another node, or whose former member still has it.
 	MovingGroups int `json:"moving_groups"`
+	// UnrebuildableFiles names up to 100 files for each node.
+	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
+	IsRepairPaused     bool                `json:"repair_paused,omitempty"`
 	// Causes says why Health is not HealthHealthy.
 	Causes []string `json:"causes,omitempty"`
 }

@@ -76,6 +76,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.RemoveNodeEndpoint, admins, leaderOnly, c.removeNode)
 	addRoute(c, mux, control.RepairStatusEndpoint, admins, leaderOnly, c.getRepairStatus)
 	addRoute(c, mux, control.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
+	addRoute(c, mux, control.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
 	return mux
 }

@@ -43,6 +43,7 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) 
 		}
 	}
 	view.summarizeNodes(status, evidence.first, c.liveness.isConnected)
+	status.UnrebuildableFiles, status.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
 	judgeHealth(status, view.summarizeGroups(status, evidence))
 	return status, nil
 }
@@ -169,6 +170,7 @@ func judgeHealth(status *control.Status, found findings) {
 		{"allocations that cannot be written until more of their nodes return", status.UnavailableAllocations},
 		{"allocations with a member that is catching up", status.LaggingAllocations},
 		{"allocations with an undecided write", status.TentativeAllocations},
+		{"files that cannot be rebuilt; write them again, restore an earlier version, or delete them", len(status.UnrebuildableFiles)},
 		{"fragments that await repair", status.MissingFragments},
 		{"groups with a member that has not verified its replicas yet", found.unverifiedGroupCount},
 	} {

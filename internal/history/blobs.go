@@ -112,20 +112,13 @@ func (a *applier) applyAbortBlob(change *Change) Status {
 // ScanBlobs iterates over every referenced blob of an allocation that is not deleted, possibly more than once.
 // The second value is true for the references of current files and uploads, which come first.
 func ScanBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq2[Blob, bool] {
-	keys := keyBuilder{allocation}
 	return func(yield func(Blob, bool) bool) {
-		scanFiles := func(prefix []byte, isCurrent bool) bool {
-			for _, value := range kv.ScanPrefix(reader, prefix) {
-				for _, extent := range decodeFile(value).Extents {
-					if !yield(extent.Blob, isCurrent) {
-						return false
-					}
+		for reference := range ScanReferences(reader, allocation, nil) {
+			for _, extent := range reference.Extents {
+				if !yield(extent.Blob, reference.Kind != ReferenceSuperseded) {
+					return
 				}
 			}
-			return true
-		}
-		if scanFiles(keys.makeFileKey(""), true) && scanFiles(keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), true) {
-			scanFiles(keys.makeOldFilePrefix(""), false)
 		}
 	}
 }

@@ -37,7 +37,8 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 	s.gate.run(func() {
 		isReady := s.node.IsReady()
 		if request.BaselineRound == 0 {
-			report.Groups, report.Repair = s.takeBaseline(request), s.makeRepairReport()
+			report.Groups = s.takeBaseline(request)
+			s.addRepairReport(&report)
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}

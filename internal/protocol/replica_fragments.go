@@ -234,21 +234,3 @@ func (r *Replica) DiscardFragment(blob history.Blob, stripe uint32) {
 	r.recordMissing(t, blob)
 	r.writeTransaction(t)
 }
-
-// ReportDamagedFragment is DiscardFragment for a caller that has only the address, at
-// the cost of a scan. It does nothing unless the committed history names the blob.
-func (r *Replica) ReportDamagedFragment(address FragmentAddress) {
-	if address.Slot != r.header.Slot || r.header.Installing {
-		return
-	}
-	var damaged history.Blob
-	for blob := range history.ScanBlobs(r.store, r.allocation) {
-		if blob.ID == address.Blob {
-			damaged = blob
-			break
-		}
-	}
-	if !damaged.ID.IsZero() {
-		r.DiscardFragment(damaged, address.Stripe)
-	}
-}

@@ -68,6 +68,11 @@ func (r *Replica) BeginSnapshot(state history.State) bool {
 		return false
 	}
 	// The tail lacks the snapshot's last batch, so no part of it extends the snapshot.
+	r.beginInstallation(state)
+	return true
+}
+
+func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
 	r.undoTail(t, r.GetCommitted().Version+1)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
@@ -76,7 +81,6 @@ func (r *Replica) BeginSnapshot(state history.State) bool {
 	for _, space := range append([]kv.Space{kv.SpaceMissing}, kv.ReplicatedSpaces...) {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
-	return true
 }
 
 // InstallSnapshotPage stores a page that Snapshot.ReadPage returned.

@@ -129,7 +129,8 @@ func (r *Repairer) buildAnnouncement(peer cluster.NodeID, pending *peerHints) *A
 		}
 	}
 	for _, allocation := range slices.SortedFunc(maps.Keys(pending.allocations), cluster.AllocationID.Compare) {
-		request.Versions = append(request.Versions, AllocationVersion{allocation, r.inventory.getEntry(allocation).version})
+		entry := r.inventory.getEntry(allocation)
+		request.Versions = append(request.Versions, AllocationVersion{allocation, entry.version, entry.stateDigest})
 	}
 	return request
 }

@@ -12,7 +12,7 @@ const (
 	comparisonRetryDelay = time.Second
 	// loadedPageLength bounds the batches of a page under load, and so the time for which it locks the replica.
 	loadedPageLength = 32
-	// metadataBacklogLength is the number of pending catch-ups above which other work yields.
+	// metadataBacklogLength is the number of pending catch-ups above which comparisons wait.
 	metadataBacklogLength = 256
 )
 
@@ -38,16 +38,18 @@ func (r *Repairer) CatchUp(allocation cluster.AllocationID, version uint64) {
 	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: version})
 }
 
-// hasMetadataBacklog reports whether other work should yield, because metadata lets the member accept writes again.
+// hasMetadataBacklog reports whether a comparison would mostly list work that is already known.
 func (r *Repairer) hasMetadataBacklog() bool {
 	return r.catchUps.countProgressingTasks() > metadataBacklogLength
 }
 
-// catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node.
+// catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node, and checks the digests of the others.
 func (r *Repairer) catchUpTo(versions []AllocationVersion) {
 	for _, peer := range versions {
-		if r.inventory.getEntry(peer.Allocation).version < peer.Version {
+		if entry := r.inventory.getEntry(peer.Allocation); entry.version < peer.Version {
 			r.requestCatchUp(catchUpKey{allocation: peer.Allocation}, catchUpRequest{version: peer.Version})
+		} else {
+			r.checkDigest(&entry, &peer)
 		}
 	}
 }

@@ -42,6 +42,7 @@ func (r *Repairer) scheduleTick() {
 			r.compareWithRandomPeer()
 		}
 		r.progress.takeSample(clock.GetElapsed())
+		r.scheduleScrub()
 		r.scheduleTick()
 	})
 }

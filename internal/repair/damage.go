@@ -2,13 +2,23 @@ package repair
 
 import (
 	"errors"
+	"slices"
+	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-// A FetchFragments beyond maxFetchBytes is refused, because nil would mean that a fragment is absent.
-const maxFetchBytes = 8 << 20
+const (
+	// A FetchFragments beyond maxFetchBytes is refused, because nil would mean that a fragment is absent.
+	maxFetchBytes = 8 << 20
+	// maxDamageReports applies to one allocation. A later read or the scrub finds further damage again.
+	maxDamageReports = 1024
+	// damageSearchInterval bounds the scans that readers of a damaged fragment cause.
+	damageSearchInterval = time.Second
+)
 
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
 // a membership nor a lock: fragments are immutable, and former members serve them too.
@@ -17,7 +27,7 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 	for i, address := range request.Addresses {
 		fragment, err := protocol.ReadFragment(r.Store, request.Allocation, address)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
-			r.replicas.WithReplica(request.Allocation, func(replica *protocol.Replica) { replica.ReportDamagedFragment(address) })
+			r.reportDamage(request.Allocation, address)
 		}
 		if byteCount += len(fragment); byteCount > maxFetchBytes {
 			return protocol.FetchFragmentsReply{Status: protocol.StatusInvalid}
@@ -25,4 +35,64 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		fragments[i] = fragment
 	}
 	return protocol.FetchFragmentsReply{Fragments: fragments}
+}
+
+// reportDamage leaves the search for the blob to a task, because it scans the allocation.
+func (r *Repairer) reportDamage(allocation cluster.AllocationID, address protocol.FragmentAddress) {
+	r.mutex.Lock()
+	addresses, isScheduled := r.damageReports[allocation]
+	if len(addresses) < maxDamageReports && !slices.Contains(addresses, address) {
+		r.damageReports[allocation] = append(addresses, address)
+	}
+	r.mutex.Unlock()
+	if !isScheduled {
+		r.damageSearches.add(allocation, 0)
+	}
+}
+
+// runDamageSearch discards the reported fragments whose blobs the committed history names.
+func (r *Repairer) runDamageSearch(allocation cluster.AllocationID, done func(outcome)) {
+	r.mutex.Lock()
+	addresses := r.damageReports[allocation]
+	if r.damageReports[allocation] = nil; len(addresses) == 0 {
+		delete(r.damageReports, allocation)
+	}
+	r.mutex.Unlock()
+	if len(addresses) == 0 {
+		done(outcomeFinished)
+		return
+	}
+	byBlob := map[cluster.UniqueID][]protocol.FragmentAddress{}
+	for _, address := range addresses {
+		byBlob[address.Blob] = append(byBlob[address.Blob], address)
+	}
+	r.visitReferences(allocation, func(reference history.Reference) bool {
+		for _, extent := range reference.Extents {
+			for _, address := range byBlob[extent.Blob.ID] {
+				r.discardFragment(allocation, reference.Key, extent.Blob, address)
+			}
+			delete(byBlob, extent.Blob.ID)
+		}
+		return len(byBlob) > 0
+	})
+	done(repeatAfter(damageSearchInterval))
+}
+
+// visitReferences scans a snapshot of the allocation, without its lock, while visit returns true.
+func (r *Repairer) visitReferences(allocation cluster.AllocationID, visit func(history.Reference) bool) {
+	view := r.Store.NewSnapshot()
+	defer view.Close()
+	history.ScanReferences(view, allocation, nil)(visit)
+}
+
+// discardFragment reports whether the fragment was unreadable and is now recorded as missing.
+func (r *Repairer) discardFragment(allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address protocol.FragmentAddress) (isDiscarded bool) {
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
+		isDiscarded = replica.DiscardIfUnreadable(referenceKey, blob, address)
+	})
+	if isDiscarded {
+		r.invalidateStall(allocation)
+		r.Logger.Warn("a fragment is damaged, and will be rebuilt", "allocation", allocation, "blob", blob.ID, "stripe", address.Stripe)
+	}
+	return isDiscarded
 }

@@ -24,12 +24,14 @@ type gate struct {
 
 // installGates leaves out the work that a write or a read may wait for: urgent catch-ups and rollbacks.
 // An installation paces itself, and no pause stops it, because the replica answers nothing meanwhile.
+// Metadata comes before the rest, because it lets the member accept writes again.
 func (r *Repairer) installGates() {
 	r.catchUps.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load}
 	r.catchUps.getPriority = r.getCatchUpPriority
-	r.admissions.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasMetadataBacklog}
-	r.rebuilds.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasMetadataBacklog, hasResources: r.hasBudget}
+	r.admissions.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask}
+	r.rebuilds.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask, hasResources: r.hasBudget}
 	r.rebuilds.getPriority = r.getRebuildPriority
+	r.scrubber.tasks.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasRepairBacklog}
 }
 
 // SetMaintenance applies an operator's orders. A pause stops the start of background work; steps that have begun still finish.
@@ -39,6 +41,7 @@ func (r *Repairer) SetMaintenance(maintenance cluster.Maintenance) {
 		r.admissions.wake()
 		r.rebuilds.wake()
 	}
+	r.requestScrub(maintenance.ScrubSerial)
 }
 
 func (g *gate) isOpen(runningCount int) bool {
@@ -48,7 +51,7 @@ func (g *gate) isOpen(runningCount int) bool {
 // admitTask returns 0 if a task may start now, and otherwise the delay after which to ask again.
 func (g *gate) admitTask(now time.Duration) time.Duration {
 	if remaining := g.lastStart + yieldInterval - now; remaining > 0 && g.mustYield != nil && g.mustYield() {
-		return remaining
+		return min(remaining, timerResolution/2)
 	}
 	delay := g.throttle.getDelay(roleTarget)
 	if delay == 0 {

@@ -33,8 +33,9 @@ type groupInventory struct {
 }
 
 type inventoryEntry struct {
-	allocation cluster.AllocationID
-	version    uint64
+	allocation  cluster.AllocationID
+	version     uint64
+	stateDigest uint64
 	// fingerprint is 0 for the empty history, which thereby equals an absent replica.
 	fingerprint uint64
 	// progressTime is when the tail appeared or version last advanced.
@@ -48,6 +49,7 @@ type inventoryEntry struct {
 type Summary struct {
 	// Committed is zero while IsInstalling, because the replica has no usable history then.
 	Committed        history.Head
+	StateDigest      uint64
 	MissingFragments uint64
 	HasTail          bool
 	IsInstalling     bool
@@ -58,7 +60,7 @@ func Summarize(header *protocol.ReplicaHeader) Summary {
 	if header.Installing {
 		return Summary{IsInstalling: true}
 	}
-	summary := Summary{Committed: header.State.Head, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
+	summary := Summary{Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
 	if header.State.Deleted {
 		summary.MissingFragments = 0
 	}
@@ -70,12 +72,13 @@ func getBucket(allocation cluster.AllocationID) int {
 	return int(allocation.Serial * 0x9e3779b97f4a7c15 >> 32 % bucketCount)
 }
 
-func computeFingerprint(allocation cluster.AllocationID, head history.Head) uint64 {
+func computeFingerprint(allocation cluster.AllocationID, summary *Summary) uint64 {
+	head := &summary.Committed
 	if head.Version == 0 {
 		return 0
 	}
 	var input [cluster.AllocationKeyLength + 8 + len(head.Hash)]byte
-	return xxh3.Hash(append(binary.BigEndian.AppendUint64(allocation.AppendKey(input[:0]), head.Version), head.Hash[:]...))
+	return xxh3.Hash(append(binary.BigEndian.AppendUint64(allocation.AppendKey(input[:0]), head.Version), head.Hash[:]...)) ^ summary.StateDigest
 }
 
 // getGroup creates the group's inventory on first use.
@@ -115,7 +118,7 @@ func (v *inventory) getEntry(allocation cluster.AllocationID) inventoryEntry {
 // updateEntry records summary, and returns the entry that it replaces.
 func (v *inventory) updateEntry(allocation cluster.AllocationID, summary *Summary, now time.Duration) (previous inventoryEntry) {
 	group, bucket := v.getGroup(allocation.Group), getBucket(allocation)
-	fingerprint := computeFingerprint(allocation, summary.Committed)
+	fingerprint := computeFingerprint(allocation, summary)
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	index, found := searchBucket(group.buckets[bucket], allocation)
@@ -131,7 +134,7 @@ func (v *inventory) updateEntry(allocation cluster.AllocationID, summary *Summar
 		entry.progressTime = now
 	}
 	group.digests[bucket] ^= entry.fingerprint ^ fingerprint
-	entry.version, entry.fingerprint = summary.Committed.Version, fingerprint
+	entry.version, entry.stateDigest, entry.fingerprint = summary.Committed.Version, summary.StateDigest, fingerprint
 	entry.hasTail, entry.missingFragments, entry.isInstalling = summary.HasTail, summary.MissingFragments, summary.IsInstalling
 	return previous
 }
@@ -164,7 +167,7 @@ func (g *groupInventory) listDifferences(digests *[bucketCount]uint64, firstBuck
 		}
 		for _, entry := range g.buckets[nextBucket] {
 			if entry.version > 0 {
-				versions = append(versions, AllocationVersion{entry.allocation, entry.version})
+				versions = append(versions, AllocationVersion{entry.allocation, entry.version, entry.stateDigest})
 			}
 		}
 	}

@@ -48,6 +48,6 @@ func TestComparisonListsOnlyBucketsThatDiffer(t *testing.T) {
 
 	setVersion(source, 7, 3)
 	versions, _ = listAllDifferences(source, target)
-	require.Contains(t, versions, AllocationVersion{cluster.AllocationID{Group: 1, Serial: 7}, 3})
+	require.Contains(t, versions, AllocationVersion{cluster.AllocationID{Group: 1, Serial: 7}, 3, 0})
 	require.Less(t, len(versions), 2*testAllocationCount/bucketCount)
 }

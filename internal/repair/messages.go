@@ -17,18 +17,21 @@ const (
 	KindFetchSnapshot
 	KindFetchBatch
 	KindListIncomplete
+	KindFetchDigest
 )
 
 // AllocationVersion says that the sender has committed Version.
 type AllocationVersion struct {
-	Allocation cluster.AllocationID
-	Version    uint64
+	Allocation  cluster.AllocationID
+	Version     uint64
+	StateDigest uint64
 }
 
 // Code implements codec.Value.
 func (v *AllocationVersion) Code(c *codec.Codec) {
 	v.Allocation.Code(c)
 	codec.Uint(c, &v.Version)
+	c.Fixed64(&v.StateDigest)
 }
 
 // Compare asks for the peer's versions in the buckets, from FirstBucket on, whose digests differ from the sender's.
@@ -182,4 +185,31 @@ type ListIncompleteReply struct {
 func (r *ListIncompleteReply) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Allocations, (*cluster.AllocationID).Code)
 	codec.Slice(c, &r.Groups, codeGroupID)
+}
+
+// FetchDigest asks for the peer's state digest at a committed version.
+type FetchDigest struct {
+	Allocation cluster.AllocationID
+	Version    uint64
+}
+
+// GetKind implements protocol.Request.
+func (*FetchDigest) GetKind() protocol.Kind { return KindFetchDigest }
+
+// Code implements codec.Value.
+func (m *FetchDigest) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Version)
+}
+
+// FetchDigestReply has protocol.StatusBehind if the version is not committed, or is pruned.
+type FetchDigestReply struct {
+	Status      protocol.Status
+	StateDigest uint64
+}
+
+// Code implements codec.Value.
+func (r *FetchDigestReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	c.Fixed64(&r.StateDigest)
 }

@@ -135,6 +135,13 @@ func (q *queue[K]) hasTask(key K) bool {
 	return q.tasks[key] != nil
 }
 
+// hasReadyTask reports whether a task is due and has not started.
+func (q *queue[K]) hasReadyTask() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.ready) > 0 || len(q.delayed) > 0 && q.delayed[0].due <= q.env.Clock.GetElapsed()
+}
+
 // listKeys returns the keys of the waiting and running tasks, in no defined order.
 func (q *queue[K]) listKeys() []K {
 	q.mutex.Lock()

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -47,6 +48,7 @@ type rebuildPass struct {
 	nextStripe                  uint32
 	isScanned, hasFailed        bool
 	hasRetained, isRetainedScan bool
+	lostBlobs                   []lostBlob
 }
 
 // scheduleRebuild may be called with any lock but the Repairer's held.
@@ -56,7 +58,7 @@ func (r *Repairer) scheduleRebuild(allocation cluster.AllocationID, hasNewWork b
 		state.hasNewWork = true
 	}
 	r.mutex.Unlock()
-	r.rebuilds.add(allocation, timerResolution)
+	r.rebuilds.add(allocation, rebuildGracePeriod)
 	r.startRanking()
 }
 
@@ -70,13 +72,13 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 		return
 	}
 	if state.pass == nil {
-		r.beginPass(state, entry.version, now)
+		r.beginPass(state, &entry, now)
 	}
 	switch pass := state.pass; {
 	case now < pass.startAt:
 		done(repeatAfter(pass.startAt - now))
 	case pass.isScanned:
-		done(repeatAfter(r.endPass(state, entry.version, now)))
+		done(repeatAfter(r.endPass(allocation, state, entry.version, now)))
 	case now < pass.startAt+metadataGracePeriod && r.catchUps.hasTask(allocation):
 		done(repeatAfter(rebuildGracePeriod))
 	default:
@@ -91,8 +93,8 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 	}
 }
 
-func (r *Repairer) beginPass(state *rebuildState, version uint64, now time.Duration) {
-	state.pass = &rebuildPass{maxVersion: version, startAt: now + rebuildGracePeriod}
+func (r *Repairer) beginPass(state *rebuildState, entry *inventoryEntry, now time.Duration) {
+	state.pass = &rebuildPass{maxVersion: entry.version, startAt: entry.progressTime + rebuildGracePeriod}
 	if now < state.retryAt {
 		state.pass.minVersion = state.failedVersion + 1
 	}
@@ -114,6 +116,7 @@ func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bo
 	defer r.mutex.Unlock()
 	if !isNeeded {
 		delete(r.rebuildStates, allocation)
+		delete(r.stalledRebuilds, allocation)
 	} else if r.rebuildStates[allocation] == nil {
 		r.rebuildStates[allocation] = &rebuildState{}
 	}
@@ -121,7 +124,7 @@ func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bo
 }
 
 // endPass returns the delay until the next pass.
-func (r *Repairer) endPass(state *rebuildState, version uint64, now time.Duration) time.Duration {
+func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState, version uint64, now time.Duration) time.Duration {
 	pass, isComplete := state.pass, state.pass.minVersion == 0
 	state.pass = nil
 	switch {
@@ -132,6 +135,9 @@ func (r *Repairer) endPass(state *rebuildState, version uint64, now time.Duratio
 		state.failedVersion = pass.maxVersion
 	case isComplete:
 		state.failedVersion, state.failureCount, state.retryAt = 0, 0, 0
+	}
+	if isComplete {
+		r.recordFailures(allocation, pass.lostBlobs, state.failureCount)
 	}
 	if version > pass.maxVersion {
 		return 0
@@ -160,7 +166,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 	r.throttle.charge(roleTarget, time.Duration(len(fetch.stripes)+1)*fragmentRepairCost+time.Duration(byteCount)*byteCost)
 	r.budget.usedBytes.Add(int64(byteCount))
 	fetch.done = func() {
-		position, succeeded := r.storeStripes(allocation, slot, fetch.stripes)
+		position, succeeded := r.storeStripes(fetch, pass)
 		pass.hasFailed = pass.hasFailed || !succeeded
 		// Holding the budget until the sync keeps repair from outrunning the disk.
 		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
@@ -195,7 +201,7 @@ func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationI
 			address := protocol.FragmentAddress{Blob: missing.ID, Stripe: p.nextStripe, Slot: slot}
 			if missing.FragmentCount == stripeCount || store.Get(protocol.MakeFragmentKey(allocation, address)) == nil {
 				size := erasure.GetStripeSize(missing.Size, p.nextStripe)
-				stripes = append(stripes, missingStripe{blob: missing.ID, index: p.nextStripe, size: size})
+				stripes = append(stripes, missingStripe{blob: missing.ID, index: p.nextStripe, size: size, isSuperseded: missing.IsSuperseded})
 				byteCount += erasure.GetFragmentSize(size)
 			}
 		}
@@ -217,14 +223,18 @@ func (p *rebuildPass) selectBlob(store kv.Store, allocation cluster.AllocationID
 	return missing.IsSuperseded || !p.isRetainedScan
 }
 
-// storeStripes rebuilds the fragments of slot, and then stores them in one write.
-func (r *Repairer) storeStripes(allocation cluster.AllocationID, slot cluster.Slot, stripes []missingStripe) (position kv.Position, succeeded bool) {
+// storeStripes rebuilds the node's fragments, and then stores them in one write.
+func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (position kv.Position, succeeded bool) {
+	allocation, slot, stripes := fetch.allocation, fetch.slot, fetch.stripes
 	rebuilt := make([]protocol.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]
 		fragment, err := erasure.RebuildFragment(stripe.blob, stripe.index, slot, &stripe.fragments, stripe.size)
 		if err != nil {
 			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob, "stripe", stripe.index, "error", err)
+			if fetch.isLost(stripe) || errors.Is(err, erasure.ErrInconsistent) {
+				pass.addLostBlob(lostBlob{stripe.blob, stripe.isSuperseded})
+			}
 			continue
 		}
 		rebuilt = append(rebuilt, protocol.RebuiltFragment{Blob: stripe.blob, Stripe: stripe.index, Fragment: fragment})

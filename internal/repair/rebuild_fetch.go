@@ -10,10 +10,11 @@ import (
 
 // missingStripe is a stripe whose fragment this node lacks, with the verified fragments found so far.
 type missingStripe struct {
-	blob      cluster.UniqueID
-	index     uint32
-	size      int
-	fragments erasure.Fragments
+	blob         cluster.UniqueID
+	index        uint32
+	size         int
+	isSuperseded bool
+	fragments    erasure.Fragments
 }
 
 // countNeeded returns how many more fragments it takes to obtain that of slot.
@@ -42,9 +43,11 @@ type fragmentFetch struct {
 	isRetry bool
 	done    func()
 
-	// mutex guards the stripes' fragments during a round.
+	// mutex guards the stripes' fragments and silent during a round.
 	mutex   sync.Mutex
 	stripes []missingStripe
+	// silent has the slots of the sources that failed to answer.
+	silent cluster.SlotSet
 }
 
 // listSources prefers a present or former member of slot, because a copy moves a sixth of the bytes of a rebuild.
@@ -105,6 +108,10 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 	f.repairer.fetchFragmentsBatched(batchKey{source.Node, f.isRetry}, request, byteCount, func(fragments [][]byte) {
 		if len(fragments) == len(stripes) {
 			f.addFragments(source.Slot, stripes, fragments)
+		} else {
+			f.mutex.Lock()
+			f.silent.Add(source.Slot)
+			f.mutex.Unlock()
 		}
 		round.finishCall(nil)
 	})
@@ -118,4 +125,15 @@ func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe
 			f.mutex.Unlock()
 		}
 	}
+}
+
+// isLost reports, after the last round, whether the silent sources could not complete stripe either.
+func (f *fragmentFetch) isLost(stripe *missingStripe) bool {
+	possible := f.silent
+	for slot, fragment := range stripe.fragments {
+		if fragment != nil {
+			possible.Add(cluster.Slot(slot))
+		}
+	}
+	return !possible.Has(f.slot) && possible.Count() < cluster.DataCount
 }

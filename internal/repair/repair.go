@@ -1,6 +1,6 @@
 // Package repair brings one node's replicas up to date without a client. It
 // finds what the node lacks, copies committed history, rebuilds fragments,
-// resolves abandoned tails, and gets a joining member admitted.
+// resolves abandoned tails, gets a joining member admitted, and scrubs what is stored.
 //
 // All work derives from durable state, so a restart loses none. Each kind of
 // work has its own queue, with its own concurrency and backoff. Like package
@@ -30,6 +30,7 @@ const (
 	rebuildConcurrency       = 1024
 	rollbackConcurrency      = 128
 	admissionConcurrency     = 256
+	auditConcurrency         = 16
 	listingConcurrency       = 2
 
 	// maxRollbackBackoff leaves time to resolve a tail within 10 s of a quorum's return.
@@ -71,6 +72,8 @@ type Options struct {
 	// a high one shortens it at the cost of foreground p99: use that when redundancy matters more than
 	// latency. journal/repair-throttle.md compares the settings.
 	FixedShare float64
+	// ScrubInterval separates the starts of two background passes. 0 selects DefaultScrubInterval.
+	ScrubInterval time.Duration
 }
 
 // Repairer repairs one node. It is safe for concurrent use.
@@ -84,6 +87,7 @@ type Repairer struct {
 	batcher   batcher
 	throttle  *throttle
 	progress  progress
+	scrubber  scrubber
 	isPaused  atomic.Bool
 	isRanking atomic.Bool
 
@@ -96,6 +100,8 @@ type Repairer struct {
 	rollbacks      *queue[cluster.AllocationID]
 	listings       *queue[cluster.GroupID]
 	admissions     *queue[cluster.AllocationID]
+	audits         *queue[cluster.AllocationID]
+	damageSearches *queue[cluster.AllocationID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex            sync.Mutex
@@ -104,6 +110,8 @@ type Repairer struct {
 	snapshotRequests map[cluster.AllocationID]snapshotRequest
 	ranking          ranking
 	rebuildStates    map[cluster.AllocationID]*rebuildState
+	stalledRebuilds  map[cluster.AllocationID]*stalledRebuild
+	damageReports    map[cluster.AllocationID][]protocol.FragmentAddress
 	recoveryWaiters  map[cluster.AllocationID][]func(error)
 }
 
@@ -121,6 +129,8 @@ func New(config Config, replicas Replicas) *Repairer {
 		catchUpRequests:  map[catchUpKey]catchUpRequest{},
 		snapshotRequests: map[cluster.AllocationID]snapshotRequest{},
 		rebuildStates:    map[cluster.AllocationID]*rebuildState{},
+		stalledRebuilds:  map[cluster.AllocationID]*stalledRebuild{},
+		damageReports:    map[cluster.AllocationID][]protocol.FragmentAddress{},
 		recoveryWaiters:  map[cluster.AllocationID][]func(error){},
 	}
 	r.comparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
@@ -132,6 +142,9 @@ func New(config Config, replicas Replicas) *Repairer {
 	r.rollbacks = newQueue(env, rollbackConcurrency, maxRollbackBackoff, r.runRollback)
 	r.listings = newQueue(env, listingConcurrency, maxBackoff, r.runListing)
 	r.admissions = newQueue(env, admissionConcurrency, maxBackoff, r.runAdmission)
+	r.audits = newQueue(env, auditConcurrency, maxBackoff, r.runAudit)
+	r.damageSearches = newQueue(env, 1, maxBackoff, r.runDamageSearch)
+	r.scrubber.tasks = newQueue(env, 1, maxBackoff, r.runScrub)
 	r.installGates()
 	r.progress.latest.time = env.Clock.GetElapsed()
 	r.progress.previous = r.progress.latest
@@ -144,6 +157,7 @@ func New(config Config, replicas Replicas) *Repairer {
 
 // Start resumes the work that the stored replicas call for, and compares all groups with peers.
 func (r *Repairer) Start() {
+	r.loadScrubState()
 	r.SetMaintenance(r.Maintenance)
 	r.HandleMapChange()
 	r.CompareAll()
@@ -227,6 +241,8 @@ func (r *Repairer) Serve(kind protocol.Kind, payload []byte, reply func(codec.Va
 		return decodeAndServe(payload, func(request *FetchBatch) { r.serveFetchBatch(request, reply) })
 	case KindListIncomplete:
 		return decodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
+	case KindFetchDigest:
+		return decodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
 	default:
 		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
 	}

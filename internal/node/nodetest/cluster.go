@@ -38,6 +38,8 @@ type Cluster struct {
 	IsDisconnected func(from *Process, to cluster.NodeID) bool
 	RequestCounts  map[protocol.Kind]int
 	RefreshCount   int
+	// RepairOptions applies to the nodes that start afterwards.
+	RepairOptions repair.Options
 }
 
 // Node is the latest run of a storage node.
@@ -71,7 +73,7 @@ func (c *Cluster) StartNode(id cluster.NodeID, store *kv.MemoryStore) {
 	process := c.newProcess(id)
 	store.Crash()
 	store.SetWriteHook(func() { process.AfterFunc(syncDelay, store.Sync) })
-	config := repair.Config{Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}
+	config := repair.Config{Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default(), Options: c.RepairOptions}
 	c.Nodes[id] = &Node{Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity, Collection: c.Collection})}
 }
 

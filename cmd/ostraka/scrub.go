@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+const scrubPollInterval = 500 * time.Millisecond
+
+func newScrubCommand() *cobra.Command {
+	var mustWait bool
+	command := &cobra.Command{
+		Use:   "scrub",
+		Short: "Verify every stored fragment now, and replace the damaged ones",
+		Long: "Verify every stored fragment now, and replace the damaged ones. 'ostraka repair status' shows the progress.\n" +
+			"With --wait, the exit code is 1 if a file cannot be rebuilt, a node is down, or repair is paused.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				if err := connection.StartScrub(command.Context()); err != nil || !mustWait {
+					return err
+				}
+				status, err := waitForScrub(command.Context(), connection)
+				if err != nil {
+					return err
+				}
+				return errors.Join(printResult(command, status, func(output io.Writer) { writeRepairStatus(output, status) }), checkScrubResult(status))
+			})
+		},
+	}
+	command.Flags().BoolVar(&mustWait, "wait", false, "return once every node has finished, and has replaced what it can")
+	return command
+}
+
+// waitForScrub outlasts an outage of the controllers.
+func waitForScrub(ctx context.Context, connection *client.Client) (*client.RepairStatus, error) {
+	for {
+		status, err := connection.GetRepairStatus(ctx)
+		if err == nil && (status.Scrub.PendingNodes == 0 || status.IsPaused) || err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return status, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(scrubPollInterval):
+		}
+	}
+}
+
+func checkScrubResult(status *client.RepairStatus) error {
+	switch {
+	case len(status.UnrebuildableFiles) > 0:
+		return fmt.Errorf("files that cannot be rebuilt: %d", len(status.UnrebuildableFiles))
+	case status.Scrub.PendingNodes > 0:
+		return errors.New("repair is " + pausedDescription)
+	case len(status.DownNodes) > 0:
+		return fmt.Errorf("these nodes are down, and scrub when they return: %s", strings.Join(status.DownNodes, " "))
+	default:
+		return nil
+	}
+}

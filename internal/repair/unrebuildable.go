@@ -1,0 +1,107 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// MaxUnrebuildableFiles bounds the files that are named, for each allocation and for the node.
+const MaxUnrebuildableFiles = 100
+
+// UnrebuildableFile has a stripe of which fewer than cluster.DataCount fragments exist, even if each unreachable member has one.
+type UnrebuildableFile struct {
+	Allocation cluster.AllocationID
+	Path       string
+	Kind       history.ReferenceKind
+}
+
+// lostBlob includes isSuperseded, so that a change of the blob's file changes the value.
+type lostBlob struct {
+	id           cluster.UniqueID
+	isSuperseded bool
+}
+
+// stalledRebuild describes an allocation whose last two complete passes have failed.
+type stalledRebuild struct {
+	blobs []lostBlob
+	files []UnrebuildableFile
+	// isOutdated means that a fragment was discarded after the pass.
+	isOutdated bool
+}
+
+// GetUnrebuildableFiles reads only memory.
+func (r *Repairer) GetUnrebuildableFiles() (files []UnrebuildableFile) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, allocation := range slices.SortedFunc(maps.Keys(r.stalledRebuilds), cluster.AllocationID.Compare) {
+		if files = append(files, r.stalledRebuilds[allocation].files...); len(files) >= MaxUnrebuildableFiles {
+			return files[:MaxUnrebuildableFiles]
+		}
+	}
+	return files
+}
+
+func (r *Repairer) isStalled(allocation cluster.AllocationID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stalled := r.stalledRebuilds[allocation]
+	return stalled != nil && !stalled.isOutdated
+}
+
+func (r *Repairer) invalidateStall(allocation cluster.AllocationID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stalled := r.stalledRebuilds[allocation]; stalled != nil {
+		stalled.isOutdated = true
+	}
+}
+
+func (p *rebuildPass) addLostBlob(blob lostBlob) {
+	if len(p.lostBlobs) < MaxUnrebuildableFiles && !slices.Contains(p.lostBlobs, blob) {
+		p.lostBlobs = append(p.lostBlobs, blob)
+	}
+}
+
+// recordFailures takes the result of a complete pass. failureCount includes that pass.
+func (r *Repairer) recordFailures(allocation cluster.AllocationID, lostBlobs []lostBlob, failureCount int) {
+	if len(lostBlobs) > 0 {
+		// The peers may have released the blobs in a batch that this node has yet to copy.
+		r.requestCatchUp(catchUpKey{allocation: allocation}, catchUpRequest{})
+	}
+	r.mutex.Lock()
+	previous := r.stalledRebuilds[allocation]
+	if failureCount < 2 {
+		delete(r.stalledRebuilds, allocation)
+	}
+	r.mutex.Unlock()
+	if failureCount < 2 {
+		return
+	}
+	stalled := &stalledRebuild{blobs: lostBlobs}
+	if previous != nil && slices.Equal(previous.blobs, lostBlobs) {
+		stalled.files = previous.files
+	} else if len(lostBlobs) > 0 {
+		stalled.files = r.findFiles(allocation, lostBlobs)
+		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation, "file_count", len(stalled.files))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stalledRebuilds[allocation] = stalled
+}
+
+func (r *Repairer) findFiles(allocation cluster.AllocationID, blobs []lostBlob) (files []UnrebuildableFile) {
+	isLost := map[cluster.UniqueID]bool{}
+	for _, blob := range blobs {
+		isLost[blob.id] = true
+	}
+	r.visitReferences(allocation, func(reference history.Reference) bool {
+		if slices.ContainsFunc(reference.Extents, func(extent history.Extent) bool { return isLost[extent.Blob.ID] }) {
+			files = append(files, UnrebuildableFile{allocation, reference.GetPath(), reference.Kind})
+		}
+		return len(files) < MaxUnrebuildableFiles
+	})
+	return files
+}
