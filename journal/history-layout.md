@@ -72,6 +72,5 @@ failed 6, and one made it hang (no escaping of 0x00). It missed a cache that is 
 
 - A large prefix operation blocks its allocation for seconds. Near the limit it can outlast the write timeout, and the caller gets an unknown outcome.
 - A listing at an earlier version steps over every path that was absent then, without a bound.
-- Time never decreases, so one coordinator with a clock far in the future fixes the allocation's time there, which delays pruning by time.
 - A copied range has a derived ETag, not the MD5 of its data. A completed file does not keep its part boundaries.
 - An operation whose base version is below the horizon misses a conflict with a delete whose tombstone was pruned.
