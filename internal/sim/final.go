@@ -112,9 +112,13 @@ func (s *simulation) checkReads() {
 	}
 }
 
-// checkRefusal writes while four members are down, which the client may not know.
+// checkRefusal writes while four members are down, which the client may not know. Other writers may preempt it.
 func (s *simulation) checkRefusal() {
 	s.profile.detectsFailures = s.drawChance(2)
+	for range s.random.IntN(4) {
+		c := s.newClient(s.models[0])
+		c.AfterFunc(s.drawLongDelay(), func() { c.submitWrite(c.newInlinePut(s.drawPath()), nil) })
+	}
 	if err := s.runWrite(s.newClient(s.models[0]), refusalTimeout); !errors.Is(err, protocol.ErrUnavailable) {
 		s.failf("a write with %d members down returns %v", toleratedLossCount, err)
 	}
@@ -145,7 +149,7 @@ func (s *simulation) checkFifthLoss(lost cluster.SlotSet) {
 			s.failf("a read succeeds with %d joining members", lost.Count())
 		}
 	})
-	// Competing recoveries of the joining members may keep the write waiting, so only a result is checked.
+	// Waiting for the refusal would cost seconds of futile recoveries, so only an early result is checked.
 	c.submitWrite(c.newInlinePut(s.drawPath()), func(_ history.Result, err error) {
 		if err == nil {
 			s.failf("a write succeeds with %d joining members", lost.Count())
