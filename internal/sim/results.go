@@ -36,6 +36,8 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 	switch {
 	case decided.Author == collection.Author:
 		m.checkCollection(decided, &result)
+	case o == nil:
+		s.failf("operation %v is decided at version %d, but no client has submitted it", decided.ID, result.Version)
 	case result.Duplicate:
 	case result.Status == history.StatusStale:
 		o.hasStaleCopy = true
