@@ -55,6 +55,7 @@ func (s *simulation) startCluster() {
 		Staging:      drawElement(s, 100*time.Millisecond, 4*time.Second, 4*time.Second),
 		Upload:       drawElement(s, 100*time.Millisecond, 4*time.Second),
 	}
+	s.scrubInterval = drawElement(s, 5*time.Second, time.Minute, time.Minute, time.Minute)
 	s.createAllocation()
 	for _, m := range s.machines[1:] {
 		s.startNode(m, kv.NewMemoryStore(kv.SyncManual))
@@ -77,6 +78,7 @@ func (s *simulation) startNode(m *machine, store *kv.MemoryStore) {
 	s.logf("%s starts", p.name)
 	p.machine, m.process, m.disk = m, p, &disk{MemoryStore: store, process: p}
 	config := repair.Config{Node: m.id, Environment: p.env, Store: m.disk, Catalog: p, Logger: slog.New(slog.DiscardHandler)}
+	config.Options.ScrubInterval = s.scrubInterval
 	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1, Collection: collection.Options{Timeouts: s.timeouts}})
 	p.eraseIfLeft()
 }

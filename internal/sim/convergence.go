@@ -101,12 +101,6 @@ func (s *simulation) compareBlob(model *allocationModel, id cluster.UniqueID) (d
 			}
 			continue
 		}
-		if m.disk.Get(protocol.MakeFragmentKey(model.id, address)) != nil {
-			// A member finds a corrupt fragment when it reads it.
-			request := &protocol.FetchFragments{Allocation: model.id, Addresses: []protocol.FragmentAddress{address}}
-			s.newClient(model).Send(m.id, protocol.ClassRepair, request)
-			s.mark(markCorruptFragmentFound)
-		}
 		divergence = fmt.Errorf("slot %d lacks an intact fragment of blob %v", slot, id)
 	}
 	return divergence

@@ -119,7 +119,7 @@ var markNames = [markCount]string{
 	markLostFileUnavailable:    "file with fewer than K fragments",
 	markSnapshotInstalled:      "snapshot installed",
 	markFragmentRebuilt:        "missing fragment stored",
-	markCorruptFragmentFound:   "corrupt fragment replaced",
+	markCorruptFragmentFound:   "corrupt fragment found by a read or the scrub",
 	markFragmentCollected:      "fragment collected",
 	markFileExpired:            "collector prunes an overwritten file",
 	markBlobExpired:            "collector aborts a staged blob",

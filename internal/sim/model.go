@@ -175,7 +175,11 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
 		return
 	}
-	if !p.isCurrentMember(address.Slot) || !d.hasFragment(allocation, address) {
+	if !p.isCurrentMember(address.Slot) {
+		return
+	}
+	if !d.hasFragment(allocation, address) {
+		s.markIf(d.Get(mutation.Key) != nil && model.isLive(address.Blob), markCorruptFragmentFound)
 		return
 	}
 	if model.isLive(address.Blob) {

@@ -26,9 +26,10 @@ type simulation struct {
 	trace    io.Writer
 	coverage *Coverage
 	// eventCount orders the events of all processes.
-	eventCount int
-	profile    profile
-	timeouts   collection.Timeouts
+	eventCount    int
+	profile       profile
+	timeouts      collection.Timeouts
+	scrubInterval time.Duration
 
 	// epochs[e] is the group at epoch e. The last element is the controller's present map.
 	epochs []*cluster.Group
