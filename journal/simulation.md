@@ -50,6 +50,7 @@ rollback". The simulator catches 9 that break rules outside the model. Two named
 | First | 20 to 28 ms |
 | Timers in a heap (the B-tree's comparator allocated: 20% of the profile), and bounded tails | 13 to 20 ms, depending on the machine's load |
 | With drains, the collector and throttled repair | 15 ms, 3,800 events |
+| With the scrub | 13 ms of CPU time, 4,000 events. The rows above are wall time times cores. |
 
 The profile is now flat, and over a quarter of it is allocation. The live heap is tiny, so the runner replaces the
 proportional GC target by a limit of 96 MiB for each worker.
