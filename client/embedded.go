@@ -42,12 +42,17 @@ func (c *Client) ConnectToCluster() {
 	}
 }
 
-// ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends.
+// ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends,
+// and then lets those in progress finish.
 func (c *Client) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {
 	server := rpc.NewServer(rpc.ServerConfig{TLS: c.credentials.NewServerConfig(), Accept: c.acceptForwarder, Logger: c.logger})
 	defer server.Close()
-	defer context.AfterFunc(ctx, server.Close)()
-	return server.Serve(listener)
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	server.Drain()
+	return nil
 }
 
 func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState, _ protocol.TrafficClass) (rpc.Handler, error) {

@@ -46,15 +46,27 @@ type memberReply struct {
 }
 
 func (a *Allocation) inspectMembers(ctx context.Context) (Inspection, error) {
-	id, err := a.resolveID(ctx, AccessRead)
+	id, group, err := a.resolveGroup(ctx)
 	if err != nil {
 		return Inspection{}, err
 	}
-	clusterMap := a.client.control.GetMap()
-	group := clusterMap.Groups[id.Group]
-	if group == nil {
-		return Inspection{}, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
+	return a.inspectGroup(ctx, id, group)
+}
+
+func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *cluster.Group, error) {
+	id, err := a.resolveID(ctx, AccessRead)
+	if err != nil {
+		return id, nil, err
 	}
+	group := a.client.control.GetMap().Groups[id.Group]
+	if group == nil {
+		return id, nil, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
+	}
+	return id, group, nil
+}
+
+func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, group *cluster.Group) (Inspection, error) {
+	clusterMap := a.client.control.GetMap()
 	members, replies := make([]MemberReport, cluster.MemberCount), make(chan *memberReply, cluster.MemberCount)
 	for slot, member := range group.Members {
 		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})

@@ -23,5 +23,7 @@ scripts/install-s3-clients.sh
 PATH=$PWD/.tools/s3-clients/bin:$PATH
 ruff check --quiet
 ruff format --quiet --check
+scripts/install-browser-tools.sh
+npm run --silent lint
 go vet ./...
 "$golangci_lint_directory/golangci-lint" run --allow-parallel-runners ./...

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/internal/controller"
+	"github.com/picoleta/ostraka/internal/dashboard"
+	"github.com/picoleta/ostraka/internal/monitoring"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -23,9 +27,45 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`address` to bind for the other controllers (default: this one's entry in --peers)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
 	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
+	var dashboardOptions dashboardFlags
+	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")
-	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger = logger
+	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
+		config.Logger, config.Monitor = logger, monitor
+		if dashboardOptions.address != "" {
+			server, err := dashboardOptions.startServer(&config)
+			if err != nil {
+				return fmt.Errorf("--dashboard-listen: %w", err)
+			}
+			defer server.Close()
+		}
 		return controller.Run(ctx, config)
 	})
+}
+
+type dashboardFlags struct{ address, certificateFile, keyFile string }
+
+func (f *dashboardFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.address, "dashboard-listen", "", "`address` of the dashboard; loopback only, unless it serves HTTPS")
+	flags.StringVar(&f.certificateFile, "dashboard-tls-cert", "", "PEM `file` with the certificate chain; the dashboard then serves HTTPS")
+	flags.StringVar(&f.keyFile, "dashboard-tls-key", "", "PEM `file` with the private key of --dashboard-tls-cert")
+	command.MarkFlagsRequiredTogether("dashboard-tls-cert", "dashboard-tls-key")
+}
+
+func (f *dashboardFlags) startServer(host *controller.Config) (*dashboard.Server, error) {
+	secrets, err := security.LoadControllerSecrets(host.SecretsPath)
+	if err != nil {
+		return nil, err
+	}
+	config := dashboard.Config{
+		ListenAddress: f.address, Controllers: []string{cmp.Or(host.AdvertiseAddress, host.ListenAddress)},
+		AuthorityPEM: secrets.Authority.GetCertificatePEM(), Logger: host.Logger,
+	}
+	if f.certificateFile != "" {
+		if config.TLS, err = security.NewHTTPSConfig(f.certificateFile, f.keyFile, host.Logger); err != nil {
+			return nil, err
+		}
+	}
+	return dashboard.Start(config)
 }

@@ -97,6 +97,7 @@ func writeDevInstructions(output io.Writer, command *cobra.Command, manifest *de
 	for _, endpoint := range manifest.S3Endpoints {
 		fmt.Fprintf(output, "  S3 endpoint\t%s\n", endpoint)
 	}
+	fmt.Fprintf(output, "  Dashboard\t%s\n", manifest.Dashboard)
 	fmt.Fprintf(output, "  Access key\t%s\n  Secret key\t%s\n", manifest.AccessKey, manifest.SecretKey)
 	fmt.Fprintf(output, `
 Try:

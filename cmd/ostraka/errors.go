@@ -23,6 +23,11 @@ const (
 // usageError marks a mistake in the command line.
 type usageError struct{ error }
 
+// loggedError marks an error that is already in a JSON log, which a line of text would make unparsable.
+type loggedError struct{ error }
+
+func (e loggedError) Unwrap() error { return e.error }
+
 func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
@@ -64,6 +69,9 @@ func classifyError(command *cobra.Command, err error) (exitCode int, advice stri
 // reportError prints err to standard error and returns its exit code.
 func reportError(command *cobra.Command, err error) int {
 	exitCode, advice := classifyError(command, err)
+	if errors.As(err, new(loggedError)) {
+		return exitCode
+	}
 	command.PrintErrln("ostraka: " + escapeLines(err.Error()))
 	if advice != "" {
 		command.PrintErrln(advice)

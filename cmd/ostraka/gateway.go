@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/gateway"
+	"github.com/picoleta/ostraka/internal/monitoring"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -24,10 +25,11 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "", "`address` to bind for writes that other gateways and Go clients forward")
 	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cache of decoded files; 0 turns it off")
+	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", gateway.DefaultShutdownDelay, "`time` for which the gateway keeps serving after SIGTERM, while /readyz fails")
 	requireFlags(command, "name", "data-dir", "listen", "forward-listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
-	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger = logger
+	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
+		config.Logger, config.Monitor = logger, monitor
 		return gateway.Run(ctx, config)
 	})
 }

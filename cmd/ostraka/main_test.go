@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/monitoring"
 )
 
 // runInProcess runs root without a configured cluster, and returns the exit code and standard error.
@@ -78,7 +79,7 @@ func TestServerFlagsOverrideTheEnvironment(t *testing.T) {
 	server.Flags().StringVar(&name, "name", "", "")
 	server.Flags().StringVar(&dataDirectory, "data-dir", "", "")
 	requireFlags(server, "name", "data-dir")
-	root := newParentCommand("ostraka", "", finishServerCommand(server, func(context.Context, *slog.Logger) error { return nil }))
+	root := newParentCommand("ostraka", "", finishServerCommand(server, func(context.Context, *slog.Logger, *monitoring.Monitor) error { return nil }))
 	t.Setenv("OSTRAKA_NAME", "from the environment")
 	t.Setenv("OSTRAKA_DATA_DIR", "/data")
 

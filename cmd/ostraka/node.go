@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/monitoring"
 	"github.com/picoleta/ostraka/internal/nodeserver"
 	"github.com/picoleta/ostraka/internal/repair"
 )
@@ -27,14 +28,14 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", repair.DefaultScrubInterval, "time between the starts of two background scrubs")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
-	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger) error {
+	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
 		if t := config.Collection; min(t.MinRetention, t.Staging, t.Upload, t.LostFile) < time.Second {
 			return newUsageError("--min-retention, --staging-timeout, --upload-timeout and --lost-file-timeout must each be at least 1s")
 		}
 		if config.Repair.ScrubInterval <= 0 {
 			return newUsageError("--scrub-interval is %v, expected a positive duration", config.Repair.ScrubInterval)
 		}
-		config.Logger = logger
+		config.Logger, config.Monitor = logger, monitor
 		return nodeserver.Run(ctx, config)
 	})
 }

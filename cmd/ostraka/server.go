@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/picoleta/ostraka/internal/gctuner"
+	"github.com/picoleta/ostraka/internal/monitoring"
 )
 
 // maxHeapHeadroom is the most garbage that a busy process with a small live heap accumulates between collections.
@@ -22,15 +23,20 @@ const maxHeapHeadroom = 256 << 20
 
 // finishServerCommand makes command run serve until a signal arrives. It adds
 // the flags that all servers share, and binds every flag to the environment.
-func finishServerCommand(command *cobra.Command, serve func(context.Context, *slog.Logger) error) *cobra.Command {
+func finishServerCommand(command *cobra.Command, serve func(context.Context, *slog.Logger, *monitoring.Monitor) error) *cobra.Command {
 	var logLevel slog.Level
-	var profilerAddress string
+	var logFormat, metricsAddress, profilerAddress string
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "`level` of the log on standard error: debug, info, warn or error")
+	command.Flags().StringVar(&logFormat, "log-format", "text", "`format` of the log: text or json")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`address` on which to serve /metrics, /livez and /readyz, without authentication")
 	addProfilerFlag(command.Flags(), &profilerAddress)
 	command.Flags().VisitAll(bindEnvironment)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		logger, err := newLogger(command.ErrOrStderr(), logFormat, logLevel)
+		if err != nil {
+			return err
+		}
 		slog.SetDefault(logger)
 		gctuner.Start(maxHeapHeadroom)
 		ctx, stop := cancelOnSignal(command.Context())
@@ -38,7 +44,20 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 		if err := startProfiler(profilerAddress, logger); err != nil {
 			return err
 		}
-		return serve(ctx, logger)
+		monitor := new(monitoring.Monitor)
+		if err := startMonitor(metricsAddress, command.Name(), monitor, logger); err != nil {
+			return err
+		}
+		defer context.AfterFunc(ctx, monitor.MarkStopping)()
+		if err := serve(ctx, logger, monitor); err != nil {
+			if logFormat == "json" {
+				logger.Error("process failed", "error", err)
+				return loggedError{err}
+			}
+			return err
+		}
+		logger.Info("process stopped")
+		return nil
 	}
 	return command
 }

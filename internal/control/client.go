@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -16,6 +17,8 @@ type Config struct {
 	// Controllers lists API addresses, as host:port.
 	Controllers []string
 	Credentials *security.Credentials
+	// Latencies, if set, supplies the rates that heartbeats carry to the dashboard.
+	Latencies *latency.Sampler
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -26,6 +29,7 @@ type Config struct {
 type Client struct {
 	transport *transport
 	logger    *slog.Logger
+	latencies *latency.Sampler
 
 	// lifetime ends at Close, and bounds all background work.
 	lifetime context.Context
@@ -46,7 +50,7 @@ func newClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{transport: transport, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
+	c := &Client{transport: transport, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)

@@ -49,7 +49,7 @@ func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
 func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
 
 func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
-	delta, err := call(ctx, c.transport, endpoint, &MapRequest{Revision: c.revision.Load()})
+	delta, err := call(ctx, c.transport, endpoint, &MapRequest{Revision: c.revision.Load(), Latencies: c.latencies.GetRates()})
 	if err == nil {
 		c.applyDelta(delta)
 	}

@@ -174,7 +174,7 @@ func (n *NodeClient) Close() {
 }
 
 func (n *NodeClient) sendHeartbeat() error {
-	request := MapRequest{Revision: n.revision.Load(), Incarnation: n.incarnation, ReportRound: n.reportRound.Load()}
+	request := MapRequest{Revision: n.revision.Load(), Incarnation: n.incarnation, ReportRound: n.reportRound.Load(), Latencies: n.latencies.GetRates()}
 	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, &request)
 	if errors.Is(err, ErrSuperseded) {
 		n.supersedeOnce.Do(func() { close(n.superseded) })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -107,6 +108,8 @@ type MapRequest struct {
 	// Incarnation and ReportRound, the last round received, are set in a node's heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
+	// Latencies is set in the heartbeat of a process that was not idle.
+	Latencies map[string]latency.Rates `json:"latencies,omitempty"`
 }
 
 // MapDelta brings a client's map and caches from the requested revision to Revision.

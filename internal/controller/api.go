@@ -78,6 +78,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
 	addRoute(c, mux, control.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
+	addRoute(c, mux, control.OverviewEndpoint, admins, leaderOnly, c.getOverview)
 	return mux
 }
 

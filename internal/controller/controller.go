@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/internal/monitoring"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -44,6 +45,8 @@ type Config struct {
 	IsSoleSurvivor bool
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// Monitor, if set, serves the process's metrics and readiness.
+	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -81,6 +84,7 @@ type controller struct {
 	// replaceAfter is Config.ReplaceAfter.
 	replaceAfter time.Duration
 	removalMutex sync.Mutex
+	overview     overviewState
 }
 
 // Run serves until ctx is canceled, and then returns nil.
@@ -126,6 +130,7 @@ func Run(ctx context.Context, config Config) error {
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
 		replaceAfter: config.ReplaceAfter,
 	}
+	config.Monitor.SetSource(c)
 	return ignoreIfCanceled(ctx, c.serve(ctx, listener))
 }
 

@@ -143,6 +143,7 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 			return nil, err
 		}
 	}
+	c.overview.recordLatencies(getProcess(from), request.Latencies)
 	deadline := c.liveness.recordHeartbeat(getProcess(from))
 	delta, err := c.waitForDelta(ctx, from, *request, control.HeartbeatEndpoint.Wait)
 	if ctx.Err() != nil {

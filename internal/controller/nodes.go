@@ -20,15 +20,17 @@ func (t *transaction) isRemoved(id cluster.NodeID) bool {
 }
 
 func (c *controller) listNodes(context.Context, caller, *control.Empty) (*[]control.NodeInfo, error) {
-	return readState(c.mirror, func(s *state) *[]control.NodeInfo {
-		infos := []control.NodeInfo{}
-		for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
-			if info := s.describeNode(id); info.State != cluster.NodeRemoved || info.Groups > 0 {
-				infos = append(infos, info)
-			}
+	return readState(c.mirror, (*state).describeNodes), nil
+}
+
+func (s *state) describeNodes() *[]control.NodeInfo {
+	infos := []control.NodeInfo{}
+	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
+		if info := s.describeNode(id); info.State != cluster.NodeRemoved || info.Groups > 0 {
+			infos = append(infos, info)
 		}
-		return &infos
-	}), nil
+	}
+	return &infos
 }
 
 func (s *state) describeNode(id cluster.NodeID) control.NodeInfo {

@@ -43,7 +43,10 @@ func (c *controller) getRepairStatus(ctx context.Context, _ caller, _ *control.E
 			requests[id] = &control.ReportRequest{IsRepairOnly: true}
 		}
 	}
-	answers := c.reports.collectReports(ctx, requests)
+	return c.summarizeRepair(nodes, maintenance, c.reports.collectReports(ctx, requests)), nil
+}
+
+func (c *controller) summarizeRepair(nodes map[cluster.NodeID]*cluster.Node, maintenance cluster.Maintenance, answers *round) *control.RepairStatus {
 	status := &control.RepairStatus{
 		IsPaused: maintenance.IsRepairPaused, EstimatedSeconds: new(0.0), Nodes: []control.NodeRepair{}, UnrebuildableFiles: c.listUnrebuildableFiles(answers),
 	}
@@ -64,7 +67,7 @@ func (c *controller) getRepairStatus(ctx context.Context, _ caller, _ *control.E
 	slices.SortFunc(status.Nodes, func(a, b control.NodeRepair) int {
 		return cmp.Or(cmp.Compare(b.CountItems(), a.CountItems()), cmp.Compare(a.Node, b.Node))
 	})
-	return status, nil
+	return status
 }
 
 func addNodeRepair(status *control.RepairStatus, node control.NodeRepair) {

@@ -27,16 +27,26 @@ type findings struct {
 
 func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) (*control.Status, error) {
 	view := readState(c.mirror, (*state).copyTopology)
+	evidence, err := c.surveyCluster(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	return c.summarizeStatus(view, evidence), nil
+}
+
+func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey, error) {
 	requests := map[cluster.NodeID]*control.ReportRequest{}
 	for id := range view.nodes {
 		requests[id] = &control.ReportRequest{}
 	}
-	evidence, err := c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
-	if err != nil {
-		return nil, err
-	}
+	return c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
+}
+
+func (s *state) listGateways() []*cluster.Gateway { return slices.Collect(maps.Values(s.gateways)) }
+
+func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.Status {
 	status := &control.Status{Groups: len(view.groups)}
-	for _, gateway := range readState(c.mirror, func(s *state) []*cluster.Gateway { return slices.Collect(maps.Values(s.gateways)) }) {
+	for _, gateway := range readState(c.mirror, (*state).listGateways) {
 		status.GatewaysTotal++
 		if gateway.Up {
 			status.GatewaysUp++
@@ -45,7 +55,7 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) 
 	view.summarizeNodes(status, evidence.first, c.liveness.isConnected)
 	status.UnrebuildableFiles, status.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
 	judgeHealth(status, view.summarizeGroups(status, evidence))
-	return status, nil
+	return status
 }
 
 func (t *topology) summarizeNodes(status *control.Status, first *round, isConnected func(cluster.NodeID) bool) {

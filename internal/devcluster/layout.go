@@ -56,18 +56,19 @@ func (c *Cluster) makeManifest(settings Settings) *Manifest {
 		FormatVersion: formatVersion,
 		Config:        c.getPath(credentialsDirectory, security.ClientConfigFileName),
 		S3Endpoints:   []string{},
+		Dashboard:     "http://" + settings.getAddresses(RoleController, 0)[dashboardPort],
 		Settings:      settings,
 	}
 	// Processes start in this order, so the controllers elect their leader while the nodes start.
 	for _, role := range []Role{RoleController, RoleNode, RoleGateway} {
 		for index := range settings.countProcesses(role) {
-			name, address := formatName(role, index), settings.getAddresses(role, index)[0]
+			name, addresses := formatName(role, index), settings.getAddresses(role, index)
 			manifest.Processes = append(manifest.Processes, Process{
-				Name: name, Role: role, Index: index, Address: address,
+				Name: name, Role: role, Index: index, Address: addresses[mainPort], MetricsAddress: addresses[metricsPort],
 				DataDirectory: c.getPath("data", name), LogFile: c.getPath("logs", name+".log"),
 			})
 			if role == RoleGateway {
-				manifest.S3Endpoints = append(manifest.S3Endpoints, "http://"+address)
+				manifest.S3Endpoints = append(manifest.S3Endpoints, "http://"+addresses[mainPort])
 			}
 		}
 	}
@@ -77,19 +78,19 @@ func (c *Cluster) makeManifest(settings Settings) *Manifest {
 // makeArguments returns the command line of process. It names the advertised addresses too, so that no inherited OSTRAKA_* variable can set them.
 func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 	addresses := settings.getAddresses(process.Role, process.Index)
-	arguments := []string{string(process.Role), "--name", process.Name, "--data-dir", process.DataDirectory, "--listen", addresses[0]}
+	arguments := []string{string(process.Role), "--name", process.Name, "--data-dir", process.DataDirectory, "--listen", addresses[mainPort], "--metrics-listen", addresses[metricsPort]}
 	if process.Role == RoleController {
 		var peers []string
 		for index := range settings.ControllerCount {
-			peers = append(peers, formatName(RoleController, index)+"="+settings.getAddresses(RoleController, index)[1])
+			peers = append(peers, formatName(RoleController, index)+"="+settings.getAddresses(RoleController, index)[peerPort])
 		}
-		return append(arguments, "--advertise", addresses[0], "--peer-listen", addresses[1], "--peers", strings.Join(peers, ","),
-			"--secrets-file", c.getPath(credentialsDirectory, security.ControllerSecretsFileName))
+		return append(arguments, "--advertise", addresses[mainPort], "--peer-listen", addresses[peerPort], "--peers", strings.Join(peers, ","),
+			"--dashboard-listen", addresses[dashboardPort], "--secrets-file", c.getPath(credentialsDirectory, security.ControllerSecretsFileName))
 	}
 	arguments = append(arguments, "--controllers", strings.Join(settings.getControllerAddresses(), ","),
 		"--join-token-file", c.getPath(credentialsDirectory, security.GetJoinTokenFileName(security.Role(process.Role))))
 	if process.Role == RoleGateway {
-		return append(arguments, "--forward-listen", addresses[1], "--forward-advertise", addresses[1], "--domain", "localhost")
+		return append(arguments, "--forward-listen", addresses[peerPort], "--forward-advertise", addresses[peerPort], "--domain", "localhost")
 	}
-	return append(arguments, "--advertise", addresses[0])
+	return append(arguments, "--advertise", addresses[mainPort])
 }

@@ -31,7 +31,7 @@ type Manifest struct {
 	S3Endpoints []string `json:"s3_endpoints"`
 	AccessKey   string   `json:"access_key"`
 	SecretKey   string   `json:"secret_key"`
-	// Dashboard is empty, because the controllers serve no dashboard.
+	// Dashboard is the URL on controller-0. The other controllers serve it on the following ports.
 	Dashboard string    `json:"dashboard"`
 	Settings  Settings  `json:"settings"`
 	Processes []Process `json:"processes"`

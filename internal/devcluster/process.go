@@ -35,10 +35,11 @@ type Process struct {
 	// PID is kept after the process exits: a script that signalled PID 0 would hit its own process group.
 	PID int `json:"pid"`
 	// StartTime distinguishes the process from a later one with the same PID.
-	StartTime     string `json:"start_time"`
-	Address       string `json:"address"`
-	DataDirectory string `json:"data_dir"`
-	LogFile       string `json:"log_file"`
+	StartTime      string `json:"start_time"`
+	Address        string `json:"address"`
+	MetricsAddress string `json:"metrics_address"`
+	DataDirectory  string `json:"data_dir"`
+	LogFile        string `json:"log_file"`
 }
 
 // processState is what the kernel reports about a PID.

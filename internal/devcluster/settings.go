@@ -36,7 +36,9 @@ func (s Settings) Validate() error {
 }
 
 // CountPorts returns the number of consecutive ports that the cluster uses.
-func (s Settings) CountPorts() int { return 2*s.GatewayCount + 2*s.ControllerCount + s.NodeCount }
+func (s Settings) CountPorts() int {
+	return s.countRolePorts(RoleGateway) + s.countRolePorts(RoleController) + s.countRolePorts(RoleNode)
+}
 
 // checkResumable returns an error unless a cluster that was created with previous can run with s.
 func (s Settings) checkResumable(previous Settings) error {
@@ -53,25 +55,38 @@ func (s Settings) countProcesses(role Role) int {
 	return map[Role]int{RoleNode: s.NodeCount, RoleGateway: s.GatewayCount, RoleController: s.ControllerCount}[role]
 }
 
-// getAddresses returns the main address of a process, followed by a gateway's
-// forwarding address or a controller's peer address. The S3 endpoints start at
-// PortBase. The nodes come last, so adding nodes moves no port.
-func (s Settings) getAddresses(role Role, index int) []string {
-	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", s.PortBase+offset+index) }
-	controllerOffset := 2 * s.GatewayCount
+// The indexes into the result of getAddresses.
+const (
+	mainPort = iota
+	metricsPort
+	// peerPort takes a gateway's forwarded writes, or a controller's etcd traffic.
+	peerPort
+	dashboardPort
+)
+
+var portCounts = map[Role]int{RoleNode: metricsPort + 1, RoleGateway: peerPort + 1, RoleController: dashboardPort + 1}
+
+func (s Settings) countRolePorts(role Role) int { return portCounts[role] * s.countProcesses(role) }
+
+// getAddresses returns the addresses of a process. The S3 endpoints are consecutive from PortBase.
+// The nodes come last, each with consecutive ports, so adding nodes moves no port.
+func (s Settings) getAddresses(role Role, index int) (addresses []string) {
+	offset, stride := index, s.countProcesses(role)
 	switch role {
-	case RoleGateway:
-		return []string{formatAddress(0), formatAddress(s.GatewayCount)}
 	case RoleController:
-		return []string{formatAddress(controllerOffset), formatAddress(controllerOffset + s.ControllerCount)}
-	default:
-		return []string{formatAddress(controllerOffset + 2*s.ControllerCount)}
+		offset += s.countRolePorts(RoleGateway)
+	case RoleNode:
+		offset, stride = s.countRolePorts(RoleGateway)+s.countRolePorts(RoleController)+index*portCounts[role], 1
 	}
+	for portIndex := range portCounts[role] {
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", s.PortBase+offset+portIndex*stride))
+	}
+	return addresses
 }
 
 func (s Settings) getControllerAddresses() (addresses []string) {
 	for index := range s.ControllerCount {
-		addresses = append(addresses, s.getAddresses(RoleController, index)[0])
+		addresses = append(addresses, s.getAddresses(RoleController, index)[mainPort])
 	}
 	return addresses
 }

@@ -118,7 +118,7 @@ func (c *Cluster) spawnProcess(settings Settings, process *Process) error {
 // them all spins on idle threads and keeps caches for each, at the expense of its neighbours.
 func makeEnvironment(settings Settings, role Role) []string {
 	if role != RoleNode {
-		return nil
+		return []string{"OSTRAKA_SHUTDOWN_DELAY=0s"} // A local cluster has no load balancer to wait for.
 	}
 	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/settings.NodeCount))}
 }

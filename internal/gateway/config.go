@@ -1,6 +1,14 @@
 package gateway
 
-import "log/slog"
+import (
+	"log/slog"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/monitoring"
+)
+
+// DefaultShutdownDelay suits a load balancer that needs two failed checks, 2 s apart.
+const DefaultShutdownDelay = 5 * time.Second
 
 // Config configures one gateway process.
 type Config struct {
@@ -23,6 +31,10 @@ type Config struct {
 	ForwardAdvertiseAddress string
 	// CacheBytes bounds the cache of decoded files. Zero turns it off.
 	CacheBytes int64
+	// ShutdownDelay is how long the S3 endpoint keeps serving after the order to stop, so that clients move to other gateways.
+	ShutdownDelay time.Duration
+	// Monitor, if set, serves the process's metrics and readiness.
+	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,20 +28,28 @@ type handler struct {
 	logger  *slog.Logger
 	// logLimiter keeps an outage from producing a log line for each request.
 	logLimiter *rate.Limiter
+	metrics    *metrics
+	// isStopping makes each response close its connection.
+	isStopping atomic.Bool
 }
 
-func newHandler(controlClient *control.Client, store *client.Client, config *Config) *handler {
-	return &handler{control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20)}
+func newHandler(controlClient *control.Client, store *client.Client, config *Config, measured *metrics) *handler {
+	return &handler{control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured}
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Request) {
 	r := &request{Request: httpRequest, response: response, progressTime: time.Now()}
 	response.Header()["Server"] = serverName
+	if h.isStopping.Load() {
+		response.Header().Set("Connection", "close")
+	}
+	defer h.metrics.recordDuration(r, r.progressTime)
 	if err := h.serve(r); err != nil {
 		failure := convertError(err)
 		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
 			h.logFailure(r, err)
 		}
+		h.metrics.errorCounts[failure.status].Add(1)
 		r.sendError(failure)
 	}
 }

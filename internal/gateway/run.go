@@ -29,7 +29,7 @@ const (
 	shutdownTimeout = 10 * time.Second
 )
 
-// Run joins the cluster and serves S3 until ctx ends. It then lets the requests in progress finish, and returns nil.
+// Run joins the cluster and serves S3 until ShutdownDelay after ctx ends. It then lets the requests in progress finish, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	forwardListener, err := net.Listen("tcp", config.ForwardListenAddress)
@@ -55,7 +55,7 @@ func listenForS3(config *Config) (net.Listener, error) {
 	if config.TLSCertificateFile == "" && config.TLSKeyFile == "" {
 		return listener, nil
 	}
-	tlsConfig, err := newTLSConfig(config)
+	tlsConfig, err := security.NewHTTPSConfig(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -70,7 +70,8 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	if err != nil {
 		return fmt.Errorf("join the cluster: %w", err)
 	}
-	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Logger: config.Logger}
+	measured := new(metrics)
+	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}
 	controlClient, err := control.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
 	if err != nil {
 		return fmt.Errorf("register with the controllers: %w", err)
@@ -81,8 +82,11 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	})
 	store.ConnectToCluster()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return store.ServeForwardedWrites(ctx, forwardListener) })
+	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
+	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
 	group.Go(func() error {
+		defer stopForwarding()
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)
 		s3Listener, err := listenForS3(config)
@@ -90,9 +94,22 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 			return err
 		}
 		config.Logger.Info("gateway is serving", "s3_address", s3Listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
-		return serveHTTP(ctx, s3Listener, newHandler(controlClient, store, config), config.Logger)
+		config.Monitor.SetSource(measured)
+		s3Handler := newHandler(controlClient, store, config, measured)
+		return serveHTTP(s3Handler.delayShutdown(ctx, config.ShutdownDelay), s3Listener, s3Handler, config.Logger)
 	})
 	return errors.Join(group.Wait(), store.Close())
+}
+
+// delayShutdown returns a context that ends delay after ctx. Meanwhile each response closes its connection,
+// because the server cannot close an idle connection without failing a request that is in transit.
+func (h *handler) delayShutdown(ctx context.Context, delay time.Duration) context.Context {
+	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		h.isStopping.Store(true)
+		time.AfterFunc(delay, cancel)
+	})
+	return delayed
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {

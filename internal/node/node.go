@@ -13,6 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
 )
@@ -30,16 +31,19 @@ type Config struct {
 	// CacheCapacity is the number of replicas that stay loaded. 0 selects the default.
 	CacheCapacity int
 	Collection    collection.Options
+	// WriteLatency, if set, receives the time until each write request is durable.
+	WriteLatency *latency.Histogram
 }
 
 // Node is safe for concurrent use.
 type Node struct {
-	id        cluster.NodeID
-	env       *protocol.Environment
-	store     kv.Store
-	repairer  *repair.Repairer
-	collector *collection.Collector
-	cache     *replicaCache
+	id           cluster.NodeID
+	env          *protocol.Environment
+	store        kv.Store
+	repairer     *repair.Repairer
+	collector    *collection.Collector
+	cache        *replicaCache
+	writeLatency *latency.Histogram
 	// isReady is set once the node has compared its histories with its peers.
 	isReady             atomic.Bool
 	pendingRecoverCount atomic.Int64
@@ -54,6 +58,8 @@ func Start(config Config) *Node {
 		env:   config.Environment,
 		store: config.Store,
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),
+
+		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
 	}
 	n.repairer = repair.New(config.Config, n)
 	n.collector = collection.New(config.Config, config.Collection, n)

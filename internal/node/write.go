@@ -21,6 +21,7 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 	n.store.AfterSync(position, func() {
 		responder.Reply(reply)
 		n.repairer.ObserveWrite(start)
+		n.writeLatency.AddDuration(n.env.Clock.GetElapsed() - start)
 	})
 	return protocol.StatusOK
 }

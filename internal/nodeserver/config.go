@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/monitoring"
 	"github.com/picoleta/ostraka/internal/repair"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	CapacityBytes int64
 	Collection    collection.Timeouts
 	Repair        repair.Options
+	// Monitor, if set, serves the process's metrics and readiness.
+	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

@@ -41,6 +41,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	}
 	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
+		s.requestCounts[kind].Add(1)
 		s.node.Handle(sender, kind, payload, responder)
 	}, nil
 }

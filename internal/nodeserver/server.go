@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/realtime"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -34,6 +35,9 @@ type server struct {
 	gate        callbackGate
 	// baselines maps the round of a recent report to its *repair.Baseline.
 	baselines sync.Map
+
+	requestCounts requestCounts
+	writeLatency  latency.Histogram
 }
 
 // Run serves until ctx ends or the node fails. It returns nil after a clean
@@ -108,8 +112,9 @@ func (s *server) register(ctx context.Context) (err error) {
 }
 
 func (s *server) connect(ctx context.Context) (err error) {
+	latencies := latency.NewSampler(map[string]*latency.Histogram{control.NodeWriteLatency: &s.writeLatency})
 	s.control, err = control.ConnectNode(ctx,
-		control.Config{Controllers: s.config.Controllers, Credentials: s.credentials, Logger: s.config.Logger},
+		control.Config{Controllers: s.config.Controllers, Credentials: s.credentials, Latencies: latencies, Logger: s.config.Logger},
 		control.NodeConfig{Address: s.config.AdvertiseAddress, FailureDomain: s.config.FailureDomain, CapacityBytes: s.disk.store.GetUsage().Capacity, Disk: s.disk})
 	return err
 }
@@ -129,10 +134,12 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.reportPositions(ctx) })
 	workers.Go(func() { s.eraseLeftGroups(ctx) })
 	s.control.StartReporting(s.collectReport)
+	s.config.Monitor.SetSource(s)
 
 	var err error
 	select {
 	case <-ctx.Done():
+		rpcServer.Drain()
 	case err = <-serveErrors:
 	case <-s.control.WatchSuperseded():
 		err = fmt.Errorf("node %q was removed, or another process has registered with its name", s.config.Name)
@@ -154,7 +161,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	id := cluster.NodeID(s.credentials.Self.ID)
 	env := realtime.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
 	env.Clock = gatedClock{env.Clock, &s.gate}
-	s.node = node.Start(node.Config{Collection: s.makeCollectionOptions(ctx, env), Config: repair.Config{
+	s.node = node.Start(node.Config{WriteLatency: &s.writeLatency, Collection: s.makeCollectionOptions(ctx, env), Config: repair.Config{
 		Node:        id,
 		Environment: env,
 		Store:       s.disk.store,

@@ -19,6 +19,8 @@ const (
 	// defaultServerIdleTimeout exceeds that of a pool, so the client normally closes first.
 	defaultServerIdleTimeout = 5 * time.Minute
 	acceptRetryDelay         = 100 * time.Millisecond
+	// drainTimeout is what a hung client adds to a shutdown.
+	drainTimeout = time.Second
 )
 
 // Handler serves one request. It runs on the connection's reader goroutine, in arrival order,
@@ -47,6 +49,9 @@ type Server struct {
 	config ServerConfig
 	ctx    context.Context
 	cancel context.CancelFunc
+	// accepting ends at Drain or Close.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
 	// mutex orders additions to connections before the wait in Close.
 	mutex       sync.Mutex
 	connections sync.WaitGroup
@@ -59,19 +64,20 @@ func NewServer(config ServerConfig) *Server {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultServerIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{config: config, ctx: ctx, cancel: cancel}
+	accepting, stopAccepting := context.WithCancel(ctx)
+	return &Server{config: config, ctx: ctx, cancel: cancel, accepting: accepting, stopAccepting: stopAccepting}
 }
 
-// Serve accepts connections from a plain TCP listener. After Close, it closes listener and returns nil.
+// Serve accepts connections from a plain TCP listener. After Drain or Close, it closes listener and returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
-	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	defer context.AfterFunc(s.accepting, func() { _ = listener.Close() })()
 	for {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
 			s.startConnection(connection)
-		case s.ctx.Err() != nil:
+		case s.accepting.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
@@ -81,6 +87,15 @@ func (s *Server) Serve(listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// Drain refuses new connections, and asks each client to close after its last reply. After drainTimeout, it closes the rest.
+func (s *Server) Drain() {
+	s.mutex.Lock()
+	s.stopAccepting()
+	s.mutex.Unlock()
+	defer time.AfterFunc(drainTimeout, s.cancel).Stop()
+	s.connections.Wait()
 }
 
 // Close closes all connections and waits until no Handler or Accept call runs. Later replies are dropped.
@@ -94,7 +109,7 @@ func (s *Server) Close() {
 func (s *Server) startConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.ctx.Err() != nil {
+	if s.accepting.Err() != nil {
 		_ = connection.Close()
 		return
 	}
@@ -116,6 +131,7 @@ func (s *Server) serveConnection(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(s.accepting, c.requestDrain)()
 	return c.serveRequests(handler, s.config.IdleTimeout)
 }
 

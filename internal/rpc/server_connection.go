@@ -222,12 +222,20 @@ func (c *serverConnection) checkIdle(idleTimeout time.Duration) {
 	// The first expiry after a frame ends a period that was not idle.
 	switch c.idlePeriods++; c.idlePeriods {
 	case 2:
-		_ = c.queue.push(header{frameType: frameDrain}, nil) // An empty frame is never too large.
-		c.startWriter()
+		go c.requestDrain()
 	case 3:
 		go c.close()
 	}
 	c.idleTimer.Reset(idleTimeout)
+}
+
+func (c *serverConnection) requestDrain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.closed {
+		_ = c.queue.push(header{frameType: frameDrain}, nil) // An empty frame is never too large.
+		c.startWriter()
+	}
 }
 
 func (c *serverConnection) close() {

@@ -28,7 +28,7 @@ func (c *Cluster) StartHTTPSGateway() (endpoint, certificateFile string) {
 	WriteCertificate(c.t, certificateFile)
 	command := NewCommand(c.t, "gateway", "--name", fmt.Sprint("https-", port), "--data-dir", filepath.Join(directory, "data"),
 		"--listen", address, "--forward-listen", fmt.Sprint("127.0.0.1:", port+1), "--tls-cert", certificateFile, "--tls-key", certificateFile,
-		"--controllers", strings.Join(c.GetClientConfig().Controllers, ","),
+		"--shutdown-delay", "0s", "--controllers", strings.Join(c.GetClientConfig().Controllers, ","),
 		"--join-token-file", filepath.Join(filepath.Dir(c.GetManifest().Config), security.GatewayJoinTokenFileName))
 	var log strings.Builder
 	command.Stderr = &log

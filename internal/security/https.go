@@ -1,4 +1,4 @@
-package gateway
+package security
 
 import (
 	"crypto/tls"
@@ -21,8 +21,9 @@ type certificateLoader struct {
 	loadTime    time.Time
 }
 
-func newTLSConfig(config *Config) (*tls.Config, error) {
-	loader := &certificateLoader{certificateFile: config.TLSCertificateFile, keyFile: config.TLSKeyFile, logger: config.Logger}
+// NewHTTPSConfig returns the configuration of a public endpoint, whose certificate is not from the cluster's authority.
+func NewHTTPSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
+	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
 	if err := loader.loadCertificate(); err != nil {
 		return nil, err
 	}

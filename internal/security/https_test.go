@@ -1,4 +1,4 @@
-package gateway
+package security
 
 import (
 	"log/slog"
@@ -8,23 +8,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 )
 
 func TestRenewedCertificateIsUsedUnlessInvalid(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "certificate.pem")
 	loader := &certificateLoader{certificateFile: path, keyFile: path, logger: slog.New(slog.DiscardHandler)}
+	writeCertificate := func() {
+		authority, err := GenerateAuthority()
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(authority.GetCertificatePEM()+encodePrivateKey(authority.privateKey).Reveal()), 0o600))
+	}
 	reloadCertificate := func() []byte {
 		loader.loadTime = time.Time{}
 		certificate, err := loader.getCertificate(nil)
 		require.NoError(t, err)
 		return certificate.Certificate[0]
 	}
-	clustertest.WriteCertificate(t, path)
+	writeCertificate()
 	first := reloadCertificate()
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.Equal(t, first, reloadCertificate())
-	clustertest.WriteCertificate(t, path)
+	writeCertificate()
 	require.NotEqual(t, first, reloadCertificate())
 }

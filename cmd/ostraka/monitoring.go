@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/monitoring"
+)
+
+func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	default:
+		return nil, newUsageError("--log-format %q is neither text nor json", format)
+	}
+}
+
+// startMonitor serves the metrics and the health endpoints until the process exits, unless address is empty.
+func startMonitor(address, role string, monitor *monitoring.Monitor, logger *slog.Logger) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--metrics-listen: %w", err)
+	}
+	server := &http.Server{
+		Handler: monitor.NewHandler(role, getVersion()), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10,
+	}
+	logger.Info("serving metrics and health", "address", listener.Addr().String())
+	go func() { logger.Error("metrics server stopped", "error", server.Serve(listener)) }()
+	return nil
+}

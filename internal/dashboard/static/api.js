@@ -1,0 +1,66 @@
+// The dashboard's API. The types mirror control.Overview and client.HistoryComparison.
+
+/**
+ * @typedef {{rate: number, p50: number, p99: number}} Latency
+ * @typedef {{lagging_allocations: number, joining_allocations: number, missing_fragments: number}} Backlog
+ * @typedef {Backlog & {paused: boolean, estimated_seconds: number | null, nodes: (Backlog & {node: string})[]}} Repair
+ * @typedef {{name: string, address: string, failure_domain: string, state?: string, capacity_bytes: number, used_bytes: number,
+ *   allocations: number, incoming_groups: number, write_latency: Latency}} StorageNode
+ * @typedef {{health: "healthy" | "degraded" | "unavailable", causes?: string[], nodes_up: number, nodes_total: number, gateways_up: number,
+ *   gateways_total: number, allocations: number, groups: number, unavailable_allocations: number, used_bytes: number, capacity_bytes: number,
+ *   tolerable_losses: number, tolerable_write_losses: number, down_nodes?: string[], slow_nodes?: string[]}} Status
+ * @typedef {{status: Status, repair: Repair, nodes: StorageNode[], redundancy: number[],
+ *   s3_latency: Record<string, Latency | undefined>, node_latency: Latency}} Overview
+ * @typedef {{node: string, state: string, version: number, history_hash: string, tentative_batches: number, missing_fragments: number,
+ *   error?: string}} Member
+ * @typedef {{time: string, first_kind?: string, first_path?: string, change_count: number, rollback_count: number}} Batch
+ * @typedef {{version: number, hashes: string[], batch?: Batch}} ComparedVersion
+ * @typedef {{members: Member[], versions: ComparedVersion[]}} Comparison
+ */
+
+const TOKEN_ITEM = "token";
+const REQUEST_TIMEOUT_MS = 20_000;
+
+/** The key was refused, or the session has ended. */
+export class AuthenticationError extends Error {}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [options]
+ */
+async function fetchJSON(path, options) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM) ?? ""}` };
+  const response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options });
+  const body = await response.json();
+  if (!response.ok) {
+    throw response.status === 401 ? new AuthenticationError(body.error) : new Error(body.error);
+  }
+  return body;
+}
+
+export const hasSession = () => sessionStorage.getItem(TOKEN_ITEM) !== null;
+
+/**
+ * Stores only the session's token, never the key.
+ * @param {string} accessKey
+ * @param {string} secretKey
+ */
+export async function signIn(accessKey, secretKey) {
+  const { token } = await fetchJSON("session", { method: "POST", body: JSON.stringify({ access_key: accessKey, secret_key: secretKey }) });
+  sessionStorage.setItem(TOKEN_ITEM, token);
+}
+
+export async function signOut() {
+  const request = fetchJSON("session", { method: "DELETE" });
+  sessionStorage.removeItem(TOKEN_ITEM);
+  await request.catch(() => {}); // A session that cannot be reached expires.
+}
+
+/** @returns {Promise<Overview>} */
+export const fetchOverview = () => fetchJSON("overview");
+
+/** @type {(prefix: string) => Promise<{items: {name: string}[] | null}>} */
+export const fetchAllocations = (prefix) => fetchJSON(`allocations?${new URLSearchParams({ prefix })}`);
+
+/** @type {(allocation: string) => Promise<Comparison>} */
+export const fetchComparison = (allocation) => fetchJSON(`histories?${new URLSearchParams({ allocation })}`);

@@ -1,0 +1,91 @@
+// One allocation's history on each of its members, side by side.
+
+import { createElement, setChildren } from "./dom.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
+
+/** @import {Batch, ComparedVersion, Comparison, Member} from "./api.js" */
+
+const SHOWN_HASH_LENGTH = 8;
+
+/** @param {ComparedVersion} row */
+const isDivergent = (row) => new Set(row.hashes.filter(Boolean)).size > 1;
+
+/** @type {(member: Member, newestVersion: number) => HTMLElement} */
+function createMemberHeading(member, newestVersion) {
+  const lag = newestVersion - member.version;
+  /** @type {[boolean, string, string][]} */
+  const notes = [
+    [member.state === "down", "critical", "down"],
+    [member.state === "joining", "info", "joining"],
+    [member.state !== "down" && lag > 0, "warning", `${formatCount(lag)} behind`],
+    [member.tentative_batches > 0, "neutral", `${formatCount(member.tentative_batches)} tentative`],
+    [member.missing_fragments > 0, "info", `${formatCount(member.missing_fragments)} to rebuild`],
+  ];
+  const shown = notes.filter(([applies]) => applies).map(([, tone, text]) => createElement("small", tone, text));
+  const heading = createElement("th", "", member.node, ...(shown.length > 0 ? shown : [createElement("small", "good", "current")]));
+  return Object.assign(heading, { title: member.error ?? "" });
+}
+
+/** @type {(row: ComparedVersion, member: Member, hash: string) => HTMLElement} */
+function createHashCell(row, member, hash) {
+  let [tone, text, title] = [isDivergent(row) ? "critical" : "good", hash.slice(0, SHOWN_HASH_LENGTH), hash];
+  if (member.state === "down") {
+    [tone, text, title] = ["neutral", "?", "The member did not answer."];
+  } else if (member.version < row.version) {
+    [tone, text, title] = ["warning", "not yet", "The member has not committed this version."];
+  } else if (!hash) {
+    [tone, text, title] = ["neutral", "–", "The member has pruned this version, or did not send it in time."];
+  }
+  return Object.assign(createElement("td", `hash ${tone}`, createElement("span", "", text)), { title });
+}
+
+/** @param {Batch | undefined} batch */
+function createBatchCell(batch) {
+  if (!batch) return createElement("td", "");
+  const parts = [];
+  if (batch.rollback_count > 0) parts.push(`rollback of ${formatQuantity(batch.rollback_count, "batch")}`);
+  if (batch.first_kind) parts.push(`${batch.first_kind} ${batch.first_path ?? ""}`);
+  if (batch.change_count > 1) parts.push(`${formatCount(batch.change_count - 1)} more`);
+  const description = parts.join(", ");
+  // bdi keeps a right-to-left path from reordering the text around it.
+  const cell = createElement(
+    "td",
+    "",
+    createElement("span", "muted", `${formatTime(new Date(batch.time))} `),
+    createElement("bdi", "", description),
+  );
+  return Object.assign(cell, { title: `${batch.time} ${description}` });
+}
+
+/** @type {(name: string, comparison: Comparison, newestVersion: number) => string} */
+function summarizeComparison(name, { members, versions }, newestVersion) {
+  const divergent = versions.findLast(isDivergent);
+  if (divergent) return `${name}: the members have different hashes for version ${formatCount(divergent.version)}.`;
+  const currentCount = members.filter((member) => member.state !== "down" && member.version === newestVersion).length;
+  if (currentCount === 0) return `${name}: no member answered.`;
+  const time = formatTime(new Date());
+  return `${name}: ${currentCount} of ${members.length} members have version ${formatCount(newestVersion)}, and no hashes differ, at ${time}.`;
+}
+
+/** @type {(name: string, comparison: Comparison) => void} */
+export function renderHistories(name, comparison) {
+  const { members, versions } = comparison;
+  const newestVersion = versions[0]?.version ?? 0;
+  const headings = members.map((member) => createMemberHeading(member, newestVersion));
+  const rows = [createElement("tr", "", createElement("th", "", "Version"), ...headings, createElement("th", "", "Requested changes"))];
+  for (const [index, row] of versions.entries()) {
+    if (index > 0 && versions[index - 1].version > row.version + 1) {
+      rows.push(createElement("tr", "", Object.assign(createElement("td", "muted", "⋮"), { colSpan: members.length + 2 })));
+    }
+    const cells = members.map((member, slot) => createHashCell(row, member, row.hashes[slot]));
+    rows.push(createElement("tr", "", createElement("td", "", formatCount(row.version)), ...cells, createBatchCell(row.batch)));
+  }
+  setChildren("history-summary", summarizeComparison(name, comparison, newestVersion));
+  setChildren("histories", ...rows);
+}
+
+/** @param {string} message */
+export function renderHistoryMessage(message) {
+  setChildren("history-summary", message);
+  setChildren("histories");
+}

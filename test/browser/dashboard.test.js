@@ -1,0 +1,150 @@
+// dashboard_test.go starts the cluster and runs this file. Each test continues from the state that the previous one left.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const { CHROMIUM, CLUSTER_DIRECTORY = "", PROGRAM = "", SCREENSHOT_DIRECTORY } = process.env;
+const MARKUP_PATH = `<img src=x onerror="document.title='injected'">.txt`;
+
+/** @returns {{dashboard: string, access_key: string, secret_key: string, processes: {name: string, pid: number}[]}} */
+const readManifest = () => JSON.parse(readFileSync(`${CLUSTER_DIRECTORY}/cluster.json`, "utf8"));
+
+/** @param {string[]} commandArguments */
+const runCommand = (...commandArguments) => execFileSync(PROGRAM, commandArguments, { input: "content", encoding: "utf8" });
+
+/** @param {string[]} names */
+function killProcesses(...names) {
+  for (const { pid } of readManifest().processes.filter(({ name }) => names.includes(name))) process.kill(pid, "SIGKILL");
+}
+
+const manifest = readManifest();
+const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-quic"] });
+after(() => browser.close());
+const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+page.setDefaultTimeout(60_000);
+
+/** @type {string[]} */
+const requestedURLs = [];
+/** @type {string[]} */
+const pageErrors = [];
+page.on("request", (request) => requestedURLs.push(request.url()));
+page.on("pageerror", (error) => pageErrors.push(error.message));
+page.on("console", (message) => {
+  if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) pageErrors.push(message.text());
+});
+
+/** @type {(selector: string, text: string | RegExp) => Promise<void>} */
+const waitForText = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${name}.png`, fullPage: true, caret: "initial" });
+}
+
+/** @param {{access_key: string, secret_key: string}} key */
+async function signIn(key) {
+  await page.getByLabel("Access key").fill(key.access_key);
+  await page.getByLabel("Secret key").fill(key.secret_key);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+/** @param {string} name */
+async function selectAllocation(name) {
+  await page.getByLabel("Allocation", { exact: true }).fill(name);
+  await page.getByRole("button", { name: "Compare" }).click();
+}
+
+test("a wrong secret and a user's key are refused", async () => {
+  await page.goto(manifest.dashboard);
+  await signIn({ ...manifest, secret_key: "x".repeat(40) });
+  await waitForText("#sign-in-error", "secret is wrong");
+  await signIn(JSON.parse(runCommand("key", "create", "user", "--json")));
+  await waitForText("#sign-in-error", "not an admin key");
+  await saveScreenshot("sign-in");
+});
+
+test("a new cluster is healthy and empty", async () => {
+  await signIn({ access_key: ` ${manifest.access_key} `, secret_key: `${manifest.secret_key} ` });
+  await waitForText("#health", /^healthy$/);
+  await waitForText("#history-summary", "No allocation");
+  assert.equal(await page.locator(".node.good").count(), 10);
+  await saveScreenshot("empty");
+});
+
+test("the histories are equal, and a path stays text", async () => {
+  runCommand("allocation", "create", "film");
+  for (const path of ["scene-1.exr", "scene-2.exr", MARKUP_PATH]) runCommand("put", "-", `film/${path}`);
+  runCommand("status", "--wait-healthy");
+  const [member] = JSON.parse(runCommand("allocation", "inspect", "film", "--json")).members;
+  await selectAllocation("<b>absent</b>");
+  await waitForText("#history-summary", "<b>absent</b>");
+  await selectAllocation("film");
+  await waitForText("#history-summary", `10 of 10 members have version ${member.version}`);
+  assert.equal(await page.locator(`#histories td.good[title="${member.history_hash}"]`).count(), 10);
+  assert.equal(await page.locator("#histories td.good").count(), 10 * member.version);
+  await waitForText("#histories", MARKUP_PATH);
+  assert.equal(await page.locator("main img, main b").count(), 0);
+  await waitForText("#redundancy", /^10 of 101/);
+  await saveScreenshot("healthy");
+});
+
+test("nodes that are down show in the map, the redundancy and the histories", async () => {
+  killProcesses("node-2", "node-7");
+  await waitForText("#causes", "down: node-2, node-7");
+  await waitForText("#health", "degraded");
+  assert.deepEqual(await page.locator(".node.critical span").allTextContents(), ["node-2", "node-7"]);
+  await waitForText("#redundancy", /^10 of 1009081/);
+  await waitForText("#history-summary", "8 of 10 members");
+  await page.getByRole("img", { name: "node-7: down" }).hover();
+  await waitForText("#node-detail", "node-7: down");
+  await page.getByLabel("Color the nodes by").selectOption("Disk use");
+  await waitForText("#map-legend", "< 50%: 8");
+  await saveScreenshot("degraded");
+});
+
+test("different hashes for one version are flagged", async () => {
+  await page.route("**/api/histories?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.versions[0].hashes[json.versions[0].hashes.findIndex(Boolean)] = "f".repeat(64);
+    await route.fulfill({ json });
+  });
+  await selectAllocation("film");
+  await waitForText("#history-summary", "different hashes");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a session outlasts a reload, and ends at sign-out or revocation", async () => {
+  await page.reload();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  const key = JSON.parse(runCommand("key", "create", "operator", "--admin", "--json"));
+  await signIn(key);
+  await waitForText("#health", "degraded");
+  runCommand("key", "revoke", key.access_key);
+  await page.getByLabel("Secret key").waitFor();
+  assert.equal(await page.locator(".node").count(), 0);
+});
+
+test("the health is withdrawn when the controller stops answering", async () => {
+  await signIn(manifest);
+  await waitForText("#health", "degraded");
+  killProcesses("controller-0");
+  await waitForText("#health", "unknown");
+  await saveScreenshot("unknown");
+});
+
+test("the page loads nothing external, keeps no secret and breaks no policy", async () => {
+  assert.deepEqual(
+    requestedURLs.filter((url) => !url.startsWith(`${manifest.dashboard}/`) || url.includes(manifest.secret_key)),
+    [],
+  );
+  const stored = await page.evaluate(() => JSON.stringify([sessionStorage, localStorage, document.cookie]));
+  assert.ok(!stored.includes(manifest.secret_key));
+  assert.deepEqual(pageErrors, []);
+  await assert.rejects(
+    page.evaluate(() => (document.body.innerHTML = "<b>markup</b>")),
+    /TrustedHTML/,
+  );
+});

@@ -1,0 +1,131 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/devcluster"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+const (
+	restartedAllocation = "rolling"
+	// requestInterval leaves CPU for the restarts on a machine with 2 cores.
+	requestInterval = 10 * time.Millisecond
+)
+
+// newBalancedFrontend acts as a load balancer without retries: it takes the first gateway from firstIndex whose /readyz succeeds.
+func newBalancedFrontend(t *testing.T, c *clustertest.Cluster, firstIndex int) frontend {
+	frontends := []frontend{newS3Frontend(t, c, restartedAllocation, 0), newS3Frontend(t, c, restartedAllocation, 1)}
+	first := c.GetProcess(fmt.Sprint("gateway-", firstIndex))
+	selectFrontend := func() frontend {
+		if status, _ := fetchMonitoring(first, "/readyz"); status == http.StatusOK {
+			return frontends[firstIndex]
+		}
+		return frontends[1-firstIndex]
+	}
+	return frontend{
+		name: fmt.Sprint("balanced-", firstIndex),
+		put: func(path string, content []byte, ifAbsent bool) error {
+			return selectFrontend().put(path, content, ifAbsent)
+		},
+		get: func(path string) ([]byte, error) { return selectFrontend().get(path) },
+	}
+}
+
+// restartLoad repeats steps, each in its own goroutine, and fails the test at the first error.
+type restartLoad struct {
+	t       *testing.T
+	ctx     context.Context
+	workers sync.WaitGroup
+	counts  []*atomic.Int64
+	// files maps each path to its last acknowledged content.
+	files sync.Map
+}
+
+func (l *restartLoad) startWorker(name string, interval time.Duration, runStep func(index int64) error) {
+	count := new(atomic.Int64)
+	l.counts = append(l.counts, count)
+	l.workers.Go(func() {
+		for ; l.ctx.Err() == nil && assert.NoError(l.t, runStep(count.Load()), name); count.Add(1) {
+			time.Sleep(interval)
+		}
+	})
+}
+
+func (l *restartLoad) startWriter(f frontend, size int64, interval time.Duration) {
+	name := fmt.Sprint(f.name, "-", size)
+	l.startWorker(name, interval, func(index int64) error {
+		path, content := fmt.Sprint(name, "/", index%16), makeContent(fmt.Sprint(name, index), size)
+		if err := f.put(path, content, false); err != nil {
+			return err
+		}
+		l.files.Store(path, content)
+		actual, err := f.get(path)
+		if err == nil && !bytes.Equal(content, actual) {
+			return fmt.Errorf("%s differs from write %d", path, index)
+		}
+		return err
+	})
+}
+
+// waitForProgress returns once every worker has finished another step.
+func (l *restartLoad) waitForProgress() {
+	for _, count := range l.counts {
+		start := count.Load()
+		require.Eventually(l.t, func() bool { return count.Load() > start || l.t.Failed() }, clustertest.ConvergenceTimeout, requestInterval)
+	}
+	require.False(l.t, l.t.Failed())
+}
+
+// TestRollingRestartFailsNoRequest follows the procedure of docs/deployment.md.
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Gateways: 2, Environment: []string{"OSTRAKA_SHUTDOWN_DELAY=2s"}})
+	createAllocation(t, c, restartedAllocation)
+	for _, name := range c.GetManifest().GetNames(devcluster.RoleGateway) {
+		waitForReadiness(t, c.GetProcess(name), http.StatusOK)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	load := &restartLoad{t: t, ctx: ctx}
+	defer load.workers.Wait()
+	defer cancel()
+	for _, f := range []frontend{newBalancedFrontend(t, c, 0), newBalancedFrontend(t, c, 1), newGoFrontend(t, c, restartedAllocation)} {
+		load.startWriter(f, inlineSize, requestInterval)
+		load.startWriter(f, stagedSize/8, 10*requestInterval)
+	}
+	admin := c.NewClient()
+	load.startWorker("catalog", 5*requestInterval, func(index int64) error {
+		_, err := admin.CreateAllocation(t.Context(), fmt.Sprint("created-", index))
+		return err
+	})
+
+	for _, process := range c.GetManifest().Processes {
+		t.Log("restarting", process.Name)
+		require.NoError(t, process.Signal(syscall.SIGTERM))
+		require.NoError(t, process.WaitForExit(t.Context()))
+		require.Contains(t, process.ReadLogTail(1), "process stopped")
+		load.waitForProgress()
+		c.Start(process.Name)
+		waitForReadiness(t, &process, http.StatusOK)
+		c.WaitHealthy()
+		load.waitForProgress()
+	}
+	cancel()
+	load.workers.Wait()
+	expected := map[string][]byte{}
+	for path, content := range load.files.Range {
+		expected[path.(string)] = content.([]byte)
+	}
+	requireFiles(t, c, restartedAllocation, expected)
+}
