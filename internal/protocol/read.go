@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -18,9 +17,6 @@ const (
 	// spareCount further members are asked from the start if the transport advises it, so that the slowest two set no latency.
 	spareCount       = 2
 	maxHedgeInterval = 100 * time.Millisecond
-	// minRecoveryDelay is how long a reader waits for a Commit before it fences the
-	// batch's coordinator. It is long enough not to preempt one that is merely busy.
-	minRecoveryDelay = 250 * time.Millisecond
 )
 
 // ReadOptions describes a linearizable read.
@@ -97,12 +93,12 @@ type quorumRead struct {
 	timerCount int
 	errors     slotErrors
 	// answerers are the members that the quorum phase asked for an answer.
-	answerers    cluster.SlotSet
-	result       ReadResult
-	fragments    erasure.Fragments
-	timer        Timer
-	interval     time.Duration
-	isRecovering bool
+	answerers cluster.SlotSet
+	result    ReadResult
+	fragments erasure.Fragments
+	timer     Timer
+	interval  time.Duration
+	recovery  recoverySchedule
 	// conclusion is set once, and runs after the mutex is released.
 	conclusion  func()
 	isConcluded bool
@@ -298,8 +294,7 @@ func (r *quorumRead) handleTimer() {
 		r.asked = r.pending
 		r.interval = min(2*r.interval, maxHedgeInterval)
 		r.timer.Reset(r.interval)
-		mustRecover = r.phase == phaseDecision && !r.isRecovering && elapsed >= min(minRecoveryDelay+20*env.Transport.GetHedgeDelay(), stallTimeout/2)
-		r.isRecovering = r.isRecovering || mustRecover
+		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed)
 	}
 	r.endEvent()
 	if mustRecover {
@@ -318,27 +313,4 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 	default:
 		r.failRead(r.errors.makeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
 	}
-}
-
-// runRecovery gets the candidates decided. A reader without a write grant asks a member to do it.
-func (r *quorumRead) runRecovery() {
-	c := r.coordinator
-	finish := func(error) {
-		r.mutex.Lock()
-		r.isRecovering, r.asked = false, r.pending
-		r.endEvent()
-	}
-	c.Recover(func(err error) {
-		if !errors.Is(err, ErrPermission) {
-			finish(err)
-			return
-		}
-		health, slot := getGroupHealth(c.env.Transport, r.group), cluster.Slot(c.env.Random()%cluster.MemberCount)
-		for range cluster.MemberCount {
-			if (health.slow | health.down).Has(slot) {
-				slot = (slot + 1) % cluster.MemberCount
-			}
-		}
-		c.env.Transport.Call(r.group.Members[slot].Node, ClassForeground, &Recover{Allocation: c.allocation}, new(StatusReply), finish)
-	})
 }

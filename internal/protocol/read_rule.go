@@ -59,18 +59,24 @@ func (r *readRule) addReply(slot cluster.Slot, reply *ReadReply) {
 	})
 }
 
-func (r *readRule) collectCandidates() {
-	isLeader := r.leadership != nil
+func (r *readRule) getHighestPromise() (highest cluster.Ballot) {
 	for slot := range r.replied.All() {
-		reply := r.replies[slot]
-		isLeader = isLeader && !r.leadership.ballot.IsBelow(reply.Promised)
-		for _, head := range reply.Tentative {
+		if promised := r.replies[slot].Promised; highest.IsBelow(promised) {
+			highest = promised
+		}
+	}
+	return highest
+}
+
+func (r *readRule) collectCandidates() {
+	for slot := range r.replied.All() {
+		for _, head := range r.replies[slot].Tentative {
 			if !slices.Contains(r.candidates, head) {
 				r.candidates = append(r.candidates, head)
 			}
 		}
 	}
-	if isLeader {
+	if r.leadership != nil && !r.leadership.ballot.IsBelow(r.getHighestPromise()) {
 		// No higher ballot had decided anything, and only the coordinator declares decisions of its own.
 		r.candidates, r.version = nil, max(r.version, r.leadership.decided.Version)
 	}

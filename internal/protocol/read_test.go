@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,4 +59,28 @@ func TestAnswerWithMostFragmentsIsChosen(t *testing.T) {
 	require.Equal(t, newer, rule.chooseAnswer(newer).Blob)
 	rule.version = 2
 	require.Equal(t, newer, rule.chooseAnswer(older).Blob)
+}
+
+func TestWaitingReadsShareOneRecovery(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite("01234567", "x", "X")
+	reader := s.newClient()
+	var reads []*testRead
+	for range 50 {
+		reads = append(reads, reader.get("x"))
+	}
+	reader.run(allMembers)
+	for _, read := range reads {
+		read.requireContent("X")
+	}
+	require.Equal(t, uint64(1), reader.termCount)
+}
+
+func TestNewBallotPostponesRecoveryOfRead(t *testing.T) {
+	env := newScenario(t).newClient().env
+	var schedule recoverySchedule
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 1}, 0))
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, time.Second))
+	require.True(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 2*time.Second))
+	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 3*time.Second))
 }
