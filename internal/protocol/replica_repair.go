@@ -3,20 +3,23 @@ package protocol
 import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
 // RebuiltFragment is a fragment that the member itself has rebuilt or verified.
 type RebuiltFragment struct {
-	Blob     cluster.UniqueID
+	// Missing is the record as the caller read it.
+	Missing  MissingBlob
 	Stripe   uint32
 	Fragment []byte
 }
 
 // StoreRebuilt stores, in one write, the fragments of slot whose blobs are still missing.
 // It continues while space is low, because a missing fragment keeps earlier versions from being pruned.
-func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment) Status {
+// isUnchanged promises that the replica has not been written since the records were read, which saves two index lookups for each small blob.
+func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, isUnchanged bool) Status {
 	switch {
 	case slot != r.header.Slot:
 		return StatusNotMember
@@ -27,7 +30,12 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment) S
 	}
 	t := r.beginTransaction()
 	for _, rebuilt := range fragments {
-		r.storeMissingFragment(t, rebuilt.Blob, rebuilt.Stripe, rebuilt.Fragment)
+		if isUnchanged && rebuilt.Missing.Size <= erasure.StripeSize {
+			r.updateMissing(t, rebuilt.Missing, 0)
+			t.setKey(r.makeFragmentKey(rebuilt.Missing.ID, 0), rebuilt.Fragment)
+		} else {
+			r.storeMissingFragment(t, rebuilt.Missing.ID, rebuilt.Stripe, rebuilt.Fragment)
+		}
 	}
 	if len(t.mutations) > 0 {
 		r.writeTransaction(t)

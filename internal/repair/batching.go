@@ -14,7 +14,7 @@ const (
 	batchDelay = time.Millisecond
 	// A batch is sent once it has this many requests, or expects this many bytes of fragments.
 	maxBatchRequests = 256
-	maxBatchBytes    = 1 << 20
+	maxBatchBytes    = 256 << 10
 	// maxBatchHistoryBytes ends the histories of a reply. The sender asks again for the rest.
 	maxBatchHistoryBytes = 2 << 20
 )

@@ -150,7 +150,8 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
 	limits := stepLimits{r.throttle.selectLimit(maxStepStripes, loadedStepStripes), r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)}
 	byteCount := 0
-	if !fetch.hasEnoughSources() || !r.replicas.WithReplica(allocation, func(*protocol.Replica) {
+	if !fetch.hasEnoughSources() || !r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
+		fetch.scanned, fetch.scanPosition = replica, replica.GetSyncPosition()
 		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot, limits)
 	}) {
 		pass.isScanned, pass.hasFailed = true, true
@@ -201,7 +202,7 @@ func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationI
 			address := protocol.FragmentAddress{Blob: missing.ID, Stripe: p.nextStripe, Slot: slot}
 			if missing.FragmentCount == stripeCount || store.Get(protocol.MakeFragmentKey(allocation, address)) == nil {
 				size := erasure.GetStripeSize(missing.Size, p.nextStripe)
-				stripes = append(stripes, missingStripe{blob: missing.ID, index: p.nextStripe, size: size, isSuperseded: missing.IsSuperseded})
+				stripes = append(stripes, missingStripe{blob: missing, index: p.nextStripe, size: size})
 				byteCount += erasure.GetFragmentSize(size)
 			}
 		}
@@ -229,19 +230,20 @@ func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (positi
 	rebuilt := make([]protocol.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]
-		fragment, err := erasure.RebuildFragment(stripe.blob, stripe.index, slot, &stripe.fragments, stripe.size)
+		fragment, err := erasure.RebuildFragment(stripe.blob.ID, stripe.index, slot, &stripe.fragments, stripe.size)
 		if err != nil {
-			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob, "stripe", stripe.index, "error", err)
+			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob.ID, "stripe", stripe.index, "error", err)
 			if fetch.isLost(stripe) || errors.Is(err, erasure.ErrInconsistent) {
-				pass.addLostBlob(lostBlob{stripe.blob, stripe.isSuperseded})
+				pass.addLostBlob(lostBlob{stripe.blob.ID, stripe.blob.IsSuperseded})
 			}
 			continue
 		}
-		rebuilt = append(rebuilt, protocol.RebuiltFragment{Blob: stripe.blob, Stripe: stripe.index, Fragment: fragment})
+		rebuilt = append(rebuilt, protocol.RebuiltFragment{Missing: stripe.blob, Stripe: stripe.index, Fragment: fragment})
 	}
 	status := protocol.StatusNotMember
 	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
-		status, position = replica.StoreRebuilt(slot, rebuilt), replica.GetSyncPosition()
+		status = replica.StoreRebuilt(slot, rebuilt, replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition)
+		position = replica.GetSyncPosition()
 	})
 	if status == protocol.StatusOK {
 		r.progress.addItems(len(rebuilt))

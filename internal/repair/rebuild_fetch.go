@@ -5,16 +5,16 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // missingStripe is a stripe whose fragment this node lacks, with the verified fragments found so far.
 type missingStripe struct {
-	blob         cluster.UniqueID
-	index        uint32
-	size         int
-	isSuperseded bool
-	fragments    erasure.Fragments
+	blob      protocol.MissingBlob
+	index     uint32
+	size      int
+	fragments erasure.Fragments
 }
 
 // countNeeded returns how many more fragments it takes to obtain that of slot.
@@ -42,6 +42,9 @@ type fragmentFetch struct {
 	sources []cluster.SlotHolder
 	isRetry bool
 	done    func()
+	// scanned and scanPosition identify the state of the replica in which the stripes were missing.
+	scanned      *protocol.Replica
+	scanPosition kv.Position
 
 	// mutex guards the stripes' fragments and silent during a round.
 	mutex   sync.Mutex
@@ -102,7 +105,7 @@ func (f *fragmentFetch) startRound() {
 func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingStripe, round *round) {
 	request, byteCount := protocol.FetchFragments{Allocation: f.allocation, Addresses: make([]protocol.FragmentAddress, len(stripes))}, 0
 	for i, stripe := range stripes {
-		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob, Stripe: stripe.index, Slot: source.Slot}
+		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob.ID, Stripe: stripe.index, Slot: source.Slot}
 		byteCount += erasure.GetFragmentSize(stripe.size)
 	}
 	f.repairer.fetchFragmentsBatched(batchKey{source.Node, f.isRetry}, request, byteCount, func(fragments [][]byte) {
@@ -119,7 +122,7 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 
 func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe, fragments [][]byte) {
 	for i, stripe := range stripes {
-		if erasure.Verify(stripe.blob, stripe.index, slot, fragments[i]) {
+		if erasure.Verify(stripe.blob.ID, stripe.index, slot, fragments[i]) {
 			f.mutex.Lock()
 			stripe.fragments[slot] = fragments[i]
 			f.mutex.Unlock()
