@@ -3,15 +3,18 @@
 #
 #   bench-repair.sh DIRECTORY outage SECONDS idle|loaded NODE... [-- BENCH_FLAG...]
 #       Kills the nodes under load and starts them after SECONDS. The load ends then (idle), or continues (loaded).
+#   bench-repair.sh DIRECTORY backlog NODE... [-- BENCH_FLAG...]
+#       Kills the nodes, writes one file to each of their allocations, and starts them: under load if there are flags.
 #   bench-repair.sh DIRECTORY empty NODE     Restarts the node with an empty data directory.
 #   bench-repair.sh DIRECTORY restart NODE   Kills the node, and starts it at once.
 #   bench-repair.sh DIRECTORY idle SECONDS   Reports the CPU time, memory and sockets of each role.
 #
-# OSTRAKA names the binary. LOADED_SECONDS is the length of the load after the nodes return.
+# Run it in the repository root. OSTRAKA names the binary. LOADED_SECONDS is the length of the load after the nodes
+# return, and SETUP_SECONDS the time that `ostraka bench` needs to find its allocations.
 set -euo pipefail
 directory=$1 scenario=$2
 shift 2
-ostraka=${OSTRAKA:-ostraka}
+ostraka=${OSTRAKA:-ostraka} loaded_seconds=${LOADED_SECONDS:-15}
 OSTRAKA_CONFIG=$(jq -r .config "$directory/cluster.json")
 export OSTRAKA_CONFIG
 
@@ -32,24 +35,43 @@ measure_repair() {
 	echo "healthy after $(get_elapsed "$start") s; CPU of the started nodes $(for name; do get_field "$name" pid; done | get_cpu_seconds) s"
 }
 
-run_outage() {
-	local outage_seconds=$1 mode=$2 names=() healthy_seconds=5 loaded_seconds=0 report
-	shift 2
-	while (($#)) && [[ $1 != -- ]]; do names+=("$1") && shift; done
-	[[ $mode == idle ]] || loaded_seconds=${LOADED_SECONDS:-15}
-	report=$(mktemp)
+# start_load returns after 3 s of warm-up and 5 s of load. The load then continues for $1 seconds.
+start_load() {
 	local start=$((EPOCHSECONDS + ${SETUP_SECONDS:-5}))
+	report=$(mktemp)
 	"$ostraka" bench --json --preload 0 --warm-up 3s --window 5s --concurrency 2048 --start-time "$(date -u -d "@$start" +%FT%TZ)" \
-		--duration "$((healthy_seconds + outage_seconds + loaded_seconds))s" "${@:2}" >"$report" &
-	sleep "$((start + 3 + healthy_seconds - EPOCHSECONDS))"
-	kill_nodes "${names[@]}"
-	sleep "$outage_seconds"
-	[[ $mode == loaded ]] || wait $!
-	measure_repair "${names[@]}"
+		--duration "$((5 + $1))s" "${@:2}" >"$report" &
+	sleep "$((start + 8 - EPOCHSECONDS))"
+}
+
+report_load() {
 	wait
 	jq -r '"errors \(.error_count), wrong answers \(.wrong_answer_count)",
 		(.windows[] | "\(.start_s) s: \(.operations.put.count) puts, p99 of put \(.operations.put.latency.p99_ms) ms, of get \(.operations.get.latency.p99_ms) ms")' "$report"
 	rm "$report"
+}
+
+run_outage() {
+	local outage_seconds=$1 mode=$2 names=()
+	shift 2
+	while (($#)) && [[ $1 != -- ]]; do names+=("$1") && shift; done
+	[[ $mode == loaded ]] || loaded_seconds=0
+	start_load "$((outage_seconds + loaded_seconds))" "${@:2}"
+	kill_nodes "${names[@]}"
+	sleep "$outage_seconds"
+	[[ $mode == loaded ]] || wait
+	measure_repair "${names[@]}"
+	report_load
+}
+
+run_backlog() {
+	local names=()
+	while (($#)) && [[ $1 != -- ]]; do names+=("$1") && shift; done
+	kill_nodes "${names[@]}"
+	go run ./test/backlog "$OSTRAKA_CONFIG" "${names[@]}"
+	if (($#)); then start_load "$loaded_seconds" "${@:2}"; fi
+	measure_repair "${names[@]}"
+	if (($#)); then report_load; fi
 }
 
 report_idle() {
@@ -68,6 +90,7 @@ report_idle() {
 
 case $scenario in
 outage) run_outage "$@" ;;
+backlog) run_backlog "$@" ;;
 empty | restart)
 	kill_nodes "$1"
 	sleep 1
