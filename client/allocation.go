@@ -20,6 +20,8 @@ type Allocation struct {
 	author string
 	// key is nil if the nodes check the grants.
 	key *Key
+	// version is nil unless the handle comes from AtVersion.
+	version *uint64
 }
 
 // Allocation returns a handle. It performs no I/O, so a missing allocation shows only when the handle is used.
@@ -31,6 +33,9 @@ func (c *Client) Allocation(name string) *Allocation {
 func (a *Allocation) GetName() string { return a.name }
 
 func (a *Allocation) resolveID(ctx context.Context, access Access) (cluster.AllocationID, error) {
+	if a.version != nil && access == AccessWrite {
+		return cluster.AllocationID{}, makeInvalidError("the handle for version %d is read-only", *a.version)
+	}
 	entry, err := a.client.resolveName(ctx, a.name)
 	if err == nil && a.key != nil {
 		err = a.client.control.AuthorizeKey(ctx, a.key, entry.ID, access)
@@ -75,6 +80,9 @@ type snapshot struct {
 
 // readSnapshot returns an error only if there is no answer. The caller checks the answer's status.
 func (a *Allocation) readSnapshot(ctx context.Context, access Access, options protocol.ReadOptions) (result snapshot, err error) {
+	if query := &options.Query; a.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
+		query.AtVersion, query.Version = true, *a.version
+	}
 	if err := options.Query.Validate(); err != nil {
 		return snapshot{}, makeInvalidError("%v", err)
 	}

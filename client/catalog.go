@@ -73,7 +73,6 @@ func (c *Client) DeleteAllocation(ctx context.Context, name string, options Dele
 
 // deleteAllocation commits the final batch first, so that no client with a cached ID can write after the name is free.
 func (c *Client) deleteAllocation(ctx context.Context, name string, options DeleteAllocationOptions) error {
-	// Nodes accept the final batch from any key that may write, but only an admin could then free the name.
 	if err := c.requireAdmin(ctx); err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ func TestCluster(t *testing.T) {
 		"Batch":                 testBatch,
 		"BatchAboveInlineLimit": testBatchAboveInlineLimit,
 		"List":                  testList,
+		"History":               testHistory,
 		"Log":                   testLog,
 		"Settings":              testSettings,
 		"RecreatedAllocation":   testRecreatedAllocation,

@@ -81,7 +81,7 @@ func makeCopyResult(result *history.Result) CopyResult {
 }
 
 func (a *Allocation) isSameAllocation(other *Allocation) bool {
-	return a.client == other.client && a.name == other.name
+	return a.client == other.client && a.name == other.name && other.version == nil
 }
 
 // openIf is OpenRange that returns ErrConditionFailed unless the opened version satisfies condition.

@@ -66,5 +66,5 @@ func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 // WithKey is for Ostraka's gateway. It returns a handle that acts for key, which the caller has authenticated:
 // the history attributes writes to it, and each call checks its grant on the allocation that the name then has.
 func (a *Allocation) WithKey(key *Key) *Allocation {
-	return &Allocation{client: a.client, name: a.name, author: key.ID, key: key}
+	return &Allocation{client: a.client, name: a.name, author: key.ID, key: key, version: a.version}
 }

@@ -41,6 +41,10 @@ var (
 	ErrAllocationNotEmpty error = &causeError{ErrConflict, "allocation is not empty"}
 	// ErrAllocationNotFound is an ErrNotFound for the allocation itself.
 	ErrAllocationNotFound error = &causeError{ErrNotFound, "allocation not found"}
+	// ErrVersionPruned is an ErrNotFound: the version or time is older than the allocation's retention.
+	ErrVersionPruned error = &causeError{ErrNotFound, history.StatusVersionPruned.String()}
+	// ErrTooManyFiles is an ErrInvalid: an atomic write exceeds MaxChangedFiles, or the limit on the metadata that it reads.
+	ErrTooManyFiles error = &causeError{ErrInvalid, history.StatusTooManyFiles.String()}
 	// ErrQuotaExceeded is an ErrNoSpace caused by Settings.QuotaBytes.
 	ErrQuotaExceeded error = &causeError{ErrNoSpace, "no space: allocation quota exceeded"}
 	// ErrSizeMismatch is an ErrInvalid: the body's length differs from PutOptions.Size.
@@ -112,7 +116,9 @@ func convertStatus(status history.Status) error {
 	case history.StatusBlobAborted:
 		return fmt.Errorf("%w: %s", ErrUnavailable, status)
 	case history.StatusVersionPruned:
-		return fmt.Errorf("%w: %s", ErrNotFound, status)
+		return ErrVersionPruned
+	case history.StatusTooManyFiles:
+		return ErrTooManyFiles
 	default:
 		if err, found := uploadErrors[status]; found {
 			return err

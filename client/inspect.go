@@ -67,20 +67,28 @@ func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *c
 
 func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, group *cluster.Group) (Inspection, error) {
 	clusterMap := a.client.control.GetMap()
-	members, replies := make([]MemberReport, cluster.MemberCount), make(chan *memberReply, cluster.MemberCount)
+	members := make([]MemberReport, cluster.MemberCount)
 	for slot, member := range group.Members {
 		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})
 		members[slot] = MemberReport{Node: node.Name, State: "down", Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
+	}
+	if err := collectReports(ctx, members, a.client.askMembers(group, id)); err != nil {
+		return Inspection{}, err
+	}
+	return Inspection{Members: members}, nil
+}
+
+// askMembers returns a channel that receives one reply or error for each member.
+func (c *Client) askMembers(group *cluster.Group, id cluster.AllocationID) <-chan *memberReply {
+	replies := make(chan *memberReply, cluster.MemberCount)
+	for slot, member := range group.Members {
 		received := &memberReply{slot: slot}
-		a.client.nodes.Call(member.Node, protocol.ClassForeground, &protocol.Inspect{Allocation: id}, &received.reply, func(err error) {
+		c.nodes.Call(member.Node, protocol.ClassForeground, &protocol.Inspect{Allocation: id}, &received.reply, func(err error) {
 			received.err = protocol.GetReplyError(received.reply.Status, err)
 			replies <- received
 		})
 	}
-	if err := collectReports(ctx, members, replies); err != nil {
-		return Inspection{}, err
-	}
-	return Inspection{Members: members}, nil
+	return replies
 }
 
 func collectReports(ctx context.Context, members []MemberReport, replies <-chan *memberReply) error {

@@ -50,6 +50,9 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 		return Page{}, a.wrapError("list", options.Prefix, err)
 	}
 	page := Page{Version: answer.Version, Entries: make([]Entry, len(answer.Entries))}
+	if a.version != nil {
+		page.Version = *a.version
+	}
 	for index := range answer.Entries {
 		entry := &answer.Entries[index]
 		if entry.IsPrefix {

@@ -2,13 +2,19 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/history"
 )
 
-const logPageSize = 256
+const (
+	logPageSize = 256
+	// authorNameTimeout keeps the log readable while the controllers are down.
+	authorNameTimeout = 2 * time.Second
+)
 
 // LogRecord is one batch of the hash-linked history.
 type LogRecord struct {
@@ -23,7 +29,12 @@ type LogRecord struct {
 
 // LogOperation is one atomic write within a batch.
 type LogOperation struct {
+	// Author is an access key's ID, or the name of a cluster process.
 	Author string `json:"author"`
+	// AuthorName is the key's name, if it has one and the controllers answer.
+	AuthorName string `json:"author_name,omitempty"`
+	// FileCount is the number of files that were written, deleted or renamed.
+	FileCount int `json:"files"`
 	// Result is "applied", or the reason why the operation changed nothing.
 	Result  string      `json:"result"`
 	Changes []LogChange `json:"changes"`
@@ -36,12 +47,20 @@ type LogChange struct {
 	Path   string `json:"path,omitempty"`
 	Source string `json:"source,omitempty"`
 	Size   int64  `json:"size,omitempty"`
+	// ToVersion is the version that a restore returned to.
+	ToVersion *uint64 `json:"to_version,omitempty"`
+	// Settings has the values that a change of kind "settings" set.
+	Settings *SettingsUpdate `json:"settings,omitempty"`
 }
 
 // Log iterates over the retained history, newest first, and ends after an error.
 func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 	return func(yield func(LogRecord, error) bool) {
 		query := history.Query{Kind: history.QueryLog, Descending: true, Limit: logPageSize}
+		if a.version != nil {
+			query.AtVersion, query.Version = true, *a.version
+		}
+		names := authorNames{client: a.client, names: map[string]string{}}
 		for {
 			answer, err := a.runQuery(ctx, query)
 			if err != nil {
@@ -49,7 +68,11 @@ func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 				return
 			}
 			for index := range answer.Log {
-				if !yield(makeLogRecord(&answer.Log[index]), nil) {
+				record := makeLogRecord(&answer.Log[index])
+				for index := range record.Operations {
+					record.Operations[index].AuthorName = names.findName(ctx, record.Operations[index].Author)
+				}
+				if !yield(record, nil) {
 					return
 				}
 				query.AtVersion, query.Version = true, answer.Log[index].Batch.Version-1
@@ -77,7 +100,7 @@ func makeLogRecord(entry *history.LogEntry) LogRecord {
 }
 
 func makeLogOperation(operation *history.Operation, result *history.Result) LogOperation {
-	logged := LogOperation{Author: operation.Author, Result: "applied", Changes: make([]LogChange, len(operation.Changes))}
+	logged := LogOperation{Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(operation.Changes))}
 	if result.Duplicate {
 		logged.Result = "duplicate"
 	} else if result.Status != history.StatusOK {
@@ -86,6 +109,31 @@ func makeLogOperation(operation *history.Operation, result *history.Result) LogO
 	for index := range operation.Changes {
 		change := &operation.Changes[index]
 		logged.Changes[index] = LogChange{Kind: change.Kind.String(), Path: change.Path, Source: change.Source, Size: change.Content.Size}
+		switch change.Kind {
+		case history.ChangeRestore, history.ChangeRestorePrefix:
+			logged.Changes[index].ToVersion = new(change.Version)
+		case history.ChangeSettings:
+			logged.Changes[index].Settings = new(SettingsUpdate(change.Settings))
+		}
 	}
 	return logged
+}
+
+// authorNames looks up each key's name once, and none after a failure.
+type authorNames struct {
+	client    *Client
+	names     map[string]string
+	hasFailed bool
+}
+
+func (n *authorNames) findName(ctx context.Context, author string) string {
+	name, isKnown := n.names[author]
+	if !isKnown && !n.hasFailed {
+		ctx, cancel := context.WithTimeout(ctx, authorNameTimeout)
+		defer cancel()
+		var err error
+		name, err = n.client.control.GetKeyName(ctx, author)
+		n.names[author], n.hasFailed = name, err != nil && !errors.Is(err, control.ErrNotFound)
+	}
+	return name
 }

@@ -75,6 +75,9 @@ func (a *Allocation) putInline(ctx context.Context, path string, data []byte, op
 }
 
 func (a *Allocation) putStream(ctx context.Context, path string, body io.Reader, options *PutOptions) (WriteResult, error) {
+	if err := a.checkQuota(ctx, path, options.Size); err != nil {
+		return WriteResult{}, err
+	}
 	prepared, base, err := a.receiveBody(ctx, path, body, options)
 	if err != nil {
 		return WriteResult{}, err

@@ -19,17 +19,19 @@ type Settings struct {
 
 // SettingsUpdate changes the settings whose fields are not nil.
 type SettingsUpdate struct {
-	LastWriterWins *bool
-	QuotaBytes     *int64
-	Retention      *time.Duration
+	LastWriterWins *bool          `json:"last_writer_wins,omitempty"`
+	QuotaBytes     *int64         `json:"quota_bytes,omitempty"`
+	Retention      *time.Duration `json:"retention,omitempty"`
 }
 
 // Summary is the state of an allocation at one version.
 type Summary struct {
-	Version   uint64   `json:"version"`
-	FileCount int64    `json:"files"`
-	ByteCount int64    `json:"bytes"`
-	Settings  Settings `json:"settings"`
+	Version uint64 `json:"version"`
+	// OldestVersion is the lowest version that can be read or restored.
+	OldestVersion uint64   `json:"oldest_version"`
+	FileCount     int64    `json:"files"`
+	ByteCount     int64    `json:"bytes"`
+	Settings      Settings `json:"settings"`
 }
 
 // GetSummary returns the allocation's version, usage and settings.
@@ -40,7 +42,7 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 	}
 	state := answer.State
 	settings := Settings{LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention()}
-	return Summary{Version: answer.Version, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings}, nil
+	return Summary{Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings}, nil
 }
 
 // GetVersion returns the latest acknowledged version of the allocation, or a newer one.
@@ -49,10 +51,16 @@ func (a *Allocation) GetVersion(ctx context.Context) (uint64, error) {
 	return summary.Version, err
 }
 
-// UpdateSettings commits update as a version of the allocation.
+// UpdateSettings commits update as a version of the allocation. QuotaBytes and Retention need an admin key.
 func (a *Allocation) UpdateSettings(ctx context.Context, update SettingsUpdate) error {
 	var m mutation
 	m.addChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate(update)})
-	_, err := a.commitMutation(ctx, &m)
+	var err error
+	if m.operation.NeedsAdmin() {
+		err = a.client.requireAdmin(ctx)
+	}
+	if err == nil {
+		_, err = a.commitMutation(ctx, &m)
+	}
 	return a.wrapError("update the settings of", "", err)
 }

@@ -33,7 +33,12 @@ type crashingClient struct {
 
 func newCrashingClient(t *testing.T, c *clustertest.Cluster, allocationName string) *crashingClient {
 	t.Helper()
-	config, err := security.LoadClientConfig(c.GetManifest().Config)
+	return newCrashingClientWithConfig(t, c.GetManifest().Config, allocationName)
+}
+
+func newCrashingClientWithConfig(t *testing.T, configPath, allocationName string) *crashingClient {
+	t.Helper()
+	config, err := security.LoadClientConfig(configPath)
 	require.NoError(t, err)
 	credentials, err := config.NewCredentials()
 	require.NoError(t, err)

@@ -67,12 +67,20 @@ func convertExitCode(result clustertest.Result) error {
 // newS3Frontend uses the AWS SDK with its defaults, but without retries, which would hide errors.
 func newS3Frontend(t *testing.T, c *clustertest.Cluster, bucket string, gatewayIndex int) frontend {
 	manifest := c.GetManifest()
-	sdk := s3.New(s3.Options{
-		BaseEndpoint: &manifest.S3Endpoints[gatewayIndex], Region: "ostraka", UsePathStyle: true, Retryer: aws.NopRetryer{},
+	return newS3FrontendWithKey(t, c, bucket, gatewayIndex, manifest.AccessKey, manifest.SecretKey)
+}
+
+func newS3Client(c *clustertest.Cluster, gatewayIndex int, accessKey, secretKey string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &c.GetManifest().S3Endpoints[gatewayIndex], Region: "ostraka", UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: manifest.AccessKey, SecretAccessKey: manifest.SecretKey}, nil
+			return aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey}, nil
 		}),
 	})
+}
+
+func newS3FrontendWithKey(t *testing.T, c *clustertest.Cluster, bucket string, gatewayIndex int, accessKey, secretKey string) frontend {
+	sdk := newS3Client(c, gatewayIndex, accessKey, secretKey)
 	return frontend{
 		name: fmt.Sprint("s3-", gatewayIndex),
 		put: func(path string, content []byte, ifAbsent bool) error {

@@ -41,7 +41,7 @@ func TestStreamNeedsBoundedMemory(t *testing.T) {
 
 // measurePeakMemory runs command and returns its highest resident size in bytes.
 // It samples VmHWM, because the Maxrss of a child includes the memory of the process that started it.
-func measurePeakMemory(t *testing.T, command *exec.Cmd) (peak int) {
+func measurePeakMemory(t testing.TB, command *exec.Cmd) (peak int) {
 	command.Stderr = t.Output()
 	startTime := time.Now()
 	require.NoError(t, command.Start())

@@ -20,7 +20,7 @@ func newAllocationCommand() *cobra.Command {
 	return newParentCommand("allocation", "Manage allocations (S3 buckets)",
 		&cobra.Command{Use: "create NAME", Short: "Create an allocation", Args: cobra.ExactArgs(1), RunE: createAllocation},
 		&cobra.Command{Use: "list", Short: "List the allocations that the key may use", Args: cobra.NoArgs, RunE: listAllocations},
-		&cobra.Command{Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1), RunE: inspectAllocation},
+		&cobra.Command{Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1), ValidArgsFunction: completeAllocation, RunE: inspectAllocation},
 		newAllocationDeleteCommand(),
 		newAllocationSetCommand(),
 	)
@@ -63,9 +63,10 @@ func inspectAllocation(command *cobra.Command, arguments []string) error {
 func newAllocationDeleteCommand() *cobra.Command {
 	var options client.DeleteAllocationOptions
 	command := &cobra.Command{
-		Use:   "delete NAME",
-		Short: "Delete an allocation and its history",
-		Args:  cobra.ExactArgs(1),
+		Use:               "delete NAME",
+		ValidArgsFunction: completeAllocation,
+		Short:             "Delete an allocation and its history",
+		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useClient(command, func(connection *client.Client) error {
 				name := arguments[0]
@@ -87,9 +88,10 @@ func newAllocationSetCommand() *cobra.Command {
 	var quota int64
 	var retention time.Duration
 	command := &cobra.Command{
-		Use:   "set NAME",
-		Short: "Change the settings of an allocation",
-		Args:  cobra.ExactArgs(1),
+		Use:               "set NAME",
+		ValidArgsFunction: completeAllocation,
+		Short:             "Change the settings of an allocation",
+		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var update client.SettingsUpdate
 			if command.Flags().Changed("conflict-mode") {
@@ -133,7 +135,7 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		quota = (*byteSize)(&summary.Settings.QuotaBytes).String()
 	}
 	return printResult(command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "allocation:\t%s\nversion:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
-			escapeText(allocation.GetName()), summary.Version, summary.FileCount, summary.ByteCount, conflictMode, quota, summary.Settings.Retention)
+		fmt.Fprintf(output, "allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
+			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota, summary.Settings.Retention)
 	})
 }

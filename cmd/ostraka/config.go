@@ -51,6 +51,7 @@ func useClient(command *cobra.Command, use func(*client.Client) error) error {
 	if err != nil {
 		return err
 	}
+	config.CacheBytes = new(int64(0)) // No command reads a file twice.
 	connection, err := client.Open(command.Context(), config)
 	if err != nil {
 		return err

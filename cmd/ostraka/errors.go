@@ -46,10 +46,12 @@ var errorClasses = []struct {
 	{client.ErrConflict, exitConflict, ""},
 	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
 	{client.ErrAllocationNotFound, exitNotFound, "'ostraka allocation list' shows the allocations, and 'ostraka allocation create NAME' creates one."},
+	{client.ErrVersionPruned, exitNotFound, "'ostraka stat ALLOCATION' shows the oldest version. An admin keeps more with 'ostraka allocation set NAME --retention DURATION'."},
 	{client.ErrNotFound, exitNotFound, ""},
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
-	{client.ErrQuotaExceeded, exitFailure, "Delete files, or raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
+	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
+	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
 	{client.ErrInvalid, exitUsage, ""},
 }
 

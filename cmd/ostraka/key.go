@@ -16,13 +16,61 @@ import (
 func newKeyCommand() *cobra.Command {
 	return newParentCommand("key", "Manage access keys",
 		newKeyCreateCommand(),
+		newKeyGrantCommand(),
 		&cobra.Command{Use: "list", Short: "List the access keys and their grants", Args: cobra.NoArgs, RunE: listKeys},
 		&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable an access key for good", Args: cobra.ExactArgs(1), RunE: revokeKey},
 	)
 }
 
+// grantFlags lists allocations by the access that a key gets.
+type grantFlags struct{ readable, writable, removed []string }
+
+func (f *grantFlags) addTo(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.readable, "read", nil, "comma-separated `allocations` that the key may read")
+	command.Flags().StringSliceVar(&f.writable, "write", nil, "comma-separated `allocations` that the key may read and write")
+}
+
+func (f *grantFlags) makeGrants() map[string]client.Access {
+	grants := map[string]client.Access{}
+	for _, name := range f.readable {
+		grants[name] = client.AccessRead
+	}
+	for _, name := range f.writable {
+		grants[name] = client.AccessWrite
+	}
+	for _, name := range f.removed {
+		grants[name] = client.AccessNone
+	}
+	return grants
+}
+
+func newKeyGrantCommand() *cobra.Command {
+	var grants grantFlags
+	command := &cobra.Command{
+		Use:     "grant ACCESS_KEY",
+		Short:   "Change a key's access to some allocations, and keep its other grants",
+		Example: "  ostraka key grant ACCESS_KEY --write sequel --read film --remove library",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				key, err := connection.UpdateGrants(command.Context(), arguments[0], grants.makeGrants())
+				if err != nil {
+					return err
+				}
+				return printResult(command, key, func(output io.Writer) {
+					fmt.Fprintf(output, "access key:\t%s\ngrants:\t%s\n", key.ID, describeGrants(key))
+				})
+			})
+		},
+	}
+	grants.addTo(command)
+	command.Flags().StringSliceVar(&grants.removed, "remove", nil, "comma-separated `allocations` that the key may no longer use")
+	command.MarkFlagsOneRequired("read", "write", "remove")
+	return command
+}
+
 func newKeyCreateCommand() *cobra.Command {
-	var readable, writable []string
+	var grants grantFlags
 	var outputPath string
 	var options client.KeyOptions
 	command := &cobra.Command{
@@ -31,19 +79,12 @@ func newKeyCreateCommand() *cobra.Command {
 		Example: "  ostraka key create alice --write film --read library --output alice.toml",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Name, options.Grants = strings.Join(arguments, ""), map[string]client.Access{}
-			for _, name := range readable {
-				options.Grants[name] = client.AccessRead
-			}
-			for _, name := range writable {
-				options.Grants[name] = client.AccessWrite
-			}
+			options.Name, options.Grants = strings.Join(arguments, ""), grants.makeGrants()
 			return createKey(command, options, outputPath)
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&readable, "read", nil, "comma-separated `allocations` that the key may read")
-	flags.StringSliceVar(&writable, "write", nil, "comma-separated `allocations` that the key may read and write")
+	grants.addTo(command)
 	flags.BoolVar(&options.Admin, "admin", false, "permit everything, including the administration of the cluster")
 	flags.StringVar(&outputPath, "output", "", "also write a client configuration for the key to this new `file`")
 	return command

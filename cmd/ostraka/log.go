@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,20 +14,54 @@ import (
 
 func newLogCommand() *cobra.Command {
 	var limit uint
+	var selector versionSelector
 	command := &cobra.Command{
-		Use:   "log ALLOCATION",
+		Use:   "log ALLOCATION[/PATH]",
 		Short: "Show the hash-linked history, newest first",
-		Long:  `Show the hash-linked history, newest first. A change that was undone appears as a "rollback" record.`,
-		Args:  cobra.ExactArgs(1),
+		Long: `Show the hash-linked history, newest first. A change that was undone appears as a "rollback" record.
+With a PATH, only the changes that may affect that file or directory are shown.`,
+		ValidArgsFunction: completeArguments(completeRemote),
+		Args:              cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
-				return printSequence(command, limitSequence(allocation.Log(command.Context()), limit), writeLogRecord)
+			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+				records := allocation.Log(command.Context())
+				if path != "" {
+					records = filterRecords(records, path)
+				}
+				return printSequence(command, limitSequence(records, limit), writeLogRecord)
 			})
 		},
 	}
 	command.Flags().UintVarP(&limit, "limit", "n", 0, "show only the newest `N` versions")
+	selector.addFlags(command, "at", "start at")
 	return command
 }
+
+// filterRecords keeps the changes that may affect the file or directory path.
+func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter.Seq2[client.LogRecord, error] {
+	return func(yield func(client.LogRecord, error) bool) {
+		for record, err := range records {
+			for index := range record.Operations {
+				operation := &record.Operations[index]
+				operation.Changes = slices.DeleteFunc(operation.Changes, func(change client.LogChange) bool { return !affectsPath(change, path) })
+			}
+			record.Operations = slices.DeleteFunc(record.Operations, func(operation client.LogOperation) bool { return len(operation.Changes) == 0 })
+			if (err != nil || len(record.Operations) > 0) && !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+func affectsPath(change client.LogChange, path string) bool {
+	prefix := makePrefix(path)
+	matches := func(changed string) bool {
+		return changed == path || strings.HasPrefix(changed, prefix) || isPrefixChange(change) && strings.HasPrefix(prefix, changed)
+	}
+	return matches(change.Path) || strings.HasPrefix(change.Kind, "rename") && matches(change.Source)
+}
+
+func isPrefixChange(change client.LogChange) bool { return strings.HasSuffix(change.Kind, "-prefix") }
 
 // limitSequence ends items after limit elements, unless limit is 0.
 func limitSequence[T any](items iter.Seq2[T, error], limit uint) iter.Seq2[T, error] {
@@ -46,8 +81,16 @@ func writeLogRecord(output io.Writer, record client.LogRecord) {
 		fmt.Fprintf(output, "    rollback of batch %s\n", strings.Join(record.RolledBack, ", "))
 	}
 	for _, operation := range record.Operations {
+		author := operation.Author
+		if operation.AuthorName != "" {
+			author = fmt.Sprintf("%s (%s)", operation.AuthorName, operation.Author)
+		}
 		for _, change := range operation.Changes {
-			line := fmt.Sprintf("%s  [%s, by %s]", describeChange(change), operation.Result, operation.Author)
+			description := describeChange(change)
+			if isPrefixChange(change) {
+				description += fmt.Sprintf(" (%d files)", operation.FileCount)
+			}
+			line := fmt.Sprintf("%s  [%s, by %s]", description, operation.Result, author)
 			fmt.Fprintf(output, "    %s\n", escapeText(line))
 		}
 	}
@@ -64,5 +107,20 @@ func describeChange(change client.LogChange) string {
 	if change.Size > 0 {
 		words = append(words, fmt.Sprintf("(%d bytes)", change.Size))
 	}
+	if change.ToVersion != nil {
+		words = append(words, fmt.Sprint("to version ", *change.ToVersion))
+	}
+	if settings := change.Settings; settings != nil {
+		words = appendSetting(words, "last-writer-wins", settings.LastWriterWins)
+		words = appendSetting(words, "quota", settings.QuotaBytes)
+		words = appendSetting(words, "retention", settings.Retention)
+	}
 	return strings.Join(words, " ")
+}
+
+func appendSetting[T any](words []string, name string, value *T) []string {
+	if value == nil {
+		return words
+	}
+	return append(words, fmt.Sprintf("%s=%v", name, *value))
 }

@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"iter"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,11 +13,16 @@ import (
 
 func newListCommand() *cobra.Command {
 	var isRecursive bool
+	var selector versionSelector
 	command := &cobra.Command{
-		Use:   "ls [-r] [REMOTE]",
-		Short: "List files, or the allocations if REMOTE is omitted",
-		Args:  cobra.MaximumNArgs(1),
+		Use:               "ls [-r] [REMOTE]",
+		Short:             "List files, or the allocations if REMOTE is omitted",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 && selector.isSet() {
+				return newUsageError("a version belongs to one allocation; give REMOTE")
+			}
 			if len(arguments) == 0 {
 				return listAllocations(command, nil)
 			}
@@ -23,13 +30,38 @@ func newListCommand() *cobra.Command {
 			if isRecursive {
 				delimiter = ""
 			}
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				return printSequence(command, listPath(command.Context(), allocation, path, delimiter), writeEntry)
+			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+				entries := listPath(command.Context(), allocation, path, delimiter)
+				return printSequence(command, hideMarkers(entries, makePrefix(path)), writeEntry)
 			})
 		},
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "list the files of subdirectories too")
+	selector.addFlags(command, "at", "list")
 	return command
+}
+
+// hideMarkers drops the markers of the listed directory, and of directories that are visible through their content.
+func hideMarkers(entries iter.Seq2[client.Entry, error], prefix string) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		var marker *client.Entry
+		for entry, err := range entries {
+			if marker != nil && !strings.HasPrefix(entry.Path, marker.Path) && !yield(*marker, nil) {
+				return
+			}
+			marker = nil
+			if entry.IsPrefix || !isDirectoryMarker(&entry.FileInfo) {
+				if !yield(entry, err) {
+					return
+				}
+			} else if entry.Path != prefix {
+				marker = &client.Entry{FileInfo: client.FileInfo{Path: entry.Path}, IsPrefix: true}
+			}
+		}
+		if marker != nil {
+			yield(*marker, nil)
+		}
+	}
 }
 
 func writeEntry(output io.Writer, entry client.Entry) {

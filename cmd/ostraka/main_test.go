@@ -39,7 +39,12 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"put - s3://film/a":           "ALLOCATION/PATH",
 		"put . film/a":                "use -r",
 		"put - film/a --if-version 0": "--if-absent",
-		"put - film/a --if-version 1 --if-absent": "if-absent",
+		"put - film/a --if-version 1 --if-absent":   "if-absent",
+		"put - film/a --atomic":                     "needs -r",
+		"get film/a - --at-time yesterday":          "such as",
+		"restore film":                              "at least one",
+		"cp ./a film/a":                             "ALLOCATION/PATH",
+		"mv film/a other/a":                         "cp",
 		"get -r film -":                             "needs a directory",
 		"allocation set film":                       "at least one",
 		"allocation set film --quota lots":          "such as",
@@ -126,9 +131,9 @@ func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
 		require.Equal(t, os.FileMode(0o600), info.Mode())
 	}
 
-	require.ErrorIs(t, replaceFileIn(directory, "file", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
-	require.ErrorIs(t, replaceFileIn(directory, "new", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	require.ErrorIs(t, replaceFileIn(directory, "file", fileMetadata{}, writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	require.ErrorIs(t, replaceFileIn(directory, "new", fileMetadata{}, writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
 	requireOnlyFile("previous")
-	require.NoError(t, replaceFileIn(directory, "file", writeThenReturn(nil)))
+	require.NoError(t, replaceFileIn(directory, "file", fileMetadata{}, writeThenReturn(nil)))
 	requireOnlyFile("next")
 }

@@ -1,9 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
-	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,36 +12,54 @@ import (
 )
 
 func newMoveCommand() *cobra.Command {
-	var options client.RenameOptions
+	var ifAbsent bool
 	command := &cobra.Command{
 		Use:   "mv SOURCE TARGET",
-		Short: "Rename a file atomically, within one allocation",
-		Args:  cobra.ExactArgs(2),
+		Short: "Rename a file or a directory atomically, within one allocation",
+		Long: `Rename a file or a directory as one version. A TARGET that is an allocation or ends with a slash gets the name of SOURCE appended.
+Files at the new paths are replaced, unless --if-absent is set.`,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArguments(completeRemote, completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			targetAllocation, target, err := parseRemote(arguments[1])
+			targetName, target, err := parseRemote(arguments[1])
 			if err != nil {
 				return err
 			}
+			if sourceName, _, err := parseRemote(arguments[0]); err == nil && sourceName != targetName {
+				return newUsageError("mv works within one allocation; between %q and %q, use cp and rm", sourceName, targetName)
+			}
 			return useRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
-				if allocation.GetName() != targetAllocation {
-					return newUsageError("mv works within one allocation; between %q and %q, use get, put and rm", allocation.GetName(), targetAllocation)
-				}
-				if isDirectoryPath(source) {
-					return newUsageError("%s is a directory; mv renames one file", arguments[0])
-				}
-				if isDirectoryPath(target) {
-					target += path.Base(source)
-				}
-				version, err := allocation.Rename(command.Context(), source, target, options)
+				target = resolveTarget(source, target)
+				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent)
 				if err != nil {
 					return err
 				}
-				return printResult(command, versionResult{version}, func(output io.Writer) {
-					fmt.Fprintf(output, "renamed %s to %s: version %d\n", formatRemote(allocation, source), formatRemote(allocation, target), version)
+				return printResult(command, result, func(output io.Writer) {
+					fmt.Fprintf(output, "renamed %s to %s: version %d\n", formatRemote(allocation, source), formatRemote(allocation, target), result.Version)
 				})
 			})
 		},
 	}
-	command.Flags().BoolVar(&options.Target.IfAbsent, "if-absent", false, "rename only if TARGET does not exist")
+	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "rename only if TARGET does not exist")
 	return command
+}
+
+func renamePath(ctx context.Context, allocation *client.Allocation, source, target string, ifAbsent bool) (client.ChangeResult, error) {
+	isFile, err := hasFile(ctx, allocation, source)
+	if err != nil {
+		return client.ChangeResult{}, err
+	}
+	if isFile {
+		version, err := allocation.Rename(ctx, source, target, client.RenameOptions{Target: client.Condition{IfAbsent: ifAbsent}})
+		return client.ChangeResult{Version: version, FileCount: 1}, err
+	}
+	if isDirectory, err := hasDirectory(ctx, allocation, source); err != nil {
+		return client.ChangeResult{}, err
+	} else if !isDirectory {
+		return client.ChangeResult{}, explainMissingFile(ctx, allocation, source, fmt.Errorf("%s: %w", formatRemote(allocation, source), client.ErrNotFound), "repeat the command")
+	}
+	if strings.HasPrefix(makePrefix(target), makePrefix(source)) {
+		return client.ChangeResult{}, newUsageError("cannot move the directory %s into itself, as %s", formatRemote(allocation, source), formatRemote(allocation, target))
+	}
+	return allocation.RenamePrefix(ctx, makePrefix(source), makePrefix(target), client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

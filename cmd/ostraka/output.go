@@ -39,7 +39,7 @@ func printResult(command *cobra.Command, value any, writeText func(io.Writer)) e
 // printSequence streams items in constant memory: as a JSON array if --json is set, and otherwise through writeText.
 // After an error the array stays open, so that no parser takes it for the complete result.
 func printSequence[T any](command *cobra.Command, items iter.Seq2[T, error], writeText func(io.Writer, T)) error {
-	output := bufio.NewWriter(command.OutOrStdout())
+	output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 	var err error
 	if isJSONRequested(command) {
 		err = writeJSONArray(output, items)
@@ -76,6 +76,9 @@ func writeJSONArray[T any](output io.Writer, items iter.Seq2[T, error]) error {
 
 // escapeText replaces each character that a terminal would interpret with \uXXXX, which is also valid inside a JSON string.
 func escapeText(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
 	var escaped strings.Builder
 	for _, character := range text {
 		if unicode.In(character, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {

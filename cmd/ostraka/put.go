@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -14,18 +12,23 @@ import (
 )
 
 func newPutCommand() *cobra.Command {
-	var isRecursive bool
+	var isRecursive, isAtomic bool
 	var options client.PutOptions
 	command := &cobra.Command{
 		Use:   "put [-r] LOCAL REMOTE",
 		Short: "Store a file, standard input (-) or a directory",
 		Long: `Store a file, or standard input if LOCAL is "-". A REMOTE that is an allocation or ends with a slash gets the file's name appended.
-With -r, the files under the directory LOCAL are stored under REMOTE.`,
-		Example: "  ostraka put scene.blend film/shots/\n  ostraka put -r renders film/renders",
-		Args:    cobra.ExactArgs(2),
+With -r, the content of the directory LOCAL is stored under REMOTE, with its modification times, permissions, symbolic links
+and empty directories. A file whose size, modification time and permissions are already stored is skipped.`,
+		ValidArgsFunction: completeArguments(completeLocal, completeRemote),
+		Example:           "  ostraka put scene.blend film/shots/\n  ostraka put -r renders film/renders",
+		Args:              cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("if-version") && options.Condition.IfVersion == 0 {
 				return newUsageError("--if-version 0 matches no file; use --if-absent")
+			}
+			if isAtomic && !isRecursive {
+				return newUsageError("--atomic needs -r; the put of one file is always atomic")
 			}
 			local := arguments[0]
 			info, err := os.Stat(local)
@@ -35,7 +38,8 @@ With -r, the files under the directory LOCAL are stored under REMOTE.`,
 			}
 			return useRemote(command, arguments[1], func(allocation *client.Allocation, path string) error {
 				if isDirectory {
-					return putDirectory(command, allocation, local, makePrefix(path), options)
+					upload := treeUpload{allocation: allocation, isAtomic: isAtomic, ifAbsent: options.Condition.IfAbsent}
+					return upload.putDirectory(command, local, makePrefix(path))
 				}
 				return putSingleFile(command, allocation, local, path, options)
 			})
@@ -43,6 +47,7 @@ With -r, the files under the directory LOCAL are stored under REMOTE.`,
 	}
 	flags := command.Flags()
 	flags.BoolVarP(&isRecursive, "recursive", "r", false, "store the files under a directory")
+	flags.BoolVar(&isAtomic, "atomic", false, "with -r, publish all files as one version, or none")
 	flags.Uint64Var(&options.Condition.IfVersion, "if-version", 0, "write only if the file is at version `N`, as stat shows it")
 	flags.BoolVar(&options.Condition.IfAbsent, "if-absent", false, "write only if the file does not exist")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
@@ -58,13 +63,21 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 		path += filepath.Base(local)
 	}
 	var result client.WriteResult
+	put := func(body io.Reader, options client.PutOptions) (err error) {
+		result, err = allocation.Put(command.Context(), path, body, options)
+		return err
+	}
+	progress := startProgress(command)
 	var err error
 	if local == standardStream {
-		result, err = allocation.Put(command.Context(), path, command.InOrStdin(), options)
+		err = put(progress.wrapReader(command.InOrStdin()), options)
 	} else {
-		result, err = uploadFile(command.Context(), allocation, local, path, options)
+		if info, err := os.Stat(local); err == nil {
+			progress.addTotal(0, info.Size())
+		}
+		err = uploadFile(local, options, progress, put)
 	}
-	if err != nil {
+	if progress.stop(); err != nil {
 		return err
 	}
 	return printResult(command, result, func(output io.Writer) {
@@ -72,49 +85,20 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 	})
 }
 
-func putDirectory(command *cobra.Command, allocation *client.Allocation, directory, prefix string, options client.PutOptions) error {
-	group := newTransferGroup(command)
-	// The trailing separator makes WalkDir follow directory itself if it is a symbolic link.
-	err := filepath.WalkDir(directory+string(filepath.Separator), func(local string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		if !entry.Type().IsRegular() {
-			group.skipEntry(local, "not a regular file")
-			return nil
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		relativePath, err := filepath.Rel(directory, local)
-		if err != nil {
-			return err
-		}
-		if !group.startTask(info.Size(), func() error {
-			_, err := uploadFile(command.Context(), allocation, local, prefix+filepath.ToSlash(relativePath), options)
-			return err
-		}) {
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return group.finish("stored", err)
-}
-
-func uploadFile(ctx context.Context, allocation *client.Allocation, local, path string, options client.PutOptions) (client.WriteResult, error) {
+// uploadFile calls put with the content of local, and with its size and metadata in options.
+func uploadFile(local string, options client.PutOptions, progress *progressBar, put func(io.Reader, client.PutOptions) error) error {
 	file, err := os.Open(local)
 	if err != nil {
-		return client.WriteResult{}, err
+		return err
 	}
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
 	if err != nil {
-		return client.WriteResult{}, err
+		return err
 	}
 	if info.Mode().IsRegular() {
-		// The client then refuses a file that grows or shrinks during the upload.
-		options.Size = info.Size()
+		// With Size, the client refuses a file that grows or shrinks during the upload.
+		options.Size, options.Attributes = info.Size(), makeMetadata(info).encodeAttributes()
 	}
-	return allocation.Put(ctx, path, file, options)
+	return put(progress.wrapReader(file), options)
 }

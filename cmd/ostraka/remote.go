@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path"
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
@@ -38,10 +39,11 @@ func makePrefix(path string) string {
 }
 
 // listDirectory iterates over the entries under path. Only the root may be empty: directories exist through their files.
-func listDirectory(ctx context.Context, allocation *client.Allocation, path, delimiter string) iter.Seq2[client.Entry, error] {
+func listDirectory(ctx context.Context, allocation *client.Allocation, path string, options client.ListOptions) iter.Seq2[client.Entry, error] {
+	options.Prefix = makePrefix(path)
 	return func(yield func(client.Entry, error) bool) {
 		exists := path == ""
-		for entry, err := range allocation.List(ctx, client.ListOptions{Prefix: makePrefix(path), Delimiter: delimiter}) {
+		for entry, err := range allocation.List(ctx, options) {
 			exists = true
 			if !yield(entry, err) {
 				return
@@ -64,10 +66,55 @@ func listPath(ctx context.Context, allocation *client.Allocation, path, delimite
 				return
 			}
 		}
-		for entry, err := range listDirectory(ctx, allocation, path, delimiter) {
+		for entry, err := range listDirectory(ctx, allocation, path, client.ListOptions{Delimiter: delimiter}) {
 			if isFile && errors.Is(err, client.ErrNotFound) || !yield(entry, err) {
 				return
 			}
 		}
 	}
+}
+
+// isMissingFile reports whether err is about a path, and not about its allocation or version.
+func isMissingFile(err error) bool {
+	return errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrAllocationNotFound) && !errors.Is(err, client.ErrVersionPruned)
+}
+
+// hasFile reports whether path is a file, which takes precedence over a directory of the same name.
+func hasFile(ctx context.Context, allocation *client.Allocation, path string) (bool, error) {
+	if isDirectoryPath(path) {
+		return false, nil
+	}
+	_, err := allocation.Stat(ctx, path)
+	if isMissingFile(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func hasDirectory(ctx context.Context, allocation *client.Allocation, path string) (bool, error) {
+	page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: makePrefix(path), PageSize: 1})
+	return len(page.Entries) > 0, err
+}
+
+// explainMissingFile adds advice to err if that is due to path being a directory or a symbolic link.
+func explainMissingFile(ctx context.Context, allocation *client.Allocation, path string, err error, advice string) error {
+	if !isMissingFile(err) {
+		return err
+	}
+	// The lookups only improve the message, so their errors are irrelevant.
+	if isDirectory, _ := hasDirectory(ctx, allocation, path); isDirectory {
+		return fmt.Errorf("%w: it is a directory; %s", err, advice)
+	}
+	if isLink, _ := hasFile(ctx, allocation, path+linkSuffix); isLink {
+		return fmt.Errorf("%w: it is a symbolic link, which is stored as %s", err, formatRemote(allocation, path+linkSuffix))
+	}
+	return err
+}
+
+// resolveTarget appends the last component of source to a target that is an allocation or ends with a slash.
+func resolveTarget(source, target string) string {
+	if name := strings.TrimSuffix(source, "/"); name != "" && isDirectoryPath(target) {
+		return target + path.Base(name)
+	}
+	return target
 }

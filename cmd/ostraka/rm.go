@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -9,31 +11,29 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
-// versionResult is the JSON result of a write that stores no content.
-type versionResult struct {
-	Version uint64 `json:"version"`
-}
-
 func newRemoveCommand() *cobra.Command {
 	var isRecursive bool
 	command := &cobra.Command{
-		Use:   "rm [-r] REMOTE",
-		Short: "Delete a file or a directory",
-		Args:  cobra.ExactArgs(1),
+		Use:               "rm [-r] REMOTE",
+		Short:             "Delete a file or a directory",
+		Long:              fmt.Sprintf("Delete a file, or with -r a directory. A directory of up to %d files is deleted as one version.", client.MaxChangedFiles),
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				if isRecursive {
-					return removeDirectory(command, allocation, path)
-				}
-				if path == "" {
+				if path == "" && !isRecursive {
 					return newUsageError("%s is an allocation; use -r to delete its files, or 'ostraka allocation delete'", arguments[0])
 				}
-				version, err := allocation.Delete(command.Context(), path, client.DeleteOptions{})
+				remove := removeFile
+				if isRecursive {
+					remove = removeTree
+				}
+				result, err := remove(command.Context(), allocation, path)
 				if err != nil {
 					return err
 				}
-				return printResult(command, versionResult{version}, func(output io.Writer) {
-					fmt.Fprintf(output, "deleted %s: version %d\n", formatRemote(allocation, path), version)
+				return printResult(command, result, func(output io.Writer) {
+					fmt.Fprintf(output, "deleted %s: %d files, version %d\n", formatRemote(allocation, path), result.FileCount, result.Version)
 				})
 			})
 		},
@@ -42,18 +42,48 @@ func newRemoveCommand() *cobra.Command {
 	return command
 }
 
-func removeDirectory(command *cobra.Command, allocation *client.Allocation, path string) error {
-	group := newTransferGroup(command)
-	for entry, err := range listPath(command.Context(), allocation, path, "") {
-		if err != nil {
-			return group.finish("deleted", err)
+func removeFile(ctx context.Context, allocation *client.Allocation, path string) (client.ChangeResult, error) {
+	version, err := allocation.Delete(ctx, path, client.DeleteOptions{})
+	return client.ChangeResult{Version: version, FileCount: 1}, explainMissingFile(ctx, allocation, path, err, "use -r")
+}
+
+// removeTree deletes the directory path and the file path. S3 allows both to exist at once.
+func removeTree(ctx context.Context, allocation *client.Allocation, path string) (result client.ChangeResult, err error) {
+	isFile, err := hasFile(ctx, allocation, path)
+	if err != nil {
+		return result, err
+	}
+	result, err = allocation.DeletePrefix(ctx, makePrefix(path))
+	if errors.Is(err, client.ErrTooManyFiles) {
+		result, err = deleteInBatches(ctx, allocation, makePrefix(path))
+	}
+	if isMissingFile(err) && (isFile || path == "") {
+		err = nil
+	}
+	if err == nil && isFile {
+		result.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{IgnoreMissing: true})
+		result.FileCount++
+	}
+	return result, err
+}
+
+func deleteInBatches(ctx context.Context, allocation *client.Allocation, prefix string) (result client.ChangeResult, err error) {
+	options := client.ListOptions{Prefix: prefix}
+	for {
+		page, err := allocation.ListPage(ctx, options)
+		if err == nil && len(page.Entries) > 0 {
+			batch := allocation.NewBatch()
+			for _, entry := range page.Entries {
+				batch.Delete(entry.Path, client.DeleteOptions{IgnoreMissing: true})
+			}
+			result.Version, err = batch.Commit(ctx)
 		}
-		if !group.startTask(entry.Size, func() error {
-			_, err := allocation.Delete(command.Context(), entry.Path, client.DeleteOptions{IgnoreMissing: true})
-			return err
-		}) {
-			break
+		if err != nil {
+			return result, fmt.Errorf("deleted %d files, then stopped: %w", result.FileCount, err)
+		}
+		result.FileCount += len(page.Entries)
+		if options.StartAfter = page.Next; page.Next == "" {
+			return result, nil
 		}
 	}
-	return group.finish("deleted", nil)
 }

@@ -12,23 +12,30 @@ import (
 )
 
 func newStatCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "stat REMOTE",
-		Short: "Describe a file or an allocation",
-		Args:  cobra.ExactArgs(1),
+	var selector versionSelector
+	command := &cobra.Command{
+		Use:               "stat REMOTE",
+		Short:             "Describe a file or an allocation",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+				if path == "" && selector.isSet() {
+					return newUsageError("usage and settings exist only for the current version; give the path of a file")
+				}
 				if path == "" {
 					return printAllocationSummary(command, allocation)
 				}
 				info, err := allocation.Stat(command.Context(), path)
 				if err != nil {
-					return err
+					return explainMissingFile(command.Context(), allocation, path, err, "use 'ostraka ls'")
 				}
 				return printResult(command, info, func(output io.Writer) { writeFileInfo(output, info) })
 			})
 		},
 	}
+	selector.addFlags(command, "at", "read")
+	return command
 }
 
 func writeFileInfo(output io.Writer, info client.FileInfo) {

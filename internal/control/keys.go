@@ -49,6 +49,19 @@ func (c *Client) fetchKey(ctx context.Context, keyID string) (*Key, error) {
 	return call(ctx, c.transport, GetKeyEndpoint, &keyID)
 }
 
+// GetKeyName returns the name of any key, also a revoked one, or ErrNotFound. IDs are random,
+// so a user can learn only the names of those who wrote to its allocations.
+func (c *Client) GetKeyName(ctx context.Context, keyID string) (string, error) {
+	if !security.IsAccessKeyID(keyID) {
+		return "", NewError(ErrNotFound, "access key ID is malformed")
+	}
+	name, err := call(ctx, c.transport, GetKeyNameEndpoint, &keyID)
+	if err != nil {
+		return "", err
+	}
+	return *name, nil
+}
+
 // HasCachedGrant reports whether peer is known to have this access. It neither
 // blocks nor locks. Nodes, gateways and controllers have every grant. False is
 // not a denial: call AuthorizePeer, on another goroutine, for the answer.

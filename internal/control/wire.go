@@ -37,6 +37,7 @@ var (
 	GetKeyEndpoint           = Endpoint[string, Key]{Path: "/v1/keys/get"}
 	ListKeysEndpoint         = Endpoint[KeyQuery, Page[Key]]{Path: "/v1/keys/list"}
 	UpdateGrantsEndpoint     = Endpoint[GrantUpdate, Key]{Path: "/v1/keys/grants", IsWrite: true}
+	GetKeyNameEndpoint       = Endpoint[string, string]{Path: "/v1/keys/name"}
 	RevokeKeyEndpoint        = Endpoint[string, Empty]{Path: "/v1/keys/revoke", IsWrite: true}
 	ListNodesEndpoint        = Endpoint[Empty, []NodeInfo]{Path: "/v1/nodes/list"}
 	DrainNodeEndpoint        = Endpoint[DrainRequest, Empty]{Path: "/v1/nodes/drain", IsWrite: true}

@@ -68,6 +68,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
 	addRoute(c, mux, control.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
 	addRoute(c, mux, control.GetKeyEndpoint, authenticated, linearizable, c.getKey)
+	addRoute(c, mux, control.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
 	addRoute(c, mux, control.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
 	addRoute(c, mux, control.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
 	addRoute(c, mux, control.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)

@@ -130,6 +130,14 @@ func (from caller) getVisibleKey(key control.Key) control.Key {
 	return removeSecret(key)
 }
 
+func (c *controller) getKeyName(_ context.Context, _ caller, id *string) (*string, error) {
+	record := readState(c.mirror, func(s *state) *keyRecord { return s.getKeyRecord(*id) })
+	if record == nil {
+		return nil, newKeyNotFoundError(*id)
+	}
+	return &record.Name, nil
+}
+
 func (c *controller) listKeys(_ context.Context, from caller, query *control.KeyQuery) (*control.Page[control.Key], error) {
 	return readState(c.mirror, func(s *state) *control.Page[control.Key] {
 		visibleKeys := func(yield func(control.Key) bool) {

@@ -28,10 +28,13 @@ type connection struct {
 	peer         security.Peer
 	authorizer   Authorizer
 	coordinators *coordinators.Table
+	// isUser marks an access key without admin rights.
+	isUser bool
 }
 
 // NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
 func NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer, table *coordinators.Table) (rpc.Handler, error) {
+	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, coordinators: table}
 	if peer.Role == security.RoleAccessKey {
 		key, err := authorizer.GetKey(ctx, peer.Name)
 		if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
@@ -40,8 +43,9 @@ func NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer, 
 		if err != nil {
 			return nil, err
 		}
+		c.isUser = !key.Admin
 	}
-	return (&connection{ctx: ctx, peer: peer, authorizer: authorizer, coordinators: table}).handleRequest, nil
+	return c.handleRequest, nil
 }
 
 func (c *connection) handleRequest(kind protocol.Kind, payload []byte, responder rpc.Responder) {
@@ -63,6 +67,10 @@ func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
 	}
 	if c.peer.Role == security.RoleAccessKey {
 		request.Submission.Operation.Author = c.peer.Name
+	}
+	if c.isUser && request.Submission.Operation.NeedsAdmin() {
+		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrPermission}})
+		return
 	}
 	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, control.AccessWrite) {
 		c.submitWrite(request, responder)

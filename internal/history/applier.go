@@ -69,7 +69,7 @@ func (a *applier) setValue(key, value []byte) {
 }
 
 func (a *applier) checkWork() Status {
-	if a.work > a.workLimit {
+	if a.work > a.workLimit || a.result.FileCount > MaxChangedFiles {
 		return StatusTooManyFiles
 	}
 	return StatusOK
@@ -86,7 +86,7 @@ func (a *applier) applyOperation(index int, operation *Operation, isStale bool) 
 		result.Status = StatusStale
 	case a.state.Deleted:
 		result.Status = StatusDeleted
-	case a.work > maxWork:
+	case a.work > maxWork || len(a.pathWrites) >= MaxChangedFiles:
 		result.Status = StatusBatchFull
 	default:
 		result.Status = a.checkConditions()
@@ -128,6 +128,13 @@ func (a *applier) checkConditions() Status {
 func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool) {
 	if condition.Kind == ConditionAllocationVersion {
 		return a.state.LastChangeVersion <= condition.Version && condition.Version < a.version, false
+	}
+	if condition.Kind == ConditionPrefixAbsent {
+		a.work += iteratorWork
+		for range kv.ScanPrefix(a.effects.Writes, a.keys.makeFileKey(condition.Path)) {
+			return false, false
+		}
+		return true, false
 	}
 	file := decodeFileHeader(a.getValue(a.keys.makeFileKey(condition.Path)))
 	switch {

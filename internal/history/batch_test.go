@@ -39,6 +39,8 @@ func TestOperationHolds100000Files(t *testing.T) {
 	put := makePut(strings.Repeat("a", 64), "A")
 	put.Attributes = []Attribute{{"mode", "0644"}, {"mtime", "1700000000000000000"}}
 	require.NoError(t, (&Operation{Changes: slices.Repeat([]Change{put}, 100_000)}).Validate())
+	require.ErrorIs(t, (&Operation{Changes: slices.Repeat([]Change{put}, MaxChanges+1)}).Validate(), ErrLimit)
+	put.Path += put.Path
 	require.ErrorIs(t, (&Operation{Changes: slices.Repeat([]Change{put}, MaxChanges)}).Validate(), ErrLimit)
 }
 

@@ -83,11 +83,11 @@ func BenchmarkQuery(b *testing.B) {
 }
 
 func BenchmarkLargestRenamePrefix(b *testing.B) {
-	r := newBenchmarkReplica(b, MaxPrefixFiles)
+	r := newBenchmarkReplica(b, MaxChangedFiles)
 	b.ReportAllocs()
 	for b.Loop() {
 		effects := r.evaluateBatch(r.newOperation(Change{Kind: ChangeRenamePrefix, Source: "shots/", Path: "final/"}))
-		if result := effects.Outcome.Results[0]; result.FileCount != MaxPrefixFiles {
+		if result := effects.Outcome.Results[0]; result.FileCount != MaxChangedFiles {
 			b.Fatalf("result is %+v", result)
 		}
 	}

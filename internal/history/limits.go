@@ -11,9 +11,10 @@ const (
 	// MaxEncodedBatchBytes adds space for the header and the rollback record.
 	MaxEncodedBatchBytes = MaxBatchBytes + 1<<20
 	// MaxChanges limits the changes, and separately the conditions, of one operation.
-	MaxChanges = 200_000
-	// MaxPrefixFiles limits the files that one change of a prefix deletes, renames or restores.
-	MaxPrefixFiles = 250_000
+	MaxChanges = MaxChangedFiles
+	// MaxChangedFiles limits the files that one operation writes, deletes, renames or restores. A member
+	// serves no other request of the allocation meanwhile, so this must take well under a write's timeout.
+	MaxChangedFiles = 100_000
 
 	// MaxPathLength limits a path, prefix or delimiter, in bytes.
 	MaxPathLength = 4096
@@ -58,6 +59,8 @@ const (
 	maxPruneWork = 1 << 20
 	// keyWork is the fixed cost of accessing one key.
 	keyWork = 48
+	// iteratorWork is the fixed cost of an iterator.
+	iteratorWork = 4 << 10
 	// stagedBytesPerWork accounts for the member's check of each stripe of a newly named blob.
 	stagedBytesPerWork = 32 << 10
 )

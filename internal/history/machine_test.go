@@ -254,7 +254,7 @@ func TestPruneOfALargeBatchIsIncremental(t *testing.T) {
 
 func TestPrefixLimits(t *testing.T) {
 	r := newTestReplica(t)
-	value, mutations := encodeFile(&File{}), make([]kv.Mutation, MaxPrefixFiles+1)
+	value, mutations := encodeFile(&File{}), make([]kv.Mutation, MaxChangedFiles+1)
 	for i := range mutations {
 		mutations[i] = kv.Mutation{Key: keyBuilder{testAllocation}.makeFileKey(fmt.Sprintf("a/%07d", i)), Value: value}
 	}

@@ -26,6 +26,8 @@ const (
 	ConditionAllocationVersion
 	// ConditionSourceVersion is ConditionVersion for a path that the operation only reads. It leaves the check of BaseVersion in effect.
 	ConditionSourceVersion
+	// ConditionPrefixAbsent requires that no path starts with Path.
+	ConditionPrefixAbsent
 )
 
 // Condition is a precondition, evaluated before any change of its operation.
@@ -91,6 +93,17 @@ func (o *Operation) GetEncodedSize() int {
 func (o *Operation) AddsData() bool {
 	for i := range o.Changes {
 		if kind := o.Changes[i].Kind; kind.isValid() && changeKinds[kind].addsData {
+			return true
+		}
+	}
+	return false
+}
+
+// NeedsAdmin reports whether the operation deletes the allocation, or sets a bound on its disk use: the quota or the retention.
+func (o *Operation) NeedsAdmin() bool {
+	for i := range o.Changes {
+		change := &o.Changes[i]
+		if change.Kind == ChangeDeleteAllocation || change.Kind == ChangeSettings && (change.Settings.QuotaBytes != nil || change.Settings.Retention != nil) {
 			return true
 		}
 	}

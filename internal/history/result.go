@@ -34,7 +34,7 @@ const (
 	StatusVersionPruned
 	// StatusVersionInFuture: the version is above the allocation's.
 	StatusVersionInFuture
-	// StatusTooManyFiles: the operation exceeds MaxPrefixFiles, or the limit on metadata that it may access.
+	// StatusTooManyFiles: the operation exceeds MaxChangedFiles, or the limit on metadata that it may access.
 	StatusTooManyFiles
 	// StatusTooLarge: the result would exceed MaxFileSize, MaxExtents or an attribute limit.
 	StatusTooLarge
@@ -66,7 +66,7 @@ var statusTexts = [...]string{
 	StatusBlobAborted:      "staged data expired before the commit",
 	StatusVersionPruned:    "version is older than the retained history",
 	StatusVersionInFuture:  "version does not exist yet",
-	StatusTooManyFiles:     fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxPrefixFiles, maxWork>>20),
+	StatusTooManyFiles:     fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxChangedFiles, maxWork>>20),
 	StatusTooLarge:         "result exceeds the limit on file size, extent count or attributes",
 	StatusBatchFull:        "batch is full",
 	StatusNoSuchUpload:     "no such upload",

@@ -69,10 +69,10 @@ func (o *Operation) Validate() error {
 }
 
 func (n *Condition) validate() error {
-	if n.Kind < ConditionAbsent || n.Kind > ConditionSourceVersion {
+	if n.Kind < ConditionAbsent || n.Kind > ConditionPrefixAbsent {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
-	return validatePath(n.Path, n.Kind == ConditionAllocationVersion)
+	return validatePath(n.Path, n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent)
 }
 
 func (h *Change) validate() error {

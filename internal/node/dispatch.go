@@ -21,6 +21,8 @@ const (
 type Sender interface {
 	// IsNode reports whether the sender is a storage node of this cluster.
 	IsNode() bool
+	// IsUser reports whether the sender is an access key without admin rights.
+	IsUser() bool
 	// HasCachedGrant is cheap. False is not a denial: Authorize decides.
 	HasCachedGrant(allocation cluster.AllocationID, access Access) bool
 	// Authorize calls done with StatusOK, StatusDenied, or StatusNotReady if the grant cannot be looked up.
@@ -154,6 +156,7 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 	case *protocol.Read:
 		return n.serveRead(sender, request, responder)
 	case *protocol.Accept:
+		request.IsFromUser = sender.IsUser()
 		return n.serveAccept(request, responder)
 	case *protocol.Commit:
 		return n.serveCommit(request, responder)

@@ -262,3 +262,22 @@ func TestShortElementsDoNotExpandInMemory(t *testing.T) {
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(elementBytes), "%T", request)
 	}
 }
+
+func TestUserCannotIntroduceAnAdminChange(t *testing.T) {
+	for _, change := range []history.Change{
+		{Kind: history.ChangeDeleteAllocation},
+		{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(int64(0))}},
+	} {
+		c, admin := startCluster(t)
+		user := c.NewClient(admin.Allocation)
+		user.LacksAdminRights = true
+		accept, _ := makeAccept(user, history.Head{}, change)
+		require.Equal(t, protocol.StatusInvalid, requestStatus(t, c, user, accept))
+
+		// A recovery may pass on the batch of an earlier ballot only to a member that has it.
+		accept.Ballot.Counter++
+		require.Equal(t, protocol.StatusBehind, requestStatus(t, c, user, accept))
+		require.Equal(t, protocol.StatusOK, requestStatus(t, c, admin, accept))
+		require.Equal(t, protocol.StatusOK, requestStatus(t, c, user, accept))
+	}
+}

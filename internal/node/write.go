@@ -63,6 +63,9 @@ func (n *Node) serveStage(request *protocol.Stage, responder Responder) protocol
 		status := replica.Stage(request)
 		if status == protocol.StatusOK && !request.Committed {
 			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
+		} else if status == protocol.StatusBehind {
+			// A restore needs this member for its quorum, and retries.
+			n.repairer.CatchUp(request.Allocation, 0)
 		}
 		return &protocol.StatusReply{Status: status}
 	})

@@ -30,6 +30,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if s.control.IsRemoved(peer) {
 		return nil, fmt.Errorf("%w: %s was removed from the cluster", protocol.ErrPermission, peer)
 	}
+	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	if peer.Role == security.RoleAccessKey {
 		key, err := s.control.GetKey(ctx, peer.Name)
 		if err != nil && !errors.Is(err, control.ErrNotFound) {
@@ -38,8 +39,8 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		if err != nil || !key.Authenticates(peer) {
 			return nil, fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
 		}
+		sender.isUser = !key.Admin
 	}
-	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
 		s.node.Handle(sender, kind, payload, responder)
@@ -52,6 +53,8 @@ type sender struct {
 	peer           security.Peer
 	lifetime       context.Context
 	authorizations chan struct{}
+	// isUser is fixed, because a key never gains or loses admin rights.
+	isUser bool
 }
 
 var controlAccess = [...]control.Access{node.AccessRead: control.AccessRead, node.AccessWrite: control.AccessWrite}
@@ -59,6 +62,8 @@ var controlAccess = [...]control.Access{node.AccessRead: control.AccessRead, nod
 func (s *sender) IsNode() bool {
 	return s.peer.Role == security.RoleNode && !s.server.control.IsRemoved(s.peer)
 }
+
+func (s *sender) IsUser() bool { return s.isUser }
 
 func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
 	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])

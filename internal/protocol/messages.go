@@ -159,6 +159,8 @@ type Accept struct {
 	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
 	Recovery bool
 	Batches  []BatchPayload
+	// IsFromUser is not encoded. The member's node sets it if the sender has no admin rights.
+	IsFromUser bool
 }
 
 // GetKind implements Request.

@@ -109,6 +109,13 @@ func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) S
 		if batch.Version <= committed && !r.hasBatch(batch.GetHead()) {
 			return StatusSuperseded
 		}
+		if request.IsFromUser && needsAdmin(batch) && !r.hasBatch(batch.GetHead()) {
+			if batch.Ballot == request.Ballot {
+				return StatusInvalid // After StatusDenied the coordinator would prepare again, without end.
+			}
+			// A user's recovery may have kept an admin's batch, but cannot prove that. A member's recovery or a catch-up delivers it.
+			return StatusBehind
+		}
 	}
 	if parent := getParent(batches[0]); parent.Version >= committed && !r.hasBatch(parent) {
 		if parent.Version == committed {
@@ -124,6 +131,15 @@ func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) S
 		return StatusBacklogged
 	}
 	return StatusOK
+}
+
+func needsAdmin(batch *history.SealedBatch) bool {
+	for i := range batch.Operations {
+		if batch.Operations[i].NeedsAdmin() {
+			return true
+		}
+	}
+	return false
 }
 
 // storeBatch stores a batch that checkAccept allowed, and its fragments even if the batch is already present.

@@ -160,6 +160,9 @@ func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 // IsNode implements node.Sender.
 func (p *process) IsNode() bool { return p.machine != nil }
 
+// IsUser implements node.Sender.
+func (p *process) IsUser() bool { return p.isReadOnly }
+
 // HasCachedGrant implements node.Sender.
 func (p *process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {
 	return access == node.AccessRead || !p.isReadOnly

@@ -20,6 +20,8 @@ type StagedBlob struct {
 	Allocation cluster.AllocationID
 	// receipts has one element for each stripe, once Upload has succeeded.
 	receipts []*stripeReceipt
+	// isCommitted means that the committed history already names the blob.
+	isCommitted bool
 }
 
 // NewBlob returns an empty blob with a new ID.
@@ -60,24 +62,41 @@ func (b *StagedBlob) Restage(ctx context.Context) error {
 	for stripe, receipt := range b.receipts {
 		staging := protocol.Staging{Epoch: receipt.epoch, SlotSets: []cluster.SlotSet{receipt.getAcknowledged()}}
 		if !staging.IsDurable(group) {
-			workers.Go(func() error { return b.restageStripe(ctx, uint32(stripe)) })
+			workers.Go(func() error {
+				renewed, err := b.restageStripe(ctx, uint32(stripe))
+				if err == nil {
+					b.receipts[stripe] = renewed
+				}
+				return err
+			})
 		}
 	}
 	return workers.Wait()
 }
 
-func (b *StagedBlob) restageStripe(ctx context.Context, stripe uint32) error {
+// RebuildExtent brings each stripe of a committed extent to a write quorum.
+func (u *Uploader) RebuildExtent(ctx context.Context, allocation cluster.AllocationID, extent history.Extent) error {
+	b := &StagedBlob{Blob: extent.Blob, uploader: u, Allocation: allocation, isCommitted: true}
+	workers, groupCtx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxWindow)
+	for stripe := uint32(extent.Offset / erasure.StripeSize); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
+		// After a failure, the fetches of the remaining stripes end at once.
+		workers.Go(func() error {
+			_, err := b.restageStripe(groupCtx, stripe)
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+func (b *StagedBlob) restageStripe(ctx context.Context, stripe uint32) (*stripeReceipt, error) {
 	request := protocol.StripeRequest{Allocation: b.Allocation, Blob: b.ID, Stripe: stripe, Class: protocol.ClassBulk}
 	fragments, err := fetchFragments(ctx, b.uploader.env, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := erasure.Rebuild(b.ID, stripe, fragments, erasure.GetStripeSize(b.Size, stripe)); err != nil {
-		return fmt.Errorf("%w: rebuild stripe %d of blob %v: %w", protocol.ErrUnavailable, stripe, b.ID, err)
+		return nil, fmt.Errorf("%w: rebuild stripe %d of blob %v: %w", protocol.ErrUnavailable, stripe, b.ID, err)
 	}
-	receipt, err := b.stageStripe(ctx, stripe, fragments)
-	if err == nil {
-		b.receipts[stripe] = receipt
-	}
-	return err
+	return b.stageStripe(ctx, stripe, fragments)
 }

@@ -118,7 +118,7 @@ func (w *stripeWrite) sendFragment(slot cluster.Slot, fragment []byte) {
 	uploader, node := w.blob.uploader, w.group.Members[slot].Node
 	load, reply := uploader.getNodeLoad(node), new(protocol.StatusReply)
 	address := protocol.FragmentAddress{Blob: w.blob.ID, Stripe: w.stripe, Slot: slot}
-	request := &protocol.Stage{Allocation: w.blob.Allocation, Epoch: w.group.Epoch, Address: address, Fragment: fragment}
+	request := &protocol.Stage{Allocation: w.blob.Allocation, Epoch: w.group.Epoch, Address: address, Committed: w.blob.isCommitted, Fragment: fragment}
 	load.callCount.Add(1)
 	uploader.env.Transport.Call(node, protocol.ClassBulk, request, reply, func(err error) {
 		load.callCount.Add(-1)

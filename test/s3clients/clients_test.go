@@ -1,6 +1,7 @@
 package s3clients
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,6 +57,33 @@ func testRclone(f *fixture) {
 	require.Equal(f, modificationTime, info.ModTime().UTC())
 	run("purge", first+"/multipart")
 	require.Equal(f, "b/\n", run("lsf", first))
+	checkRcloneSharesTheTreeFormat(f, run)
+}
+
+// checkRcloneSharesTheTreeFormat moves a tree from put -r to rclone, and from rclone to get -r.
+func checkRcloneSharesTheTreeFormat(f *fixture, run func(arguments ...string) string) {
+	source, modificationTime := filepath.Join(f.directory, "tree"), time.Date(2021, 2, 3, 4, 5, 6, 789, time.UTC)
+	f.writeFile("tree/script", 10)
+	require.NoError(f, errors.Join(
+		os.Chmod(filepath.Join(source, "script"), 0o750), os.Chtimes(filepath.Join(source, "script"), modificationTime, modificationTime),
+		os.Symlink("script", filepath.Join(source, "link")), os.Mkdir(filepath.Join(source, "empty"), 0o755)))
+
+	f.cluster.MustRun("put", "-r", source, f.bucket+"/native")
+	// With --metadata, rclone tries to set an extended attribute on a link, which Linux refuses.
+	run("copy", "--metadata", "--include=script", "store:"+f.bucket+"/native", "read-by-rclone")
+	run("copy", "--links", "--create-empty-src-dirs", "store:"+f.bucket+"/native", "read-by-rclone")
+	require.DirExists(f, filepath.Join(f.directory, "read-by-rclone/empty"))
+	run("copy", "--links", "--metadata", "tree", "store:"+f.bucket+"/rclone")
+	f.cluster.MustRun("get", "-r", f.bucket+"/rclone", filepath.Join(f.directory, "read-natively"))
+	for _, name := range []string{"read-by-rclone", "read-natively"} {
+		info, err := os.Stat(filepath.Join(f.directory, name, "script"))
+		require.NoError(f, err)
+		require.Equal(f, os.FileMode(0o750), info.Mode(), name)
+		require.Equal(f, modificationTime, info.ModTime().UTC(), name)
+		target, err := os.Readlink(filepath.Join(f.directory, name, "link"))
+		require.NoError(f, err)
+		require.Equal(f, "script", target, name)
+	}
 }
 
 func testRestic(f *fixture) {

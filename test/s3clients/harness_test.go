@@ -29,8 +29,8 @@ func TestClients(t *testing.T) {
 		for name, test := range map[string]func(*fixture){"aws": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "restic": testRestic, "s5cmd": testS5cmd} {
 			t.Run(name+"-"+scheme, func(t *testing.T) {
 				t.Parallel()
-				f := &fixture{T: t, endpoint: endpoint, certificateFile: certificateFile, bucket: name + "-" + scheme, directory: t.TempDir()}
-				f.createBuckets(cluster.ForSubtest(t).NewClient())
+				f := &fixture{T: t, cluster: cluster.ForSubtest(t), endpoint: endpoint, certificateFile: certificateFile, bucket: name + "-" + scheme, directory: t.TempDir()}
+				f.createBuckets(f.cluster.NewClient())
 				test(f)
 			})
 		}
@@ -39,6 +39,7 @@ func TestClients(t *testing.T) {
 
 type fixture struct {
 	*testing.T
+	cluster                   *clustertest.Cluster
 	endpoint, certificateFile string
 	bucket, secondBucket      string
 	key                       *client.Key

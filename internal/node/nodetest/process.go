@@ -26,7 +26,8 @@ type Process struct {
 	ID          cluster.NodeID
 	Environment *protocol.Environment
 	// Grants is what nodes let the process do on every allocation.
-	Grants map[node.Access]bool
+	Grants           map[node.Access]bool
+	LacksAdminRights bool
 
 	isKilled, isPaused bool
 	// backlog holds the events that arrived during a pause.
@@ -142,6 +143,9 @@ func (p *Process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 
 // IsNode implements node.Sender.
 func (p *Process) IsNode() bool { return p.ID != 0 }
+
+// IsUser implements node.Sender.
+func (p *Process) IsUser() bool { return p.LacksAdminRights }
 
 // HasCachedGrant implements node.Sender.
 func (p *Process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {

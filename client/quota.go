@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+// minQuotaCheckSize is the size from which an upload takes much longer than the reads of checkQuota.
+const minQuotaCheckSize = 64 << 20
+
+// checkQuota refuses before a long upload what the commit would refuse after it.
+func (a *Allocation) checkQuota(ctx context.Context, path string, size int64) error {
+	if size < minQuotaCheckSize || size > MaxFileSize {
+		return nil
+	}
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryState})
+	if err != nil {
+		return err
+	}
+	quota, usedBytes := answer.State.Settings.QuotaBytes, answer.State.GetUsedBytes()
+	if quota == 0 || usedBytes+size <= quota {
+		return nil
+	}
+	replaced, err := a.Stat(ctx, path)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if usedBytes+size-replaced.Size <= max(quota, usedBytes) {
+		return nil
+	}
+	return fmt.Errorf("%w: the file has %d bytes, and %d of %d bytes are used", ErrQuotaExceeded, size, usedBytes, quota)
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// copyRequest is the source and target of cp.
+type copyRequest struct {
+	source, target         *client.Allocation
+	sourcePath, targetPath string
+	options                client.CopyOptions
+}
+
+func newCopyCommand() *cobra.Command {
+	var isRecursive bool
+	var selector versionSelector
+	var r copyRequest
+	command := &cobra.Command{
+		Use:   "cp [-r] SOURCE TARGET",
+		Short: "Copy a remote file or directory",
+		Long: `Copy a remote file, with its attributes. A TARGET that is an allocation or ends with a slash gets the name of SOURCE appended.
+Within one allocation, a copy of the current version moves no data. For local files, use put and get.`,
+		Example:           "  ostraka cp film/scene.blend film/scene-old.blend --at-version 41\n  ostraka cp -r film/textures library/",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArguments(completeRemote, completeRemote),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			sourceName, sourcePath, err := parseRemote(arguments[0])
+			if err != nil {
+				return err
+			}
+			targetName, targetPath, err := parseRemote(arguments[1])
+			if err != nil {
+				return err
+			}
+			if !isRecursive && isDirectoryPath(sourcePath) {
+				return newUsageError("%s is a directory; use -r", arguments[0])
+			}
+			return useClient(command, func(connection *client.Client) error {
+				r.sourcePath, r.target, r.targetPath = sourcePath, connection.Allocation(targetName), resolveTarget(sourcePath, targetPath)
+				if r.source, err = selector.selectVersion(command.Context(), connection.Allocation(sourceName)); err != nil {
+					return err
+				}
+				if isRecursive {
+					if isDirectory, err := hasDirectory(command.Context(), r.source, sourcePath); err != nil {
+						return err
+					} else if isDirectory || sourcePath == "" {
+						return r.copyDirectory(command)
+					}
+				}
+				return r.copyFile(command)
+			})
+		},
+	}
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "copy the files under a directory")
+	command.Flags().BoolVar(&r.options.Target.IfAbsent, "if-absent", false, "copy only if TARGET does not exist")
+	selector.addFlags(command, "at", "read")
+	return command
+}
+
+func (r *copyRequest) copyFile(command *cobra.Command) error {
+	result, err := r.target.CopyFrom(command.Context(), r.source, r.sourcePath, r.targetPath, r.options)
+	if err != nil {
+		return explainMissingFile(command.Context(), r.source, r.sourcePath, err, "use -r")
+	}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "copied %s to %s: %d bytes, version %d\n", formatRemote(r.source, r.sourcePath), formatRemote(r.target, r.targetPath), result.Size, result.Version)
+	})
+}
+
+// copyDirectory lists before it copies, because the target may lie within the source.
+func (r *copyRequest) copyDirectory(command *cobra.Command) error {
+	ctx, group := command.Context(), newTransferGroup(command)
+	var files []client.FileInfo
+	for entry, err := range listDirectory(ctx, r.source, r.sourcePath, client.ListOptions{}) {
+		if err != nil {
+			return group.finish("copied", err)
+		}
+		// The root of an allocation has no directory marker.
+		if r.targetPath != "" || entry.Path != makePrefix(r.sourcePath) {
+			files = append(files, entry.FileInfo)
+			group.progress.addTotal(1, entry.Size)
+		}
+	}
+	for _, file := range files {
+		targetPath := makePrefix(r.targetPath) + strings.TrimPrefix(file.Path, makePrefix(r.sourcePath))
+		if !group.startTask(decodeMetadata(&file).mode, file.Size, func() error {
+			_, err := r.target.CopyFrom(ctx, r.source, file.Path, targetPath, r.options)
+			group.progress.byteCount.Add(file.Size)
+			return err
+		}) {
+			break
+		}
+	}
+	return group.finish("copied", group.waitForTasks())
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+// versionSelector is a pair of flags that name an earlier version, by its number or by a time.
+type versionSelector struct {
+	version               uint64
+	instant               timeValue
+	versionFlag, timeFlag *pflag.Flag
+}
+
+// addFlags defines --PREFIX-version and --PREFIX-time.
+func (s *versionSelector) addFlags(command *cobra.Command, prefix, verb string) {
+	flags := command.Flags()
+	flags.Uint64Var(&s.version, prefix+"-version", 0, verb+" version `N` of the allocation, as log shows it")
+	s.versionFlag = flags.Lookup(prefix + "-version")
+	s.timeFlag = flags.VarPF(&s.instant, prefix+"-time", "", verb+" the version at a `time`: "+timeExamples)
+	command.MarkFlagsMutuallyExclusive(s.versionFlag.Name, s.timeFlag.Name)
+}
+
+func (s *versionSelector) isSet() bool { return s.versionFlag.Changed || s.timeFlag.Changed }
+
+// resolveVersion returns the selected version if the allocation retains it.
+func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client.Allocation) (uint64, error) {
+	if s.timeFlag.Changed {
+		return allocation.FindVersionAtTime(ctx, time.Time(s.instant))
+	}
+	summary, err := allocation.GetSummary(ctx)
+	if err == nil && (s.version < summary.OldestVersion || s.version > summary.Version) {
+		class := client.ErrNotFound
+		if s.version < summary.OldestVersion {
+			class = client.ErrVersionPruned
+		}
+		err = fmt.Errorf("--%s %d: %w; %s has versions %d to %d", s.versionFlag.Name, s.version, class, allocation.GetName(), summary.OldestVersion, summary.Version)
+	}
+	return s.version, err
+}
+
+// selectVersion returns a handle that reads the selected version, or allocation if no flag is set.
+func (s *versionSelector) selectVersion(ctx context.Context, allocation *client.Allocation) (*client.Allocation, error) {
+	if !s.isSet() {
+		return allocation, nil
+	}
+	version, err := s.resolveVersion(ctx, allocation)
+	return allocation.AtVersion(version), err
+}
+
+// useRemote is the function of that name, at the selected version.
+func (s *versionSelector) useRemote(command *cobra.Command, remote string, use func(allocation *client.Allocation, path string) error) error {
+	return useRemote(command, remote, func(allocation *client.Allocation, path string) error {
+		allocation, err := s.selectVersion(command.Context(), allocation)
+		if err != nil {
+			return err
+		}
+		return use(allocation, path)
+	})
+}
+
+const timeExamples = `"2027-01-06 15:04" (local), 2027-01-06T15:04:05Z, or 90m (ago)`
+
+// timeValue is a flag value such as those of timeExamples.
+type timeValue time.Time
+
+func (v *timeValue) Set(text string) error {
+	if age, err := time.ParseDuration(text); err == nil {
+		*v = timeValue(time.Now().Add(-age.Abs()))
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
+		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+			*v = timeValue(instant)
+			return nil
+		}
+	}
+	return errors.New("expected a time such as " + timeExamples)
+}
+
+func (v *timeValue) String() string {
+	if time.Time(*v).IsZero() {
+		return ""
+	}
+	return formatTime(time.Time(*v))
+}
+
+func (*timeValue) Type() string { return "time" }

@@ -1,0 +1,225 @@
+package test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// user is an access key that may write one allocation.
+type user struct {
+	key        client.Key
+	configPath string
+	client     *client.Client
+	allocation *client.Allocation
+}
+
+func createUser(t *testing.T, c *clustertest.Cluster, allocationName string) *user {
+	u := &user{configPath: filepath.Join(t.TempDir(), "alice.toml")}
+	c.MustRunJSON(&u.key, "key", "create", "alice", "--write", allocationName, "--output", u.configPath)
+	config, err := client.LoadConfig(u.configPath)
+	require.NoError(t, err)
+	u.client, err = client.Open(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, u.client.Close()) })
+	u.allocation = u.client.Allocation(allocationName)
+	return u
+}
+
+func (u *user) newS3Frontend(t *testing.T, c *clustertest.Cluster, bucket string) frontend {
+	return newS3FrontendWithKey(t, c, bucket, 0, u.key.ID, u.key.Secret.Reveal())
+}
+
+func TestAccessControl(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{"OSTRAKA_LOG_LEVEL=debug"}})
+	secrets := []string{c.GetManifest().SecretKey}
+	for name, check := range map[string]func(*testing.T, *clustertest.Cluster, *client.Allocation, *user){
+		"revocation": checkRevocationOnOpenConnections,
+		"admin":      checkUserIsNoAdmin,
+		"hidden":     checkOtherAllocationsAreHidden,
+		"author":     checkAuthorIsTheKey,
+		"quota":      checkQuotaThroughEachFrontend,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := c.ForSubtest(t)
+			allocation := createAllocation(t, c, name)
+			u := createUser(t, c, name)
+			secrets = append(secrets, u.key.Secret.Reveal())
+			check(t, c, allocation, u)
+			requirePrivateSecrets(t, filepath.Dir(u.configPath), secrets)
+		})
+	}
+	for _, name := range []string{security.JoinTokenFileName, security.GatewayJoinTokenFileName} {
+		token, err := os.ReadFile(filepath.Join(c.Directory, "credentials", name))
+		require.NoError(t, err)
+		secrets = append(secrets, strings.TrimSpace(string(token)))
+	}
+	requirePrivateSecrets(t, c.Directory, append(secrets, "PRIVATE KEY"))
+}
+
+// requirePrivateSecrets checks that no log has a secret, and that only its owner can read any other file that has one.
+func requirePrivateSecrets(t *testing.T, directory string, secrets []string) {
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		isLog := strings.HasSuffix(path, ".log") && filepath.Base(filepath.Dir(path)) == "logs"
+		if err != nil || !info.Mode().IsRegular() || !isLog && info.Mode().Perm()&0o077 == 0 {
+			return nil // A running process may have deleted the file.
+		}
+		content, _ := os.ReadFile(path)
+		for _, secret := range secrets {
+			require.False(t, strings.Contains(string(content), secret), "%s, with mode %v, has a secret", path, info.Mode())
+		}
+		return nil
+	}))
+}
+
+func checkRevocationOnOpenConnections(t *testing.T, c *clustertest.Cluster, _ *client.Allocation, u *user) {
+	s3, direct := u.newS3Frontend(t, c, "revocation"), newCrashingClientWithConfig(t, u.configPath, "revocation")
+	putFile(t, u.allocation, "large", makeContent("large", stagedSize))
+	file, err := u.allocation.Open(t.Context(), "large")
+	require.NoError(t, err)
+	defer file.Close()
+	writes := []func() error{
+		func() error { return s3.put("file", nil, false) },
+		func() error { return <-direct.startPut("file", []byte("content")) },
+	}
+	reads := []func() error{
+		func() error { _, err := s3.get("file"); return err },
+		func() error { _, err := file.ReadAt(make([]byte, 1), 0); return err },
+	}
+	waitUntilDenied := func(calls []func() error) {
+		for _, call := range calls {
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				require.Regexp(collect, "permission denied|StatusCode: 403", call())
+			}, clustertest.ConvergenceTimeout, pollInterval)
+		}
+	}
+	for _, call := range append(writes, reads...) {
+		require.NoError(t, call())
+	}
+
+	startTime := time.Now()
+	c.MustRun("key", "grant", u.key.ID, "--read=revocation")
+	waitUntilDenied(writes)
+	for _, read := range reads {
+		require.NoError(t, read())
+	}
+	c.MustRun("key", "revoke", u.key.ID)
+	waitUntilDenied(reads)
+	t.Logf("the change of the grant and the revocation took %v together", time.Since(startTime))
+}
+
+// forwardChange sends change to the gateway's forwarding port, as a client does under contention.
+func (u *user) forwardChange(t *testing.T, author string, change history.Change) error {
+	config, err := security.LoadClientConfig(u.configPath)
+	require.NoError(t, err)
+	credentials, err := config.NewCredentials()
+	require.NoError(t, err)
+	directory, err := control.Connect(t.Context(), control.Config{Controllers: config.Controllers, Credentials: credentials})
+	require.NoError(t, err)
+	defer directory.Close()
+	allocation, err := directory.ResolveAllocation(t.Context(), u.allocation.GetName())
+	require.NoError(t, err)
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: func(id cluster.GatewayID) (string, *tls.Config, error) {
+		address, _ := directory.GetMap().FindGatewayAddress(id)
+		return address, credentials.NewGatewayClientConfig(id), nil
+	}})
+	defer gateways.Close()
+	// Without a route to the nodes, the router cannot fall back to coordinating by itself.
+	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported }})
+	defer nodes.Close()
+	environment := realtime.NewEnvironment(nodes, directory)
+	router := forward.NewRouter(forward.RouterConfig{
+		Environment: environment, Coordinators: coordinators.NewTable(environment, coordinators.DefaultCapacity), Gateways: gateways, GetMap: directory.GetMap, IsBackground: true,
+	})
+	operation := history.Operation{Author: author, Changes: []history.Change{change}}
+	_, err = router.Commit(t.Context(), forward.Write{Allocation: allocation.ID, Submission: protocol.Submission{Operation: operation}})
+	return err
+}
+
+func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {
+	c.MustRun("allocation", "set", "admin", "--quota=1MiB")
+	for _, commandLine := range []string{
+		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0", "allocation set admin --retention=0s",
+		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID, "status", "nodes list", "nodes drain node-0", "repair pause",
+	} {
+		require.Contains(t, c.Run(append(strings.Fields(commandLine), "--config", u.configPath)...).Stderr, "permission denied", commandLine)
+	}
+	c.MustRun("allocation", "set", "admin", "--conflict-mode=last-writer-wins", "--config", u.configPath)
+
+	// Gateways and nodes refuse too, when the client's own check is missing.
+	removeQuota := history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(int64(0))}}
+	require.ErrorIs(t, u.forwardChange(t, "", removeQuota), protocol.ErrPermission)
+	require.ErrorIs(t, u.forwardChange(t, "", history.Change{Kind: history.ChangeDeleteAllocation}), protocol.ErrPermission)
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").startChange(removeQuota), protocol.StatusInvalid.String())
+	summary, err := allocation.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1<<20, summary.Settings.QuotaBytes)
+}
+
+func checkOtherAllocationsAreHidden(t *testing.T, c *clustertest.Cluster, _ *client.Allocation, u *user) {
+	putFile(t, createAllocation(t, c, "secret-project"), "file", []byte("content"))
+	require.NotContains(t, c.MustRun("--config", u.configPath, "ls"), "secret-project")
+	describeRefusals := func(name string) string {
+		_, s3Err := u.newS3Frontend(t, c, name).get("file")
+		require.ErrorContains(t, s3Err, "StatusCode: 403")
+		refusals := c.Run("--config", u.configPath, "log", name).Stderr + c.Run("--config", u.configPath, "cp", name+"/file", "hidden/").Stderr
+		return strings.ReplaceAll(refusals, name, "NAME")
+	}
+	require.Equal(t, describeRefusals("absent-project"), describeRefusals("secret-project"))
+	require.Empty(t, listPaths(c, "hidden"))
+}
+
+func checkAuthorIsTheKey(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {
+	putFile(t, u.allocation, "direct", nil)
+	require.NoError(t, u.newS3Frontend(t, c, "author").put("s3", nil, false))
+	require.NoError(t, u.forwardChange(t, c.GetManifest().AccessKey, history.Change{Kind: history.ChangePut, Path: "forwarded"}))
+	require.Contains(t, c.MustRun("log", "author", "--config", u.configPath), "put s3  [applied, by alice ("+u.key.ID+")]")
+
+	c.MustRun("key", "revoke", u.key.ID)
+	authors := map[string]string{}
+	for record, err := range allocation.Log(t.Context()) {
+		require.NoError(t, err)
+		for _, operation := range record.Operations {
+			authors[operation.Changes[0].Path] = operation.Author + operation.AuthorName
+		}
+	}
+	expected := u.key.ID + "alice"
+	require.Equal(t, map[string]string{"direct": expected, "s3": expected, "forwarded": expected}, authors)
+}
+
+func checkQuotaThroughEachFrontend(t *testing.T, c *clustertest.Cluster, _ *client.Allocation, u *user) {
+	c.MustRun("allocation", "set", "quota", "--quota=1000")
+	for _, frontend := range newFrontends(t, c, "quota") {
+		require.NoError(t, frontend.put("file", makeContent(frontend.name, 1000), false), frontend.name)
+		for _, size := range []int64{1, stagedSize} {
+			require.ErrorContains(t, frontend.put("excess", makeContent("excess", size), false), "quota exceeded", frontend.name)
+		}
+	}
+	require.Contains(t, c.Run("cp", "quota/file", "quota/copy").Stderr, "quota exceeded")
+	_, err := u.allocation.Put(t.Context(), "huge", iotest.ErrReader(errors.New("the body was read")), client.PutOptions{Size: 1 << 40})
+	require.ErrorIs(t, err, client.ErrQuotaExceeded)
+	c.MustRun("rm", "quota/file")
+	putFile(t, u.allocation, "excess", []byte("content"))
+}
