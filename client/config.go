@@ -43,7 +43,7 @@ func LoadConfig(path string) (Config, error) {
 	// Some editors save a byte order mark.
 	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF"))))
 	if err := decoder.DisallowUnknownFields().Decode(&config); err != nil {
-		return Config{}, fmt.Errorf("read %s: %w", path, describeDecodeError(err))
+		return Config{}, fmt.Errorf("read %s: %w", path, describeDecodeError(err, string(content)))
 	}
 	if _, err := config.newCredentials(); err != nil {
 		return Config{}, fmt.Errorf("read %s: %w", path, err)
@@ -51,14 +51,29 @@ func LoadConfig(path string) (Config, error) {
 	return config, nil
 }
 
+// commonMistakes explains text that copying or an editor adds, and for which the parser's message is obscure.
+var commonMistakes = []struct{ text, advice string }{
+	{"\x00", "has null bytes, as UTF-16 does; save the file as UTF-8"},
+	{"\r", "ends with a carriage return alone; save the file with LF or CRLF line endings"},
+	{"\u00a0", "has a no-break space (U+00A0); replace it with a space"},
+	{"```", "is a Markdown code fence; delete it"},
+	{"secret_key", `must have the form secret_key = "SECRET", once`}, // The parser's message could quote the value.
+}
+
 // describeDecodeError adds positions, but no excerpt of the file, which could show the secret.
-func describeDecodeError(err error) error {
+func describeDecodeError(err error, content string) error {
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()
 		return makeInvalidError("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
 		line, column := malformed.Position()
+		lines := strings.Split(content, "\n")
+		for _, mistake := range commonMistakes {
+			if line <= len(lines) && strings.Contains(strings.TrimSuffix(lines[line-1], "\r"), mistake.text) {
+				return makeInvalidError("line %d %s", line, mistake.advice)
+			}
+		}
 		return makeInvalidError("line %d, column %d: %v", line, column, malformed)
 	}
 	return makeInvalidError("%v", err)

@@ -49,3 +49,18 @@ func TestLoadConfig(t *testing.T) {
 	_, err = client.LoadConfig(filepath.Join(directory, "absent.toml"))
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
+
+func TestMalformedConfigNamesTheCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"access_key = 'a'\rsecret_key = 'b'\r": "line 1 ends with a carriage return",
+		"\r\naccess_key\u00a0= 'a'\r\n":        "line 2 has a no-break space",
+		"```toml\naccess_key = 'a'\n```\n":     "line 1 is a Markdown code fence",
+		"\xff\xfea\x00=\x00":                   "save the file as UTF-8",
+		"secret_key = 1e2e3e4e5\n":             `line 1 must have the form secret_key = "SECRET"`,
+	} {
+		path := filepath.Join(t.TempDir(), "client.toml")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := client.LoadConfig(path)
+		require.ErrorContains(t, err, expected)
+	}
+}
