@@ -75,7 +75,7 @@ func newClient(controlClient *control.Client, credentials *security.Credentials,
 	c.env = realtime.NewEnvironment(c.nodes, controlClient)
 	c.coordinators = coordinators.NewTable(c.env, coordinators.DefaultCapacity)
 	c.uploader = transfer.NewUploader(c.env)
-	routerConfig := forward.RouterConfig{Environment: c.env, Coordinators: c.coordinators, Gateways: c.gateways, GetMap: controlClient.GetMap}
+	routerConfig := forward.RouterConfig{Environment: c.env, Coordinators: c.coordinators, Gateways: c.gateways, GetMap: controlClient.GetMap, Logger: c.logger}
 	if credentials.Self.Role == security.RoleGateway {
 		routerConfig.Self = cluster.GatewayID(credentials.Self.ID)
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 
 	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/rpc"
 	"github.com/picoleta/ostraka/internal/security"
@@ -60,7 +59,7 @@ func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
 	}
-	return forward.NewHandler(ctx, peer, c.control, c.coordinators)
+	return c.router.NewHandler(ctx, peer, c.control)
 }
 
 // WithKey is for Ostraka's gateway. It returns a handle that acts for key, which the caller has authenticated:

@@ -19,8 +19,12 @@ const (
 	maxProbeLatency = 500 * time.Millisecond
 	// latencyHalfLife is the rate at which the timeout falls again after an overload.
 	latencyHalfLife = 5 * time.Second
-	// retryProbeInterval paces the probes of a gateway whose connection fails.
+	// retryProbeInterval paces the probes of a gateway that is suspected or declines.
 	retryProbeInterval = 100 * time.Millisecond
+	// renewalMargin before the end of a decline, probes find out whether the gateway has extended it.
+	renewalMargin = time.Second
+	// declinedChecks, about 100 ms, let a gateway that has begun to decline finish a write, which avoids a second copy.
+	declinedChecks = 6
 )
 
 // liveness tells a hung gateway from a busy one. A slow write proves nothing, because
@@ -30,6 +34,8 @@ const (
 type liveness struct {
 	replyCount  atomic.Uint64
 	isSuspected atomic.Bool
+	// declinedUntil is the announced end of the gateway's last decline, or 0.
+	declinedUntil atomic.Int64
 
 	mutex       sync.Mutex
 	isProbing   bool
@@ -38,25 +44,33 @@ type liveness struct {
 	peakLatency, peakAt time.Duration
 }
 
-func (l *liveness) recordReply() {
+func (l *liveness) recordReply(now time.Duration, state homeState) {
+	if state.remainingDecline > 0 {
+		l.declinedUntil.Store(int64(now + min(state.remainingDecline, maxDeclinePeriod)))
+	}
 	l.replyCount.Add(1)
 	if l.isSuspected.Load() {
 		l.isSuspected.Store(false)
 	}
 }
 
+func (l *liveness) getRemainingDecline(now time.Duration) time.Duration {
+	return max(0, time.Duration(l.declinedUntil.Load())-now)
+}
+
 // beginProbe reports whether the caller must send a probe, and then call endProbe.
 func (l *liveness) beginProbe(now time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isProbing || l.isSuspected.Load() && now-l.probeSentAt < retryProbeInterval {
+	isAvoided := l.isSuspected.Load() || l.getRemainingDecline(now) > 0
+	if l.isProbing || isAvoided && now-l.probeSentAt < retryProbeInterval {
 		return false
 	}
 	l.isProbing, l.probeSentAt = true, now
 	return true
 }
 
-func (l *liveness) endProbe(now time.Duration, isAnswered bool) {
+func (l *liveness) endProbe(now time.Duration, state homeState, isAnswered bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isProbing = false
@@ -66,7 +80,7 @@ func (l *liveness) endProbe(now time.Duration, isAnswered bool) {
 	if latency := now - l.probeSentAt; latency <= maxProbeLatency && latency > l.getPeakLatency(now) {
 		l.peakLatency, l.peakAt = latency, now
 	}
-	l.recordReply()
+	l.recordReply(now, state)
 }
 
 // getPeakLatency requires mutex.

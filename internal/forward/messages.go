@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
@@ -14,13 +15,22 @@ import (
 const (
 	kindWrite = protocol.KindForwardBase + iota
 	kindProbe
+	kindReport
 )
 
-// probe is answered with an empty reply, which is also a probe.
+// probe is answered with a homeState.
 type probe struct{}
 
 func (*probe) GetKind() protocol.Kind { return kindProbe }
 func (*probe) Code(*codec.Codec)      {}
+
+// homeState is part of every reply to a probe or a write.
+type homeState struct {
+	// remainingDecline is how much longer, at least, the gateway refuses all writes with errDeclined.
+	remainingDecline time.Duration
+}
+
+func (s *homeState) Code(c *codec.Codec) { codec.Int(c, &s.remainingDecline) }
 
 // writeRequest asks a gateway to coordinate one operation, whose ID and KnownVersion are final.
 type writeRequest struct {
@@ -77,10 +87,14 @@ func countPayloadBytes(submission *protocol.Submission) (byteCount int) {
 // errVersionBehind refuses a write, before any member sees it, because its KnownVersion may be stale.
 var errVersionBehind = errors.New("known version is far behind")
 
+// errDeclined refuses a write, before any member sees it, because the gateway is slow or cut off.
+var errDeclined = errors.New("gateway declines to be a home")
+
 // wireErrors lists the errors of a writeReply by code, starting at 1. Codes never change.
 // The first match counts, and the last element stands for any other error.
 var wireErrors = []error{
 	errVersionBehind,
+	errDeclined,
 	protocol.ErrOutcomeUnknown,
 	protocol.ErrStagingLost,
 	protocol.ErrPermission,
@@ -116,11 +130,13 @@ func makeAttempt(submission *protocol.Submission, result history.Result, err err
 // writeReply answers writeRequest.
 type writeReply struct {
 	attempt
+	homeState
 	// knownVersion is the highest version that the gateway knows to be decided.
 	knownVersion uint64
 }
 
 func (r *writeReply) Code(c *codec.Codec) {
+	r.homeState.Code(c)
 	codec.Uint(c, &r.knownVersion)
 	c.Bool(&r.hasUnresolvedCopy)
 	code := getErrorCode(r.err)

@@ -12,7 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/rpc"
 )
 
-// errBypassed ends an attempt at a gateway that is dead or hung.
+// errBypassed ends an attempt at a gateway that is dead, hung, or has begun to decline and does not finish the write.
 var errBypassed = errors.New("gateway does not answer")
 
 func (r *Router) getLiveness(gateway cluster.GatewayID) *liveness {
@@ -23,20 +23,24 @@ func (r *Router) getLiveness(gateway cluster.GatewayID) *liveness {
 	return stored.(*liveness)
 }
 
-// isResponsive also probes a suspected gateway, so that its allocations return to it.
-func (r *Router) isResponsive(gateway cluster.GatewayID) bool {
+// isAvailable also probes a gateway that is not, so that its allocations return to it at the right time.
+func (r *Router) isAvailable(gateway cluster.GatewayID) bool {
 	state := r.getLiveness(gateway)
-	if !state.isSuspected.Load() {
+	remainingDecline := state.getRemainingDecline(r.getElapsed())
+	if remainingDecline == 0 && !state.isSuspected.Load() {
 		return true
 	}
-	r.probeGateway(gateway, state)
+	if remainingDecline < renewalMargin {
+		r.probeGateway(gateway, state)
+	}
 	return false
 }
 
 func (r *Router) probeGateway(gateway cluster.GatewayID, state *liveness) {
 	if state.beginProbe(r.getElapsed()) {
-		r.config.Gateways.Call(gateway, protocol.ClassForeground, &probe{}, &probe{}, func(err error) {
-			state.endProbe(r.getElapsed(), err == nil)
+		reply := new(homeState)
+		r.config.Gateways.Call(gateway, protocol.ClassForeground, &probe{}, reply, func(err error) {
+			state.endProbe(r.getElapsed(), *reply, err == nil)
 		})
 	}
 }
@@ -67,7 +71,7 @@ func (r *Router) callGateway(ctx context.Context, gateway cluster.GatewayID, req
 	state, reply, done := r.getLiveness(gateway), new(writeReply), make(chan error, 1)
 	r.config.Gateways.Call(gateway, class, request, reply, func(err error) {
 		if err == nil {
-			state.recordReply()
+			state.recordReply(r.getElapsed(), reply.homeState)
 		}
 		done <- err
 	})
@@ -93,7 +97,7 @@ func (r *Router) awaitReply(ctx context.Context, gateway cluster.GatewayID, stat
 	timer := time.NewTimer(checkInterval)
 	defer timer.Stop()
 	replyCount, silentCheckCount := state.replyCount.Load(), 0
-	for {
+	for checkCount := 1; ; checkCount++ {
 		select {
 		case err := <-done:
 			return err
@@ -101,6 +105,9 @@ func (r *Router) awaitReply(ctx context.Context, gateway cluster.GatewayID, stat
 			return ctx.Err()
 		case <-timer.C:
 			timer.Reset(checkInterval)
+		}
+		if checkCount >= declinedChecks && state.getRemainingDecline(r.getElapsed()) > 0 {
+			return errBypassed
 		}
 		if current := state.replyCount.Load(); current != replyCount {
 			replyCount, silentCheckCount = current, 0

@@ -7,9 +7,11 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -50,16 +52,24 @@ type RouterConfig struct {
 	Self cluster.GatewayID
 	// IsBackground is for writes that can wait. They are always forwarded, and bypass a silent gateway only after seconds.
 	IsBackground bool
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
 }
 
 // Router commits writes. It is safe for concurrent use.
 type Router struct {
 	config   RouterConfig
 	liveness sync.Map // cluster.GatewayID to *liveness
+	monitor  monitor
 }
 
 // NewRouter returns a router, which needs no cleanup.
-func NewRouter(config RouterConfig) *Router { return &Router{config: config} }
+func NewRouter(config RouterConfig) *Router {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &Router{config: config}
+	r.monitor.router, r.monitor.sleep = r, time.Sleep
+	return r
+}
 
 func (r *Router) getElapsed() time.Duration { return r.config.Environment.Clock.GetElapsed() }
 
@@ -88,6 +98,7 @@ type routedWrite struct {
 func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
 	w.assignID()
+	r.monitor.recordActivity()
 	if r.config.Self == 0 && !r.config.IsBackground {
 		if err := w.refreshIdleVersion(ctx); err != nil {
 			return history.Result{}, err
@@ -171,21 +182,25 @@ func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
 func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, error) {
 	config, startedAt, localLimit := &w.router.config, w.router.getElapsed(), 0
 	for gateway := range rankGateways(config.GetMap().Gateways, config.Self, w.Allocation) {
-		if gateway == config.Self || ctx.Err() != nil {
+		if gateway == config.Self && w.router.monitor.getRemainingDecline() == 0 || ctx.Err() != nil {
 			break
 		}
 		localLimit = preemptionLimit
-		if !w.router.isResponsive(gateway) {
+		if gateway == config.Self || !w.router.isAvailable(gateway) {
 			continue
 		}
 		knownVersion := w.entry.GetKnownVersion()
 		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway))
+		if errors.Is(err, errDeclined) {
+			continue
+		}
 		if errors.Is(err, errBypassed) {
-			// The gateway is now suspected, so the next pass skips it.
+			// The gateway is now suspected or known to decline, so the next pass skips it.
 			return w.retryUntilRefusal(ctx, startedAt, err, w.tryRendezvousOrder)
 		}
 		if isUnreachable(err) {
-			// That gateway alone may be cut off from the nodes.
+			// That gateway alone may be cut off from the nodes, so a client's next writes avoid it until it is preempted again.
+			w.entry.ForwardUntil.Store(0)
 			return w.retryUntilRefusal(ctx, startedAt, err, func(ctx context.Context) (history.Result, error) { return w.coordinateLocally(ctx, 0) })
 		}
 		if config.Self == 0 && result.Version > knownVersion+1 {
@@ -242,6 +257,7 @@ func (w *routedWrite) coordinateLocally(ctx context.Context, preemptionLimit int
 		w.Submission.Operation.KnownVersion = w.entry.GetKnownVersion()
 	}
 	w.Submission.KnownVersionFixed, w.Submission.PreemptionLimit = w.hasUnresolvedCopy || w.isVersionCurrent, preemptionLimit
+	w.router.monitor.recordLocalWrite(w.Allocation, w.entry)
 	result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
 	return w.recordAttempt(makeAttempt(&w.Submission, result, err))
 }

@@ -33,6 +33,8 @@ func (c bubbleClock) GetElapsed() time.Duration { return time.Since(c.start) }
 type fakeGateway struct {
 	writeLatency, probeLatency time.Duration
 	callError                  error
+	remainingDecline           time.Duration
+	report                     report
 	// replies answer the first writes. Later ones succeed.
 	replies []writeReply
 
@@ -67,6 +69,9 @@ func runTestbed(t *testing.T, test func(*testbed)) {
 			GetMap: func() *cluster.Map { return clusterMap },
 		})
 		test(b)
+		for b.router.monitor.isRunning.Load() || b.router.monitor.isComparing.Load() {
+			time.Sleep(windowDuration)
+		}
 		b.calls.Wait()
 	})
 }
@@ -79,13 +84,19 @@ func (b *testbed) Call(id cluster.GatewayID, _ protocol.TrafficClass, request pr
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	gateway := &b.gateways[slices.Index(b.order, id)]
-	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&probe{})
+	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&homeState{gateway.remainingDecline})
+	if request.GetKind() == kindReport {
+		answer = new(gateway.report)
+	}
 	if request.GetKind() == kindWrite {
 		decoded, err := decodeWrite(codec.Encode(request))
 		require.NoError(b.t, err)
 		latency, answer = gateway.writeLatency, &writeReply{attempt: attempt{result: history.Result{Version: 1}}}
 		if index := len(gateway.requests); index < len(gateway.replies) {
 			answer = &gateway.replies[index]
+		}
+		if gateway.remainingDecline > 0 {
+			answer = &writeReply{attempt: attempt{err: errDeclined}, homeState: homeState{gateway.remainingDecline}}
 		}
 		gateway.requests = append(gateway.requests, decoded)
 	}

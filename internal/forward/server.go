@@ -8,7 +8,6 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/coordinators"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/rpc"
@@ -24,17 +23,17 @@ type Authorizer interface {
 
 // connection serves one peer. It coordinates each write itself, so gateways with different maps form no loop.
 type connection struct {
-	ctx          context.Context
-	peer         security.Peer
-	authorizer   Authorizer
-	coordinators *coordinators.Table
+	ctx        context.Context
+	peer       security.Peer
+	authorizer Authorizer
+	router     *Router
 	// isUser marks an access key without admin rights.
 	isUser bool
 }
 
 // NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
-func NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer, table *coordinators.Table) (rpc.Handler, error) {
-	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, coordinators: table}
+func (r *Router) NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer) (rpc.Handler, error) {
+	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: r}
 	if peer.Role == security.RoleAccessKey {
 		key, err := authorizer.GetKey(ctx, peer.Name)
 		if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
@@ -51,11 +50,29 @@ func NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer, 
 func (c *connection) handleRequest(kind protocol.Kind, payload []byte, responder rpc.Responder) {
 	switch kind {
 	case kindProbe:
-		responder.Reply(&probe{})
+		c.router.monitor.recordActivity()
+		responder.Reply(new(c.router.getHomeState()))
+	case kindReport:
+		c.handleReport(payload, responder)
 	case kindWrite:
 		c.handleWrite(payload, responder)
 	default:
 		responder.Fail(fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind))
+	}
+}
+
+func (r *Router) getHomeState() homeState {
+	return homeState{remainingDecline: r.monitor.getRemainingDecline()}
+}
+
+func (c *connection) handleReport(payload []byte, responder rpc.Responder) {
+	request := new(reportRequest)
+	if c.peer.Role != security.RoleGateway {
+		responder.Fail(fmt.Errorf("%w: only a gateway may request a report", protocol.ErrPermission))
+	} else if err := codec.Decode(payload, request); err != nil {
+		responder.Fail(err)
+	} else {
+		go func() { responder.Reply(c.router.makeReport(request)) }()
 	}
 }
 
@@ -109,12 +126,17 @@ func isLikelyStale(knownVersion, version uint64) bool {
 }
 
 func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder) {
-	entry, submission := c.coordinators.GetEntry(request.Allocation), request.Submission
+	if state := c.router.getHomeState(); state.remainingDecline > 0 {
+		responder.Reply(&writeReply{attempt: attempt{err: errDeclined}, homeState: state})
+		return
+	}
+	entry, submission := c.router.config.Coordinators.GetEntry(request.Allocation), request.Submission
 	if version := entry.GetKnownVersion(); request.MayRefuseVersion && isLikelyStale(submission.Operation.KnownVersion, version) {
 		responder.Reply(&writeReply{attempt: attempt{err: errVersionBehind}, knownVersion: version})
 		return
 	}
+	c.router.monitor.recordLocalWrite(request.Allocation, entry)
 	entry.Submit(submission, func(result history.Result, err error) {
-		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), knownVersion: entry.GetKnownVersion()})
+		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), homeState: c.router.getHomeState(), knownVersion: entry.GetKnownVersion()})
 	})
 }

@@ -45,6 +45,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		_, _ = decodeWrite(payload)
 		_ = codec.Decode(payload, new(writeReply))
+		_ = codec.Decode(payload, new(reportRequest))
 	})
 }
 
@@ -78,7 +79,9 @@ func TestServerChecksKeyGrantAndVersion(t *testing.T) {
 	authorizer := &singleKeyAuthorizer{control.Key{ID: key.ID, PublicKey: key.DerivePublicKey(), Grants: []control.Grant{
 		{Allocation: testAllocation, Access: control.AccessWrite}, {Allocation: readOnly, Access: control.AccessRead},
 	}}}
-	table := coordinators.NewTable(realtime.NewEnvironment(nil, new(testbed)), 10)
+	env := realtime.NewEnvironment(nil, new(testbed))
+	table := coordinators.NewTable(env, 10)
+	router := NewRouter(RouterConfig{Environment: env, Coordinators: table})
 	table.GetEntry(testAllocation).ObserveVersion(history.DuplicateWindow)
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -90,7 +93,7 @@ func TestServerChecksKeyGrantAndVersion(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			return NewHandler(ctx, peer, authorizer, table)
+			return router.NewHandler(ctx, peer, authorizer)
 		},
 	})
 	defer server.Close()

@@ -111,6 +111,10 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.beginEvent()
 	defer c.endEvent()
 	s.done, s.submittedAt, s.firstTerm, s.preemptionCount = done, c.now, c.termCount+1, 0
+	if t := c.term; t != nil && t.isActive() && c.pendingCount == 0 && c.GetKnownVersion() > t.head.Version {
+		// Another ballot has decided a batch. A copy under this one would fail, and fix a known version that may be stale.
+		c.endTerm()
+	}
 	c.pendingCount++
 	c.pendingBytes += s.byteCount
 	if c.pendingCount > maxPendingCount || c.pendingCount > 1 && c.pendingBytes > maxPendingBytes {
