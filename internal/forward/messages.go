@@ -38,6 +38,8 @@ type writeRequest struct {
 	Submission *protocol.Submission
 	// MayRefuseVersion lets the gateway answer errVersionBehind.
 	MayRefuseVersion bool
+	// IsSubstitute means that the origin has bypassed a gateway that it suspects, and lets this one answer protocol.ErrContended.
+	IsSubstitute bool
 }
 
 func (*writeRequest) GetKind() protocol.Kind { return kindWrite }
@@ -48,6 +50,7 @@ func (m *writeRequest) Code(c *codec.Codec) {
 	}
 	m.Allocation.Code(c)
 	c.Bool(&m.MayRefuseVersion)
+	c.Bool(&m.IsSubstitute)
 	c.Bool(&m.Submission.BaseVersionFixed)
 	m.Submission.Operation.Code(c)
 	c.ByteSlices(&m.Submission.Payloads)
@@ -95,6 +98,7 @@ var errDeclined = errors.New("gateway declines to be a home")
 var wireErrors = []error{
 	errVersionBehind,
 	errDeclined,
+	protocol.ErrContended,
 	protocol.ErrOutcomeUnknown,
 	protocol.ErrStagingLost,
 	protocol.ErrPermission,

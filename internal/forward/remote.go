@@ -36,6 +36,12 @@ func (r *Router) isAvailable(gateway cluster.GatewayID) bool {
 	return false
 }
 
+// isSuspected excludes a gateway that declines, because that one does not compete for ballots.
+func (r *Router) isSuspected(gateway cluster.GatewayID) bool {
+	state := r.getLiveness(gateway)
+	return state.isSuspected.Load() && state.getRemainingDecline(r.getElapsed()) == 0
+}
+
 func (r *Router) probeGateway(gateway cluster.GatewayID, state *liveness) {
 	if state.beginProbe(r.getElapsed()) {
 		reply := new(homeState)
@@ -46,9 +52,9 @@ func (r *Router) probeGateway(gateway cluster.GatewayID, state *liveness) {
 }
 
 // forwardWrite gives the operation to gateway. It may send it twice, if the gateway refuses the known version.
-func (w *routedWrite) forwardWrite(ctx context.Context, gateway cluster.GatewayID) attempt {
+func (w *routedWrite) forwardWrite(ctx context.Context, gateway cluster.GatewayID, isSubstitute bool) attempt {
 	// The version of an operation that members may hold is final.
-	request := &writeRequest{Allocation: w.Allocation, Submission: &w.Submission, MayRefuseVersion: !w.hasUnresolvedCopy}
+	request := &writeRequest{Allocation: w.Allocation, Submission: &w.Submission, MayRefuseVersion: !w.hasUnresolvedCopy, IsSubstitute: isSubstitute}
 	for {
 		if !w.hasUnresolvedCopy {
 			w.Submission.Operation.KnownVersion, w.Submission.KnownVersionFixed = w.entry.GetKnownVersion(), true

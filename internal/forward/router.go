@@ -168,29 +168,39 @@ func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
 		if result, err := w.coordinateLocally(ctx, preemptionLimit); !errors.Is(err, protocol.ErrContended) {
 			return result, err
 		}
-		w.recordPreemption(startedAt)
+		if w.router.recordPreemption(w.entry, startedAt, handoverPeriod) {
+			w.extendHandover()
+		}
 	}
 	for {
 		if result, err := w.tryRendezvousOrder(ctx); !errors.Is(err, protocol.ErrContended) {
 			return result, err
 		}
+		// If the home preempted its substitute, it also answers its probe meanwhile.
+		select {
+		case <-time.After(checkInterval):
+		case <-ctx.Done():
+			return history.Result{}, ctx.Err()
+		}
 	}
 }
 
-// tryRendezvousOrder ends with the local coordinator. In place of a bypassed gateway, that
+// tryRendezvousOrder ends with the local coordinator. The substitute of a suspected gateway
 // gives up with ErrContended, because the preemptions probably come from the same gateway.
 func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, error) {
 	config, startedAt, localLimit := &w.router.config, w.router.getElapsed(), 0
+	isSubstitute := false
 	for gateway := range rankGateways(config.GetMap().Gateways, config.Self, w.Allocation) {
 		if gateway == config.Self && w.router.monitor.getRemainingDecline() == 0 || ctx.Err() != nil {
-			break
+			return w.coordinateAsHome(ctx, isSubstitute)
 		}
 		localLimit = preemptionLimit
 		if gateway == config.Self || !w.router.isAvailable(gateway) {
+			isSubstitute = isSubstitute || w.router.isSuspected(gateway)
 			continue
 		}
 		knownVersion := w.entry.GetKnownVersion()
-		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway))
+		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway, isSubstitute))
 		if errors.Is(err, errDeclined) {
 			continue
 		}
@@ -232,31 +242,35 @@ func isUnreachable(err error) bool {
 	return errors.Is(err, protocol.ErrOutcomeUnknown) || errors.Is(err, protocol.ErrUnavailable) && !errors.Is(err, protocol.ErrOverloaded)
 }
 
-// recordPreemption counts across writes: a client that loses one ballot for each write would otherwise starve the home gateway.
-func (w *routedWrite) recordPreemption(startedAt time.Duration) {
-	now := w.router.getElapsed()
-	switch previous := time.Duration(w.entry.PreemptedAt.Load()); {
-	case previous > startedAt:
-		// A concurrent write has recorded the same lost ballot.
-	case previous != 0 && now-previous < handoverPeriod:
-		w.extendHandover()
-	default:
-		w.entry.PreemptedAt.Store(int64(now))
-	}
-}
-
 func (w *routedWrite) extendHandover() {
 	w.entry.ForwardUntil.Store(int64(w.router.getElapsed() + handoverPeriod))
 }
 
+// coordinateAsHome treats the write as this gateway would a forwarded one.
+func (w *routedWrite) coordinateAsHome(ctx context.Context, isSubstitute bool) (history.Result, error) {
+	if !w.router.admitSubmission(w.entry, &w.Submission, isSubstitute) {
+		return history.Result{}, protocol.ErrContended
+	}
+	startedAt := w.router.getElapsed()
+	result, err := w.submitLocally(ctx)
+	w.router.recordSubmissionError(w.entry, startedAt, err)
+	return result, err
+}
+
+// coordinateLocally competes for the ballot as an equal of other coordinators.
 func (w *routedWrite) coordinateLocally(ctx context.Context, preemptionLimit int) (history.Result, error) {
+	w.Submission.PreemptionLimit, w.Submission.HasShortBackoff = preemptionLimit, false
+	return w.submitLocally(ctx)
+}
+
+func (w *routedWrite) submitLocally(ctx context.Context) (history.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return history.Result{}, err
 	}
 	if !w.hasUnresolvedCopy {
 		w.Submission.Operation.KnownVersion = w.entry.GetKnownVersion()
 	}
-	w.Submission.KnownVersionFixed, w.Submission.PreemptionLimit = w.hasUnresolvedCopy || w.isVersionCurrent, preemptionLimit
+	w.Submission.KnownVersionFixed = w.hasUnresolvedCopy || w.isVersionCurrent
 	w.router.monitor.recordLocalWrite(w.Allocation, w.entry)
 	result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
 	return w.recordAttempt(makeAttempt(&w.Submission, result, err))

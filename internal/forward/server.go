@@ -135,8 +135,14 @@ func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder)
 		responder.Reply(&writeReply{attempt: attempt{err: errVersionBehind}, knownVersion: version})
 		return
 	}
+	if !c.router.admitSubmission(entry, submission, request.IsSubstitute) {
+		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrContended}})
+		return
+	}
+	startedAt := c.router.getElapsed()
 	c.router.monitor.recordLocalWrite(request.Allocation, entry)
 	entry.Submit(submission, func(result history.Result, err error) {
+		c.router.recordSubmissionError(entry, startedAt, err)
 		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), homeState: c.router.getHomeState(), knownVersion: entry.GetKnownVersion()})
 	})
 }

@@ -126,6 +126,9 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 		// can be decided any more, and the next recovery sets the base version again.
 		s.Operation.BaseVersion = max(t.decided.Version, t.recoveryVersion-1)
 	}
+	if s.HasShortBackoff && c.term == nil {
+		c.backoffUntil = min(c.backoffUntil, c.now+c.getShortBackoff())
+	}
 	c.queue = append(c.queue, s)
 }
 
@@ -288,6 +291,9 @@ func (c *Coordinator) yieldTerm() {
 	c.endTerm()
 	if c.contentionLevel > 0 {
 		window := min(max(c.prepareLatency, time.Millisecond)<<c.contentionLevel, maxBackoff)
+		if slices.ContainsFunc(c.queue, func(s *Submission) bool { return s.HasShortBackoff }) {
+			window = c.getShortBackoff()
+		}
 		// A preemption is no progress, since one member suffices for it. So the backoff must leave time for a further ballot.
 		c.backoffUntil = min(c.now+time.Duration(c.env.Random()%uint64(window)), c.progressAt+maxBackoff)
 	}
@@ -299,6 +305,11 @@ func (c *Coordinator) yieldTerm() {
 		c.completeSubmission(s, history.Result{}, ErrContended)
 		return true
 	})
+}
+
+// getShortBackoff leaves a competitor time for one batch. Its second bound keeps a pause during Prepare from counting as latency.
+func (c *Coordinator) getShortBackoff() time.Duration {
+	return 4 * min(max(c.prepareLatency, time.Millisecond), time.Millisecond<<c.contentionLevel)
 }
 
 // observeRefusal learns from a member's status other than StatusOK.

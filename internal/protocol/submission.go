@@ -45,6 +45,8 @@ type Submission struct {
 	BaseVersionFixed  bool
 	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
 	PreemptionLimit int
+	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
+	HasShortBackoff bool
 
 	// done is nil once the submission has ended.
 	done        func(history.Result, error)

@@ -1,0 +1,39 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+func TestPreemptedSubstituteReturnsTheWriteToTheHome(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.requireCommit()
+		b.gateways[0] = fakeGateway{writeLatency: 100 * time.Millisecond, probeLatency: 40 * time.Millisecond}
+		b.gateways[1].replies = []writeReply{{attempt: attempt{err: protocol.ErrContended, hasUnresolvedCopy: true}}}
+		b.requireCommit()
+		b.requireRequestCounts(2, 1, 0)
+		require.True(b.t, b.gateways[1].requests[0].IsSubstitute)
+		require.False(b.t, b.gateways[0].requests[1].IsSubstitute)
+		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(0, 1))
+	})
+}
+
+func TestSubstituteThatKeepsLosingLimitsItsTakeovers(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		entry, submission, takeoverCount := b.router.config.Coordinators.GetEntry(testAllocation), new(protocol.Submission), 0
+		for range 1000 {
+			time.Sleep(time.Millisecond)
+			if b.router.admitSubmission(entry, submission, true) {
+				takeoverCount++
+				b.router.recordSubmissionError(entry, b.router.getElapsed(), protocol.ErrContended)
+			}
+		}
+		require.Equal(b.t, 6, takeoverCount)
+		require.True(b.t, b.router.admitSubmission(entry, submission, false), "a home never refuses")
+		require.Zero(b.t, submission.PreemptionLimit)
+	})
+}
