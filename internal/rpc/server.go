@@ -131,7 +131,12 @@ func (s *Server) serveConnection(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(s.accepting, c.requestDrain)()
+	defer context.AfterFunc(s.accepting, func() {
+		// Close also ends accepting. A client that received a drain frame would not mark the closed server down.
+		if s.ctx.Err() == nil {
+			c.requestDrain()
+		}
+	})()
 	return c.serveRequests(handler, s.config.IdleTimeout)
 }
 
