@@ -16,6 +16,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -41,21 +42,19 @@ func listenOnLoopback(t testing.TB) net.Listener {
 func startCluster(t testing.TB, controllerCount int) *testCluster {
 	directory, peers := t.TempDir(), map[string]string{}
 	c := &testCluster{t: t, stops: make([]func(), controllerCount)}
-	var reservations []net.Listener
+	// An ephemeral port could be taken by any outgoing connection while its controller is stopped.
+	portBase := clustertest.ReservePorts(t, 2*controllerCount)
 	for index := range controllerCount {
-		api, peer, name := listenOnLoopback(t), listenOnLoopback(t), fmt.Sprint("controller-", index)
-		reservations, peers[name], c.addresses = append(reservations, api, peer), peer.Addr().String(), append(c.addresses, api.Addr().String())
+		name, address := fmt.Sprint("controller-", index), fmt.Sprint("127.0.0.1:", portBase+2*index)
+		peers[name], c.addresses = fmt.Sprint("127.0.0.1:", portBase+2*index+1), append(c.addresses, address)
 		c.configs = append(c.configs, Config{
 			Name: name, DataDirectory: filepath.Join(directory, name), SecretsPath: filepath.Join(directory, security.ControllerSecretsFileName),
-			ListenAddress: api.Addr().String(), Peers: peers, Logger: discardLogger,
+			ListenAddress: address, Peers: peers, Logger: discardLogger,
 		})
 	}
 	var err error
 	c.secrets, err = security.InitializeCluster(directory, c.addresses)
 	require.NoError(t, err)
-	for _, listener := range reservations {
-		require.NoError(t, listener.Close())
-	}
 	c.startAllControllers()
 	t.Cleanup(c.stopAllControllers)
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)

@@ -133,13 +133,15 @@ func TestDamagedManifestNeverHidesWrites(t *testing.T) {
 }
 
 func TestDamagedIndexAtRunTimeIsFatalAndMarked(t *testing.T) {
-	filesystem, generator := newCrashableFS(), kvtest.NewGenerator(1)
-	generator.KeyCount = 1000
+	filesystem := newCrashableFS()
 	store := openTestStore(t, newTestOptions(filesystem, manualLimits))
-	kvtest.ApplyWrites(store, kvtest.Model{}, generator, 300)
+	// There are no deletions, because Pebble would replace a table with tombstones in the background.
+	writeFragments(store, kvtest.Model{}, 2000, 10)
 	require.NoError(t, store.Checkpoint())
 	image, table := filesystem.cutPower(0, 0), findIndexTable(t, store.directory)
-	flipBit(t, image, table, 50_000)
+	info, err := image.Stat(table)
+	require.NoError(t, err)
+	flipBit(t, image, table, info.Size()/2)
 
 	options, fatalErrors := newTestOptions(image, manualLimits), make(chan error)
 	options.OnFatal = func(err error) { fatalErrors <- err }

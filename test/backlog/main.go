@@ -74,7 +74,7 @@ func writeFiles(ctx context.Context, configPath string, names []string) error {
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
+	defer func() { _ = connection.Close() }()
 	var writes errgroup.Group
 	writes.SetLimit(concurrency)
 	for _, name := range names {
