@@ -102,6 +102,41 @@ func TestOverlappingWritesWithoutACondition(t *testing.T) {
 	}
 }
 
+// Two clients overlap, and one of them holds the ballot, so that its write needs no Prepare.
+func TestOverlappingWritesWithABallotHolder(t *testing.T) {
+	t.Parallel()
+	// startInterval lets a write reach the running members. Two intervals are well below the stall timeout.
+	const startInterval = 700 * time.Millisecond
+	c := clustertest.Start(t, clustertest.Options{})
+	allocation := createAllocation(t, c, "film")
+	members, writers := getMembers(t, allocation), [2]frontend{newGoFrontend(t, c, "film"), newGoFrontend(t, c, "film")}
+	// overlapWrites starts writer 0 and then writer 1, without a quorum.
+	overlapWrites := func(path string, holderIndex int) [2]error {
+		require.NoError(t, writers[1-holderIndex].put(path, []byte("base"), false))
+		require.NoError(t, writers[holderIndex].put(path, []byte("base"), false))
+		c.WaitHealthy()
+		c.Pause(members[:4]...)
+		wait := startWriters(func(index int) error {
+			time.Sleep(time.Duration(index) * startInterval)
+			return writers[index].put(path, makeWriterContent(path, index), false)
+		})
+		time.Sleep(2 * startInterval)
+		c.Resume(members[:4]...)
+		return wait()
+	}
+
+	requireOneWinner(t, allocation, "holder second", overlapWrites("holder second", 1))
+
+	// Writer 1 finds the holder's write on every member that replies, exactly as if it had been acknowledged.
+	// Both may therefore succeed, but only in the order in which they started.
+	const path = "holder first"
+	if results := overlapWrites(path, 0); results == [2]error{} {
+		requireFiles(t, c, "film", map[string][]byte{path: makeWriterContent(path, 1)})
+	} else {
+		requireOneWinner(t, allocation, path, results)
+	}
+}
+
 // eofHook runs a function when it is read, and then ends.
 type eofHook func()
 
