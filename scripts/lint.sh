@@ -3,10 +3,15 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-golangci_lint_version=v2.15.0
-golangci_lint_directory=$PWD/.tools/golangci-lint-$golangci_lint_version
-if [[ ! -x $golangci_lint_directory/golangci-lint ]]; then
-	GOBIN=$golangci_lint_directory go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$golangci_lint_version"
+golangci_lint_version=2.12.2
+golangci_lint_prefix=$PWD/.tools/golangci-lint-$golangci_lint_version
+if [[ ! -x $golangci_lint_prefix/bin/golangci-lint ]]; then
+	# Compiling it takes several minutes of CPU time.
+	if command -v micromamba >/dev/null; then
+		micromamba create --quiet --yes --prefix "$golangci_lint_prefix" --override-channels --channel conda-forge "golangci-lint=$golangci_lint_version"
+	else
+		GOBIN=$golangci_lint_prefix/bin go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$golangci_lint_version"
+	fi
 fi
 
 PATH=$PATH:$PWD/.tools/shellcheck/bin
@@ -26,4 +31,4 @@ ruff format --quiet --check
 scripts/install-browser-tools.sh
 npm run --silent lint
 go vet ./...
-"$golangci_lint_directory/golangci-lint" run --allow-parallel-runners ./...
+"$golangci_lint_prefix/bin/golangci-lint" run --allow-parallel-runners ./...

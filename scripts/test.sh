@@ -1,8 +1,45 @@
 #!/usr/bin/env bash
 # Runs all tests. It first installs the S3 clients and the browser tools, and Go downloads the modules. Arguments go to `go test`.
+# With -race, it runs the tests of concurrent code.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=scripts/background.sh
+source scripts/background.sh
 
 scripts/install-s3-clients.sh
 scripts/install-browser-tools.sh
-exec go test "$@" ./...
+
+# lint.sh runs go vet. The timeout applies to a whole package, and detects a hang.
+go_test=(go test -vet=off -timeout=25m)
+# These packages depend on no clock, so they can run at a low priority.
+background_packages=(./internal/sim ./test/mutants)
+excluded_pattern='/(internal/sim|test/mutants)$'
+is_race_enabled=false
+if [[ " $* " == *" -race "* ]]; then
+	is_race_enabled=true
+	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
+	# servers as the external clients and the 30-node benchmark do.
+	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
+	go_test+=('-skip=^TestBenchFindsNoWrongAnswerOn30Nodes$')
+fi
+
+unit_packages=() cluster_packages=()
+packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.TestImports}} {{.XTestImports}}{{end}}' ./...)
+while read -r package imports; do
+	if [[ $package =~ $excluded_pattern ]]; then
+		continue
+	elif [[ $imports == */clustertest* ]]; then
+		cluster_packages+=("$package")
+	else
+		unit_packages+=("$package")
+	fi
+done <<<"$packages"
+
+status=0
+"${go_test[@]}" "$@" "${unit_packages[@]}" || status=$?
+$is_race_enabled || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
+# A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
+core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+"${go_test[@]}" "-p=$((core_count / 32 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
+$is_race_enabled || wait_for_background_job || status=$?
+exit "$status"

@@ -75,7 +75,7 @@ func buildBinary(path string) error {
 	if err != nil {
 		return fmt.Errorf("go env GOMOD: %w", err)
 	}
-	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path, "./cmd/ostraka")
+	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-ldflags=-w", "-o", path, "./cmd/ostraka")
 	build.Dir = filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build the ostraka binary: %w\n%s", err, output)
