@@ -32,6 +32,8 @@ A requested version is never retried on trust, because a client can name one tha
 
 ## Scheduling
 
+[repair-throttle.md](repair-throttle.md) has the later changes to what follows: the throttle, priorities and batching.
+
 One queue type serves all seven kinds of work: single flight for each key, bounded concurrency, backoff for each key, and no timer while empty.
 Tasks start only from its timer, so the request path adds work with a replica locked. A stalled tail costs the request path one map lookup, not a timer.
 
