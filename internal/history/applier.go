@@ -130,11 +130,7 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 		return a.state.LastChangeVersion <= condition.Version && condition.Version < a.version, false
 	}
 	if condition.Kind == ConditionPrefixAbsent {
-		a.work += iteratorWork
-		for range kv.ScanPrefix(a.effects.Writes, a.keys.makeFileKey(condition.Path)) {
-			return false, false
-		}
-		return true, false
+		return !a.hasPrefix(condition.Path), false
 	}
 	file := decodeFileHeader(a.getValue(a.keys.makeFileKey(condition.Path)))
 	switch {

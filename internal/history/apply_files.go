@@ -1,5 +1,7 @@
 package history
 
+import "github.com/picoleta/ostraka/internal/kv"
+
 func (a *applier) applyPut(change *Change) Status {
 	extents, status := a.nameContent(&change.Content)
 	if status != StatusOK {
@@ -58,6 +60,14 @@ func (a *applier) selectPrefix(prefix string) ([]pathState, Status) {
 	return a.selectFiles(newFileCursor(a.effects.Writes, a.keys, prefix, latestVersion), func(pathState) bool { return true })
 }
 
+func (a *applier) hasPrefix(prefix string) bool {
+	a.work += iteratorWork
+	for range kv.ScanPrefix(a.effects.Writes, a.keys.makeFileKey(prefix)) {
+		return true
+	}
+	return false
+}
+
 func (a *applier) applyDelete(change *Change) Status {
 	return a.deleteFiles(a.selectPath(change.Path), change.IgnoreAbsent)
 }
@@ -107,8 +117,15 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 		}
 	}
 	status := a.deleteFiles(files, false)
+	// For a new directory, one scan replaces a lookup for each file.
+	mayReplace := len(files) < 2 || a.hasPrefix(destinationPrefix)
 	for i := 0; i < len(files) && status == StatusOK; i++ {
-		status = a.putFile(destinationPrefix+files[i].path[len(sourcePrefix):], files[i].current)
+		path := destinationPrefix + files[i].path[len(sourcePrefix):]
+		if mayReplace {
+			status = a.putFile(path, files[i].current)
+		} else {
+			status = a.replaceFile(path, nil, files[i].current)
+		}
 	}
 	return status
 }

@@ -39,7 +39,6 @@ func (s pathState) hasChanged() bool { return s.current != s.past }
 
 // fileCursor visits in order the paths with a prefix that have, or at a retained version had, a file.
 type fileCursor struct {
-	reader  kv.Reader
 	keys    keyBuilder
 	version uint64
 	decode  fileDecoder
@@ -59,7 +58,7 @@ func newPrefixIterator(reader kv.Reader, prefix []byte) kv.Iterator {
 
 // newFileCursor returns an unpositioned cursor that resolves each path at version.
 func newFileCursor(reader kv.Reader, keys keyBuilder, prefix string, version uint64) *fileCursor {
-	cursor := &fileCursor{reader: reader, keys: keys, version: version, decode: decodeFile, files: newPrefixIterator(reader, keys.makeFileKey(prefix))}
+	cursor := &fileCursor{keys: keys, version: version, decode: decodeFile, files: newPrefixIterator(reader, keys.makeFileKey(prefix))}
 	if version != latestVersion {
 		cursor.oldFiles = newPrefixIterator(reader, keys.makeOldFilePrefix(prefix))
 	}
@@ -88,7 +87,11 @@ func (c *fileCursor) setFilePosition(valid bool) {
 }
 
 func (c *fileCursor) seekOldFile(path string) {
-	if c.hasOldFile = c.oldFiles.SeekGE(c.keys.makeOldFilePrefix(path)); c.hasOldFile {
+	c.setOldFilePosition(c.oldFiles.SeekGE(c.keys.makeOldFilePrefix(path)))
+}
+
+func (c *fileCursor) setOldFilePosition(valid bool) {
+	if c.hasOldFile = valid; valid {
 		c.oldFilePath = parseEscapedPath(c.oldFiles.Key(), versionKeyLength)
 	}
 }
@@ -105,14 +108,41 @@ func (c *fileCursor) readPath() (state pathState, size int, found bool) {
 	default:
 		return state, 0, false
 	}
-	if c.hasOldFile && c.oldFilePath == state.path {
-		c.seekOldFile(getNextPath(state.path))
-	} else if state.current.Version > c.version {
-		// The path has no superseded file, so it was created after the version.
-		return state, size + len(state.path), true
+	size += len(state.path)
+	if state.current != nil && state.current.Version <= c.version {
+		state.past = state.current
 	}
-	size += state.resolvePast(c.reader, c.keys, c.version, c.decode)
-	return state, size + len(state.path), true
+	if c.hasOldFile && c.oldFilePath == state.path {
+		if state.past == nil {
+			size += c.readPast(&state)
+		}
+		c.skipOldFiles(state.path)
+	}
+	return state, size, true
+}
+
+// readPast is resolvePast with the cursor's iterator, which is at the path's first superseded file. That is usually the only one.
+func (c *fileCursor) readPast(state *pathState) int {
+	if key := c.keys.makeOldFileKey(state.path, c.version+1); bytes.Compare(c.oldFiles.Key(), key) < 0 {
+		if c.setOldFilePosition(c.oldFiles.SeekGE(key)); !c.hasOldFile || c.oldFilePath != state.path {
+			return 0
+		}
+	}
+	value := c.oldFiles.Value()
+	if file := c.decode(value); file.Version <= c.version {
+		state.past = file
+	}
+	return len(value)
+}
+
+// skipOldFiles moves past path. It tries a step first, which is much cheaper than a seek.
+func (c *fileCursor) skipOldFiles(path string) {
+	if c.hasOldFile && c.oldFilePath == path {
+		c.setOldFilePosition(c.oldFiles.Next())
+	}
+	if c.hasOldFile && c.oldFilePath == path {
+		c.seekOldFile(getNextPath(path))
+	}
 }
 
 // readEntry implements listCursor.
