@@ -72,6 +72,28 @@ func ExampleCondition() {
 }
 
 // Readers see all frames of the render, or none.
+func ExampleAllocation_Restore() {
+	ctx := context.Background()
+	c, film := openAllocation(ctx)
+	defer c.Close()
+
+	version, err := film.GetVersion(ctx)
+	if err != nil {
+		log.Panic(err)
+	}
+	if _, err := film.DeletePrefix(ctx, "shots/"); err != nil {
+		log.Panic(err)
+	}
+	content, _, err := film.AtVersion(version).Get(ctx, "shots/010.txt")
+	if err != nil {
+		log.Panic(err)
+	}
+	fmt.Printf("deleted: %s", content)
+	if _, err := film.Restore(ctx, "shots/010.txt", version); err != nil {
+		log.Panic(err)
+	}
+}
+
 func ExampleBatch() {
 	ctx := context.Background()
 	c, film := openAllocation(ctx)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/history"
 )
@@ -67,24 +68,35 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 	return page, nil
 }
 
-// List iterates over all pages, and ends after an error. Each page shows the then current
-// version, so a path that exists throughout the iteration appears exactly once.
+// List iterates over all pages, and ends after an error. It requests a page while the caller consumes the one before.
+// Each page shows the then current version, so a path that exists throughout the iteration appears exactly once.
 func (a *Allocation) List(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for options := options; ; {
-			page, err := a.ListPage(ctx, options)
-			if err != nil {
-				yield(Entry{}, err)
-				return
-			}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		page, err := a.ListPage(ctx, options)
+		for err == nil {
+			waitForNext := a.prefetchPage(ctx, options, page.Next)
 			for _, entry := range page.Entries {
 				if !yield(entry, nil) {
 					return
 				}
 			}
-			if options.StartAfter = page.Next; page.Next == "" {
+			if waitForNext == nil {
 				return
 			}
+			page, err = waitForNext()
 		}
+		yield(Entry{}, err)
 	}
+}
+
+// prefetchPage returns a function that waits for the page after startAfter, or nil if that is empty.
+func (a *Allocation) prefetchPage(ctx context.Context, options ListOptions, startAfter string) func() (Page, error) {
+	if options.StartAfter = startAfter; startAfter == "" {
+		return nil
+	}
+	fetch := sync.OnceValues(func() (Page, error) { return a.ListPage(ctx, options) })
+	go func() { _, _ = fetch() }()
+	return fetch
 }

@@ -24,8 +24,9 @@ func TestExamples(t *testing.T) {
 	ExampleBatch()
 	ExampleAllocation_List()
 	ExampleAllocation_FS()
+	ExampleAllocation_Restore()
 
 	actual, err := os.ReadFile(output.Name())
 	require.NoError(t, err)
-	require.Equal(t, "first take\n9 bytes\nnotes.txt\nrender/\nshots/\n[render/0000.exr render/0001.exr]\n", string(actual))
+	require.Equal(t, "first take\n9 bytes\nnotes.txt\nrender/\nshots/\n[render/0000.exr render/0001.exr]\ndeleted: first take\n", string(actual))
 }

@@ -59,6 +59,7 @@ symbolic links and empty directories. A file appears under its name only when it
 }
 
 func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string) error {
+	limitStreamMemory()
 	file, err := allocation.Open(command.Context(), remotePath)
 	if err != nil {
 		return explainMissingFile(command.Context(), allocation, remotePath, err, "use -r")

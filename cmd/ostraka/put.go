@@ -62,6 +62,7 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 		}
 		path += filepath.Base(local)
 	}
+	limitStreamMemory()
 	var result client.WriteResult
 	put := func(body io.Reader, options client.PutOptions) (err error) {
 		result, err = allocation.Put(command.Context(), path, body, options)

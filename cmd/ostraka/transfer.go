@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"runtime/debug"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -23,6 +25,16 @@ const (
 	fileOverheadBytes = transferBudgetBytes / 256
 	maxTaskBytes      = transferBudgetBytes / 4
 )
+
+// streamMemoryLimit exceeds the buffers of one stream, which are bounded also when 3 nodes lag.
+const streamMemoryLimit = 160 << 20
+
+// limitStreamMemory keeps the garbage collector from doubling those buffers. It is for a command that moves one file.
+func limitStreamMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(streamMemoryLimit)
+	}
+}
 
 // transferGroup runs the per-file tasks of a recursive command.
 type transferGroup struct {

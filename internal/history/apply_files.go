@@ -49,7 +49,7 @@ func (a *applier) selectFiles(cursor *fileCursor, isSelected func(pathState) boo
 		if isSelected(state) {
 			selected = append(selected, state)
 		}
-		if a.work += size; len(selected) > MaxChangedFiles || a.checkWork() != StatusOK {
+		if a.work += max(size, scannedPathWork); len(selected) > MaxChangedFiles || a.checkWork() != StatusOK {
 			return nil, StatusTooManyFiles
 		}
 	}

@@ -59,6 +59,8 @@ const (
 	maxPruneWork = 1 << 20
 	// keyWork is the fixed cost of accessing one key.
 	keyWork = 48
+	// scannedPathWork is the least cost of a path that a change of a prefix reads. It limits a restore to a prefix of about 2 million paths.
+	scannedPathWork = 256
 	// iteratorWork is the fixed cost of an iterator.
 	iteratorWork = 4 << 10
 	// stagedBytesPerWork accounts for the member's check of each stripe of a newly named blob.
