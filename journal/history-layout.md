@@ -41,7 +41,7 @@ content that it never saw. With conflict checks the second write usually fails, 
 
 A few bytes of a batch can ask for much work, such as 100,000 copies of a file with 50,000 extents. So `Apply` counts bytes read and written,
 identically on all members, and fails an operation at 512 MiB. Decoding stops by the same size estimate that limits a batch.
-The first plan allowed 1,000,000 files in a prefix. At the measured 15 to 21 µs for each renamed file that is 15 to 21 s, so the limit is 250,000.
+The first plan allowed 1,000,000 files in a prefix. At the measured 15 to 21 µs for each renamed file that is 15 to 21 s, so the limit became 250,000, and later 100,000 ([trees-and-history.md](trees-and-history.md)).
 
 ## Measurements
 
