@@ -63,6 +63,12 @@ var (
 	ErrFragmentDamaged = errors.New("fragment is unreadable")
 )
 
+// IsFragmentLost reports whether err of Store.ReadFragment proves that the store lacks the fragment.
+// Any other error, such as a lack of file descriptors, may be temporary and common to all members.
+func IsFragmentLost(err error) bool {
+	return errors.Is(err, ErrFragmentAbsent) || errors.Is(err, ErrFragmentDamaged)
+}
+
 // Store is the durable state of one node. It is safe for concurrent use.
 //
 // A crash loses only a suffix of the writes, and none at or before a position

@@ -60,6 +60,7 @@ type MemoryStore struct {
 	waiters    []syncWaiter
 	spaceLevel SpaceLevel
 	onWrite    func()
+	readError  error
 }
 
 var _ Store = (*MemoryStore)(nil)
@@ -122,9 +123,13 @@ func (s *MemoryStore) AfterSync(position Position, done func()) {
 // ReadFragment implements Store.
 func (s *MemoryStore) ReadFragment(key []byte) ([]byte, error) {
 	entry := s.getEntry(key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	switch {
 	case entry.value == nil:
 		return nil, ErrFragmentAbsent
+	case s.readError != nil:
+		return nil, s.readError
 	case entry.unreadable:
 		return nil, ErrFragmentDamaged
 	}
@@ -249,6 +254,13 @@ func (s *MemoryStore) CorruptFragment(key []byte) bool {
 // written again. It reports whether the fragment exists.
 func (s *MemoryStore) DamageFragment(key []byte) bool {
 	return s.updateEntry(key, func(entry *memoryEntry) { entry.unreadable = true })
+}
+
+// SetReadError makes ReadFragment return err for every fragment that exists, unless err is nil.
+func (s *MemoryStore) SetReadError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readError = err
 }
 
 func (s *MemoryStore) updateEntry(key []byte, update func(*memoryEntry)) bool {

@@ -49,7 +49,7 @@ func (r *Replica) DiscardIfUnreadable(referenceKey []byte, blob history.Blob, ad
 	if address.Slot != r.header.Slot || r.header.Installing || r.header.State.Deleted || !history.HasReference(r.store, referenceKey, blob) {
 		return false
 	}
-	if _, err := ReadFragment(r.store, r.allocation, address); err == nil {
+	if _, err := ReadFragment(r.store, r.allocation, address); !kv.IsFragmentLost(err) {
 		return false
 	}
 	r.DiscardFragment(blob, address.Stripe)

@@ -18,6 +18,7 @@ const (
 	maxDamageReports = 1024
 	// damageSearchInterval bounds the scans that readers of a damaged fragment cause.
 	damageSearchInterval = time.Second
+	readErrorLogInterval = 10 * time.Second
 )
 
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
@@ -28,6 +29,9 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		fragment, err := protocol.ReadFragment(r.Store, request.Allocation, address)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)
+		} else if err != nil && !kv.IsFragmentLost(err) {
+			r.logReadError(err)
+			return protocol.FetchFragmentsReply{Status: protocol.StatusNotReady}
 		}
 		if byteCount += len(fragment); byteCount > maxFetchBytes {
 			return protocol.FetchFragmentsReply{Status: protocol.StatusInvalid}
@@ -35,6 +39,14 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		fragments[i] = fragment
 	}
 	return protocol.FetchFragmentsReply{Fragments: fragments}
+}
+
+// logReadError logs at most one error in each readErrorLogInterval, because the cause usually affects every read.
+func (r *Repairer) logReadError(err error) {
+	now, due := int64(r.Environment.Clock.GetElapsed()), r.nextReadErrorLog.Load()
+	if now >= due && r.nextReadErrorLog.CompareAndSwap(due, now+int64(readErrorLogInterval)) {
+		r.Logger.Error("cannot read fragments, which are kept; check the file permissions and the descriptor limit", "error", err)
+	}
 }
 
 // reportDamage leaves the search for the blob to a task, because it scans the allocation.

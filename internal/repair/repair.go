@@ -90,6 +90,8 @@ type Repairer struct {
 	scrubber  scrubber
 	isPaused  atomic.Bool
 	isRanking atomic.Bool
+	// nextReadErrorLog is an elapsed time.
+	nextReadErrorLog atomic.Int64
 
 	comparisons    *queue[cluster.GroupID]
 	announcements  *queue[cluster.NodeID]

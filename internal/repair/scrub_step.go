@@ -96,6 +96,10 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 	if errors.Is(err, kv.ErrFragmentAbsent) && protocol.IsBlobMissing(r.Store, allocation, blob.ID) {
 		return
 	}
+	if err != nil && !kv.IsFragmentLost(err) {
+		r.logReadError(err)
+		return
+	}
 	s.CheckedCount++
 	if err != nil && r.discardFragment(allocation, s.cursor.key, blob, address) {
 		s.DamagedCount++

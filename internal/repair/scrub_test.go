@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -170,4 +171,28 @@ func TestDivergenceWithoutMajorityDiscardsNothing(t *testing.T) {
 	c.RestartNodes(7)
 	c.RequireConverged(10 * time.Second)
 	requireFileOnMember(t, c, 1, client.Allocation, "file")
+}
+
+// A lack of file descriptors or a wrong file owner can affect all members at once.
+func TestTemporaryReadErrorDiscardsNothing(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	blob := client.GetBlob("file")
+	c.RequireConverged(time.Second)
+	for _, member := range c.Group.Members {
+		c.Nodes[member.Node].Store.SetReadError(syscall.EMFILE)
+	}
+	for slot, member := range c.Group.Members {
+		read := &protocol.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "file"}, WithAnswer: true, WithFragment: true}
+		require.NoError(t, client.CallNode(member.Node, read, new(protocol.ReadReply)))
+		require.Zero(t, runScrub(t, c, member.Node, 1).DamagedCount)
+		// StatusOK without a fragment would tell a rebuild that the file is lost.
+		fetch := &protocol.FetchFragments{Allocation: client.Allocation, Addresses: []protocol.FragmentAddress{{Blob: blob.ID, Slot: cluster.Slot(slot)}}}
+		require.Equal(t, protocol.StatusNotReady, getRepairer(c, member.Node).ReadFragments(fetch).Status)
+	}
+	for _, member := range c.Group.Members {
+		c.Nodes[member.Node].Store.SetReadError(nil)
+	}
+	c.RequireConverged(0)
+	require.Equal(t, "content", client.Get("file"))
 }

@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -206,5 +209,33 @@ func TestTruncatedOldSegmentAffectsOnlyItsFragments(t *testing.T) {
 	}
 	require.NoError(t, store.Compact())
 	require.Nil(t, store.segments.getSegment(firstLogSegment))
+	require.Equal(t, model, kvtest.LoadModel(t, store))
+}
+
+// failingOpenFS fails to open a segment while errno is not 0.
+type failingOpenFS struct {
+	vfs.FS
+	errno atomic.Uintptr
+}
+
+func (f *failingOpenFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if errno := syscall.Errno(f.errno.Load()); errno != 0 && strings.Contains(name, segmentDirectoryName) {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: errno}
+	}
+	return f.FS.Open(name, options...)
+}
+
+func TestFailureToOpenASegmentIsNotDamage(t *testing.T) {
+	filesystem, model := &failingOpenFS{FS: newCrashableFS()}, kvtest.Model{}
+	store := openTestStore(t, newTestOptions(filesystem, manualLimits))
+	writeFragments(store, model, 60, 700)
+	require.NoError(t, store.segments.getSegment(firstLogSegment).closeFile(false))
+	for _, errno := range []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES} {
+		filesystem.errno.Store(uintptr(errno))
+		_, err := store.ReadFragment(makeFragmentKey(0))
+		require.ErrorIs(t, err, errno)
+		require.NotErrorIs(t, err, kv.ErrFragmentDamaged)
+	}
+	filesystem.errno.Store(0)
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 }

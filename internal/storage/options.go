@@ -89,17 +89,21 @@ func newLostStateError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrLostState, fmt.Errorf(format, arguments...))
 }
 
-// classifyReadError wraps ErrLostState around a failure to load synced data,
-// unless the cause is in the environment, such as permissions, descriptors or free space.
+// classifyReadError wraps ErrLostState around a failure to load synced data, unless the cause is in the environment.
 func classifyReadError(err error) error {
+	if isEnvironmentError(err) {
+		return err
+	}
+	return newLostStateError("%w", err)
+}
+
+// isEnvironmentError reports whether a read failed on something other than the data, such as permissions or descriptors.
+func isEnvironmentError(err error) bool {
 	var errno syscall.Errno
 	var pathError *fs.PathError
 	isUnreadable := errors.As(err, &pathError) && pathError.Op == "read" &&
 		(errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG))
-	if errors.As(err, &errno) && errno != syscall.ENOENT && !isUnreadable {
-		return err
-	}
-	return newLostStateError("%w", err)
+	return errors.As(err, &errno) && errno != syscall.ENOENT && !isUnreadable
 }
 
 func isDiskFull(err error) bool {
