@@ -281,3 +281,22 @@ func TestUserCannotIntroduceAnAdminChange(t *testing.T) {
 		require.Equal(t, protocol.StatusOK, requestStatus(t, c, user, accept))
 	}
 }
+
+func TestHighestBallotDoesNotBlockTheAllocation(t *testing.T) {
+	c, client := startCluster(t)
+	for _, counter := range []uint64{math.MaxUint64, math.MaxUint64 - 1, protocol.GetMaxCounter(client.Environment.Clock)} {
+		ballot := cluster.Ballot{Epoch: c.Group.Epoch, Counter: counter, Coordinator: math.MaxUint64}
+		accept, _ := makeAccept(client, history.Head{Version: 1000}, history.Change{Kind: history.ChangeDelete, Path: "file"})
+		accept.Ballot = ballot
+		for _, request := range []protocol.Request{
+			&protocol.Prepare{Allocation: client.Allocation, Ballot: ballot}, accept, &protocol.Certify{Allocation: client.Allocation, Ballot: ballot},
+		} {
+			for _, member := range c.Group.Members {
+				handleRequest(c.Nodes[member.Node], client, request)
+			}
+		}
+		for range 3 {
+			c.NewClient(client.Allocation).Put("file", "content")
+		}
+	}
+}

@@ -26,8 +26,16 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 	return protocol.StatusOK
 }
 
+// serveBallot is serveWrite for a request that may raise the promise.
+func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballot, responder Responder, write func(*protocol.Replica) codec.Value) protocol.Status {
+	if !protocol.IsCounterAllowed(ballot.Counter, n.env.Clock) {
+		return protocol.StatusInvalid
+	}
+	return n.serveWrite(allocation, ballot.Epoch, responder, write)
+}
+
 func (n *Node) servePrepare(request *protocol.Prepare, responder Responder) protocol.Status {
-	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
 		return replica.Prepare(request)
 	})
 }
@@ -35,7 +43,7 @@ func (n *Node) servePrepare(request *protocol.Prepare, responder Responder) prot
 // serveAccept starts a catch-up if the member is behind. The coordinator
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protocol.Status {
-	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
 		reply := replica.Accept(request)
 		if reply.Status == protocol.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
 			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
@@ -45,7 +53,7 @@ func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protoc
 }
 
 func (n *Node) serveCertify(request *protocol.Certify, responder Responder) protocol.Status {
-	return n.serveWrite(request.Allocation, request.Ballot.Epoch, responder, func(replica *protocol.Replica) codec.Value {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
 		reply := replica.Certify(request)
 		if reply.Status == protocol.StatusBehind {
 			// Certify names no decided version.

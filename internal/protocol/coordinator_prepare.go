@@ -47,7 +47,7 @@ func (c *Coordinator) startTerm() bool {
 		return false
 	}
 	// The wall clock is only a guess at a counter that nobody has used: it saves a takeover one rejected round.
-	counter := max(c.highestBallot.Counter+1, uint64(max(0, c.env.Clock.GetWallTime().UnixMicro())))
+	counter := max(c.highestBallot.Counter+1, getClockCounter(c.env.Clock))
 	c.highestBallot = cluster.Ballot{Epoch: group.Epoch, Counter: counter, Coordinator: c.id}
 	c.termCount++
 	c.term = &term{number: c.termCount, ballot: c.highestBallot, group: group, prepare: &preparation{startedAt: c.now, quorumAt: never}}
