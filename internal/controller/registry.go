@@ -146,11 +146,35 @@ func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupP
 		if running := t.nodes.get(node.ID); running.Up && running.Address != node.Address {
 			return false, control.NewError(control.ErrUnavailable, "node %q is running at %s with another disk", node.Name, running.Address)
 		}
+		if err := t.checkVoteIsDispensable(node); err != nil {
+			return false, err
+		}
 		t.raiseJoinEpochs(node.ID)
 	}
 	t.putNode(node)
 	t.disks.put(node.ID, proof.DiskPosition)
 	return lostState, nil
+}
+
+// checkVoteIsDispensable makes a node with lost state wait while it would be the fifth non-voting member of a group.
+// Five voters can admit nobody, and a registration makes the node's previous disk old, although that may merely be unmounted.
+// A group with more non-voting members is one whose loss an operator has accepted.
+func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
+	for group := range t.groups.scan(t.base.groupsByNode[node.ID]) {
+		nonVoting := group.Joining
+		for slot, member := range group.Members {
+			if t.isRemoved(member.Node) {
+				nonVoting.Add(cluster.Slot(slot))
+			}
+		}
+		slot, isMember := group.FindSlot(node.ID)
+		if isMember && !nonVoting.Has(slot) && nonVoting.Count() == maxReplacedCount && t.base.countAllocations(group.ID) > 0 {
+			return control.NewError(control.ErrUnavailable,
+				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. Check that its disk is mounted; if that is lost too, accept the loss with `ostraka nodes remove --force`",
+				node.Name, maxReplacedCount, group.ID)
+		}
+	}
+	return nil
 }
 
 // raiseJoinEpochs makes the node a joining member of each of its groups.

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,47 @@ func TestMapFollowsLiveness(t *testing.T) {
 	waitUntil(t, func() bool { return !c.admin.GetMap().Gateways[0].Up })
 	c.startGateway()
 	waitUntil(t, func() bool { return c.admin.GetMap().Gateways[0].Up })
+}
+
+// A filesystem that fails to mount on every machine makes each node start with an empty data directory.
+func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	groupID := c.createAllocation("film").ID.Group
+	for _, node := range nodes {
+		node.Close()
+	}
+	registerEmptyDisk := func(node *testNode) error {
+		config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// The first warning is that of a refused registration, which ConnectNode would repeat.
+		config.Logger = slog.New(slog.NewTextHandler(cancelingWriter(cancel), nil))
+		client, err := control.ConnectNode(ctx, config, control.NodeConfig{Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &memoryDisk{}})
+		if err == nil {
+			client.Close()
+		}
+		return err
+	}
+	for _, node := range nodes[:4] {
+		require.NoError(t, registerEmptyDisk(node))
+	}
+	require.ErrorIs(t, registerEmptyDisk(nodes[4]), context.Canceled)
+	require.NoError(t, registerEmptyDisk(nodes[0]), "a joining member loses no further vote")
+
+	require.NoError(t, c.startNode(t.Context(), nodes[4]))
+	require.False(t, nodes[4].LostState)
+	require.Equal(t, 4, nodes[4].GetGroup(groupID).Joining.Count())
+
+	require.NoError(t, c.admin.RemoveNode(t.Context(), control.RemovalRequest{Name: nodes[5].name, Force: true}))
+	require.NoError(t, registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
+}
+
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(data []byte) (int, error) {
+	cancel()
+	return len(data), nil
 }
