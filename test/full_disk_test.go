@@ -30,9 +30,18 @@ func fillAllocation(t *testing.T, allocation *client.Allocation, size int64) (pa
 	return nil
 }
 
-// TestFullDisk keeps the default retention of 24 h, so only its shortening can free the deleted files.
+// TestFullDisk starts with the default retention of 24 h, so only its shortening can free the deleted files.
 func TestFullDisk(t *testing.T) {
-	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{"OSTRAKA_CAPACITY=16MiB", "OSTRAKA_MIN_RETENTION=1s"}})
+	t.Run("NodesShortenTheRetention", func(t *testing.T) {
+		checkFullDisk(t, []string{"OSTRAKA_MIN_RETENTION=1s"}, func(*clustertest.Cluster) {})
+	})
+	t.Run("UserShortensTheRetention", func(t *testing.T) {
+		checkFullDisk(t, nil, func(c *clustertest.Cluster) { c.MustRun("allocation", "set", "full", "--retention", "1s") })
+	})
+}
+
+func checkFullDisk(t *testing.T, environment []string, afterDeletes func(*clustertest.Cluster)) {
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: append(environment, "OSTRAKA_CAPACITY=16MiB")})
 	allocation := createAllocation(t, c, "full")
 	nodes := getMembers(t, allocation)
 	largePaths := fillAllocation(t, allocation, stagedSize)
@@ -59,6 +68,7 @@ func TestFullDisk(t *testing.T) {
 		_, err := allocation.Delete(t.Context(), path, client.DeleteOptions{})
 		require.NoError(t, err)
 	}
+	afterDeletes(c)
 	content := makeContent("resumed", largeFileSize)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		require.NoError(collect, frontends[0].put("resumed", content, false))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -29,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
-		if t := config.Collection; min(t.MinRetention, t.Staging, t.Upload, t.LostFile) < time.Second {
+		if t := config.Collection; min(cmp.Or(t.MinRetention, time.Second), t.Staging, t.Upload, cmp.Or(t.LostFile, time.Second)) < time.Second {
 			return newUsageError("--min-retention, --staging-timeout, --upload-timeout and --lost-file-timeout must each be at least 1s")
 		}
 		if config.Repair.ScrubInterval <= 0 {
@@ -43,8 +44,8 @@ func newNodeCommand() *cobra.Command {
 func addSpaceFlags(flags *pflag.FlagSet, config *nodeserver.Config) {
 	timeouts := &config.Collection
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "limit on the `size` of the node's data (default: the filesystem's size)")
-	flags.DurationVar(&timeouts.MinRetention, "min-retention", collection.DefaultMinRetention, "`duration` to which low disk space may shorten an allocation's retention")
+	flags.DurationVar(&timeouts.MinRetention, "min-retention", 0, "`duration` to which low disk space may shorten an allocation's retention (default: it is never shortened)")
 	flags.DurationVar(&timeouts.Staging, "staging-timeout", collection.DefaultStagingTimeout, "`duration` after which the data of a client that ended in mid-upload is freed")
 	flags.DurationVar(&timeouts.Upload, "upload-timeout", collection.DefaultUploadTimeout, "`duration` without a new part after which a multipart upload may be aborted")
-	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", collection.DefaultLostFileTimeout, "`duration` for which a file that cannot be rebuilt keeps its earlier versions")
+	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", 0, "`duration` for which a file that cannot be rebuilt keeps its earlier versions (default: until it is restored or deleted)")
 }

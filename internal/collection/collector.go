@@ -25,10 +25,8 @@ import (
 
 // The defaults of Timeouts.
 const (
-	DefaultMinRetention    = 10 * time.Second
-	DefaultStagingTimeout  = time.Hour
-	DefaultUploadTimeout   = 7 * 24 * time.Hour
-	DefaultLostFileTimeout = 7 * 24 * time.Hour
+	DefaultStagingTimeout = time.Hour
+	DefaultUploadTimeout  = 7 * 24 * time.Hour
 )
 
 // Author is the history.Operation.Author of the collector's operations.
@@ -42,13 +40,17 @@ const (
 
 // Timeouts are the collector's settings. A zero field selects its default.
 type Timeouts struct {
-	// MinRetention is the lower bound to which low disk space shortens a retention.
+	// MinRetention, unless it is 0, lets low disk space shorten a retention down to it. Writes then resume after deletes
+	// without an operator. It is off by default, because one full disk would destroy the earlier versions of every
+	// allocation on it. Set it where those are dispensable: journal/review.md.
 	MinRetention time.Duration
 	// Staging is how long a staged blob outlives the last sign of its uploader.
 	Staging time.Duration
 	// Upload is how long a multipart upload outlives its last part.
 	Upload time.Duration
-	// LostFile is how long a file that cannot be rebuilt keeps its earlier versions from being pruned.
+	// LostFile, unless it is 0, limits how long a file that cannot be rebuilt keeps its allocation from being pruned.
+	// It is off by default, because the prune destroys the file's last readable version. Set it where nobody
+	// acts on the status, and space matters more: journal/review.md.
 	LostFile time.Duration
 }
 
@@ -89,10 +91,8 @@ type Collector struct {
 // New returns a collector that has no work until Start.
 func New(config repair.Config, options Options, replicas repair.Replicas) *Collector {
 	env, timeouts := config.Environment, &options.Timeouts
-	timeouts.MinRetention = cmp.Or(timeouts.MinRetention, DefaultMinRetention)
 	timeouts.Staging = cmp.Or(timeouts.Staging, DefaultStagingTimeout)
 	timeouts.Upload = cmp.Or(timeouts.Upload, DefaultUploadTimeout)
-	timeouts.LostFile = cmp.Or(timeouts.LostFile, DefaultLostFileTimeout)
 	c := &Collector{
 		Options: options, node: config.Node, env: env, store: config.Store, catalog: config.Catalog, replicas: replicas, logger: config.Logger,
 		uptimeOffset: loadUptime(config.Store) - env.Clock.GetElapsed(),

@@ -164,7 +164,7 @@ func TestPruneWaitsForAllMembers(t *testing.T) {
 		return isBatch && len(batch.Fragments) > 0
 	}
 	f.RestartNodes(10)
-	f.requireFragmentCount(collection.DefaultLostFileTimeout/100, 2)
+	f.requireFragmentCount(100*time.Minute, 2)
 	f.DropRequest = nil
 	f.requireFragmentCount(5*time.Minute, 1)
 }
@@ -196,8 +196,35 @@ func TestLostFileBlocksUntilTheTimeout(t *testing.T) {
 	f.requireFragmentCount(2*time.Minute, 2)
 }
 
+func TestLostFileKeepsItsEarlierVersionByDefault(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.overwriteFile("lost", 2)
+	f.loseFile("lost")
+	f.requireFragmentCount(time.Minute, 2)
+	// The uptime is stored, so a restart can skip a year.
+	responsible := f.Nodes[responsibleNode]
+	responsible.Node.GetCollector().Flush()
+	collection.AddStoredUptime(responsible.Store, 365*24*time.Hour)
+	responsible.Store.Sync()
+	f.RestartNodes(responsibleNode)
+	f.requireFragmentCount(time.Minute, 2)
+	f.applyChange(history.Change{Kind: history.ChangeDelete, Path: "lost"})
+	f.requireFragmentCount(time.Minute, 0)
+}
+
+func TestLowSpaceKeepsTheRetentionByDefault(t *testing.T) {
+	f := newFixture(t, history.DefaultRetention)
+	f.overwriteFile("file", 2)
+	f.Nodes[7].Store.SetSpaceLevel(kv.SpaceLow)
+	f.client.Put("other", "content")
+	f.requireFragmentCount(10*time.Minute, 3)
+}
+
 func TestLowSpacePrunesTheOldestVersionsFirst(t *testing.T) {
 	f := newFixture(t, history.DefaultRetention)
+	f.Collection.Timeouts.MinRetention = 10 * time.Second
+	f.RestartNodes(responsibleNode, 7)
+	f.Clock.Advance(time.Second)
 	f.overwriteFile("old", 2)
 	f.Clock.Advance(5 * time.Hour)
 	f.overwriteFile("new", 2)

@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	reportsPerMinRetention = 4
 	// pressureIntervalCount is the number of intervals for which a report holds.
 	pressureIntervalCount = 3
+	// defaultReportInterval applies without a MinRetention.
+	defaultReportInterval = 2500 * time.Millisecond
 )
 
 // pressure limits the retention in a group while one of its members is low on space.
@@ -25,13 +28,13 @@ type pressure struct {
 }
 
 func (c *Collector) getReportInterval() time.Duration {
-	return max(c.Timeouts.MinRetention/reportsPerMinRetention, timelineResolution)
+	return max(cmp.Or(c.Timeouts.MinRetention/reportsPerMinRetention, defaultReportInterval), timelineResolution)
 }
 
 // ObserveSpaceLevel must be called for each write request. It starts the reports if space is low.
 func (c *Collector) ObserveSpaceLevel() {
 	if c.store.GetSpaceLevel() != kv.SpaceAvailable && !c.isReporting.Swap(true) {
-		c.logger.Warn("disk space is low; new data is refused, and retention is shortened")
+		c.logger.Warn("disk space is low; new data is refused")
 		c.env.Clock.AfterFunc(0, c.reportLowSpace)
 	}
 }
@@ -42,6 +45,13 @@ func (c *Collector) reportLowSpace() {
 		c.isReporting.Store(false)
 		return
 	}
+	if c.Timeouts.MinRetention != 0 {
+		c.sendLowSpaceReports()
+	}
+	c.env.Clock.AfterFunc(c.getReportInterval(), c.reportLowSpace)
+}
+
+func (c *Collector) sendLowSpaceReports() {
 	for _, group := range c.catalog.GetGroups() {
 		if responsible := group.Members[getResponsibleSlot(group.ID)].Node; responsible == c.node {
 			c.recordPressure(group.ID)
@@ -49,10 +59,12 @@ func (c *Collector) reportLowSpace() {
 			c.env.Transport.Send(responsible, protocol.ClassRepair, &ReportLowSpace{Group: group.ID})
 		}
 	}
-	c.env.Clock.AfterFunc(c.getReportInterval(), c.reportLowSpace)
 }
 
 func (c *Collector) recordPressure(group cluster.GroupID) {
+	if c.Timeouts.MinRetention == 0 {
+		return
+	}
 	now, interval := c.getUptime(), c.getReportInterval()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

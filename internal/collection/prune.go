@@ -118,9 +118,9 @@ func (c *Collector) waiveLostFile(allocation cluster.AllocationID, t *tracker, b
 		t.lostFile = blocked
 		c.scheduleFlush(allocation)
 		c.logger.Warn("pruning waits because a current file cannot be rebuilt; restore or delete it",
-			"allocation", allocation, "restorable_version", blocked.version-1, "timeout", c.Timeouts.LostFile)
+			"allocation", allocation, "restorable_version", blocked.version-1)
 	}
-	if blocked.uptime-t.lostFile.uptime < c.Timeouts.LostFile {
+	if c.Timeouts.LostFile == 0 || blocked.uptime-t.lostFile.uptime < c.Timeouts.LostFile {
 		return errNotReplicated
 	}
 	c.logger.Warn("pruning earlier versions of a file that cannot be rebuilt", "allocation", allocation, "version", blocked.version)

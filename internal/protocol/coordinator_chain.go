@@ -154,7 +154,8 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 		case s.isRecovery:
 			recoveries = append(recoveries, s)
 		case needsSpace:
-			c.failSubmission(s, fmt.Errorf("%w: %d of the allocation's %d nodes have full disks", ErrNoSpace, t.lowSpace.Count(), cluster.MemberCount))
+			c.failSubmission(s, fmt.Errorf("%w: %d of the allocation's %d nodes have full disks, on which deleted files stay until their retention ends",
+				ErrNoSpace, t.lowSpace.Count(), cluster.MemberCount))
 		case slices.ContainsFunc(s.Staging, func(staging Staging) bool { return !staging.IsDurable(t.group) }):
 			c.env.Directory.RequestRefresh()
 			c.completeSubmission(s, history.Result{}, ErrStagingLost)
