@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
 )
 
 // A client with a write grant can ruin its own allocation. These tests show
@@ -143,8 +144,8 @@ func FuzzHandle(f *testing.F) {
 		other.Put("file", "before")
 		// Repair would ask for each stripe of a 5 TiB blob that nobody has staged, which takes seconds.
 		c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
-			fetch, isFetch := request.(*protocol.FetchFragments)
-			return isFetch && fetch.Allocation == client.Allocation
+			batch, isBatch := request.(*repair.FetchBatch)
+			return isBatch && slices.ContainsFunc(batch.Fragments, func(fetch protocol.FetchFragments) bool { return fetch.Allocation == client.Allocation })
 		}
 		g := &requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), allocation: client.Allocation, ballot: cluster.Ballot{Epoch: 1, Counter: 1 << 62}}
 		sendGeneratedRequests(c, client, g)
