@@ -105,6 +105,17 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await saveScreenshot("degraded");
 });
 
+test("a member that is behind shows with its last version", async () => {
+  runCommand("repair", "pause");
+  for (let index = 0; index < 12; index++) runCommand("put", "-", `film/frame-${index}.exr`);
+  runCommand("dev", "start", "node-2", "--dir", CLUSTER_DIRECTORY);
+  await waitForText("#histories th", "node-212 behind");
+  assert.equal(await page.locator("#histories td.warning").count(), 10);
+  assert.equal(await page.locator("#histories tr:last-child td.good").count(), 9);
+  await waitForText("#figures", "repair is paused");
+  await saveScreenshot("lagging");
+});
+
 test("different hashes for one version are flagged", async () => {
   await page.route("**/api/histories?*", async (route) => {
     const json = await (await route.fetch()).json();

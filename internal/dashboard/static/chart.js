@@ -3,6 +3,7 @@ import { formatTime } from "./format.js";
 /**
  * A null value leaves a gap in the line.
  * @typedef {{tone: string, values: (number | null)[]}} Series
+ * @typedef {{ticks: number[], getFraction: (value: number) => number}} Axis
  */
 
 const WIDTH = 420;
@@ -20,27 +21,44 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
-/** @param {number} value */
-function roundUpAxis(value) {
-  const unit = 10 ** Math.floor(Math.log10(value));
-  return unit * ([1, 2, 4, 6].find((factor) => factor * unit >= value) ?? 10);
+/**
+ * Returns an axis from 0 to at least 10.
+ * @param {number} maximum
+ * @returns {Axis}
+ */
+export function makeLinearAxis(maximum) {
+  const unit = 10 ** Math.floor(Math.log10(Math.max(maximum, 10)));
+  const top = unit * ([1, 2, 4, 6].find((factor) => factor * unit >= maximum) ?? 10);
+  return { ticks: [0, top / 2, top], getFraction: (value) => value / top };
 }
 
 /**
- * Returns a line chart whose vertical axis starts at 0, and ends at minMaximum or above.
+ * Returns an axis in seconds, from 0.1 ms to at least 10 ms, on which one spike does not flatten the other values.
+ * @param {number} maximum
+ * @returns {Axis}
+ */
+export function makeLogarithmicAxis(maximum) {
+  const bottom = 0.0001;
+  const decadeCount = Math.max(2, Math.ceil(Math.log10(maximum / bottom)));
+  const ticks = Array.from({ length: decadeCount + 1 }, (_, decade) => bottom * 10 ** decade);
+  return { ticks, getFraction: (value) => Math.max(0, Math.log10(value / bottom)) / decadeCount };
+}
+
+/**
+ * Returns a line chart.
  * @param {number[]} times Unix milliseconds, ascending and not empty.
  * @param {Series[]} seriesList
- * @param {{label: string, minMaximum: number, formatValue: (value: number) => string}} axis
+ * @param {{label: string, makeAxis: (maximum: number) => Axis, formatValue: (value: number) => string}} options
  */
-export function createChart(times, seriesList, { label, minMaximum, formatValue }) {
-  const maximum = roundUpAxis(Math.max(minMaximum, ...seriesList.flatMap((series) => series.values.map((value) => value ?? 0))));
+export function createChart(times, seriesList, { label, makeAxis, formatValue }) {
+  const axis = makeAxis(Math.max(...seriesList.flatMap((series) => series.values.map((value) => value ?? 0))));
   const end = times[times.length - 1];
   const start = Math.min(times[0], end - MIN_SPAN_MS);
   const getX = (/** @type {number} */ time) => PLOT.left + ((PLOT.right - PLOT.left) * (time - start)) / (end - start);
-  const getY = (/** @type {number} */ value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maximum;
+  const getY = (/** @type {number} */ value) => PLOT.bottom - (PLOT.bottom - PLOT.top) * axis.getFraction(value);
 
   const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label });
-  for (const value of [0, maximum / 2, maximum]) {
+  for (const value of axis.ticks) {
     chart.append(
       createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: getY(value), y2: getY(value) }),
       createShape("text", { x: PLOT.left - 7, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),

@@ -55,6 +55,7 @@ async function refreshHistories() {
     renderHistoryMessage("No allocation is selected. To create one: ostraka allocation create NAME");
     return;
   }
+  allocationInput.placeholder = name;
   const comparison = await fetchComparison(name);
   if (name === comparedName) renderHistories(name, comparison);
 }

@@ -23,7 +23,7 @@ const STATES = [
   { label: "slow", tone: "warning", symbol: "!", matches: (node) => node.isSlow },
   { label: "draining", tone: "special", symbol: "↓", matches: (node) => node.state === "draining" },
   { label: "repairing", tone: "info", symbol: "↑", matches: (node) => node.backlog > 0 || node.incoming_groups > 0 },
-  { label: "up", tone: "good", matches: () => true },
+  { label: "normal", tone: "good", matches: () => true },
 ];
 
 /** @type {(getValue: (node: NodeView) => number, zeroLabel: string, bounds: number[], format: (bound: number) => string) => Category[]} */

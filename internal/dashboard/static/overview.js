@@ -1,6 +1,6 @@
 // The health, the figures, and the cards on redundancy, repair and latency.
 
-import { createChart } from "./chart.js";
+import { createChart, makeLinearAxis, makeLogarithmicAxis } from "./chart.js";
 import { createElement, createRow, getElement, setChildren } from "./dom.js";
 import { formatBytes, formatCompactCount, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
 import { countItems, renderNodes } from "./nodes.js";
@@ -32,7 +32,13 @@ function describeNames(label, names = []) {
 /** @param {Status} status */
 function renderHealth(status) {
   const tone = HEALTH_TONES[status.health];
-  const lines = [...(status.causes ?? []), ...describeNames("down", status.down_nodes), ...describeNames("slow", status.slow_nodes)];
+  const lostPaths = status.unrebuildable_files?.map((file) => `${file.allocation}/${file.path}`);
+  const lines = [
+    ...(status.causes ?? []),
+    ...describeNames("cannot be rebuilt", lostPaths),
+    ...describeNames("down", status.down_nodes),
+    ...describeNames("slow", status.slow_nodes),
+  ];
   document.title = `Ostraka: ${status.health}`;
   Object.assign(getElement("health"), { className: `badge ${tone}`, textContent: status.health });
   getElement("causes").className = `banner ${tone}`;
@@ -111,13 +117,13 @@ function renderRedundancy(counts) {
 /** @param {Repair} repair */
 function renderBacklog(repair) {
   const series = { tone: "info", values: samples.map((sample) => sample.backlog) };
-  const axis = { label: "Repair backlog over time", minMaximum: 10, formatValue: formatCompactCount };
+  const options = { label: "Repair backlog over time", makeAxis: makeLinearAxis, formatValue: formatCompactCount };
   setChildren(
     "backlog-chart",
     createChart(
       samples.map((sample) => sample.time),
       [series],
-      axis,
+      options,
     ),
   );
   const [largest] = repair.nodes;
@@ -134,13 +140,13 @@ function renderBacklog(repair) {
 /** @param {Overview} overview */
 function renderLatency(overview) {
   const seriesList = LATENCY_ROWS.map(({ tone }, index) => ({ tone, values: samples.map((sample) => sample.p99s[index]) }));
-  const axis = { label: "99th percentile of latency over time", minMaximum: 0.002, formatValue: formatDuration };
+  const options = { label: "99th percentile of latency over time", makeAxis: makeLogarithmicAxis, formatValue: formatDuration };
   setChildren(
     "latency-chart",
     createChart(
       samples.map((sample) => sample.time),
       seriesList,
-      axis,
+      options,
     ),
   );
   const rows = LATENCY_ROWS.map(({ label, tone, getLatency }) => {
