@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
@@ -22,6 +23,8 @@ type (
 	Health = control.Health
 	// Node is a storage node, with the fields that `ostraka nodes list --json` prints.
 	Node = control.NodeInfo
+	// Gateway is an S3 gateway, with the fields ID, Name, Address and Up.
+	Gateway = cluster.Gateway
 )
 
 // The access levels. AccessWrite includes AccessRead, and AccessNone removes a grant.
@@ -99,4 +102,15 @@ func (c *Client) CancelDrain(ctx context.Context, name string) error {
 // refuses a node without which some data might be unreadable. It needs an admin key.
 func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
 	return translateError(c.control.RemoveNode(ctx, control.RemovalRequest{Name: name, Force: force}))
+}
+
+// ListGateways returns the gateways that have a valid certificate, in order of ID. It needs an admin key.
+func (c *Client) ListGateways(ctx context.Context) ([]Gateway, error) {
+	gateways, err := c.control.ListGateways(ctx)
+	return gateways, translateError(err)
+}
+
+// RemoveGateway permanently revokes a gateway's certificates. It needs an admin key.
+func (c *Client) RemoveGateway(ctx context.Context, name string) error {
+	return translateError(c.control.RemoveGateway(ctx, name))
 }

@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
 	"github.com/picoleta/ostraka/internal/rpc"
@@ -69,4 +71,43 @@ func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
 	require.NotEqual(t, removed.ID, listNodesByName(c)[removed.Name].ID)
 	c.WaitHealthy()
 	contents.requireReadable(t, c)
+}
+
+func TestRemovedGatewayCertificateStopsWorking(t *testing.T) {
+	t.Parallel()
+	const name = "gateway-0"
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 1, Environment: []string{"OSTRAKA_SHUTDOWN_DELAY=0s"}})
+	putFile(t, createAllocation(t, c, "film"), "file", []byte("content"))
+	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(name).DataDirectory, control.IdentityFileName))
+	require.NoError(t, err)
+	config := control.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials}
+	connection, err := control.Connect(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	newReader := func() func() error {
+		holder := client.OpenEmbedded(client.EmbeddedConfig{Control: connection, Credentials: credentials})
+		t.Cleanup(func() { _ = holder.Close() })
+		return func() error {
+			_, _, err := holder.Allocation("film").Get(t.Context(), "file")
+			return err
+		}
+	}
+	readOnOpenConnections := newReader()
+	require.NoError(t, readOnOpenConnections())
+
+	require.Contains(t, c.MustRun("gateways", "list"), name)
+	c.MustRun("gateways", "remove", name)
+	require.NotContains(t, c.MustRun("gateways", "list"), name)
+	_, err = connection.GetKey(t.Context(), c.GetManifest().AccessKey)
+	require.ErrorContains(t, err, "was removed")
+	waitUntilTrue(t, "the nodes refuse the certificate", func() bool { return errors.Is(readOnOpenConnections(), client.ErrPermission) })
+	require.ErrorIs(t, newReader()(), client.ErrPermission)
+	waitUntilTrue(t, "the gateway exits", func() bool { return !c.GetProcess(name).IsRunning() })
+
+	c.Wipe(name)
+	c.Start(name)
+	for _, frontend := range newFrontends(t, c, "film") {
+		require.NoError(t, frontend.put("after", []byte("content"), false), frontend.name)
+	}
+	require.Equal(t, 1, getClusterStatus(c).GatewaysTotal)
 }

@@ -44,11 +44,15 @@ func listNodes(command *cobra.Command, _ []string) error {
 	})
 }
 
-func formatNodeState(node *client.Node) string {
-	liveness := "down"
-	if node.Up {
-		liveness = "up"
+func formatLiveness(isUp bool) string {
+	if isUp {
+		return "up"
 	}
+	return "down"
+}
+
+func formatNodeState(node *client.Node) string {
+	liveness := formatLiveness(node.Up)
 	switch {
 	case node.State == cluster.NodeActive:
 		return liveness

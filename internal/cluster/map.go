@@ -1,5 +1,10 @@
 package cluster
 
+import (
+	"cmp"
+	"slices"
+)
+
 // GatewayID identifies a gateway. IDs start at 1 and are never reused.
 type GatewayID uint32
 
@@ -40,6 +45,8 @@ type Gateway struct {
 	// Address accepts forwarded writes.
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
+	// IsRemoved is final. Every process refuses the certificates with the gateway's ID.
+	IsRemoved bool `json:"removed,omitempty"`
 }
 
 // Map is one revision of the cluster map. A published Map is immutable. The
@@ -48,7 +55,7 @@ type Map struct {
 	Revision int64
 	Nodes    map[NodeID]*Node
 	Groups   map[GroupID]*Group
-	// Gateways is sorted by ID, and includes those that are down.
+	// Gateways is sorted by ID, and includes those that are down or removed.
 	Gateways    []Gateway
 	Maintenance Maintenance
 }
@@ -75,12 +82,24 @@ func (g *Group) GetNodes() []NodeID {
 	return nodes
 }
 
-// FindGatewayAddress returns the address at which a gateway accepts forwarded writes.
+func (m *Map) findGateway(id GatewayID) *Gateway {
+	index, isFound := slices.BinarySearchFunc(m.Gateways, id, func(gateway Gateway, id GatewayID) int { return cmp.Compare(gateway.ID, id) })
+	if !isFound {
+		return nil
+	}
+	return &m.Gateways[index]
+}
+
+// IsGatewayRemoved reports whether the map shows that the gateway was removed.
+func (m *Map) IsGatewayRemoved(id GatewayID) bool {
+	gateway := m.findGateway(id)
+	return gateway != nil && gateway.IsRemoved
+}
+
+// FindGatewayAddress returns the address at which a gateway accepts forwarded writes, unless it was removed.
 func (m *Map) FindGatewayAddress(id GatewayID) (string, bool) {
-	for _, gateway := range m.Gateways {
-		if gateway.ID == id {
-			return gateway.Address, true
-		}
+	if gateway := m.findGateway(id); gateway != nil && !gateway.IsRemoved {
+		return gateway.Address, true
 	}
 	return "", false
 }

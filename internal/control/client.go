@@ -40,6 +40,7 @@ type Client struct {
 	deltaMutex      sync.Mutex   // serializes applyDelta
 	revision        atomic.Int64 // of the last applied delta
 	refreshRequests chan struct{}
+	superseded      chan struct{}
 
 	allocations *cache[Allocation]
 	keys        *cache[Key]
@@ -51,6 +52,7 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{transport: transport, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
+	c.superseded = make(chan struct{})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
@@ -101,6 +103,10 @@ func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpo
 	c.applyDelta(delta)
 	return reply, nil
 }
+
+// WatchSuperseded returns a channel that is closed when the node or gateway was removed, or
+// another process has registered as this node. This process must then stop.
+func (c *Client) WatchSuperseded() <-chan struct{} { return c.superseded }
 
 // Close stops the background work and closes the connections.
 func (c *Client) Close() {

@@ -22,7 +22,7 @@ const (
 	ErrOutcomeUnknown ErrorCode = "outcome unknown"
 	// ErrTooFewNodes means that an allocation was not created, or a node not drained, because fewer than 10 nodes could hold the data.
 	ErrTooFewNodes ErrorCode = "too few nodes"
-	// ErrSuperseded means that the node was removed, or that another process has registered as this node.
+	// ErrSuperseded means that the node or gateway was removed, or that another process has registered as this node.
 	ErrSuperseded ErrorCode = "superseded"
 )
 

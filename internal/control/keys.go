@@ -67,7 +67,7 @@ func (c *Client) GetKeyName(ctx context.Context, keyID string) (string, error) {
 // not a denial: call AuthorizePeer, on another goroutine, for the answer.
 func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.AllocationID, access Access) bool {
 	if peer.Role != security.RoleAccessKey {
-		return peer.Role == security.RoleNode && !c.IsRemoved(peer) || peer.Role == security.RoleGateway || peer.Role == security.RoleController
+		return (peer.Role == security.RoleNode || peer.Role == security.RoleGateway) && !c.IsRemoved(peer) || peer.Role == security.RoleController
 	}
 	key := c.keys.getCached(peer.Name)
 	return key != nil && key.Authenticates(peer) && key.Allows(allocation, access)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -73,6 +74,10 @@ func (c *Client) runPolls(poll func() error) {
 	for wasFailing := false; c.lifetime.Err() == nil; {
 		start, interval := time.Now(), minPollInterval
 		err := poll()
+		if errors.Is(err, ErrSuperseded) {
+			close(c.superseded)
+			return
+		}
 		if err != nil && !wasFailing && c.lifetime.Err() == nil {
 			c.logger.Warn("cannot follow the cluster map; using the cached one", "error", err)
 		}

@@ -3,10 +3,8 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,8 +52,6 @@ type NodeClient struct {
 	positionChanged chan struct{}
 	reportRound     atomic.Uint64
 	reportRequests  chan *ReportRequest
-	superseded      chan struct{}
-	supersedeOnce   sync.Once
 }
 
 // incarnationRecord is what a Disk stores.
@@ -77,7 +73,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount), superseded: make(chan struct{})}
+	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount)}
 	owner := incarnationRecord{ClusterID: config.Credentials.GetClusterID(), Node: config.Credentials.Self.ID}
 	if err := n.proveDisk(ctx, node, owner); err != nil {
 		client.Close()
@@ -159,10 +155,6 @@ func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeRepor
 	})
 }
 
-// WatchSuperseded returns a channel that is closed when the node was removed, or
-// another process has registered as this node. This process must then stop.
-func (n *NodeClient) WatchSuperseded() <-chan struct{} { return n.superseded }
-
 // Close reports the last position, so that a copy of the disk from just before a shutdown is known to be old.
 func (n *NodeClient) Close() {
 	ctx, cancel := context.WithTimeout(n.lifetime, positionInterval)
@@ -176,9 +168,6 @@ func (n *NodeClient) Close() {
 func (n *NodeClient) sendHeartbeat() error {
 	request := MapRequest{Revision: n.revision.Load(), Incarnation: n.incarnation, ReportRound: n.reportRound.Load(), Latencies: n.latencies.GetRates()}
 	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, &request)
-	if errors.Is(err, ErrSuperseded) {
-		n.supersedeOnce.Do(func() { close(n.superseded) })
-	}
 	if err != nil {
 		return err
 	}

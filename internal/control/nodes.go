@@ -35,8 +35,8 @@ type RemovalRequest struct {
 	Force bool `json:"force,omitempty"`
 }
 
-// ListNodes returns the nodes in order of ID, and a removed one only until it is
-// replaced in every group. This and the next two methods need an admin key.
+// ListNodes returns the nodes in order of ID, and a removed one only until it is replaced in every group.
+// One that has a certificate and never registered has no address. This and the next two methods need an admin key.
 func (c *Client) ListNodes(ctx context.Context) ([]NodeInfo, error) {
 	nodes, err := call(ctx, c.transport, ListNodesEndpoint, &Empty{})
 	if err != nil {
@@ -57,7 +57,8 @@ func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
 	return err
 }
 
-// IsRemoved reports whether peer is a node that the cached map shows as removed.
+// IsRemoved reports whether peer is a node or a gateway that the cached map shows as removed.
 func (c *Client) IsRemoved(peer security.Peer) bool {
-	return peer.Role == security.RoleNode && c.GetMap().IsRemoved(cluster.NodeID(peer.ID))
+	return peer.Role == security.RoleNode && c.GetMap().IsRemoved(cluster.NodeID(peer.ID)) ||
+		peer.Role == security.RoleGateway && c.GetMap().IsGatewayRemoved(cluster.GatewayID(peer.ID))
 }

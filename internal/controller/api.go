@@ -75,6 +75,8 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.ListNodesEndpoint, admins, linearizable, c.listNodes)
 	addRoute(c, mux, control.DrainNodeEndpoint, admins, leaderOnly, c.drainNode)
 	addRoute(c, mux, control.RemoveNodeEndpoint, admins, leaderOnly, c.removeNode)
+	addRoute(c, mux, control.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
+	addRoute(c, mux, control.RemoveGatewayEndpoint, admins, leaderOnly, c.removeGateway)
 	addRoute(c, mux, control.RepairStatusEndpoint, admins, leaderOnly, c.getRepairStatus)
 	addRoute(c, mux, control.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
 	addRoute(c, mux, control.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
@@ -153,10 +155,13 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	switch peer.Role {
 	case security.RoleNode:
 		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
-			return caller{}, newRemovedError(peer.Name)
+			return caller{}, newRemovedError(peer.Role, peer.Name)
 		}
 		return caller{Peer: peer, kind: nodes}, nil
 	case security.RoleGateway:
+		if readState(c.mirror, func(s *state) bool { return isGatewayRemoved(s.gateways[cluster.GatewayID(peer.ID)]) }) {
+			return caller{}, newRemovedError(peer.Role, peer.Name)
+		}
 		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
 		key := readState(c.mirror, func(s *state) *control.Key { return s.getKey(peer.Name) })

@@ -128,7 +128,7 @@ func (c *controller) updateLiveness(t *transaction, now time.Time) map[string]bo
 	}
 	for id := range t.base.gateways {
 		gateway := *t.gateways.get(id)
-		if isUp := c.liveness.isUp(process{security.RoleGateway, uint32(id)}, gateway.Up, now); isUp != gateway.Up {
+		if isUp := c.liveness.isUp(process{security.RoleGateway, uint32(id)}, gateway.Up, now); isUp != gateway.Up && !gateway.IsRemoved {
 			gateway.Up, changes[formatNameKey(security.RoleGateway, gateway.Name)] = isUp, isUp
 			t.gateways.put(id, gateway)
 		}

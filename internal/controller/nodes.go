@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,8 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/security"
 )
 
-func newRemovedError(name string) error {
-	return control.NewError(control.ErrSuperseded, "node %q was removed from the cluster; with an empty data directory it joins as a new node", name)
+func newRemovedError(role security.Role, name string) error {
+	return control.NewError(control.ErrSuperseded, "%s %q was removed from the cluster; with an empty data directory it joins as a new %[1]s", role, name)
 }
 
 func (t *transaction) isRemoved(id cluster.NodeID) bool {
@@ -25,11 +26,17 @@ func (c *controller) listNodes(context.Context, caller, *control.Empty) (*[]cont
 
 func (s *state) describeNodes() *[]control.NodeInfo {
 	infos := []control.NodeInfo{}
-	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
+	for name, id := range s.scanJoined(security.RoleNode) {
+		if s.nodes[cluster.NodeID(id)] == nil {
+			infos = append(infos, control.NodeInfo{Node: cluster.Node{ID: cluster.NodeID(id), Name: name}})
+		}
+	}
+	for id := range s.nodes {
 		if info := s.describeNode(id); info.State != cluster.NodeRemoved || info.Groups > 0 {
 			infos = append(infos, info)
 		}
 	}
+	slices.SortFunc(infos, func(a, b control.NodeInfo) int { return cmp.Compare(a.ID, b.ID) })
 	return &infos
 }
 
@@ -49,12 +56,10 @@ func (s *state) describeNode(id cluster.NodeID) control.NodeInfo {
 	return info
 }
 
-// findNode returns the latest node of that name, which may be removed.
+// findNode returns the latest node of that name, which may be removed. It has no address if it never registered.
 func (t *transaction) findNode(name string) (cluster.Node, error) {
 	if id := t.ids.get(formatNameKey(security.RoleNode, name)); id != nil {
-		if node := t.nodes.get(cluster.NodeID(*id)); node != nil {
-			return *node, nil
-		}
+		return *cmp.Or(t.nodes.get(cluster.NodeID(*id)), &cluster.Node{ID: cluster.NodeID(*id), Name: name}), nil
 	}
 	return cluster.Node{}, control.NewError(control.ErrNotFound, "node %.80q", name)
 }
@@ -65,8 +70,8 @@ func (c *controller) drainNode(ctx context.Context, _ caller, request *control.D
 		if err != nil {
 			return err
 		}
-		if node.State == cluster.NodeRemoved {
-			return control.NewError(control.ErrNotFound, "node %q was removed", node.Name)
+		if node.State == cluster.NodeRemoved || node.Address == "" {
+			return control.NewError(control.ErrNotFound, "node %q was removed, or never registered", node.Name)
 		}
 		if request.Cancel {
 			node.State = cluster.NodeActive

@@ -3,9 +3,11 @@ package controller
 import (
 	"context"
 	"crypto/ed25519"
+	"iter"
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
@@ -48,15 +50,35 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *control
 	if err != nil {
 		return nil, err
 	}
+	c.logger.Info("issuing a certificate", "role", request.Role, "name", request.Name, "id", *id)
 	certificate, err := c.secrets.Authority.IssueCertificate(request.Role, *id, request.Name, request.PublicKey)
 	return &control.JoinReply{Authority: c.secrets.Authority.GetCertificatePEM(), Certificate: certificate}, err
 }
 
 func formatNameKey(role security.Role, name string) string { return string(role) + "/" + name }
 
-// assignID gives the name of a removed node a new ID, so that its old certificates stay invalid.
+// scanJoined iterates over the names that have obtained a certificate for role, each with its latest ID.
+// A certificate grants access even if its holder never registers.
+func (s *state) scanJoined(role security.Role) iter.Seq2[string, uint32] {
+	return func(yield func(string, uint32) bool) {
+		for key, id := range s.ids {
+			if name, hasRole := strings.CutPrefix(key, formatNameKey(role, "")); hasRole && !yield(name, *id) {
+				return
+			}
+		}
+	}
+}
+
+func (t *transaction) isRevoked(role security.Role, id uint32) bool {
+	if role == security.RoleNode {
+		return t.isRemoved(cluster.NodeID(id))
+	}
+	return isGatewayRemoved(t.gateways.get(cluster.GatewayID(id)))
+}
+
+// assignID gives the name of a removed process a new ID, so that its old certificates stay invalid.
 func (t *transaction) assignID(role security.Role, name string) (id uint32) {
-	if stored := t.ids.get(formatNameKey(role, name)); stored != nil && (role != security.RoleNode || !t.isRemoved(cluster.NodeID(*stored))) {
+	if stored := t.ids.get(formatNameKey(role, name)); stored != nil && !t.isRevoked(role, *stored) {
 		return *stored
 	}
 	if role == security.RoleNode {
@@ -87,6 +109,9 @@ func (c *controller) registerGateway(ctx context.Context, from caller, request *
 	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
 		if err := t.checkJoined(from.Peer); err != nil {
 			return err
+		}
+		if t.isRevoked(from.Role, from.ID) {
+			return newRemovedError(from.Role, from.Name)
 		}
 		t.gateways.put(gateway.ID, gateway)
 		return nil
@@ -131,7 +156,7 @@ func validateRegistration(request *control.NodeRegistration) error {
 // incarnation, so no crash can leave lost state recorded as current without them.
 func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupProof) (lostState bool, err error) {
 	if t.isRemoved(node.ID) {
-		return false, newRemovedError(node.Name)
+		return false, newRemovedError(security.RoleNode, node.Name)
 	}
 	if recorded := t.disks.get(node.ID); recorded == nil && proof.Previous != 0 {
 		// The node would take the absence of its groups from the map as permission to erase them.

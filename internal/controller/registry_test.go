@@ -201,3 +201,29 @@ func (cancel cancelingWriter) Write(data []byte) (int, error) {
 	cancel()
 	return len(data), nil
 }
+
+func TestCertificateWithoutRegistrationIsListedAndRevoked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.startNodes(10)
+	node, err := c.joinCluster(security.RoleNode, "unregistered", t.TempDir())
+	require.NoError(t, err)
+	gateway, err := c.joinCluster(security.RoleGateway, "unregistered", t.TempDir())
+	require.NoError(t, err)
+
+	nodes, err := c.admin.ListNodes(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []control.NodeInfo{{Node: cluster.Node{ID: 11, Name: "unregistered"}}}, nodes[10:])
+	gateways, err := c.admin.ListGateways(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []cluster.Gateway{{ID: 1, Name: "unregistered"}}, gateways)
+
+	require.ErrorIs(t, c.admin.DrainNode(t.Context(), control.DrainRequest{Name: "unregistered"}), control.ErrNotFound)
+	require.NoError(t, c.admin.RemoveNode(t.Context(), control.RemovalRequest{Name: "unregistered"}))
+	require.NoError(t, c.admin.RemoveGateway(t.Context(), "unregistered"))
+	for _, config := range []control.Config{node, gateway} {
+		require.ErrorIs(t, getError(control.Connect(t.Context(), config)), control.ErrSuperseded)
+	}
+	c.createAllocation("film")
+	require.Equal(t, 10, c.waitUntilHealthy().NodesTotal)
+}

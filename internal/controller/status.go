@@ -42,8 +42,6 @@ func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey
 	return c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
 }
 
-func (s *state) listGateways() []*cluster.Gateway { return slices.Collect(maps.Values(s.gateways)) }
-
 func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.Status {
 	status := &control.Status{Groups: len(view.groups)}
 	for _, gateway := range readState(c.mirror, (*state).listGateways) {

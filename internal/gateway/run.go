@@ -86,6 +86,14 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
 	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-controlClient.WatchSuperseded():
+			return fmt.Errorf("gateway %q was removed from the cluster", config.Name)
+		}
+	})
+	group.Go(func() error {
 		defer stopForwarding()
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func newGatewaysCommand() *cobra.Command {
+	return newParentCommand("gateways", "List and remove S3 gateways",
+		&cobra.Command{Use: "list", Short: "List the gateways that have a valid certificate", Args: cobra.NoArgs, RunE: listGateways},
+		&cobra.Command{Use: "remove NAME...", Short: "Permanently remove gateways, and revoke their certificates", Args: cobra.MinimumNArgs(1), RunE: removeGateways})
+}
+
+func listGateways(command *cobra.Command, _ []string) error {
+	return useClient(command, func(connection *client.Client) error {
+		gateways, err := connection.ListGateways(command.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(command, gateways, func(output io.Writer) {
+			fmt.Fprintln(output, "NAME\tSTATE\tFORWARDING ADDRESS")
+			for _, gateway := range gateways {
+				fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(gateway.Name), formatLiveness(gateway.Up), escapeText(gateway.Address))
+			}
+		})
+	})
+}
+
+func removeGateways(command *cobra.Command, names []string) error {
+	return useClient(command, func(connection *client.Client) error {
+		for _, name := range names {
+			if err := connection.RemoveGateway(command.Context(), name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// isGatewayRemoved takes nil for a gateway that has not registered.
+func isGatewayRemoved(gateway *cluster.Gateway) bool { return gateway != nil && gateway.IsRemoved }
+
+// listGateways returns those that have registered, and are not removed.
+func (s *state) listGateways() []*cluster.Gateway {
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.gateways)), isGatewayRemoved)
+}
+
+func (c *controller) listGateways(context.Context, caller, *control.Empty) (*[]cluster.Gateway, error) {
+	return readState(c.mirror, func(s *state) *[]cluster.Gateway {
+		gateways := []cluster.Gateway{}
+		for name, id := range s.scanJoined(security.RoleGateway) {
+			if gateway := cmp.Or(s.gateways[cluster.GatewayID(id)], &cluster.Gateway{ID: cluster.GatewayID(id), Name: name}); !gateway.IsRemoved {
+				gateways = append(gateways, *gateway)
+			}
+		}
+		slices.SortFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
+		return &gateways
+	}), nil
+}
+
+func (c *controller) removeGateway(ctx context.Context, _ caller, name *string) (*control.Empty, error) {
+	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
+		id := t.ids.get(formatNameKey(security.RoleGateway, *name))
+		if id == nil {
+			return control.NewError(control.ErrNotFound, "gateway %.80q", *name)
+		}
+		t.gateways.put(cluster.GatewayID(*id), cluster.Gateway{ID: cluster.GatewayID(*id), Name: *name, IsRemoved: true})
+		return nil
+	})
+}
