@@ -11,8 +11,13 @@ import (
 	"github.com/picoleta/ostraka/internal/storage"
 )
 
-// storeDirectoryName is the subdirectory of the data directory that holds the store.
-const storeDirectoryName = "store"
+const (
+	// storeDirectoryName is the subdirectory of the data directory that holds the store.
+	storeDirectoryName = "store"
+	// A store that is replaced gets one of these suffixes, and the time. A foreign one is intact, and is never deleted.
+	damagedStoreSuffix = ".unusable-"
+	foreignStoreSuffix = ".foreign-"
+)
 
 var incarnationKey = append([]byte{byte(kv.SpaceNode)}, "incarnation"...)
 
@@ -37,22 +42,22 @@ func (d *disk) open() (err error) {
 		return err
 	}
 	if d.store, err = storage.Open(d.path, d.options); errors.Is(err, storage.ErrLostState) {
-		return d.replaceStore(err)
+		return d.replaceStore(damagedStoreSuffix, err)
 	}
 	return err
 }
 
 // replaceStore renames the store, which cause makes unusable, and opens an empty
 // one. It deletes nothing, because the old store may have the last copy of some fragments.
-func (d *disk) replaceStore(cause error) (err error) {
+func (d *disk) replaceStore(suffix string, cause error) (err error) {
 	if err := d.close(); err != nil {
 		return err
 	}
-	newPath := d.path + ".unusable-" + time.Now().UTC().Format("20060102T150405.000")
+	newPath := d.path + suffix + time.Now().UTC().Format("20060102T150405.000")
 	if err := os.Rename(d.path, newPath); err != nil {
 		return fmt.Errorf("set aside the unusable store (%w): %w", cause, err)
 	}
-	d.options.Logger.Error("starting with an empty store; delete the old one once the cluster is healthy", "old_store", newPath, "cause", cause)
+	d.options.Logger.Error("starting with an empty store", "old_store", newPath, "cause", cause)
 	d.store, err = storage.Open(d.path, d.options)
 	return err
 }

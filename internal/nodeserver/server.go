@@ -101,7 +101,7 @@ func (s *server) register(ctx context.Context) (err error) {
 		return err
 	}
 	if err = s.connect(ctx); errors.Is(err, control.ErrForeignDisk) {
-		if err = s.disk.replaceStore(err); err == nil {
+		if err = s.disk.replaceStore(foreignStoreSuffix, err); err == nil {
 			err = s.connect(ctx)
 		}
 	}
@@ -133,6 +133,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followMap(ctx) })
 	workers.Go(func() { s.reportPositions(ctx) })
 	workers.Go(func() { s.eraseLeftGroups(ctx) })
+	// A shutdown does not wait for the deletion, which the next start resumes.
+	go s.deleteDamagedStores(ctx)
 	s.control.StartReporting(s.collectReport)
 	s.config.Monitor.SetSource(s)
 

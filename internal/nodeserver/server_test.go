@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -22,6 +24,37 @@ func TestRunFailsAtOnceIfPortIsInUse(t *testing.T) {
 	defer listener.Close()
 	err = nodeserver.Run(t.Context(), nodeserver.Config{DataDirectory: t.TempDir(), ListenAddress: listener.Addr().String()})
 	require.ErrorContains(t, err, "address already in use")
+}
+
+func countDirectories(t require.TestingT, c *clustertest.Cluster, name, pattern string) int {
+	paths, err := filepath.Glob(filepath.Join(c.GetProcess(name).DataDirectory, pattern))
+	require.NoError(t, err)
+	return len(paths)
+}
+
+func TestDamagedStoreIsDeletedOnlyAfterTheRebuild(t *testing.T) {
+	const name, pattern = "node-0", "store.unusable-*"
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	connection := c.NewClient()
+	_, err := connection.CreateAllocation(t.Context(), "film")
+	require.NoError(t, err)
+	_, err = connection.Allocation("film").PutBytes(t.Context(), "file", []byte("content"), client.PutOptions{})
+	require.NoError(t, err)
+	c.WaitHealthy()
+	c.MustRun("repair", "pause")
+	c.Kill(name)
+	directory := c.GetProcess(name).DataDirectory
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store", "index")))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "store.foreign-earlier"), 0o700))
+	c.Start(name)
+	time.Sleep(3 * time.Second)
+	require.Equal(t, 1, countDirectories(t, c, name, pattern))
+
+	c.MustRun("repair", "resume")
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Zero(collect, countDirectories(collect, c, name, pattern))
+	}, clustertest.ConvergenceTimeout, 100*time.Millisecond)
+	require.Equal(t, 1, countDirectories(t, c, name, "store.foreign-*"))
 }
 
 // Each case gives one node a directory that it must not vote with. The files are then read from those four nodes and two others.
@@ -71,11 +104,7 @@ func TestNodesWithLostStateRejoin(t *testing.T) {
 		putFile(name, "written while "+name+" rejoins")
 	}
 	c.WaitHealthy()
-	for _, name := range []string{"node-1", "node-3"} {
-		setAside, err := filepath.Glob(filepath.Join(getDirectory(name), "store.unusable-*"))
-		require.NoError(t, err)
-		require.Len(t, setAside, 1, name)
-	}
+	require.Equal(t, 1, countDirectories(t, c, "node-1", "store.foreign-*"))
 
 	c.Kill("node-6", "node-7", "node-8", "node-9")
 	reader := c.NewClient()
