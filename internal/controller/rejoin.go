@@ -22,6 +22,8 @@ const (
 	maxUnfinishedStarts = 2
 	// witnessInterval, twice over, bounds the age of a copy of a disk that positions do not reveal.
 	witnessInterval = 250 * time.Millisecond
+	// promotionTimeout bounds the time for which a learner's request delays the exchange of positions.
+	promotionTimeout = 2 * time.Second
 )
 
 var (
@@ -141,7 +143,7 @@ func (p *peerPort) discardState(directory string, witnessed uint64) error {
 
 // exchangePositions stores this controller's position and those of the others. It also asks for a learner's promotion.
 func (p *peerPort) exchangePositions(ctx context.Context) error {
-	server := p.member.Load().etcd.Server
+	server, wasLearner := p.member.Load().etcd.Server, false
 	for len(p.config.Peers) > 1 {
 		answers := p.fetchPositions(ctx)
 		err := p.positions.update(func(own *positions) {
@@ -154,10 +156,15 @@ func (p *peerPort) exchangePositions(ctx context.Context) error {
 			return err
 		}
 		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
-			// etcd refuses until the learner has caught up.
-			if _, err := server.PromoteMember(ctx, uint64(self.ID)); err == nil {
-				p.config.Logger.Info("controller has caught up, and votes again")
-			}
+			wasLearner = true
+			// etcd refuses until the learner has caught up. After a lost reply, it repeats the request until promotionContext ends,
+			// and returns an error although the promotion is committed.
+			promotionContext, cancel := context.WithTimeout(ctx, promotionTimeout)
+			_, _ = server.PromoteMember(promotionContext, uint64(self.ID))
+			cancel()
+		} else if self != nil && wasLearner {
+			wasLearner = false
+			p.config.Logger.Info("controller has caught up, and votes again")
 		}
 		select {
 		case <-ctx.Done():
