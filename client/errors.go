@@ -45,6 +45,8 @@ var (
 	ErrVersionPruned error = &causeError{ErrNotFound, history.StatusVersionPruned.String()}
 	// ErrTooManyFiles is an ErrInvalid: an atomic write exceeds MaxChangedFiles, or the limit on the metadata that it reads.
 	ErrTooManyFiles error = &causeError{ErrInvalid, history.StatusTooManyFiles.String()}
+	// ErrOverloaded is an ErrUnavailable: too many writes to the allocation are queued. Repeat the write after a delay.
+	ErrOverloaded error = &causeError{ErrUnavailable, "unavailable: overloaded"}
 	// ErrQuotaExceeded is an ErrNoSpace caused by Settings.QuotaBytes.
 	ErrQuotaExceeded error = &causeError{ErrNoSpace, "no space: allocation quota exceeded"}
 	// ErrSizeMismatch is an ErrInvalid: the body's length differs from PutOptions.Size.
@@ -62,6 +64,7 @@ func (e *causeError) Unwrap() error { return e.class }
 // internalErrors pairs each error of the internal packages with its public equivalent. The first match counts.
 var internalErrors = []struct{ internal, public error }{
 	{protocol.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{protocol.ErrOverloaded, ErrOverloaded},
 	{protocol.ErrUnavailable, ErrUnavailable},
 	{protocol.ErrPermission, ErrPermission},
 	{protocol.ErrNoSpace, ErrNoSpace},

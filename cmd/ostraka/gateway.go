@@ -25,6 +25,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "", "`address` to bind for writes that other gateways and Go clients forward")
 	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cache of decoded files; 0 turns it off")
+	flags.Uint32Var(&config.MaxRequests, "max-requests", gateway.DefaultMaxRequests, "limit on the requests in progress, of which one bucket can have half; others get 503 SlowDown")
 	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", gateway.DefaultShutdownDelay, "`time` for which the gateway keeps serving after SIGTERM, while /readyz fails")
 	requireFlags(command, "name", "data-dir", "listen", "forward-listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)

@@ -54,7 +54,7 @@ func (r *Router) collectReports(request *reportRequest) (reports []*report) {
 	replies, callCount := make(chan *report, comparedPeerCount), 0
 	seed := cluster.AllocationID{Serial: r.config.Environment.Random()}
 	for gateway := range rankGateways(r.config.GetMap().Gateways, 0, seed) {
-		if gateway == r.config.Self || !r.isAvailable(gateway) {
+		if gateway == r.config.Self || !r.isAvailable(home{gateway: gateway}) {
 			continue
 		}
 		reply := new(report)

@@ -1,6 +1,6 @@
 // Package forward chooses the coordinator of each write: this process, or the
-// allocation's home gateway. Ballots make any choice safe; the affinity to one
-// gateway lets concurrent writes share batches instead of preempting each other.
+// allocation's home, which is a gateway or, without one, a member node. Ballots make any
+// choice safe; the affinity to one home lets concurrent writes share batches instead of preempting each other.
 //
 // It is the one layer that repeats a write. An operation's ID and KnownVersion
 // do not change while members may hold a copy, so it applies at most once.
@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/admission"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/coordinators"
@@ -59,19 +60,24 @@ type RouterConfig struct {
 // Router commits writes. It is safe for concurrent use.
 type Router struct {
 	config   RouterConfig
-	liveness sync.Map // cluster.GatewayID to *liveness
+	liveness sync.Map // home to *liveness
 	monitor  monitor
+	// backlog limits the writes that other processes have forwarded to this one.
+	backlog *admission.Limiter[cluster.AllocationID]
 }
 
 // NewRouter returns a router, which needs no cleanup.
 func NewRouter(config RouterConfig) *Router {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	r := &Router{config: config}
+	r := &Router{config: config, backlog: admission.NewLimiter[cluster.AllocationID](maxBacklogBytes)}
 	r.monitor.router, r.monitor.sleep = r, time.Sleep
 	return r
 }
 
 func (r *Router) getElapsed() time.Duration { return r.config.Environment.Clock.GetElapsed() }
+
+// isGoClient reports whether the process coordinates its own writes until it meets contention.
+func (r *Router) isGoClient() bool { return r.config.Self == 0 && !r.config.IsBackground }
 
 // Write is one operation with its data.
 type Write struct {
@@ -99,7 +105,7 @@ func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
 	w.assignID()
 	r.monitor.recordActivity()
-	if r.config.Self == 0 && !r.config.IsBackground {
+	if r.isGoClient() {
 		if err := w.refreshIdleVersion(ctx); err != nil {
 			return history.Result{}, err
 		}
@@ -160,7 +166,7 @@ func (w *routedWrite) qualifyError(ctx context.Context, cause error) error {
 
 // routeWrite tries coordinators until one of them answers.
 func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
-	for w.router.config.Self == 0 && !w.router.config.IsBackground {
+	for w.router.isGoClient() {
 		startedAt := w.router.getElapsed()
 		if int64(startedAt) < w.entry.ForwardUntil.Load() {
 			break
@@ -188,19 +194,18 @@ func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
 // tryRendezvousOrder ends with the local coordinator. The substitute of a suspected gateway
 // gives up with ErrContended, because the preemptions probably come from the same gateway.
 func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, error) {
-	config, startedAt, localLimit := &w.router.config, w.router.getElapsed(), 0
-	isSubstitute := false
-	for gateway := range rankGateways(config.GetMap().Gateways, config.Self, w.Allocation) {
-		if gateway == config.Self && w.router.monitor.getRemainingDecline() == 0 || ctx.Err() != nil {
+	startedAt, localLimit, isSubstitute := w.router.getElapsed(), 0, false
+	for target := range w.router.rankHomes(w.Allocation) {
+		if w.router.isSelf(target) && w.router.monitor.getRemainingDecline() == 0 || ctx.Err() != nil {
 			return w.coordinateAsHome(ctx, isSubstitute)
 		}
 		localLimit = preemptionLimit
-		if gateway == config.Self || !w.router.isAvailable(gateway) {
-			isSubstitute = isSubstitute || w.router.isSuspected(gateway)
+		if w.router.isSelf(target) || !w.router.isAvailable(target) {
+			isSubstitute = isSubstitute || w.router.isSuspected(target)
 			continue
 		}
 		knownVersion := w.entry.GetKnownVersion()
-		result, err := w.recordAttempt(w.forwardWrite(ctx, gateway, isSubstitute))
+		result, err := w.recordAttempt(w.forwardWrite(ctx, target, isSubstitute))
 		if errors.Is(err, errDeclined) {
 			continue
 		}
@@ -213,7 +218,7 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 			w.entry.ForwardUntil.Store(0)
 			return w.retryUntilRefusal(ctx, startedAt, err, func(ctx context.Context) (history.Result, error) { return w.coordinateLocally(ctx, 0) })
 		}
-		if config.Self == 0 && result.Version > knownVersion+1 {
+		if w.router.isGoClient() && result.Version > knownVersion+1 {
 			w.extendHandover()
 		}
 		return result, err
@@ -230,7 +235,7 @@ func (w *routedWrite) retryUntilRefusal(ctx context.Context, startedAt time.Dura
 	case !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil:
 		return result, err
 	case errors.Is(cause, errBypassed):
-		return result, fmt.Errorf("%w: the home %w, and no other coordinator reached a quorum within %v", protocol.ErrUnavailable, cause, refusalTimeout)
+		return result, fmt.Errorf("%w: the %w, and no other coordinator reached a quorum within %v", protocol.ErrUnavailable, cause, refusalTimeout)
 	default:
 		return result, cause
 	}

@@ -125,6 +125,13 @@ func isLikelyStale(knownVersion, version uint64) bool {
 	return history.MayBeStale(knownVersion, version) && (knownVersion == 0 || version-knownVersion > maxAcceptedLag)
 }
 
+const (
+	// maxBacklogBytes bounds the forwarded writes in progress. One allocation can use half of it.
+	maxBacklogBytes = 512 << 20
+	// writeOverheadBytes is charged for each write, so that the backlog of small ones is bounded in time too.
+	writeOverheadBytes = 32 << 10
+)
+
 func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder) {
 	if state := c.router.getHomeState(); state.remainingDecline > 0 {
 		responder.Reply(&writeReply{attempt: attempt{err: errDeclined}, homeState: state})
@@ -139,9 +146,15 @@ func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder)
 		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrContended}})
 		return
 	}
+	cost := int64(writeOverheadBytes + submission.Operation.GetEncodedSize() + countPayloadBytes(submission))
+	if !c.router.backlog.TryAcquire(request.Allocation, cost) {
+		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrOverloaded}})
+		return
+	}
 	startedAt := c.router.getElapsed()
 	c.router.monitor.recordLocalWrite(request.Allocation, entry)
 	entry.Submit(submission, func(result history.Result, err error) {
+		c.router.backlog.Release(request.Allocation, cost)
 		c.router.recordSubmissionError(entry, startedAt, err)
 		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), homeState: c.router.getHomeState(), knownVersion: entry.GetKnownVersion()})
 	})

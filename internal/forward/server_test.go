@@ -70,14 +70,16 @@ func (a *singleKeyAuthorizer) AuthorizePeer(_ context.Context, _ security.Peer, 
 	return nil
 }
 
-func TestServerChecksKeyGrantAndVersion(t *testing.T) {
+func TestServerChecksKeyGrantVersionAndBacklog(t *testing.T) {
 	authority, err := security.GenerateAuthority()
 	require.NoError(t, err)
 	gatewayCredentials, err := authority.IssueCredentials(security.RoleGateway, 1, "gateway-0")
 	require.NoError(t, err)
 	key, readOnly := security.GenerateAccessKey(), cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 8}
+	busy := cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 9}
 	authorizer := &singleKeyAuthorizer{control.Key{ID: key.ID, PublicKey: key.DerivePublicKey(), Grants: []control.Grant{
 		{Allocation: testAllocation, Access: control.AccessWrite}, {Allocation: readOnly, Access: control.AccessRead},
+		{Allocation: busy, Access: control.AccessWrite},
 	}}}
 	env := realtime.NewEnvironment(nil, new(testbed))
 	table := coordinators.NewTable(env, 10)
@@ -121,6 +123,12 @@ func TestServerChecksKeyGrantAndVersion(t *testing.T) {
 	reply, err = sendWrite(key, readOnly)
 	require.NoError(t, err)
 	require.ErrorIs(t, reply.err, protocol.ErrPermission)
+	require.False(t, reply.hasUnresolvedCopy)
+
+	require.True(t, router.backlog.TryAcquire(busy, maxBacklogBytes/2))
+	reply, err = sendWrite(key, busy)
+	require.NoError(t, err)
+	require.ErrorIs(t, reply.err, protocol.ErrOverloaded)
 	require.False(t, reply.hasUnresolvedCopy)
 
 	otherKey := security.GenerateAccessKey()

@@ -31,6 +31,8 @@ type Config struct {
 	ForwardAdvertiseAddress string
 	// CacheBytes bounds the cache of decoded files. Zero turns it off.
 	CacheBytes int64
+	// MaxRequests bounds the requests in progress, of which one bucket can have half. 0 selects DefaultMaxRequests.
+	MaxRequests uint32
 	// ShutdownDelay is how long the S3 endpoint keeps serving after the order to stop, so that clients move to other gateways.
 	ShutdownDelay time.Duration
 	// Monitor, if set, serves the process's metrics and readiness.

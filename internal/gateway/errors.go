@@ -61,6 +61,7 @@ var clientErrors = []struct {
 	{client.ErrPartTooSmall, &apiError{http.StatusBadRequest, "EntityTooSmall", ""}},
 	{client.ErrTooLarge, &apiError{http.StatusBadRequest, "EntityTooLarge", ""}},
 	{client.ErrInvalid, &apiError{http.StatusBadRequest, "InvalidArgument", ""}},
+	{client.ErrOverloaded, errSlowDown},
 	{client.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "no controller answered"}},
 	{context.DeadlineExceeded, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},

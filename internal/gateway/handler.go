@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/admission"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
@@ -29,12 +31,17 @@ type handler struct {
 	// logLimiter keeps an outage from producing a log line for each request.
 	logLimiter *rate.Limiter
 	metrics    *metrics
+	// requestLimiter is keyed by bucket name.
+	requestLimiter *admission.Limiter[string]
 	// isStopping makes each response close its connection.
 	isStopping atomic.Bool
 }
 
 func newHandler(controlClient *control.Client, store *client.Client, config *Config, measured *metrics) *handler {
-	return &handler{control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured}
+	return &handler{
+		control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured,
+		requestLimiter: admission.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
+	}
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Request) {
@@ -81,7 +88,7 @@ func (h *handler) serve(r *request) error {
 	if err != nil {
 		return err
 	}
-	return route.serve(h, r)
+	return h.serveWithinLimit(r, route.serve)
 }
 
 // authorize sets r.allocation.

@@ -124,6 +124,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 	server := &http.Server{
 		Handler:     handler,
 		ConnContext: storeConnection,
+		ConnState:   limitConnections(maxConnections),
 		// A transfer that makes progress extends these two.
 		ReadTimeout:    stallTimeout,
 		WriteTimeout:   stallTimeout,

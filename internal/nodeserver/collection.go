@@ -15,7 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/rpc"
 )
 
-// coordinatorCapacity is small, because a node writes to an allocation only once in a retention period.
+// coordinatorCapacity is small: a node writes to an allocation once in a retention period, and is a home only for contended ones.
 const coordinatorCapacity = 256
 
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
@@ -23,13 +23,13 @@ func (s *server) makeCollectionOptions(ctx context.Context, env *protocol.Enviro
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.resolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
 	context.AfterFunc(ctx, gateways.Close)
 	table := coordinators.NewTable(env, coordinatorCapacity)
-	router := forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
+	s.router = forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
 	return collection.Options{
 		Timeouts: s.config.Collection,
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
 			go func() {
 				table.GetEntry(allocation).ObserveVersion(operation.KnownVersion)
-				result, err := router.Commit(ctx, forward.Write{Allocation: allocation, Submission: protocol.Submission{Operation: operation}})
+				result, err := s.router.Commit(ctx, forward.Write{Allocation: allocation, Submission: protocol.Submission{Operation: operation}})
 				s.gate.run(func() { done(result, err) })
 			}()
 		},

@@ -41,9 +41,17 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		}
 		sender.isUser = !key.Admin
 	}
+	handleForwarded, err := s.router.NewHandler(ctx, peer, s.control)
+	if err != nil {
+		return nil, err
+	}
 	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
-		s.node.Handle(sender, kind, payload, responder)
+		if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
+			handleForwarded(kind, payload, responder)
+		} else {
+			s.node.Handle(sender, kind, payload, responder)
+		}
 	}, nil
 }
 

@@ -11,7 +11,7 @@ import (
 // requestCounts is indexed by protocol.Kind.
 type requestCounts [math.MaxUint8 + 1]atomic.Uint64
 
-// kindLabels omits the kinds that are counted as "other": those of repair and collection, and the rare ones.
+// kindLabels omits the kinds that are counted as "other": those of repair, collection and forwarding, and the rare ones.
 var kindLabels = map[protocol.Kind]string{
 	protocol.KindPrepare: "prepare", protocol.KindAccept: "accept", protocol.KindCertify: "certify", protocol.KindCommit: "commit",
 	protocol.KindStage: "stage", protocol.KindRead: "read", protocol.KindFetchFragments: "fetch_fragments", protocol.KindRecover: "recover",

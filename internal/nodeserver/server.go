@@ -14,6 +14,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/realtime"
@@ -33,6 +34,8 @@ type server struct {
 	control     *control.NodeClient
 	node        *node.Node
 	gate        callbackGate
+	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
+	router *forward.Router
 	// baselines maps the round of a recent report to its *repair.Baseline.
 	baselines sync.Map
 

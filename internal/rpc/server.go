@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -18,6 +19,7 @@ import (
 const (
 	// defaultServerIdleTimeout exceeds that of a pool, so the client normally closes first.
 	defaultServerIdleTimeout = 5 * time.Minute
+	defaultMaxConnections    = 32 << 10
 	acceptRetryDelay         = 100 * time.Millisecond
 	// drainTimeout is what a hung client adds to a shutdown.
 	drainTimeout = time.Second
@@ -27,7 +29,7 @@ const (
 // so while it blocks, later requests and the replies of earlier handler calls wait. It owns payload.
 type Handler func(kind protocol.Kind, payload []byte, responder Responder)
 
-// ServerConfig configures a Server. A zero timeout selects the default.
+// ServerConfig configures a Server. A zero timeout or limit selects the default.
 type ServerConfig struct {
 	// TLS authenticates both sides. The server sets the ALPN names on a copy.
 	TLS *tls.Config
@@ -40,6 +42,8 @@ type ServerConfig struct {
 	// IdleTimeout is the time without a request after which the client is asked to close.
 	// After a second such period, the server closes the connection itself.
 	IdleTimeout time.Duration
+	// MaxConnections is the number of connections beyond which a new one is closed at once.
+	MaxConnections int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -53,8 +57,9 @@ type Server struct {
 	accepting     context.Context
 	stopAccepting context.CancelFunc
 	// mutex orders additions to connections before the wait in Close.
-	mutex       sync.Mutex
-	connections sync.WaitGroup
+	mutex           sync.Mutex
+	connections     sync.WaitGroup
+	connectionCount atomic.Int64
 }
 
 // NewServer returns a server that is not listening yet.
@@ -62,6 +67,7 @@ func NewServer(config ServerConfig) *Server {
 	config.TLS = adaptTLSConfig(config.TLS, protocolNames[:])
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, defaultHandshakeTimeout)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultServerIdleTimeout)
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
 	accepting, stopAccepting := context.WithCancel(ctx)
@@ -109,11 +115,13 @@ func (s *Server) Close() {
 func (s *Server) startConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.accepting.Err() != nil {
+	if s.accepting.Err() != nil || s.connectionCount.Load() >= int64(s.config.MaxConnections) {
 		_ = connection.Close()
 		return
 	}
+	s.connectionCount.Add(1)
 	s.connections.Go(func() {
+		defer s.connectionCount.Add(-1)
 		err := s.serveConnection(connection)
 		s.config.Logger.Debug("connection ended", "client", connection.RemoteAddr(), "error", err)
 	})

@@ -155,3 +155,12 @@ func TestRequestsInProgressAreLimited(t *testing.T) {
 		receiveValue(t, responders).Reply(nil)
 	}
 }
+
+func TestConnectionBeyondTheLimitIsClosed(t *testing.T) {
+	f := startConfiguredFixture(t, serveEcho, ServerConfig{MaxConnections: 1}, PoolConfig[string]{})
+	first := f.dialStream()
+	waitUntil(t, func() bool { return f.openCount.Load() == 1 })
+	require.ErrorIs(t, f.callServer(nil), protocol.ErrNotSent)
+	first.close()
+	waitUntil(t, func() bool { return f.callServer(nil) == nil })
+}

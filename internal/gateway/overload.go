@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+// DefaultMaxRequests is far above the concurrency that saturates a gateway, and keeps its queueing delay well below the 4 s timeout.
+const DefaultMaxRequests = 4096
+
+const (
+	// An upload counts as one further request for each bytesPerRequest of its first maxBufferedBytes, because it holds buffers.
+	bytesPerRequest  = 8 << 20
+	maxBufferedBytes = 64 << 20
+
+	maxConnections = 32 << 10
+)
+
+var errSlowDown = &apiError{http.StatusServiceUnavailable, "SlowDown", "too many requests are in progress for this bucket; repeat the request after a delay"}
+
+// serveWithinLimit refuses an authorized request, before its body is read, if its bucket has used its share of the gateway.
+func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) error) error {
+	bucket, cost := r.bucket, 1+min(max(r.ContentLength, 0), maxBufferedBytes)/bytesPerRequest
+	if r.ContentLength < 0 {
+		cost += maxBufferedBytes / bytesPerRequest
+	}
+	if !h.requestLimiter.TryAcquire(bucket, cost) {
+		return errSlowDown
+	}
+	defer h.requestLimiter.Release(bucket, cost)
+	return serve(h, r)
+}
+
+// limitConnections returns an http.Server.ConnState hook that closes each new connection beyond limit.
+func limitConnections(limit int64) func(net.Conn, http.ConnState) {
+	var connectionCount atomic.Int64
+	return func(connection net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			connectionCount.Add(-1)
+		} else if state == http.StateNew && connectionCount.Add(1) > limit {
+			_ = connection.Close()
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+func TestClientsWithoutAGatewayShareAMembersBatches(t *testing.T) {
+	t.Parallel()
+	const clientCount = 16
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	allocation := createAllocation(t, c, "film")
+	c.Kill("gateway-0")
+	writers, files := make([]*client.Allocation, clientCount), map[string][]byte{}
+	for index := range writers {
+		writers[index] = c.NewClient().Allocation("film")
+	}
+	// Independent clients get one version only if one process coordinates for them.
+	writeUntilVersionIsShared := func() {
+		for deadline := time.Now().Add(clustertest.ConvergenceTimeout); ; {
+			require.True(t, time.Now().Before(deadline), "no two clients shared a version")
+			var group errgroup.Group
+			var versions sync.Map
+			for _, writer := range writers {
+				path := fmt.Sprint("file-", len(files))
+				content := makeContent(path, inlineSize)
+				files[path] = content
+				group.Go(func() error {
+					result, err := writer.PutBytes(t.Context(), path, content, client.PutOptions{})
+					versions.Store(result.Version, nil)
+					return err
+				})
+			}
+			require.NoError(t, group.Wait())
+			versionCount := 0
+			for range versions.Range {
+				versionCount++
+			}
+			if versionCount < clientCount {
+				return
+			}
+		}
+	}
+	writeUntilVersionIsShared()
+	// One of these members is the home.
+	for _, member := range getMembers(t, allocation) {
+		c.Pause(member)
+		writeUntilVersionIsShared()
+		c.Resume(member)
+	}
+	requireFiles(t, c, "film", files)
+}
+
+func TestSlowGatewayDeclinesWithoutAFailedWrite(t *testing.T) {
+	t.Parallel()
+	const allocationCount, pauseDuration = 8, 150 * time.Millisecond
+	c := clustertest.Start(t, clustertest.Options{Gateways: 3, Controllers: 1})
+	ctx, stopWriters := context.WithCancel(t.Context())
+	defer stopWriters()
+	var group errgroup.Group
+	for index := range allocationCount {
+		name := fmt.Sprint("film-", index)
+		createAllocation(t, c, name)
+		writers := []frontend{newS3Frontend(t, c, name, 0), newS3Frontend(t, c, name, 1), newS3Frontend(t, c, name, 2)}
+		group.Go(func() error {
+			for round := 0; ctx.Err() == nil; round++ {
+				path := fmt.Sprint("file-", round)
+				// The condition fails if a write that moved to another gateway is applied twice.
+				if err := writers[round%len(writers)].put(path, makeContent(path, inlineSize), true); err != nil {
+					return fmt.Errorf("%s/%s: %w", name, path, err)
+				}
+				time.Sleep(pollInterval)
+			}
+			return nil
+		})
+	}
+	for deadline, declinedCount := time.Now().Add(clustertest.ConvergenceTimeout), 0; declinedCount < 5; {
+		require.True(t, time.Now().Before(deadline), "gateway-0 did not decline")
+		c.Pause("gateway-0")
+		time.Sleep(pauseDuration)
+		c.Resume("gateway-0")
+		time.Sleep(pollInterval)
+		log, err := os.ReadFile(c.GetProcess("gateway-0").LogFile)
+		require.NoError(t, err)
+		if bytes.Contains(log, []byte("gateway declines to coordinate writes")) {
+			declinedCount++
+		}
+	}
+	stopWriters()
+	require.NoError(t, group.Wait())
+}
+
+// startBlockedUpload returns once the gateway asks for the body, which is sent after release is closed.
+func startBlockedUpload(t *testing.T, sdk *s3.Client, bucket, key string, release <-chan struct{}) <-chan error {
+	t.Helper()
+	isAdmitted, result := make(chan struct{}), make(chan error, 1)
+	transport := &http.Transport{ExpectContinueTimeout: clustertest.ConvergenceTimeout}
+	t.Cleanup(transport.CloseIdleConnections)
+	sendRequest := smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+		request.Header.Set("Expect", "100-continue")
+		request.Body = io.NopCloser(io.MultiReader(eofHook(func() { close(isAdmitted); <-release }), request.Body))
+		return transport.RoundTrip(request)
+	})
+	go func() {
+		input := &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)}
+		_, err := sdk.PutObject(t.Context(), input, func(options *s3.Options) { options.HTTPClient = sendRequest })
+		result <- err
+	}()
+	select {
+	case <-isAdmitted:
+	case err := <-result:
+		require.Fail(t, "upload ended before its body was read", "%s: %v", key, err)
+	}
+	return result
+}
+
+func TestBusyBucketGetsSlowDownAndStarvesNoOther(t *testing.T) {
+	t.Parallel()
+	const maxRequests = 8
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{fmt.Sprint("OSTRAKA_MAX_REQUESTS=", maxRequests)}})
+	busyAllocation := createAllocation(t, c, "busy")
+	createAllocation(t, c, "quiet")
+	manifest := c.GetManifest()
+	sdk, release := newS3Client(c, 0, manifest.AccessKey, manifest.SecretKey), make(chan struct{})
+	var results []<-chan error
+	for index := range maxRequests / 2 {
+		results = append(results, startBlockedUpload(t, sdk, "busy", fmt.Sprint("file-", index), release))
+	}
+
+	busy, quiet := newS3Frontend(t, c, "busy", 0), newS3Frontend(t, c, "quiet", 0)
+	err := busy.put("refused", []byte("data"), false)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "SlowDown")
+	require.NoError(t, quiet.put("file", []byte("data"), false))
+
+	close(release)
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+	_, _, err = busyAllocation.Get(t.Context(), "refused")
+	require.ErrorIs(t, err, client.ErrNotFound)
+	require.NoError(t, busy.put("refused", []byte("data"), true))
+}
