@@ -51,6 +51,7 @@ func addBenchTargetFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.StringVar(&config.SecretKey, "secret-key", "", "S3 secret `key` (default $AWS_SECRET_ACCESS_KEY)")
 	flags.StringVar(&config.Region, "region", config.Region, "S3 `region`")
 	flags.BoolVar(&config.UnsignedPayload, "unsigned-payload", false, "omit the SHA-256 of uploads, as S3 clients do over HTTPS")
+	flags.BoolVar(&config.SkipsCreation, "no-create", false, "assume that the allocations exist")
 	flags.DurationVar(&config.Retention, "retention", 0, "retention to set on the allocations, so that collection runs (default: unchanged)")
 	flags.IntVar(&config.KeyCount, "keys", 0, "number of access keys to create for the run; without --endpoints, each is an independent client")
 }

@@ -24,6 +24,8 @@ type Config struct {
 	// KeyCount is the number of access keys that the run creates with the admin key of ClientConfigPath, and revokes
 	// at its end. Without Endpoints, each is an independent Go client. Zero uses the configured key.
 	KeyCount int `json:"key_count"`
+	// SkipsCreation assumes that the allocations exist, which saves a request for each.
+	SkipsCreation bool `json:"skips_creation,omitempty"`
 	// Retention, unless 0, is set on the allocations with that admin key.
 	Retention time.Duration `json:"retention,omitempty"`
 

@@ -109,6 +109,9 @@ func (g *generator) distribute(ctx context.Context, count int, task func(w *work
 
 // createAllocations creates all of them, so that generators need no barrier. Each starts at a different one.
 func (g *generator) createAllocations(ctx context.Context) error {
+	if g.config.SkipsCreation {
+		return nil
+	}
 	count, startTime := g.config.AllocationCount, time.Now()
 	offset := count * g.config.GeneratorIndex / g.config.GeneratorCount
 	err := g.distribute(ctx, count, func(w *worker, index int) error { return w.createAllocation(ctx, uint32((offset+index)%count)) })
