@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"slices"
@@ -16,10 +17,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/erasure"
 )
 
-// maxLinkTargetLength is Linux's PATH_MAX, less the terminator.
-const maxLinkTargetLength = 4095
+const (
+	// maxLinkTargetLength is Linux's PATH_MAX, less the terminator.
+	maxLinkTargetLength = 4095
+	// The kernel serializes the creates and renames of one directory, and waiting threads spin. So files are
+	// shuffled, within a window that the nodes' caches hold, and few small ones are written at a time.
+	shuffleWindowLength = 16384
+	parallelWriteCount  = 16
+)
 
 // treeDownload is one pass of get -r.
 type treeDownload struct {
@@ -29,6 +37,7 @@ type treeDownload struct {
 	// root confines every write, also against symbolic links.
 	root                      *os.Root
 	files, links, directories []*downloadEntry
+	writeSlots                chan struct{}
 }
 
 type downloadEntry struct {
@@ -82,6 +91,10 @@ func (d *treeDownload) fetchTree(remotePath, outputDirectory string, isNew bool)
 		}
 		return err != nil
 	})
+	d.writeSlots = make(chan struct{}, parallelWriteCount)
+	for window := range slices.Chunk(d.files, shuffleWindowLength) {
+		rand.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
+	}
 	// Links come last, so that no downloaded link redirects a later write.
 	for _, entries := range [][]*downloadEntry{d.files, d.links} {
 		for _, entry := range entries {
@@ -171,6 +184,10 @@ func (d *treeDownload) fetchEntry(entry *downloadEntry) error {
 		return err
 	}
 	defer io.Closer(file).Close()
+	if entry.size <= erasure.InlineLimit { // Its content has arrived, so the slot covers only local calls.
+		d.writeSlots <- struct{}{}
+		defer func() { <-d.writeSlots }()
+	}
 	parent, err := d.openParent(entry.name)
 	if err != nil {
 		return skipError{entry.path, err}
