@@ -34,8 +34,8 @@ operation after that many path writes. Before, 4,096 operations could each use t
 
 On real nodes, `mv` of 100,000 files then took 2.7 s and `restore` 3.7 s, which was still too close. Two changes followed:
 
-- A cursor at an earlier version opened one iterator and made one seek for each superseded file. It now steps with the iterator that it has. This affects `restore`, and listings at a version.
-- A rename looked up each new path. It now scans the target prefix once. This affects `mv`.
+- A cursor at an earlier version opened one iterator and made one seek for each superseded file. It now steps with the iterator that it has. `restore` then took 1.5 and 1.9 s. Listings at a version use the same cursor.
+- A rename looked up each new path. It now scans the target prefix once. `mv` then took 1.9 and 2.1 s, which is within the noise.
 
 A restore reads every path under its prefix: 1.5 s for 1,001,000. Each now counts at least 256 bytes of work, which caps that at about twice the time.
 
@@ -44,6 +44,23 @@ A restore reads every path under its prefix: 1.5 s for 1,001,000. Each now count
 One 10 GiB put had peaked at 246 MiB; two runs here showed 137 MiB without and 138 MiB with the change, so the peak was not reproduced. By calculation, the buffers
 reach about 110 MiB when 3 nodes lag by the permitted 64 fragments, and the garbage collector doubles that. A smaller backlog would turn brief lags into rebuilds.
 So the CLI sets a soft memory limit of 160 MiB when it moves one file. A library must not, so an application sets `GOMEMLIMIT` itself.
+It is a cap with no measured gain: with 3 nodes paused for 2 s during a put of 1.5 GiB, the peak was 117 and 122 MiB without it, and 128 and 133 MiB with it.
+
+## The gaps between interfaces
+
+`get -r` of 100,000 files took 3 to 5 times as long as the Go client's reads. In listing order, all 256 tasks create and rename in one directory, which the kernel serializes.
+The local calls alone, for 15,000 files in 30 directories, in two runs:
+
+| Threads | In order | Shuffled |
+|---|---|---|
+| 256 | 2.2, 1.5 s | 0.88, 0.97 s |
+| 8 | 1.8, 2.5 s | 0.60, 0.30 s |
+
+So `get -r` shuffles within windows of 16,384 files, and writes 16 small files at a time. Alternating runs took 26, 13 and 19 s before, and 10, 8.0 and 6.4 s after.
+A tree with one huge directory gains nothing.
+
+`ls -r` of 1,000,000 keys took 9 to 14 s, and the Go client 6.3 to 8.2 s, because requesting and printing alternated. `List` now requests the next page meanwhile: 2.8 to 3.1 s and 2.2 to 3.1 s.
+The load was lower in that run, so not all of this is the change. S3 stayed at 22 to 32 s, of which the gateway's share is about 4 s.
 
 ## Admin-only changes
 
