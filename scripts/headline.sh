@@ -37,7 +37,7 @@ start_node() {
 }
 
 start_gateway() {
-  start_process "gateway-$HOST_INDEX" gateway --listen 0.0.0.0:9000 --forward-listen 0.0.0.0:9001 --forward-advertise "$HOST:9001" \
+  start_process "gateway-$HOST_INDEX" gateway --allow-plain-http --listen 0.0.0.0:9000 --forward-listen 0.0.0.0:9001 --forward-advertise "$HOST:9001" \
     --controllers "$controllers" --join-token-file "$CREDENTIALS/gateway-join-token"
 }
 

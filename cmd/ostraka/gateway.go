@@ -21,6 +21,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain; the S3 endpoint then serves HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	flags.BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false, "serve unencrypted HTTP on an address other than loopback, such as behind a TLS proxy")
 	flags.StringSliceVar(&config.Domains, "domain", nil, "comma-separated `names` under which BUCKET.NAME selects a bucket (virtual-host style)")
 	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "", "`address` to bind for writes that other gateways and Go clients forward")
 	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")

@@ -137,3 +137,10 @@ func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
 	require.NoError(t, replaceFileIn(directory, "file", fileMetadata{}, writeThenReturn(nil)))
 	requireOnlyFile("next")
 }
+
+func TestGatewayRefusesPlainHTTPBeyondLoopback(t *testing.T) {
+	exitCode, stderr := runInProcess(t, newRootCommand(),
+		"gateway", "--name", "a", "--data-dir", t.TempDir(), "--listen", ":0", "--forward-listen", "127.0.0.1:0", "--controllers", "127.0.0.1:1", "--join-token", "unused")
+	require.Equal(t, exitFailure, exitCode)
+	require.Contains(t, stderr, "--allow-plain-http")
+}

@@ -23,6 +23,9 @@ type Config struct {
 	ListenAddress string
 	// TLSCertificateFile and TLSKeyFile, in PEM, make the S3 endpoint serve HTTPS.
 	TLSCertificateFile, TLSKeyFile string
+	// AllowsPlainHTTP permits an endpoint without TLS on an address other than loopback. It is off by default, because files and
+	// presigned URLs are then readable on the network. It saves the cost of TLS behind a proxy or on a trusted network: journal/review.md.
+	AllowsPlainHTTP bool
 	// Domains enable virtual-host style: a request to BUCKET.DOMAIN has only the key in its path.
 	Domains []string
 	// ForwardListenAddress is the host:port on which other gateways and Go clients hand over writes.

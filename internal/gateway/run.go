@@ -32,6 +32,9 @@ const (
 // Run joins the cluster and serves S3 until ShutdownDelay after ctx ends. It then lets the requests in progress finish, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := checkEncryption(&config); err != nil {
+		return err
+	}
 	forwardListener, err := net.Listen("tcp", config.ForwardListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for forwarded writes: %w", err)
@@ -43,6 +46,20 @@ func Run(ctx context.Context, config Config) error {
 	config.ForwardAdvertiseAddress = cmp.Or(config.ForwardAdvertiseAddress, forwardListener.Addr().String())
 	if err := joinAndServe(ctx, &config, forwardListener); ctx.Err() == nil {
 		return err
+	}
+	return nil
+}
+
+func checkEncryption(config *Config) error {
+	if config.TLSCertificateFile != "" || config.AllowsPlainHTTP {
+		return nil
+	}
+	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for S3: %w", err)
+	}
+	if !address.IP.IsLoopback() {
+		return fmt.Errorf("listen address %q is not loopback, so files would cross the network unencrypted: set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
 	}
 	return nil
 }

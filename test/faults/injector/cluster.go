@@ -98,7 +98,7 @@ func (c *cluster) makeServerArguments(server *process, controllers string) []str
 	}
 	tokenFileName := "join-token"
 	if server.role == roleGateway {
-		arguments, tokenFileName = append(arguments, "--forward-listen", server.addresses[1]), "gateway-join-token"
+		arguments, tokenFileName = append(arguments, "--allow-plain-http", "--forward-listen", server.addresses[1]), "gateway-join-token"
 	}
 	return append(arguments, "--controllers", controllers, "--join-token-file", filepath.Join(credentials, tokenFileName))
 }
