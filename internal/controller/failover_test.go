@@ -3,6 +3,10 @@ package controller
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,4 +64,39 @@ func TestCachesServeWhileAllControllersAreDown(t *testing.T) {
 	c.startAllControllers()
 	require.Equal(t, 1, c.waitUntilHealthy().Allocations)
 	require.Greater(t, c.createAllocation("after-restart").ID.Serial, film.ID.Serial)
+}
+
+// findLeader relies on an empty join, which the leader refuses as forbidden and the others as unavailable.
+func (c *testCluster) findLeader() (leader int) {
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.secrets.JoinToken.NewClientConfig(), DisableKeepAlives: true}}
+	waitUntil(c.t, func() bool {
+		leader = slices.IndexFunc(c.addresses, func(address string) bool {
+			request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+address+control.JoinEndpoint.Path, strings.NewReader("{}"))
+			require.NoError(c.t, err)
+			response, err := client.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusForbidden
+		})
+		return leader >= 0
+	})
+	return leader
+}
+
+// A leader learns only after an election timeout that it has lost its majority, which may have changed the state meanwhile.
+func TestLeaderWithoutMajorityDecidesNothingFromItsOwnState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startNodes(10)
+	gateway := c.startGateway()
+	require.NoError(t, getError(gateway.CreateAllocation(t.Context(), "film")))
+	leader := c.findLeader()
+	var stopping sync.WaitGroup
+	for index, stop := range c.stops {
+		if index != leader {
+			stopping.Go(stop)
+		}
+	}
+	stopping.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorIs(t, getError(gateway.CreateAllocation(ctx, "film")), context.DeadlineExceeded)
 }

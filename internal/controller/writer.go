@@ -171,6 +171,10 @@ func (w *writer) commit(ctx context.Context, t *transaction, baseRevision int64)
 			requests = append(requests, clientv3.OpPut(key, value))
 		}
 	}
+	if len(requests) == 0 {
+		// etcd evaluates a transaction without any operation on the local member, even one that has lost its majority.
+		requests = append(requests, clientv3.OpGet(headerKey, clientv3.WithCountOnly()))
+	}
 	isCurrent := clientv3.Compare(clientv3.ModRevision(headerKey), "=", baseRevision)
 	response, err := w.mirror.member.client.Txn(ctx).If(isCurrent).Then(requests...).Commit()
 	if err != nil {
