@@ -47,7 +47,7 @@ It returns the safe one, and its documentation now says so. The checker therefor
 It returned 4.5 s after an instant, 0.83 s into the outage, at which other workers of its allocation began new requests. The likely cause, not confirmed: TCP then delivered replies from before the loss,
 the home gateway counted that as progress and waited 4 s more, and the local attempt added its minimum of 0.5 s. Progress now dates from when the answered request was sent (`TestLateRepliesDoNotExtendTheStallTimeout`).
 
-Still slow: behind a home gateway that is cut off from the nodes, each write waits 1 to 4 s for its refusal before the local attempt.
+Behind a home gateway that was cut off from the nodes, each write still waited 1 to 4 s for its refusal. See [contention.md](contention.md).
 
 ## Can it fail?
 

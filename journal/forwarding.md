@@ -60,7 +60,8 @@ while a staged file's timeout counts from its last progress.
 
 ## Open
 
-- Without a reachable gateway, contention is safe but slow (first row above).
+[contention.md](contention.md) continues with slow homes, clients without a gateway, and overload.
+
 - A home gateway does not make that read, which would slow the first write to every idle allocation. If Go clients alone have advanced an
   allocation past the duplicate window or a prune, the next write through the gateways can get one unknown outcome.
 - A client that keeps several writes in flight cannot tell its own batches from those of others, and keeps forwarding until it pauses for 10 s.

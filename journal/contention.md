@@ -1,0 +1,104 @@
+# Busy allocations and overload
+
+This continues [forwarding.md](forwarding.md). All figures are from one 32-core VM with 10 nodes, fsync and TLS, which other jobs kept at a load
+average of 30 to 230. Runs last 4 s and alternate, so compare rows and not absolute values. No run had a wrong answer or an error.
+"Before" is the parent of "Let a slow or cut-off gateway decline to be a home". [docs/performance.md](../docs/performance.md#busy-allocations-and-overload) has the commands.
+
+## Forwarding against competing for the ballot
+
+Three gateways. The losing design is `experiments/competing-ballots`.
+
+| Workload | Forwarding | Competing |
+|---|---|---|
+| One bucket, 500 writers, 4 KiB: puts/s | 12,341, 15,862, 11,804 | 5,746, 5,270, 9,096 |
+| Its p99, ms | 74, 63, 77 | 70, 99, 48 |
+| Studio mix, 3,000 op/s, 100 buckets: put p99, ms | 45, 20, 15 | 385, 59, 1,384 |
+| Its put p50, ms | 10.4, 4.7, 5.1 | 10.2, 6.6, 21.6 |
+| Its get p99, ms | 35, 13, 9 | 20, 10, 145 |
+
+The closed loop's p99 hides starvation under competition. Throughput times median latency gives about 150 active writers of 500, which is one gateway's
+share: the other two apparently completed nothing in the 4 s. On loopback the extra hop is nearly free; on separate machines it costs a round trip.
+
+## A slow home
+
+On real machines, a gateway that lost a third of its CPU still answered probes, and raised the p99 of saves through all others from 20 to 60 ms.
+
+| Option | Verdict |
+|---|---|
+| Each origin compares the latency of homes | Not built. Origins would disagree and their homes would duel; and a home of a busy allocation or of slow nodes looks slow |
+| The controllers mark it | Not built. It takes seconds, and fails while they are down |
+| An absolute limit on the gateway's own delay | Not built. Under a general overload, all would decline |
+| **The gateway compares its scheduling delay with the median of up to 5 peers** | Chosen. One process decides, and a shared cause moves nothing |
+
+A refusal carries the remaining duration and not a flag, so all origins return at the same instant. With a flag they would return one probe interval apart, and duel meanwhile.
+
+One of three gateways was stopped for 30 ms in each 90 ms, with 500 puts/s on 30 buckets through the other two:
+
+| Put p99, ms | Load average 45 to 106 | Load average 112 to 189 |
+|---|---|---|
+| Before | 42, 37, 33 | 85, 42, 39 |
+| With the decline | 12, 16, 5 | 40, 34, 27 |
+| No slow gateway | 11, 15, 7 | not measured |
+
+The slow gateway declined once in each run, and no other did. With three undisturbed gateways, there was no decline in nine runs with forwarding, and one in six without. There were two
+in one run of 8 s in which six were stopped at random. With a gateway stopped for 3 s, the slowest put took 61 ms (one run).
+
+## A home without a quorum
+
+If a sampled write makes no progress for 200 ms, the gateway asks the members, then its peers, then the members again. It declines only if a peer reaches 7 and it does not.
+Declining without a peer's confirmation was rejected: when the nodes are down for everyone, writes would move, get new base versions, and miss conflicts.
+
+In virtual time this takes less than 1 s. On real processes it is not measured in isolation. In 40 s of the `split` fault episode gateways declined
+for this reason three times, but as many writes as before took over 1 s (216 of 5,287 against 222 of 4,289). That episode also leaves clients without a quorum of their own.
+
+## A substitute that duels with a live home
+
+With 36 gateways on real machines, the busiest allocations stalled for 4 to 12 s. The diagnosis, from logs: one origin suspected a live home, and its substitute
+and the home preempted each other until both backoffs reached 2 s. The fault test showed the same error at a load average of 120 (5 violations of P6).
+
+A substitute now hands a write back after one lost ballot, and limits its takeovers to five a second. A home's backoff is at most four round trips.
+Clearing the origin's suspicion on a preemption was rejected: a substitute's first `Accept` also loses if its ballot is merely old, and a live home answers the probe anyway.
+
+Afterwards, 132 faults and 123,000 operations had no violation. The long stalls did not reproduce in a benchmark on one machine: with six gateways stopped for
+60 to 200 ms at random, the slowest put took 668 ms before and 393 ms after (one run each, at the same time). The three changes were not measured apart.
+
+A coordinator also drops an idle ballot once it knows of a higher version. Otherwise a returning home sends a copy with a stale known version, which risks an unknown outcome.
+
+## Clients without a gateway
+
+| 200 independent Go clients, one allocation | Puts/s | p99, ms | Slowest, ms |
+|---|---|---|---|
+| Random backoff | 108, 120, 114 | 4,522, 4,686, 5,014 | 6,128 |
+| **A member coordinates** | 10,786, 6,224, 7,828 | 44, 126, 85 | 243 |
+
+A better backoff, and members that defer a `Prepare`, were not built. Both still spend two round trips and two syncs on each write, one write at a time.
+A node already had a router for its collector, so serving forwarded writes needed only the members at the end of the order of homes.
+
+**A client that keeps forwarding** because it has several writes in flight loses nothing measurable here. One client with 16 writers reached 4,408, 3,706 and 1,758 puts/s
+by itself, and 4,756, 1,910 and 3,012 when forced to forward. Between machines it pays one round trip, as an S3 client does. It was left as it is.
+
+## Overload
+
+A fixed limit for each bucket either wastes a gateway or lets a few buckets fill it. So a bucket is admitted while it uses less than remains free, which needs no tuning and no queue.
+
+One gateway, 4 KiB puts to one bucket in a closed loop. The generator repeats a 503, and its latencies include that.
+
+| Connections | Before: puts/s, p99 | With the limit: puts/s, p99, refusals |
+|---|---|---|
+| 500 | 12,645, 83 ms | 12,446, 69 ms, 0 |
+| 2,000 | 11,788, 424 ms | 14,315, 406 ms, 0 |
+| 6,000 | 20,186, 549 ms | 16,956, 1,229 ms, 69,407 |
+| 6,000, three runs at a lower machine load | 27,432, 28,885, 25,349 | 24,775, 27,041, 25,418 |
+| Beside those, the p99 of 200 puts/s to other buckets | 77, 114, 131 ms | 92, 83, 104 ms |
+| Beside those, the gateway's peak memory | 640, 662, 647 MiB | 576, 585, 603 MiB |
+
+The guess was that the limit would protect the latency of other buckets. It does so barely, if at all, probably because requests wait for the CPU before they reach it.
+Goodput was level past saturation without it too, and refusals cost up to 16%. What it gives is the bound, and capacity that one bucket cannot take.
+
+## Open
+
+- Other buckets are served beside an overloaded one, but with a p99 of about 100 ms. Isolating their latency needs a scheduler ahead of the HTTP parser.
+- A download counts as one request whatever its buffers, so the bound on a gateway's memory is loose.
+- A node never declines. Behind a member that is cut off from the others but not from the client, one write waits up to 4 s, and the client then coordinates for itself.
+- Nodes limit each connection and the forwarded writes, but share nothing else among allocations.
+- A write that a substitute hands back gets its base version again, so it does not conflict with a write that ended meanwhile.
