@@ -29,11 +29,13 @@ var errInvalidFrame = errors.New("invalid frame")
 type frame struct {
 	address address
 	data    []byte // header and payload
+	// bulkBytes is the total size of the appended values of at least bulkSize.
+	bulkBytes int
 }
 
 // newFrame returns a frame without records that reuses the memory of buffer.
 func newFrame(start address, buffer []byte) frame {
-	return frame{start, append(buffer[:0], make([]byte, frameHeaderSize)...)}
+	return frame{address: start, data: append(buffer[:0], make([]byte, frameHeaderSize)...)}
 }
 
 func (f *frame) isEmpty() bool { return len(f.data) <= frameHeaderSize }
@@ -51,6 +53,9 @@ func (f *frame) appendRecord(key, value []byte) location {
 	f.data = binary.AppendUvarint(f.data, uint64(len(key)))
 	f.data = binary.AppendUvarint(f.data, uint64(len(value)))
 	f.data = append(append(f.data, key...), value...)
+	if len(value) >= bulkSize {
+		f.bulkBytes += len(value)
+	}
 	return location{f.getEnd() - address(len(value)), uint32(len(value))}
 }
 

@@ -11,6 +11,7 @@ const (
 	bulkSize        = 128 << 10
 	minZeroFillSize = 16 << 10
 	maxZeroFillSize = 512 << 10
+	directAlignment = 4 << 10
 )
 
 var zeros [maxZeroFillSize]byte
@@ -63,10 +64,33 @@ func (w *segmentWriter) writeAt(data []byte, offset int64) error {
 	return err
 }
 
+// writeBulk is writeAt, but the whole blocks that extend the file bypass the page cache. That takes a tenth of
+// the CPU time, and an upload does not evict small files. No cached page of those blocks can exist, or become stale.
+func (w *segmentWriter) writeBulk(data []byte, offset int64) error {
+	const mask = directAlignment - 1
+	start, end := (max(offset, w.segment.size.Load())+mask)&^mask-offset, (offset+int64(len(data)))&^mask-offset
+	if start >= end || w.file.Fd() == vfs.InvalidFd {
+		return w.writeAt(data, offset)
+	}
+	if err := w.writeAt(data[:start], offset); err != nil {
+		return err
+	}
+	length, err := writeDirect(w.file, data[start:end], offset+start)
+	if err != nil {
+		return err
+	}
+	start += int64(length)
+	return w.writeAt(data[start:], offset+start)
+}
+
 // commitFrame writes f, syncs it and seals it. The seal is not synced.
 func (w *segmentWriter) commitFrame(f *frame) error {
 	f.writeHeader(w.salt)
-	if err := w.writeAt(f.data, f.address.getOffset()); err != nil {
+	write := w.writeAt
+	if f.bulkBytes > len(f.data)/2 {
+		write = w.writeBulk
+	}
+	if err := write(f.data, f.address.getOffset()); err != nil {
 		return err
 	}
 	if err := w.file.SyncData(); err != nil {
@@ -76,7 +100,7 @@ func (w *segmentWriter) commitFrame(f *frame) error {
 }
 
 func (w *segmentWriter) writeSeal(start address) error {
-	seal := frame{start, w.sealBuffer[:]}
+	seal := frame{address: start, data: w.sealBuffer[:]}
 	seal.writeHeader(w.salt)
 	return w.writeAt(seal.data, start.getOffset())
 }
