@@ -14,7 +14,9 @@ get_workload_flags() { # WORKLOAD
   local save="--mix put=1 --paths 10000 --preload 0 --directory-size 1000" open="--mix get=1 --paths 20"
   case $1 in
     studio) ;;
+    studio-512) echo "--concurrency 512" ;;
     put-4k) echo "$save $small" ;;
+    put-4k-512) echo "$save $small --concurrency 512" ;;
     get-4k) echo "$open $small" ;;
     put-64k) echo "$save $medium" ;;
     get-64k) echo "$open $medium" ;;
@@ -45,8 +47,11 @@ report=$(mktemp)
 trap 'rm -f "$report"' EXIT
 for workload; do
   flags=$(get_workload_flags "$workload")
+  # With small files, further threads in the generator only spin, and take cores from the servers.
+  thread_count=$(nproc)
+  [[ $workload == *-64m ]] || thread_count=$(((thread_count + 7) / 5))
   # shellcheck disable=SC2086 # flags is a list of words.
-  ticks=$("$OSTRAKA" bench --json --endpoints "$S3_ENDPOINTS" --warm-up "${WARM_UP}s" --duration "${DURATION}s" $flags \
+  ticks=$(GOMAXPROCS=$thread_count "$OSTRAKA" bench --json --endpoints "$S3_ENDPOINTS" --warm-up "${WARM_UP}s" --duration "${DURATION}s" $flags \
     2>&1 >"$report" | measure_busy_ticks) || true
   [[ -s $report ]] || { echo "$workload: the generator failed" && continue; }
   jq --raw-output --arg workload "$workload" --argjson microseconds "$((ticks * 1000000 / $(getconf CLK_TCK) / DURATION))" '

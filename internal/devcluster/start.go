@@ -114,11 +114,17 @@ func (c *Cluster) spawnProcess(settings Settings, process *Process) error {
 	return nil
 }
 
-// makeEnvironment divides the cores among the nodes. A Go process that believes it has
-// them all spins on idle threads and keeps caches for each, at the expense of its neighbours.
+// makeEnvironment divides the cores among the nodes, and among the gateways. A Go process that believes it
+// has them all spins on idle threads and keeps caches for each, at the expense of its neighbours.
 func makeEnvironment(settings Settings, role Role) []string {
-	if role != RoleNode {
-		return []string{"OSTRAKA_SHUTDOWN_DELAY=0s"} // A local cluster has no load balancer to wait for.
+	coreCount := runtime.GOMAXPROCS(0)
+	if role == RoleNode {
+		return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, coreCount/settings.NodeCount))}
 	}
-	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/settings.NodeCount))}
+	if role == RoleGateway {
+		// The nodes do about twice the work of one gateway.
+		coreCount = max(min(4, coreCount), coreCount/(settings.GatewayCount+2))
+	}
+	// A local cluster has no load balancer to wait for.
+	return []string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), "OSTRAKA_SHUTDOWN_DELAY=0s"}
 }
