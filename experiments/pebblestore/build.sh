@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Builds an ostraka binary whose nodes store everything in plain Pebble. Run it in the repository's root.
+#
+# usage: build.sh OUTPUT [BUILD_FLAG...]
+set -euo pipefail
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+sed 's|"\(.*\)/internal/storage"|storage "\1/experiments/pebblestore"|' internal/nodeserver/disk.go >"$directory/disk.go"
+echo "{\"Replace\": {\"internal/nodeserver/disk.go\": \"$directory/disk.go\"}}" >"$directory/overlay.json"
+go build -overlay "$directory/overlay.json" -o "$1" "${@:2}" ./cmd/ostraka
