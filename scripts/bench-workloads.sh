@@ -11,7 +11,7 @@ get_workload_flags() { # WORKLOAD
   local small="--min-size 4KiB --max-size 4KiB" medium="--min-size 64KiB --max-size 64KiB"
   local large="--min-size 64MiB --max-size 64MiB --concurrency 16 --allocations 16 --paths 2 --zipf 0 --unsigned-payload"
   # Saves go to many paths, so that few of them overlap on one path and conflict.
-  local save="--mix put=1 --paths 10000 --preload 0 --directory-size 1000" open="--mix get=1 --paths 20"
+  local save="--mix put=1 --paths 10000 --preload 0 --directory-size 1000" open="--mix get=1 --paths 10"
   case $1 in
     studio) ;;
     studio-512) echo "--concurrency 512" ;;
