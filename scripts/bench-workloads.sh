@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs named workloads of `ostraka bench` against S3 servers on this Linux machine, and prints one line for each:
-# op/s, MiB/s, latency in ms, busy CPU time of the whole machine in µs per operation, wrong answers and errors.
+# op/s, MiB/s, latency in ms, busy CPU time of the whole machine in µs per operation, the percentage of CPU
+# time that the hypervisor withheld, wrong answers and errors.
 #
 # usage: S3_ENDPOINTS=URL,... AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... bench-workloads.sh WORKLOAD...
 # OSTRAKA is the binary of the load generator. DURATION and WARM_UP are in seconds. Needs jq.
@@ -25,37 +26,57 @@ get_workload_flags() { # WORKLOAD
     put-64m) echo "--mix put=1 $large --paths 100 --preload 0" ;;
     get-64m) echo "--mix get=1 $large" ;;
     list) echo "--mix list=1 $small" ;;
+    create-buckets) echo "--allocations 1000 --allocation-prefix b$RANDOM- --preload 0 --duration 1ms --warm-up 0s" ;;
     busy-bucket) echo "$save $small --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
     *) echo "unknown workload $1" >&2 && return 1 ;;
   esac
 }
 
-read_busy_ticks() { awk '/^cpu / { print $2 + $3 + $4 + $7 + $8 }' /proc/stat; }
+read_ticks() { awk '/^cpu / { print $2 + $3 + $4 + $7 + $8, $9 }' /proc/stat; }
 
-# Reads the generator's log, and prints the busy ticks of its measured interval.
-measure_busy_ticks() {
-  local first_ticks
+# Reads the generator's log, and prints the busy and the stolen ticks of its measured interval.
+measure_ticks() {
+  local first_busy first_stolen busy stolen
   grep --quiet "preload finished" || return 0
   sleep "$WARM_UP"
-  first_ticks=$(read_busy_ticks)
+  read -r first_busy first_stolen < <(read_ticks)
   sleep "$DURATION"
-  echo $(($(read_busy_ticks) - first_ticks))
+  read -r busy stolen < <(read_ticks)
+  echo $((busy - first_busy)) $((stolen - first_stolen))
   cat >&2
+}
+
+# Reads the generator's log, and prints the rate at which it created its buckets.
+print_creation_rate() {
+  sed -n 's/.*allocations exist count=\([0-9]*\) duration=\([0-9.]*\)\(m\?s\)$/\1 \2 \3/p' |
+    awk '{ printf "create-buckets op/s=%d\n", $1 / $2 * ($3 == "ms" ? 1000 : 1) }'
+}
+
+run_generator() { # WORKLOAD
+  local flags thread_count
+  read -ra flags <<<"$(get_workload_flags "$1")"
+  # With small files, further threads in the generator only spin, and take cores from the servers.
+  thread_count=$(nproc)
+  [[ $1 == *-64m ]] || thread_count=$(((thread_count + 7) / 5))
+  { GOMAXPROCS=$thread_count "$OSTRAKA" bench --json --endpoints "$S3_ENDPOINTS" --warm-up "${WARM_UP}s" --duration "${DURATION}s" \
+    "${flags[@]}" >"$report"; } 2>&1
 }
 
 report=$(mktemp)
 trap 'rm -f "$report"' EXIT
 for workload; do
-  flags=$(get_workload_flags "$workload")
-  # With small files, further threads in the generator only spin, and take cores from the servers.
-  thread_count=$(nproc)
-  [[ $workload == *-64m ]] || thread_count=$(((thread_count + 7) / 5))
-  # shellcheck disable=SC2086 # flags is a list of words.
-  ticks=$(GOMAXPROCS=$thread_count "$OSTRAKA" bench --json --endpoints "$S3_ENDPOINTS" --warm-up "${WARM_UP}s" --duration "${DURATION}s" $flags \
-    2>&1 >"$report" | measure_busy_ticks) || true
+  get_workload_flags "$workload" >/dev/null
+  if [[ $workload == create-buckets ]]; then
+    run_generator "$workload" | print_creation_rate || echo "$workload: the generator failed"
+    continue
+  fi
+  # The generator fails after a wrong answer, which its report shows.
+  read -r busy stolen <<<"$(run_generator "$workload" | measure_ticks || true)"
   [[ -s $report ]] || { echo "$workload: the generator failed" && continue; }
-  jq --raw-output --arg workload "$workload" --argjson microseconds "$((ticks * 1000000 / $(getconf CLK_TCK) / DURATION))" '
-    .total.operations.all as $all | ($all.operations_per_second | round) as $rate |
-    "\($workload) op/s=\($rate) MiB/s=\($all.mib_per_second | round) p50=\($all.latency.p50_ms) p99=\($all.latency.p99_ms)" +
-    " cpu=\($microseconds / ([$rate, 1] | max) | round) wrong=\(.wrong_answer_count) errors=\(.error_count)"' "$report"
+  ticks_per_core=$(($(getconf CLK_TCK) * DURATION))
+  jq --raw-output --arg workload "$workload" --argjson microseconds $((busy * 1000000 / ticks_per_core)) \
+    --argjson steal $((stolen * 100 / ticks_per_core / $(nproc))) '
+    .total.operations.all as $all | $all.operations_per_second as $rate |
+    "\($workload) op/s=\($rate | round) MiB/s=\($all.mib_per_second | round) p50=\($all.latency.p50_ms) p99=\($all.latency.p99_ms)" +
+    " cpu=\($microseconds / ([$rate, 1] | max) | round) steal=\($steal) wrong=\(.wrong_answer_count) errors=\(.error_count)"' "$report"
 done
