@@ -169,6 +169,13 @@ func TestQueueToPausedServerIsBounded(t *testing.T) {
 			require.ErrorIs(t, err, ErrOverloaded)
 		}
 	}
+	// The last reply can arrive before the writer goroutine has released its chunks.
+	connection := f.pool.getPeer("server").connections[protocol.ClassForeground].Load()
+	waitUntil(t, func() bool {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		return connection.queue.byteCount == 0
+	})
 	require.NoError(t, f.callServer(nil))
 }
 
