@@ -1,0 +1,76 @@
+# Throughput on one machine
+
+`roofline.md` has the limits and the profiles. Figures are from a 32-core VM that ran nothing else, with `scripts/bench-ostraka.sh`, as op/s with the whole machine's CPU µs per operation in
+parentheses. **Its host had other tenants**: throughput varied by 10% between quiet runs, and fell to a half or less when the hypervisor withheld CPU time. One whole session was discarded for that, and the script now
+prints the withheld share. CPU time per operation is steadier. The tables of single changes have one run of 3 or 4 s for each cell, so only large differences count.
+
+## Kept
+
+Each row compares two builds in one session.
+
+| Change | Studio mix | PUT 4 KiB | GET 4 KiB |
+|---|---|---|---|
+| The collector's headroom follows the allocation rate | 17,498 (894) to 22,351 (814); the first run was disturbed | 10,294 (1,607) to 12,195 (1,424) | 46,150 (358) to 51,694 (353) |
+| A hash table that sorts on demand as the memtable (against the previous session) | (814) to (806) | (1,424) to (1,334) | no change |
+| 10 threads in the gateway and 6 in the generator, instead of 32 each | 22,316 (806) to 25,968 (692) | 12,934 (1,334) to 14,365 (1,198) | 51,021 (358) to 63,641 (269) |
+| One writer visits a pool's connections in turn | 21,707 (747) to 24,786 (699) | | 59,762 (279) to 77,221 (220) |
+| No disconnect probe in net/http | 24,786 (699) to 27,683 (601) | | 77,221 (220) to 70,434 (228) |
+
+- **Shared writer.** A writer for each connection wrote as soon as it had anything, and each write wakes a node. A round over ten connections paces the writes without a timer, which an idle Go process would round up to 1 ms.
+  A writer that would block is replaced by another. One connection's latency did not change measurably.
+- **The probe's** gain is within the noise. Its price: a request is no longer cancelled when its client disconnects while it waits for nodes; it ends by its own timeout.
+- **Direct I/O for frames of large fragments**: PUT 64 MiB went from 683-789 to 683-1,024 MiB/s (medians 704 and 1,003). Filling the page cache had taken 3.4 of the nodes' 7.2 cores. The price is that the first download
+  reads the disk, which probably explains one GET run at 1,301 MiB/s instead of 3,700.
+- The generator's thread limit and collector tuning apply to every system that it measures, the baseline included.
+
+## Tried without gain
+
+| Attempt | Result |
+|---|---|
+| 4 gateways; 2 gateways | Studio mix 20,287 (1,126) against 22,351 (814); GET 67,446 (257). Fewer requests share each system call |
+| 6 threads in each node and 14 in the gateway; 2 and 6 | 25,057 (657); 22,035 (699) |
+| **Wrong guess:** a node's one reader goroutine, 65% busy, limits PUT. Three workers, by allocation | PUT 12,705 (1,214) against 12,527 (1,140) |
+| **Wrong guess:** TLB misses explain the flat profile. `MADV_HUGEPAGE` on the heap | PUT 13,571 (1,080) against 13,259 (1,133); GET unchanged |
+| 32 MiB of headroom instead of 256, to stay in the CPU cache | Studio mix 25,105 (637) against 27,683 (601) |
+| A pipeline of 1 or 8 batches instead of 3 | PUT 12,801 (1,049); 12,508 (1,163) |
+| Concurrent bulk fetches on one connection | GET 64 MiB 3,712 against 3,630 MiB/s, from the page cache. Removed; it may matter on cold disks |
+| Each process pinned to its own cores | Studio mix 27,903 (576) against 23,571 (622), but the second run was more disturbed. Not built |
+| A certify delay of 5 ms instead of 0.5 to 5 | PUT 14,627 (1,022) against 13,259 (1,133). Rejected: a slow member would then set the latency |
+| Direct I/O for every frame of 128 KiB | PUT 64 KiB 6,268 (1,956); buffered runs in other sessions had 5,674 to 6,943 (2,027 to 2,466). Rejected: fresh small files would be read from the disk |
+| Profile-guided optimization, three runs | Studio mix 27,475 to 29,702 (607-609) against 24,846 to 28,989 (598-698); GET 78,468 to 83,387 against 73,285 to 82,664. At most 4%, and every dependency compiles again, so there is no `default.pgo` |
+
+Not tried: replacing net/http (a profile suggests a tenth of the gateway's CPU), reusing payload buffers, one message for the reads of many allocations, a filter in memory in front of Pebble, and an event loop for each core.
+The targets need about half of today's CPU time and latency for each operation, which the first four would hardly give together.
+
+## The node's own log against plain synced Pebble
+
+`experiments/pebblestore` keeps everything in Pebble, with one sync of its write-ahead log for all waiting writes, and the same cache and memtable sizes. Whole clusters, alternately, three runs each.
+
+| Workload | Own log | Pebble |
+|---|---|---|
+| Studio mix, op/s | 24,846; 28,343; 28,989 | 18,670; 21,694; 20,608 |
+| Its p99, ms | 14.5; 12.2; 12.0 | 23.6; 22.5; 25.5 |
+| PUT 4 KiB, op/s | 14,312; 16,013; 16,352 | 10,066; 9,627; 10,687 |
+| Its p99, ms | 16.6; 14.8; 15.3 | 33.3; 42.2; 35.6 |
+| Its CPU, µs | 1,134; 1,053; 1,033 | 1,373; 1,440; 1,363 |
+| PUT 64 KiB, op/s | 6,943; 6,783; 5,674 (another session) | 3,956; 3,732; 3,825 |
+
+The own log gives 1.4 to 1.8 times the throughput at half the p99. Runs of 3 s favour Pebble, because little has been compacted yet. Pebble's value separation was not tried.
+
+## Every run beside the peers
+
+In order of time. The hypervisor withheld 7 to 16% during most small-file workloads of Ostraka's second and third runs, and up to 10% during the baseline's first.
+
+| Measure | Ostraka | Baseline | MinIO | Ceph | SeaweedFS | Garage |
+|---|---|---|---|---|---|---|
+| Studio mix, op/s | 19,509; 18,877; 27,524 | 19,848; 21,905; 21,101 | 1,658; 1,599; 1,564 | 2,745; 3,046; 2,927 | 6,519; 6,328; 6,724 | 889; 928; 898 |
+| PUT 4 KiB, op/s | 13,775; 10,472; 11,524 | 10,333; 11,649; 11,523 | 1,018; 1,015; 976 | 1,365; 1,447; 1,339 | 1,212; 1,415; 1,405 | 174; 184; 182 |
+| GET 4 KiB, op/s | 73,943; 49,118; 45,674 | 47,945; 57,096; 54,292 | 5,287; 5,346; 4,834 | 6,648; 7,322; 6,053 | 18,422; 22,340; 21,574 | 2,513; 2,531; 2,513 |
+| PUT 64 KiB, op/s | 6,943; 6,783; 5,674 | 6,843; 6,835; 6,918 | 836; 831; 662 | 1,239; 1,192; 1,240 | 1,094; 1,125; 1,206 | 193; 221; 171 |
+| GET 64 KiB, op/s | 60,258; 42,388; 39,947 | 47,782; 49,814; 48,012 | 4,678; 4,681; 3,627 | 6,488; 6,315; 5,752 | 17,764; 18,483; 19,160 | 6,078; 7,574; 7,365 |
+| One connection, PUT, p50 ms | 1.70; 2.10; 2.19 | 1.72; 1.66; 1.72 | 6.08; 5.89; 7.10 | 8.64; 8.19; 9.15 | 7.17; 8.26; 7.30 | 50.2; 54.8; 53.2 |
+| One connection, GET, p50 ms | 0.61; 0.76; 0.82 | 0.68; 0.64; 0.68 | 2.77; 2.70; 3.31 | 2.37; 2.22; 2.43 | 1.39; 1.59; 1.34 | 44.0; 44.0; 44.0 |
+| PUT 64 MiB, MiB/s | 683; 1,003; 1,024 | 683; 704; 789 | 1,024; 1,365; 1,195 | 1,045; 341; 1,024 | 533; 789; 533 | 619; 619; 555 |
+| GET 64 MiB, MiB/s | 1,301; 3,691; 3,755 | 3,755; 3,861; 3,840 | 7,168; 7,275; 6,784 | 3,776; 3,563; 3,712 | 7,424; 7,531; 7,125 | 3,008; 3,243; 2,816 |
+| Buckets created per second | 6,882; 6,710; 6,709 | 6,760; 6,093; 6,903 | 356; 364; 361 | 427; 522; 462 | 6,141; 5,310; 5,576 |  |
+| One bucket, 500 writers, PUT/s | 24,494; 23,953; 24,330 | 17,208; 16,690; 18,227 | 1,518; 1,423; 1,519 | 1,318; 1,327; 1,349 | 734; 684; 728 |  |
