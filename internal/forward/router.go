@@ -28,11 +28,6 @@ const (
 	preemptionLimit = 1
 	// A client that loses two ballots within handoverPeriod forwards, until that long after the last sign of other writers.
 	handoverPeriod = 10 * time.Second
-	// refusalTimeout ends the attempts that follow a failed one, counted from the start of the first.
-	// Each coordinator has its own timeout, and their sum would exceed the promised 5 s.
-	refusalTimeout = 4600 * time.Millisecond
-	// minRetryTimeout applies if the first attempt was longer, because it made progress or this process was paused.
-	minRetryTimeout = 500 * time.Millisecond
 	// idlePeriod is too short for other writers to make a known version stale.
 	idlePeriod     = time.Second
 	maxRepeatCount = 8
@@ -97,12 +92,14 @@ type routedWrite struct {
 	hasUnresolvedCopy bool
 	// isVersionCurrent means that this write has read the allocation's version.
 	isVersionCurrent bool
+	limit            refusalLimit
 }
 
 // Commit returns the operation's decided result, whose status is neither StatusStale nor
 // StatusBatchFull. After any error but protocol.ErrOutcomeUnknown, the operation was not applied and never will be.
 func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
+	w.limit.startedAt = r.getElapsed()
 	w.assignID()
 	r.monitor.recordActivity()
 	if r.isGoClient() {
@@ -117,6 +114,7 @@ func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error
 			if w.Submission.Staging, err = w.Restage(ctx); err != nil {
 				return history.Result{}, w.qualifyError(ctx, err)
 			}
+			w.limit = refusalLimit{startedAt: r.getElapsed()}
 		case err != nil:
 			return history.Result{}, w.qualifyError(ctx, err)
 		case result.Status == history.StatusStale && w.hasUnresolvedCopy:
@@ -194,7 +192,7 @@ func (w *routedWrite) routeWrite(ctx context.Context) (history.Result, error) {
 // tryRendezvousOrder ends with the local coordinator. The substitute of a suspected gateway
 // gives up with ErrContended, because the preemptions probably come from the same gateway.
 func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, error) {
-	startedAt, localLimit, isSubstitute := w.router.getElapsed(), 0, false
+	localLimit, isSubstitute := 0, false
 	for target := range w.router.rankHomes(w.Allocation) {
 		if w.router.isSelf(target) && w.router.monitor.getRemainingDecline() == 0 || ctx.Err() != nil {
 			return w.coordinateAsHome(ctx, isSubstitute)
@@ -205,18 +203,18 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 			continue
 		}
 		knownVersion := w.entry.GetKnownVersion()
-		result, err := w.recordAttempt(w.forwardWrite(ctx, target, isSubstitute))
+		result, err := w.runAttempt(ctx, func(ctx context.Context) attempt { return w.forwardWrite(ctx, target, isSubstitute) })
 		if errors.Is(err, errDeclined) {
 			continue
 		}
 		if errors.Is(err, errBypassed) {
 			// The gateway is now suspected or known to decline, so the next pass skips it.
-			return w.retryUntilRefusal(ctx, startedAt, err, w.tryRendezvousOrder)
+			return w.tryRendezvousOrder(ctx)
 		}
-		if isUnreachable(err) {
+		if isUnreachable(err) && !w.limit.isExpired {
 			// That gateway alone may be cut off from the nodes, so a client's next writes avoid it until it is preempted again.
 			w.entry.ForwardUntil.Store(0)
-			return w.retryUntilRefusal(ctx, startedAt, err, func(ctx context.Context) (history.Result, error) { return w.coordinateLocally(ctx, 0) })
+			return w.coordinateLocally(ctx, 0)
 		}
 		if w.router.isGoClient() && result.Version > knownVersion+1 {
 			w.extendHandover()
@@ -224,21 +222,6 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 		return result, err
 	}
 	return w.coordinateLocally(ctx, localLimit)
-}
-
-// retryUntilRefusal calls retry after an attempt from startedAt has failed with cause, and ends it at refusalTimeout.
-func (w *routedWrite) retryUntilRefusal(ctx context.Context, startedAt time.Duration, cause error, retry func(context.Context) (history.Result, error)) (history.Result, error) {
-	limited, cancel := context.WithTimeout(ctx, max(startedAt+refusalTimeout-w.router.getElapsed(), minRetryTimeout))
-	defer cancel()
-	result, err := retry(limited)
-	switch {
-	case !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil:
-		return result, err
-	case errors.Is(cause, errBypassed):
-		return result, fmt.Errorf("%w: the %w, and no other coordinator reached a quorum within %v", protocol.ErrUnavailable, cause, refusalTimeout)
-	default:
-		return result, cause
-	}
 }
 
 // isUnreachable reports whether a coordinator found no quorum, before or after it sent the write.
@@ -277,11 +260,14 @@ func (w *routedWrite) submitLocally(ctx context.Context) (history.Result, error)
 	}
 	w.Submission.KnownVersionFixed = w.hasUnresolvedCopy || w.isVersionCurrent
 	w.router.monitor.recordLocalWrite(w.Allocation, w.entry)
-	result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
-	return w.recordAttempt(makeAttempt(&w.Submission, result, err))
+	return w.runAttempt(ctx, func(ctx context.Context) attempt {
+		result, err := w.entry.SubmitAndWait(ctx, &w.Submission)
+		return makeAttempt(&w.Submission, result, err)
+	})
 }
 
-func (w *routedWrite) recordAttempt(ended attempt) (history.Result, error) {
+func (w *routedWrite) runAttempt(ctx context.Context, run func(context.Context) attempt) (history.Result, error) {
+	ended := w.runWithinLimit(ctx, run)
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
 	if ended.err == nil {
 		w.entry.WrittenAt.Store(int64(w.router.getElapsed()))

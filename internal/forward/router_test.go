@@ -314,3 +314,13 @@ func TestRendezvousIsBalancedAndMovesOnlyTheLostGatewaysAllocations(t *testing.T
 		require.InEpsilon(t, allocationCount/gatewayCount, homeCounts[gateway.ID], 0.1)
 	}
 }
+
+func TestContendedAttemptsShareOneRefusalTimeout(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		contended, refused := writeReply{attempt: attempt{err: protocol.ErrContended}}, writeReply{attempt: attempt{err: protocol.ErrUnavailable}}
+		b.gateways[0] = fakeGateway{writeLatency: 2 * time.Second, replies: []writeReply{contended, contended, refused}}
+		duration, err := b.commitWrite()
+		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
+		require.Less(b.t, duration, 5*time.Second)
+	})
+}

@@ -95,6 +95,13 @@ func (c *Coordinator) ObserveVersion(version uint64) {
 	}
 }
 
+// GetProgressTime returns the last Clock.GetElapsed at which a quorum was known to be reachable.
+func (c *Coordinator) GetProgressTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.progressAt
+}
+
 // IsIdle reports whether the coordinator has no write to finish, and no fragment to deliver.
 func (c *Coordinator) IsIdle() bool {
 	c.mutex.Lock()

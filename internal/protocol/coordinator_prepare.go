@@ -14,6 +14,8 @@ const (
 	briefVoteWait = 10 * time.Millisecond
 	// longVoteWait is the wait of CoordinatorOptions.WaitForAllMembers.
 	longVoteWait = time.Second
+	// minWriteTime remains for the batch after a quorum has formed just before the timeout.
+	minWriteTime = 250 * time.Millisecond
 )
 
 // preparation collects the replies to Prepare.
@@ -23,8 +25,6 @@ type preparation struct {
 	startedAt, retryAt       time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
-	// answeredSentAt is when the latest Prepare was sent that a member has promised or refused.
-	answeredSentAt time.Duration
 	// highestVersion is the highest PrepareReply.HeadVersion of versionReporters.
 	highestVersion   uint64
 	versionReporters cluster.SlotSet
@@ -65,14 +65,20 @@ func (c *Coordinator) advancePrepare(t *term) {
 	case len(c.queue) == 0:
 		c.endTerm()
 	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
-		c.prepareLatency, c.progressAt = c.now-p.startedAt, max(c.progressAt, p.answeredSentAt)
+		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
 		c.yieldTerm()
 	case p.plan != nil && !c.shouldAwaitVotes(t):
-		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, max(c.progressAt, p.answeredSentAt)
+		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
 		c.activateTerm(t)
 	default:
 		c.sendPrepares(t)
 	}
+}
+
+// getPrepareProgress returns progressAt after W members have answered. They may never have
+// been reachable at one time, so it dates from the first Prepare, but leaves time to write.
+func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
+	return max(c.progressAt, p.startedAt, c.now+minWriteTime-stallTimeout)
 }
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
@@ -124,17 +130,14 @@ func (c *Coordinator) sendPrepares(t *term) {
 	p.retryAt = c.now + retryInterval
 	c.scheduleRetry()
 	p.pending |= slots
-	request, sentAt := &Prepare{Allocation: c.allocation, Ballot: t.ballot}, c.now
+	request := &Prepare{Allocation: c.allocation, Ballot: t.ballot}
 	for slot := range slots.All() {
 		reply := new(PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
-			if c.term != t || t.isActive() {
-				return
-			}
-			if c.handlePrepareReply(t, slot, reply, err); (p.getAnswered() | t.fenced).Has(slot) {
-				p.answeredSentAt = max(p.answeredSentAt, sentAt)
+			if c.term == t && !t.isActive() {
+				c.handlePrepareReply(t, slot, reply, err)
 			}
 		})
 	}

@@ -394,3 +394,18 @@ func TestAcceptThatEveryMemberRefusedIsNoCopy(t *testing.T) {
 	write.requireApplied()
 	require.False(t, write.submission.IsRepeated())
 }
+
+func TestQuorumOfOldPromisesDoesNotRestartTheStallTimeout(t *testing.T) {
+	s := newScenario(t)
+	client := s.newClient()
+	write := client.put("x", "X")
+	client.deliver(KindPrepare, "012345")
+	client.advanceClock(2 * time.Second)
+	for _, message := range client.takeMessages(KindPrepare, "6789") {
+		message.done(ErrNotSent)
+		client.advanceClock(retryInterval)
+		client.deliver(KindPrepare, "6")
+	}
+	client.advanceClock(stallTimeout - client.now)
+	require.ErrorIs(t, write.err, ErrOutcomeUnknown)
+}
