@@ -17,7 +17,12 @@ func TestIdleStoreReclaimsMetadataRecords(t *testing.T) {
 	const count, size = 1000, 700
 	store, model := openTestStore(t, newTestOptions(vfs.NewMem(), smallLimits)), kvtest.Model{}
 	writeFragments(store, model, count, size)
-	require.Eventually(t, func() bool { return store.segments.totalSize.Load() < count*size*11/10 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		// The zero fill after the end of the log holds no records. Its length depends on the time of the last rotation.
+		_, end := store.log.getPendingRange()
+		active := store.segments.getSegment(end.getSegment())
+		return active != nil && store.segments.totalSize.Load()-max(active.size.Load()-end.getOffset(), 0) < count*size*11/10
+	}, testTimeout, pollInterval)
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 }
 
