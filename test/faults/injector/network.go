@@ -73,7 +73,7 @@ func (n *network) addHost() (*host, error) {
 	if err := holder.Start(); err != nil {
 		return nil, err
 	}
-	pid, link, subnet := strconv.Itoa(holder.Process.Pid), fmt.Sprint("host", n.hostCount), fmt.Sprint("10.77.", n.hostCount)
+	pid, link, subnet := strconv.Itoa(holder.Process.Pid), fmt.Sprint("host", n.hostCount), fmt.Sprint("198.18.", n.hostCount)
 	added := &host{address: subnet + ".2", commandPrefix: []string{"nsenter", "--net=/proc/" + pid + "/ns/net"}, holderInput: input}
 	return added, errors.Join(
 		runIPCommands(nil, "link add "+link+" type veth peer name uplink netns "+pid, "address add "+subnet+".1/24 dev "+link, "link set "+link+" up"),
