@@ -17,6 +17,15 @@ a directory of 4 paths, and the model's state is those 4 values with their versi
 
 These were not measured one by one. Together, 10.1 million operations take 735 s of CPU and 820 MiB, and no history of the unmodified system reached the search timeout of 60 s.
 
+**Porcupine was then replaced by `checker/search.go`.** In 8.4 million operations on a cluster, two directories (515 and 423 operations, with 9 and 12 unobserved writes of unknown outcome) had no verdict after 60 s.
+Both are linearizable: Porcupine itself accepts them once those writes are left out. It tries the earliest invocation first, so it applies unknown writes first and backtracks through their subsets.
+
+- The new search has the same model. It applies as few unknown writes as possible, discards a prefix that differs from a visited one only by more of them, treats all unobserved values as one,
+  applies equivalent writes in the order of invocation, and orders a legal read at once. The comments argue each reduction. They were not measured one by one.
+- The two histories take 3 and 2 ms, and 0.42 and 0.45 s with a wrong version planted in a final read. `TestManyUnknownWrites` takes 0.1 s; the old search had no verdict on it after 30 s.
+- Porcupine remains as the oracle, without reductions: `TestSearchAgreesWithPorcupine` compares 20,000 random histories, and detected each of 6 unsound mutants of the search.
+- Rejected without building it: dropping unobserved writes that can explain nothing. An unknown delete can explain any later absence, and an unknown put any failed `IfAbsent`, so few would qualify.
+
 **Values identify themselves.** Each aligned 8-byte word reveals the seed of the content, so any range is verified without a lookup. The value's ID comes from the ETag, so stat and list observe it too.
 
 **Requests are written before they are sent**, unbuffered. A killed client then leaves requests without a response, which are unknown outcomes.

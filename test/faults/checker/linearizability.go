@@ -1,11 +1,8 @@
 package checker
 
 import (
-	"hash/maphash"
 	"slices"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/picoleta/ostraka/test/faults/record"
 )
@@ -16,31 +13,11 @@ type modelFile struct{ valueID, version uint64 }
 // modelState is the sequential specification of a directory.
 type modelState struct {
 	files [record.PathCount]modelFile
-	// isEnded is set after the last response. A write with an unknown outcome that is ordered there was never applied.
-	isEnded bool
 }
 
-var hashSeed = maphash.MakeSeed()
-
-var model = porcupine.Model{
-	Init: func() any { return modelState{} },
-	Step: func(previous, input, _ any) (bool, any) {
-		state := previous.(modelState)
-		isLegal := state.applyOperation(input.(*record.Operation))
-		return isLegal, state
-	},
-	Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(modelState)) },
-}
-
-// applyOperation reports whether operation can take effect in s. A nil operation is the end of the history.
+// applyOperation reports whether operation can take effect in s.
 func (s *modelState) applyOperation(operation *record.Operation) bool {
-	switch {
-	case operation == nil:
-		s.isEnded = true
-		return true
-	case s.isEnded:
-		return true
-	case !operation.Request.IsWrite():
+	if !operation.Request.IsWrite() {
 		return s.applyRead(operation)
 	}
 	request := &operation.Request
@@ -52,10 +29,6 @@ func (s *modelState) applyOperation(operation *record.Operation) bool {
 		return slices.ContainsFunc(request.Changes, s.lacksSource) || slices.ContainsFunc(request.Conditions, func(condition record.Condition) bool {
 			return condition.Kind != record.IfAbsent && s.files[condition.Path].valueID == 0
 		})
-	case record.OutcomeUnknown:
-		// Without an effect it is equivalent to the order after the end, so the search need not try it here.
-		previous := *s
-		return s.applyWrite(operation) && *s != previous
 	default:
 		return s.applyWrite(operation)
 	}
@@ -150,7 +123,7 @@ func isConstraining(operation *record.Operation) bool {
 	return mayBeApplied(operation) || outcome.IsAnswer() && outcome != record.OutcomeConflict && operation.Request.Kind != record.KindGetVersion
 }
 
-func (c *directoryChecker) makeHistory() (history []porcupine.Operation) {
+func (c *directoryChecker) makeHistory() (history []timedOperation) {
 	// A value with a single put shows that this put took effect before the value was first returned.
 	effectTimes := map[*record.Operation]int64{}
 	for _, operation := range c.operations {
@@ -170,36 +143,17 @@ func (c *directoryChecker) makeHistory() (history []porcupine.Operation) {
 		if effectTime, found := effectTimes[operation]; found {
 			returned = min(returned, effectTime)
 		}
-		history = append(history, porcupine.Operation{Input: operation, Call: operation.Invoked, Return: returned})
+		history = append(history, timedOperation{operation, returned})
 	}
-	return append(history, porcupine.Operation{Input: (*record.Operation)(nil), Call: record.Never - 1, Return: record.Never - 1})
+	return history
 }
 
 func (c *directoryChecker) checkLinearizability(timeout time.Duration) {
 	history := c.makeHistory()
-	switch porcupine.CheckOperationsTimeout(model, history, timeout) {
-	case porcupine.Illegal:
-		c.addViolation(RuleLinearizability, findFirstUnordered(history, timeout), "no order of the directory's operations explains this response")
-	case porcupine.Unknown:
-		c.addViolation(RuleSearchTimeout, nil, "%v has %d operations, and no verdict after %v", c.operations[0].Request.Directory, len(history)-1, timeout)
-	case porcupine.Ok:
+	switch unordered, isDecided := findUnorderedOperation(history, timeout); {
+	case !isDecided:
+		c.addViolation(RuleSearchTimeout, nil, "%v has %d operations, and no verdict after %v", c.operations[0].Request.Directory, len(history), timeout)
+	case unordered != nil:
+		c.addViolation(RuleLinearizability, unordered, "no order of the directory's operations explains this response")
 	}
-}
-
-// findFirstUnordered returns the operation with the earliest return that the longest legal order leaves out.
-func findFirstUnordered(history []porcupine.Operation, timeout time.Duration) *record.Operation {
-	_, info := porcupine.CheckOperationsVerbose(model, history, timeout)
-	var longest []int
-	for _, order := range slices.Concat(info.PartialLinearizations()...) {
-		if len(order) > len(longest) {
-			longest = order
-		}
-	}
-	first := history[len(history)-1]
-	for index, candidate := range history {
-		if candidate.Return < first.Return && !slices.Contains(longest, index) {
-			first = candidate
-		}
-	}
-	return first.Input.(*record.Operation)
 }
