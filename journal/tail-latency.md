@@ -1,0 +1,107 @@
+# Tail latency on many machines
+
+All figures are from rented VMs whose network runs through user-space tunnels and
+whose hosts are shared. They are in ms, as p50 / p99, through S3, in an open loop.
+
+## The floor
+
+`experiments/fanout` sends plain TCP echoes of 900 bytes, at 700 requests a second.
+
+| Request | Idle VMs (3 senders) | While the cluster serves 25,000 op/s (3 senders) |
+|---|---|---|
+| 1 of 1 | 2.4-3.0 / 7.3-9.0 (at 1,000 a second) | 4.2-6.8 / 24-35 |
+| 6 of 6 | 3.6-4.5 / 12.3-13.1 | 8.9-18 / 83-88 |
+| 6 of 8 | 2.6-3.3 / 5.4-7.9 | 6.8-16 / 15-43 |
+
+**Wrong guess:** that the median round trip sets the floor. An open is one "1 of 1"
+and one quorum, and the slowest of six replies costs more than everything that the
+store does. A forwarded save is two "1 of 1" and one or two quorums.
+
+## Reads: six with hedging, or more at once
+
+100 nodes on 10 VMs. The gateways switched design every 12 s, so the designs alternate
+on one cluster. Each cell lists the get p99 of successive rounds.
+
+| Design | 3,200 op/s | 2,400 op/s, other VMs |
+|---|---|---|
+| 6, then hedge | 17.4, 14.1, 10.2 | 22.8, 17.9, 21.0 |
+| **8 at once** | 13.6, 10.9, 9.5 | 16.9, 15.9, 13.7 |
+| 10 at once (with certificates at once) | 14.9, 12.5, 16.6 | |
+
+Eight wins every round, for a third more read messages. On one saturated machine that
+third would come out of the throughput, so spares are sent only while replies vary by
+over 1 ms and at least half of the reads find their connection idle.
+
+Two other alternations were useless: a gateway VM lost 1.2 to 1.3 of its 4 cores to
+its host, and every design had a p99 of 35 to 75. They are the reason why a slow gateway
+now declines to be a home (`contention.md`).
+
+## Writes: the fast path, or certificates alone
+
+Put p50 / p99 in successive rounds.
+
+| Design | 3,200 op/s | 2,400 op/s, other VMs |
+|---|---|---|
+| **Fast path, certificate after a delay** | 11.4/21.5, 10.9/19.3, 10.1/17.5 | 15.2/28.3, 13.7/27.7, 16.0/27.3 |
+| Certificate at once, racing the fast path | 11.7/26.1, 11.5/22.5, 10.7/23.2 | |
+| At once only after a miss of the fast path | | 14.4/27.5, 17.7/35.3, 15.9/27.7 |
+| Certified path alone | | 18.2/31.1, 16.3/29.8, 16.8/31.7 |
+
+**Wrong guess, twice:** that skipping the delay saves its 1.5 ms. It adds ten messages
+and syncs to each save, and on these VMs that load costs more than the delay. Reads
+became slower too. The losing designs are in `experiments/latency`.
+
+## Changes that were not measured alone
+
+They follow from counting, and were in place for all of the figures above.
+
+- **A member delays its answer for its own tentative batch.** With Zipf 0.99, about 3% of
+  reads meet an undecided write of their path, so their second round was the p99. The reply
+  reports the state at arrival, so it counts as two replies of the read rule.
+- **Gateways load the whole catalog and all keys.** Among 36 gateways and 80,000
+  allocations, an estimated 15% of a gateway's requests in its first minutes are for a
+  bucket that it has not seen. It also dials every node first, and listens only then.
+- **A home accepts a forwarded write that lags by up to 256 versions.** The limit of 32
+  would refuse about 2% of saves, each at the cost of a round trip.
+
+## 600 nodes: a collapse
+
+The first full run (4-core storage VMs, 77% busy, half of it tunnels and the emulated disk)
+gave no wrong answer, but a healthy p99 of 60 to 139 for opens, and four stalls of 5 to 13 s.
+The gateways' logs named only the few hottest allocations.
+
+1. A gateway VM froze for 50 to 200 ms, so one origin bypassed it.
+2. The substitute and the live home both retried without limit, and both backed off up to 2 s.
+3. Readers of the undecided files each began a recovery after 250 ms, on all 36 gateways.
+4. The load generator's workers all ended up waiting for that allocation.
+
+It never reproduced on one machine. A substitute now hands a write back at its first
+preemption, a home backs off only briefly, and readers' recoveries are randomized, shared, and
+postponed by any new ballot. The next run had no such stall. These changes went in together with
+larger storage VMs, so the gain of each is unknown.
+
+## What limits it now
+
+| Offered op/s | Open | Save |
+|---|---|---|
+| 6,250 | 6.0 / 20 | 16 / 39 |
+| 12,500 | 6.6 / 30 | 18 / 52 |
+| 25,000 | 11 / 41 | 29 / 72 |
+| 37,500 | 14 / 73 | 36 / 119 |
+| 50,000 | 23 / 95 | 60 / 164 |
+
+At 25,000 op/s the processes used 137 cores and the tunnels and disks about 110 more. The
+hosts withheld another 67 (steal time), up to 4.4 of one VM's 8. With all 44 gateways,
+including the 8 that lost the most, the p99 was 95 for opens and 114 for saves, and a
+plain echo's was 12 to 188. **Wrong guess:** that 8-core storage VMs would give headroom. Their
+processes used a third more CPU for the same load, and steal time rose from 12 to 47 cores.
+
+A node's profile is 34% system calls and 12% scheduler; a connection carries about 12 messages a
+second, so nothing is shared. The remaining lever is fewer packets for each operation:
+
+- One process, connection and log for all of a machine's nodes would let them share packets and syncs.
+- A `Commit` is 10 packets and their acknowledgements. Delaying it would slow a read after a write.
+- Sending a client's request straight to the home gateway would save a round trip of each save.
+
+In the second run, four of the twelve faulty nodes fell into the same groups once, and 187 allocations
+refused writes for up to 13 s. Bounding a node's peers to about 54 makes that rarer, but not impossible.
