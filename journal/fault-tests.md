@@ -26,6 +26,15 @@ Both are linearizable: Porcupine itself accepts them once those writes are left 
 - Porcupine remains as the oracle, without reductions: `TestSearchAgreesWithPorcupine` compares 20,000 random histories, and detected each of 6 unsound mutants of the search.
 - Rejected without building it: dropping unobserved writes that can explain nothing. An unknown delete can explain any later absence, and an unknown put any failed `IfAbsent`, so few would qualify.
 
+**Porcupine is the judge again, and the search is its fallback.** The project requires Porcupine, and two directories do not justify replacing it for all.
+It gets 2 s for each directory. Only without its verdict does the search run, and the report counts those directories; the count depends on the machine's load. A timeout of the search is a violation.
+
+- A review by a helper who did not write the search found no way for it to accept an illegal history. Three reductions only discard prefixes, so an error in them could only reject a legal history.
+  Merging values alone changes the operations. It is sound because the model compares a value ID only with 0 and with IDs in responses and conditions, and none of those is merged.
+- A pass no longer depends on that argument: `verifyOrder` replays the order with the original operations, and checks the model, the real-time order, duplicates and omissions. A failed replay is a violation.
+  The model and `makeHistory` are common to Porcupine, the search and the replay, so none of them would detect an error there.
+- The cost is 2 s for each directory that needs the fallback. The two cluster histories take that path and pass the replay, in 2.0 s each. The rest of that record was not checked again.
+
 **Values identify themselves.** Each aligned 8-byte word reveals the seed of the content, so any range is verified without a lookup. The value's ID comes from the ETag, so stat and list observe it too.
 
 **Requests are written before they are sent**, unbuffered. A killed client then leaves requests without a response, which are unknown outcomes.

@@ -23,7 +23,7 @@ const DefaultSearchTimeout = time.Minute
 
 // Options configures Check.
 type Options struct {
-	// SearchTimeout bounds the linearizability search of one directory. Exceeding it is a violation.
+	// SearchTimeout bounds the fallback search of one directory on which Porcupine has no verdict. Exceeding it is a violation.
 	SearchTimeout time.Duration
 	// SkipFinal accepts a record without the final inspections and reads.
 	SkipFinal bool

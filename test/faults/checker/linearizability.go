@@ -1,8 +1,11 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 
 	"github.com/picoleta/ostraka/test/faults/record"
 )
@@ -148,12 +151,61 @@ func (c *directoryChecker) makeHistory() (history []timedOperation) {
 	return history
 }
 
-func (c *directoryChecker) checkLinearizability(timeout time.Duration) {
+const noOrderMessage = "no order of the directory's operations explains this response"
+
+// checkLinearizability takes Porcupine's verdict. Only if there is none after porcupineTimeout does the fallback search run, for up to searchTimeout.
+func (c *directoryChecker) checkLinearizability(searchTimeout time.Duration) {
 	history := c.makeHistory()
-	switch unordered, isDecided := findUnorderedOperation(history, timeout); {
-	case !isDecided:
-		c.addViolation(RuleSearchTimeout, nil, "%v has %d operations, and no verdict after %v", c.operations[0].Request.Directory, len(history), timeout)
-	case unordered != nil:
-		c.addViolation(RuleLinearizability, unordered, "no order of the directory's operations explains this response")
+	operations := makePorcupineHistory(history)
+	switch porcupine.CheckOperationsTimeout(porcupineModel, operations, porcupineTimeout) {
+	case porcupine.Ok:
+	case porcupine.Illegal:
+		c.addViolation(RuleLinearizability, findFirstUnordered(operations), noOrderMessage)
+	default:
+		c.runFallbackSearch(history, searchTimeout)
 	}
+}
+
+func (c *directoryChecker) runFallbackSearch(history []timedOperation, timeout time.Duration) {
+	c.report.countFallbackSearch()
+	directory := c.operations[0].Request.Directory
+	switch order, unordered, isDecided := findOrder(history, timeout); {
+	case !isDecided:
+		c.addViolation(RuleSearchTimeout, nil, "%v has %d operations, and no verdict after %v", directory, len(history), timeout)
+	case unordered != nil:
+		c.addViolation(RuleLinearizability, unordered, noOrderMessage)
+	default:
+		if err := verifyOrder(history, order); err != nil {
+			c.addViolation(RuleInvalidOrder, nil, "%v: %v", directory, err)
+		}
+	}
+}
+
+// verifyOrder returns an error unless order is a linearization of history. It relies on none of the search's reductions.
+func verifyOrder(history []timedOperation, order []*record.Operation) error {
+	latestTimes := map[*record.Operation]int64{}
+	for _, entry := range history {
+		latestTimes[entry.Operation] = entry.latestTime
+	}
+	var state modelState
+	var latestInvocation int64
+	for index, operation := range order {
+		latestTime, found := latestTimes[operation]
+		delete(latestTimes, operation)
+		latestInvocation = max(latestInvocation, operation.Invoked)
+		switch {
+		case !found:
+			return fmt.Errorf("order[%d] is a duplicate or not in the history: %s", index, formatOperation(operation))
+		case latestTime < latestInvocation:
+			return fmt.Errorf("order[%d] took effect by %d, but follows an invocation at %d: %s", index, latestTime, latestInvocation, formatOperation(operation))
+		case !state.applyOperation(operation):
+			return fmt.Errorf("order[%d] is illegal in the model: %s", index, formatOperation(operation))
+		}
+	}
+	for operation, latestTime := range latestTimes {
+		if latestTime != record.Never {
+			return fmt.Errorf("order omits a required operation: %s", formatOperation(operation))
+		}
+	}
+	return nil
 }

@@ -36,6 +36,7 @@ const (
 	RuleUnexpectedError  Rule = "P7 unexpected error"
 	RuleProcessFailure   Rule = "P7 process crashed or did not recover"
 	RuleSearchTimeout    Rule = "linearizability search timed out"
+	RuleInvalidOrder     Rule = "fallback search returned an invalid order"
 	RuleIncomplete       Rule = "incomplete record"
 )
 
@@ -46,6 +47,8 @@ type Report struct {
 	AnswerCount    int
 	DirectoryCount int
 	FaultCount     int
+	// FallbackSearchCount counts the directories on which Porcupine had no verdict.
+	FallbackSearchCount int
 	// Outcomes counts the operations by interface and kind, then by outcome.
 	Outcomes map[string]map[record.Outcome]int
 	Faults   map[string]int
@@ -63,7 +66,7 @@ type Report struct {
 	Examples           map[Rule][]string
 
 	recordDirectory string
-	// mutex guards what the second pass writes: DirectoryCount, ViolationCounts, Examples and historyFileCount.
+	// mutex guards what the second pass writes: DirectoryCount, FallbackSearchCount, ViolationCounts, Examples and historyFileCount.
 	mutex            sync.Mutex
 	historyFileCount int
 }
@@ -95,6 +98,12 @@ func (r *Report) addViolation(rule Rule, operation *record.Operation, format str
 		text += "\n      " + formatOperation(operation)
 	}
 	r.Examples[rule] = append(r.Examples[rule], text)
+}
+
+func (r *Report) countFallbackSearch() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.FallbackSearchCount++
 }
 
 func formatOperation(operation *record.Operation) string {
@@ -155,6 +164,7 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, downCount := range slices.Sorted(maps.Keys(r.ReadBackDownCounts)) {
 		fmt.Fprintf(output, "read back with %d members down: %d allocations\n", downCount, r.ReadBackDownCounts[downCount])
 	}
+	fmt.Fprintf(output, "directories that needed the fallback search, without a verdict from Porcupine after %v: %d\n", porcupineTimeout, r.FallbackSearchCount)
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
 		fmt.Fprintf(output, "VIOLATION %s: %d\n", rule, r.ViolationCounts[rule])
 		for _, example := range r.Examples[rule] {

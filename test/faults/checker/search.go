@@ -17,7 +17,9 @@ type timedOperation struct {
 
 // optionalWrite is a write with an unknown outcome, whose effect no response proves.
 type optionalWrite struct {
+	// Operation is a copy of original, which mergeUnobservedValues modifies.
 	record.Operation
+	original *record.Operation
 	// equivalentIndex is the index of the preceding optional write with equal conditions and changes, or -1.
 	equivalentIndex int
 }
@@ -29,6 +31,22 @@ type prefix struct {
 	ordered, applied *big.Int
 	// firstIndex is a lower bound of the indexes that are not in ordered.
 	firstIndex int
+	// lastStep is nil in the empty prefix.
+	lastStep *orderStep
+}
+
+// orderStep is a node of a linked list of operations, in reverse order.
+type orderStep struct {
+	operation *record.Operation
+	previous  *orderStep
+}
+
+func (p prefix) getOrder() (order []*record.Operation) {
+	for step := p.lastStep; step != nil; step = step.previous {
+		order = append(order, step.operation)
+	}
+	slices.Reverse(order)
+	return order
 }
 
 type prefixKey struct {
@@ -47,9 +65,9 @@ type search struct {
 	visited map[prefixKey][]*big.Int
 }
 
-// findUnorderedOperation returns nil if history, which is sorted by invocation time, is linearizable.
-// Otherwise it returns the first operation by whose latestTime no legal order exists. isDecided is false after timeout.
-func findUnorderedOperation(history []timedOperation, timeout time.Duration) (unordered *record.Operation, isDecided bool) {
+// findOrder returns a linearization of history, which is sorted by invocation time.
+// If none exists, unordered is the first operation by whose latestTime no legal order exists. isDecided is false after timeout.
+func findOrder(history []timedOperation, timeout time.Duration) (order []*record.Operation, unordered *record.Operation, isDecided bool) {
 	s, deadline := newSearch(history), time.Now().Add(timeout)
 	var furthest timedOperation
 	// Iteration n visits the prefixes with n optional writes, so that markVisited sees each set before its supersets.
@@ -57,7 +75,7 @@ func findUnorderedOperation(history []timedOperation, timeout time.Duration) (un
 		var nextStack []prefix
 		for len(stack) > 0 {
 			if time.Now().After(deadline) {
-				return nil, false
+				return nil, nil, false
 			}
 			current := stack[len(stack)-1]
 			if stack = stack[:len(stack)-1]; !s.markVisited(current) {
@@ -65,7 +83,7 @@ func findUnorderedOperation(history []timedOperation, timeout time.Duration) (un
 			}
 			candidates, earliest := s.findCandidates(current)
 			if len(candidates) == 0 {
-				return nil, true
+				return current.getOrder(), nil, true
 			}
 			if furthest.Operation == nil || earliest.latestTime > furthest.latestTime {
 				furthest = earliest
@@ -77,14 +95,14 @@ func findUnorderedOperation(history []timedOperation, timeout time.Duration) (un
 		}
 		stack = nextStack
 	}
-	return furthest.Operation, true
+	return nil, furthest.Operation, true
 }
 
 func newSearch(history []timedOperation) *search {
 	s := &search{visited: map[prefixKey][]*big.Int{}}
 	for _, entry := range history {
 		if entry.latestTime == record.Never {
-			s.optional = append(s.optional, optionalWrite{*entry.Operation, -1})
+			s.optional = append(s.optional, optionalWrite{*entry.Operation, entry.Operation, -1})
 		} else {
 			s.required = append(s.required, entry)
 		}
@@ -167,7 +185,7 @@ func (s *search) extendByRequired(p prefix, candidates []int) (successors []pref
 		if !state.applyOperation(operation) {
 			continue
 		}
-		successor := prefix{state, new(big.Int).SetBit(p.ordered, index, 1), p.applied, candidates[0]}
+		successor := prefix{state, new(big.Int).SetBit(p.ordered, index, 1), p.applied, candidates[0], &orderStep{operation, p.lastStep}}
 		if !mayBeApplied(operation) && state == p.state {
 			return []prefix{successor}, true
 		}
@@ -188,7 +206,7 @@ func (s *search) extendByOptional(p prefix, latestTime int64) (successors []pref
 		isNext := p.applied.Bit(index) == 0 && (write.equivalentIndex < 0 || p.applied.Bit(write.equivalentIndex) == 1)
 		// markVisited would discard a successor with an unchanged state.
 		if isNext && state.applyOperation(&write.Operation) && state != p.state {
-			successors = append(successors, prefix{state, p.ordered, new(big.Int).SetBit(p.applied, index, 1), p.firstIndex})
+			successors = append(successors, prefix{state, p.ordered, new(big.Int).SetBit(p.applied, index, 1), p.firstIndex, &orderStep{write.original, p.lastStep}})
 		}
 	}
 	return successors

@@ -25,9 +25,42 @@ func TestManyUnknownWrites(t *testing.T) {
 	}
 	calls = append(calls, makeGet(2000, 2001, 0), makePut(2002, 2003, 2))
 	options := Options{SkipFinal: true, SearchTimeout: 30 * time.Second}
-	requireViolation(t, writeRecord(t, calls), options, "")
+	report, err := Check(writeRecord(t, calls), options)
+	require.NoError(t, err)
+	require.Empty(t, report.Examples)
+	require.Equal(t, 1, report.FallbackSearchCount)
 	// A second absence needs the delete to be applied twice.
 	requireViolation(t, writeRecord(t, append(calls, makeGet(2004, 2005, 0))), options, RuleLinearizability)
+}
+
+func TestPorcupineVerdictSkipsFallbackSearch(t *testing.T) {
+	for valueID, expectedViolationCount := range map[uint64]int{1: 0, 2: 1} {
+		calls := []call{makePut(1, 4, 1), makePut(2, 3, 2), makeGet(5, 6, 1), makeGet(7, 8, valueID)}
+		report, err := Check(writeRecord(t, calls), Options{SkipFinal: true})
+		require.NoError(t, err)
+		require.Equal(t, expectedViolationCount, report.ViolationCounts[RuleLinearizability])
+		require.Zero(t, report.FallbackSearchCount)
+	}
+}
+
+func TestVerifyOrder(t *testing.T) {
+	var history []timedOperation
+	for _, entry := range []call{makePut(1, 4, 1), makeGet(2, 3, 1), makePut(5, 6, 2), makeDelete(7, 8).withOutcome(unknown)} {
+		operation := record.Operation(entry)
+		history = append(history, timedOperation{&operation, getLatestEffectTime(&operation)})
+	}
+	firstPut, get, secondPut, unknownDelete := history[0].Operation, history[1].Operation, history[2].Operation, history[3].Operation
+	require.NoError(t, verifyOrder(history, []*record.Operation{firstPut, get, secondPut}))
+	require.NoError(t, verifyOrder(history, []*record.Operation{firstPut, get, secondPut, unknownDelete}))
+	for expectedError, order := range map[string][]*record.Operation{
+		"order[0] is illegal":        {get, firstPut, secondPut},
+		"order[1] took effect by 4":  {secondPut, firstPut, get},
+		"order[3] took effect by 6":  {firstPut, get, unknownDelete, secondPut},
+		"order[2] is a duplicate":    {firstPut, get, get, secondPut},
+		"omits a required operation": {firstPut, secondPut},
+	} {
+		require.ErrorContains(t, verifyOrder(history, order), expectedError)
+	}
 }
 
 // checkWithPorcupine applies the model without any reduction. An unknown write that is ordered after all responses was never applied.
@@ -96,10 +129,12 @@ func TestSearchAgreesWithPorcupine(t *testing.T) {
 		for _, operation := range operations {
 			history = append(history, timedOperation{operation, getLatestEffectTime(operation)})
 		}
-		unordered, isDecided := findUnorderedOperation(history, DefaultSearchTimeout)
+		order, unordered, isDecided := findOrder(history, DefaultSearchTimeout)
 		require.True(t, isDecided, "seed %d", seed)
 		require.Equal(t, checkWithPorcupine(operations), unordered == nil, "seed %d", seed)
+		require.Equal(t, porcupine.CheckOperations(porcupineModel, makePorcupineHistory(history)), unordered == nil, "seed %d", seed)
 		if unordered == nil {
+			require.NoError(t, verifyOrder(history, order), "seed %d", seed)
 			legalCount++
 		}
 	}

@@ -49,7 +49,7 @@ func newCheckCommand() *cobra.Command {
 	var options checker.Options
 	command := &cobra.Command{Use: "check", Short: "Check a record against the promises; it needs no cluster", Args: cobra.NoArgs}
 	addRecordFlag(command, &directory)
-	command.Flags().DurationVar(&options.SearchTimeout, "search-timeout", checker.DefaultSearchTimeout, "limit on the linearizability search of one directory")
+	command.Flags().DurationVar(&options.SearchTimeout, "search-timeout", checker.DefaultSearchTimeout, "timeout of the fallback search of one directory on which Porcupine has no verdict")
 	command.Flags().BoolVar(&options.SkipFinal, "skip-final", false, "accept a record without converge and read-back")
 	command.RunE = func(command *cobra.Command, _ []string) error { return checkRecord(command, directory, options) }
 	return command
