@@ -20,7 +20,7 @@ Later versions are measured against it. All figures are from a 32-core AMD EPYC 
 
 ## 10 nodes, through S3
 
-`SERVER=baseline-binary scripts/bench-ostraka.sh`, with a later load generator. Three runs of 3 s. The last four rows are from another session, in which the hypervisor withheld at most 1% during them.
+`SERVER=baseline-binary scripts/bench-ostraka.sh`, with a later load generator. Three runs of 3 s. The last four rows are from another series, in which the hypervisor withheld at most 1% during them.
 
 | Workload | Runs | CPU µs per operation, whole machine |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief says: acknowledge at 7 of 10, roll back what fewer than 6 hold, and keep
+The requirements say: acknowledge at 7 of 10, roll back what fewer than 6 hold, and keep
 writing while any 7 are up. Taken literally, these contradict each other. Two sets
 of 7 share only 4 members, so an acknowledged write can show 4 holders, and so can
 a client that crashed after 4 sends.

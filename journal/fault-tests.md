@@ -29,7 +29,7 @@ Both are linearizable: Porcupine itself accepts them once those writes are left 
 **Porcupine is the judge again, and the search is its fallback.** The project requires Porcupine, and two directories do not justify replacing it for all.
 It gets 2 s for each directory. Only without its verdict does the search run, and the report counts those directories; the count depends on the machine's load. A timeout of the search is a violation.
 
-- A review by a helper who did not write the search found no way for it to accept an illegal history. Three reductions only discard prefixes, so an error in them could only reject a legal history.
+- An independent review of the search found no way for it to accept an illegal history. Three reductions only discard prefixes, so an error in them could only reject a legal history.
   Merging values alone changes the operations. It is sound because the model compares a value ID only with 0 and with IDs in responses and conditions, and none of those is merged.
 - A pass no longer depends on that argument: `verifyOrder` replays the order with the original operations, and checks the model, the real-time order, duplicates and omissions. A failed replay is a violation.
   The model and `makeHistory` are common to Porcupine, the search and the replay, so none of them would detect an error there.

@@ -62,7 +62,7 @@ None lost an acknowledged write or gave a wrong answer. Each has a regression te
 | Bug | How it was found | Fix |
 |---|---|---|
 | **A tail grew without limit with honest clients.** Each recovery that reached six members but not seven appended a batch: over 400 in 7 s. Past 64 MiB, no `Prepare` reply would fit a frame, and the allocation would be blocked for good. | The count of kept batches was 70 times that of decided ones. No check failed; one exists now. | A kept chain of 8 batches or 8 MiB is decided before the new batch is added. A copy of the model in which a recovery may omit its new batch passed 10 million schedules. A limit on members alone would have blocked the recovery that shortens the tail. |
-| **A corrupt fragment and three joining members blocked every recovery.** Without the damaged member there were six votes and five holders, which waits for a seventh vote that cannot come. | Convergence, 2 of 6,000 schedules | A member with a damaged fragment counts as joining. The verdict is wrong only if a fifth member has lost state too. |
+| **A corrupt fragment and three joining members blocked every recovery.** Without the damaged member there were six votes and five holders, which waits for a seventh vote that cannot come. | Convergence, 2 of 6,000 schedules | A member with a damaged fragment counts as joining. The verdict is wrong only if a fifth member has lost state too. A copy of the model in which one voting member answers "joining" to two thirds of the ballots, and counts among the four faulty ones, passed 10 million schedules. |
 | **A prune released earlier versions while a member lacked their successor.** A node with an old map answered `CheckPrune` for the slot that it used to hold. | The prune check, 2 of 60,000 | The request carries the epoch, and all members must have the same. |
 | **A replaced node leaked its staged blobs** if it returned to its slot before it had erased them or restarted. | Convergence, 2 of 60,000 | It keeps their entries while the blobs are stored. |
 | A node in another slot called an old map's `Accept` invalid, which prompts no refresh of the map. | 1 of 10,000 | It answers with its promise. |

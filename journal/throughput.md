@@ -1,17 +1,17 @@
 # Throughput on one machine
 
 `roofline.md` has the limits and the profiles. Figures are from a 32-core VM that ran nothing else, with `scripts/bench-ostraka.sh`, as op/s with the whole machine's CPU µs per operation in
-parentheses. **Its host had other tenants**: throughput varied by 10% between quiet runs, and fell to a half or less when the hypervisor withheld CPU time. One whole session was discarded for that, and the script now
+parentheses. **Its host had other tenants**: throughput varied by 10% between quiet runs, and fell to a half or less when the hypervisor withheld CPU time. One whole series was discarded for that, and the script now
 prints the withheld share. CPU time per operation is steadier. The tables of single changes have one run of 3 or 4 s for each cell, so only large differences count.
 
 ## Kept
 
-Each row compares two builds in one session.
+Each row compares two builds in one series.
 
 | Change | Studio mix | PUT 4 KiB | GET 4 KiB |
 |---|---|---|---|
 | The collector's headroom follows the allocation rate | 17,498 (894) to 22,351 (814); the first run was disturbed | 10,294 (1,607) to 12,195 (1,424) | 46,150 (358) to 51,694 (353) |
-| A hash table that sorts on demand as the memtable (against the previous session) | (814) to (806) | (1,424) to (1,334) | no change |
+| A hash table that sorts on demand as the memtable (against the previous series) | (814) to (806) | (1,424) to (1,334) | no change |
 | 10 threads in the gateway and 6 in the generator, instead of 32 each | 22,316 (806) to 25,968 (692) | 12,934 (1,334) to 14,365 (1,198) | 51,021 (358) to 63,641 (269) |
 | One writer visits a pool's connections in turn | 21,707 (747) to 24,786 (699) | | 59,762 (279) to 77,221 (220) |
 | No disconnect probe in net/http | 24,786 (699) to 27,683 (601) | | 77,221 (220) to 70,434 (228) |
@@ -36,7 +36,7 @@ Each row compares two builds in one session.
 | Concurrent bulk fetches on one connection | GET 64 MiB 3,712 against 3,630 MiB/s, from the page cache. Removed; it may matter on cold disks |
 | Each process pinned to its own cores | Studio mix 27,903 (576) against 23,571 (622), but the second run was more disturbed. Not built |
 | A certify delay of 5 ms instead of 0.5 to 5 | PUT 14,627 (1,022) against 13,259 (1,133). Rejected: a slow member would then set the latency |
-| Direct I/O for every frame of 128 KiB | PUT 64 KiB 6,268 (1,956); buffered runs in other sessions had 5,674 to 6,943 (2,027 to 2,466). Rejected: fresh small files would be read from the disk |
+| Direct I/O for every frame of 128 KiB | PUT 64 KiB 6,268 (1,956); buffered runs in other series had 5,674 to 6,943 (2,027 to 2,466). Rejected: fresh small files would be read from the disk |
 | Profile-guided optimization, three runs | Studio mix 27,475 to 29,702 (607-609) against 24,846 to 28,989 (598-698); GET 78,468 to 83,387 against 73,285 to 82,664. At most 4%, and every dependency compiles again, so there is no `default.pgo` |
 
 Not tried: replacing net/http (a profile suggests a tenth of the gateway's CPU), reusing payload buffers, one message for the reads of many allocations, a filter in memory in front of Pebble, and an event loop for each core.
@@ -53,7 +53,7 @@ The targets need about half of today's CPU time and latency for each operation, 
 | PUT 4 KiB, op/s | 14,312; 16,013; 16,352 | 10,066; 9,627; 10,687 |
 | Its p99, ms | 16.6; 14.8; 15.3 | 33.3; 42.2; 35.6 |
 | Its CPU, µs | 1,134; 1,053; 1,033 | 1,373; 1,440; 1,363 |
-| PUT 64 KiB, op/s | 6,943; 6,783; 5,674 (another session) | 3,956; 3,732; 3,825 |
+| PUT 64 KiB, op/s | 6,943; 6,783; 5,674 (another series) | 3,956; 3,732; 3,825 |
 
 The own log gives 1.4 to 1.8 times the throughput at half the p99. Runs of 3 s favour Pebble, because little has been compacted yet. Pebble's value separation was not tried.
 
