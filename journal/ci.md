@@ -1,0 +1,54 @@
+# Continuous integration
+
+All figures are single runs on a 32-core machine that other work shared, at load averages from 25 to 280.
+
+## Failures and their causes
+
+| Failure | Cause | Fix |
+|---|---|---|
+| rpc `TestRestartedServerIsUsedAtItsNewAddress`, 724 of 900 runs under load | **Product.** `Server.Close` also ended the context that triggers a drain. A client that read the drain frame first did not mark the server down. | No drain frame after `Close`: 0 of 900. |
+| `TestControllersWithLostStateRejoin`, once with `-race` | **Product.** "votes again" was logged only if `PromoteMember` returned nil. The logs show a promoted member whose request was repeated about 80 times a second; why the first reply failed is not known. | Log the observed change of membership, and bound the request to 2 s. |
+| node `FuzzHandle`: 95 s, and over 6 minutes with `-race` | Its filter dropped `FetchFragments`, which repair had since moved into `FetchBatch`. | Filter the batch: 4 s. |
+| storage `TestDamagedIndexAtRunTimeIsFatalAndMarked`, 2 of 60 with `-race` | Pebble replaced the table in the background, presumably for its tombstones, so the test damaged a file that its disk image lacked. | A table without tombstones: 0 of 100. |
+| storage `TestIdleStoreReclaimsMetadataRecords`, 8 of 53 with `-race` on 2 threads | The limit of 110% included up to 80 KB of zero fill in the active segment. Every closed segment was over 99% live. | The same limit without the zero fill: 0 of about 160. |
+| rpc `TestQueueToPausedServerIsBounded`, once on 2 cores | The last reply arrived before the writer goroutine released its chunks. | Wait for an empty queue, then call once. |
+| controller `TestConcurrentCreationsHaveOneWinnerForEachName`, once with `-race` | Calls timed out after 5 s at a load average of 190, with 17 etcd clusters in one process. Alone it needs 1 s of CPU. | Fewer clusters at once. |
+| golangci-lint reported two lines that have `nolint` comments | Its cache is shared by all clones, and returned the paths of deleted ones. | One cache for each clone. |
+| None seen | Controller tests released ephemeral ports and bound them again later. | `clustertest.ReservePorts`. |
+
+## Cost
+
+| Step | CPU, s | Decision |
+|---|---|---|
+| Compile everything, cold | 316 | Once, before the concurrent steps. |
+| The same with `-race` | 329 | At low priority during the cluster tests. Leaving etcd uninstrumented was not tried: its atomics would be invisible, which gives false reports. |
+| golangci-lint, cold | 73 | The binary comes from conda-forge (2.12.2), and is compiled only without micromamba. |
+| `go vet`, cold | 36 | Once; the tests run with `-vet=off`. |
+| Mutants | 200 | At low priority. `-N -l` would save 0.5 of 2.3 s for each, and `GOGC=400` nothing; neither is used. |
+| `-race` on collection, history, placement and repair | 114 | Dropped: their tests use one goroutine. |
+| `-race` on the S3 clients and the browser | 67, without the servers | Dropped, with the 30-node benchmark. The gateway, bench and fault tests load instrumented servers. |
+
+By default `go test` runs one package for each core and, in each, one test for each core. `scripts/test.sh` runs
+2 cluster tests at once on 2 cores, and 12 on 32. It also raises the 10-minute timeout of a package.
+
+| Whole run | Wall time | Result |
+|---|---|---|
+| 32 cores, warm Go cache, twice | 365 s, 374 s | Passed. |
+| `taskset` on 2 cores that other processes also used, cold Go and lint caches | 1,717 s, with 1,871 s of CPU without the servers | Failed in three tests: two are fixed above, and one is open. |
+
+**The target of 15 minutes on 2 cores is missed.** Compilation took 3 minutes, the linters and the tests without `-race` 10, and those with it 16.
+
+**Open:** on those 2 cores, at a load average of about 70, `TestPromisesHoldUnderFaults` with `-race` reported 61 violations
+of P6 (no answer for about 5 s with a quorum), and no wrong answer. It passed there without `-race`, and with it on 32 cores.
+The likely cause is that the instrumented processes saturate the cores. The test is unchanged, and has not run on 2 idle cores.
+
+## Review of two changed fault tests
+
+**adf74c9, overlapping writers start without a ballot: was less strict, and is now complemented.** Its argument holds: six
+replies that contain the holder's batch look the same as after an acknowledged fast-path write. But it also removed the other
+order, which is decidable. `TestOverlappingWritesWithABallotHolder` requires one conflict when the holder starts second. When the
+holder starts first, it requires one conflict, or two successes with the later content. In that order the product does not
+meet the literal requirement of one conflict, and the README now says so.
+
+**bcd18e6, 64 clients connect first under `-race`: as strict.** The run without `-race` is unchanged, with 64 cold clients and
+no error allowed, and CI always runs it. The instrumented run only looks for data races.
