@@ -33,7 +33,11 @@ func (r *Repairer) checkDigest(entry *inventoryEntry, peer *AllocationVersion) {
 	}
 }
 
+// serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
 func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
+	if r.isJoining(request.Allocation) {
+		return &FetchDigestReply{Status: protocol.StatusJoining}
+	}
 	entry := r.inventory.getEntry(request.Allocation)
 	if digest, isKnown := r.getStateDigest(&entry, request.Version); isKnown {
 		return &FetchDigestReply{StateDigest: digest}
@@ -102,14 +106,15 @@ func (a *audit) applyVerdict() outcome {
 	}
 }
 
-// discardState has the replica replaced by a snapshot. With a tail it needs a
-// write quorum of other members, because they must decide that tail without it.
+// discardState has the replica replaced by a snapshot. With any batch above the audited version, tentative
+// or committed, it needs a write quorum of other members, because they may have to decide that batch without it.
 func (a *audit) discardState(majorityCount int) outcome {
 	r, allocation, isDiscarded := a.repairer, a.own.allocation, false
 	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
 		entry := r.inventory.getEntry(allocation)
 		digest, isKnown := r.getStateDigest(&entry, a.own.version)
-		if isDiscarded = isKnown && digest == a.own.stateDigest && (!entry.hasTail || majorityCount >= cluster.WriteQuorum); isDiscarded {
+		hasLaterBatch := replica.GetHead().Version > a.own.version
+		if isDiscarded = isKnown && digest == a.own.stateDigest && (!hasLaterBatch || majorityCount >= cluster.WriteQuorum); isDiscarded {
 			replica.DiscardState()
 		}
 	})

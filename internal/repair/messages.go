@@ -202,7 +202,7 @@ func (m *FetchDigest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 }
 
-// FetchDigestReply has protocol.StatusBehind if the version is not committed, or is pruned.
+// FetchDigestReply has protocol.StatusBehind if the version is not committed, or is pruned, and protocol.StatusJoining from a member that may not vote.
 type FetchDigestReply struct {
 	Status      protocol.Status
 	StateDigest uint64

@@ -1,0 +1,76 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/node/nodetest"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/repair"
+)
+
+// Six peers cannot run a recovery, so they can learn the decision only from the diverged member.
+func TestDivergedMemberKeepsVersionCommittedDuringAudit(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.RequireConverged(time.Second)
+	// No audit finishes until member 1 has a record with the diverged digest, and all members have a tail.
+	droppedKinds := []protocol.Kind{repair.KindFetchDigest}
+	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+		return slices.Contains(droppedKinds, request.GetKind())
+	}
+	divergeReplica(t, c, 1, client.Allocation, "file")
+	c.Clock.Advance(5 * time.Second)
+	client.Put("other", "earlier")
+	c.Clock.Advance(5 * time.Second)
+	droppedKinds = append(droppedKinds, protocol.KindCommit)
+	client.Put("other", "acknowledged")
+	client.Kill()
+	c.KillNodes(8, 9, 10)
+	require.EqualValues(t, 1, c.Inspect(2, client.Allocation).TentativeBatches)
+
+	isAuditing := false
+	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+		if !isAuditing && request.GetKind() == repair.KindFetchDigest {
+			isAuditing = true
+			c.Nodes[1].Node.WithReplica(client.Allocation, func(replica *protocol.Replica) { replica.Commit(replica.GetHead()) })
+		}
+		return false
+	}
+	c.RestartNodes(1)
+	c.RequireConverged(30 * time.Second)
+	require.True(t, isAuditing)
+	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	require.Equal(t, "acknowledged", c.NewClient(client.Allocation).Get("other"))
+}
+
+// Without the diverged member, five voting members would remain, which can neither read nor admit the joining one.
+func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.RequireConverged(time.Second)
+	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+		return request.GetKind() == protocol.KindPrepare
+	}
+	c.KillNodes(7, 8, 9, 10)
+	c.ReplaceMember(6, 11, kv.NewMemoryStore(kv.SyncManual))
+	c.Clock.Advance(5 * time.Second)
+	joining := c.Inspect(11, client.Allocation)
+	require.False(t, joining.Voting)
+	require.Equal(t, c.Inspect(2, client.Allocation).Committed, joining.Committed)
+
+	divergeReplica(t, c, 1, client.Allocation, "file")
+	c.Clock.Advance(10 * time.Second)
+	require.NotZero(t, c.RequestCounts[repair.KindFetchDigest])
+	require.Zero(t, c.RequestCounts[repair.KindFetchSnapshot])
+
+	c.DropRequest = nil
+	c.RestartNodes(8, 9, 10)
+	c.RequireConverged(30 * time.Second)
+	requireFileOnMember(t, c, 1, client.Allocation, "file")
+}
