@@ -97,3 +97,67 @@ func TestThrottledRepairFinishesUnderLoad(t *testing.T) {
 	c.Start(straggler)
 	waitUntilConverged(t, archive, version)
 }
+
+func waitForMissingFragments(t *testing.T, c *clustertest.Cluster, node string, expectedCount int) {
+	t.Helper()
+	waitForRepairStatus(t, c, func(status *client.RepairStatus) bool {
+		for _, report := range status.Nodes {
+			if report.Node == node {
+				return report.MissingFragments == expectedCount
+			}
+		}
+		return false
+	})
+}
+
+func TestRepairSkipsReleasedDataAndKeepsProgressAcrossRestart(t *testing.T) {
+	t.Parallel()
+	const stagedFragmentCount = 3
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	names := []string{"kept", "deleted"}
+	var members []string
+	for _, name := range names {
+		members = getMembers(t, createAllocation(t, c, name))
+	}
+	straggler, sources := members[0], members[2:5]
+	contents := map[string][]byte{"staged": makeContent("staged", stagedSize), "inline": makeContent("inline", inlineSize)}
+
+	c.MustRun("repair", "pause")
+	c.Kill(straggler)
+	writer := c.NewClient()
+	for _, name := range names {
+		putFile(t, writer.Allocation(name), "staged", contents["staged"])
+	}
+	c.Kill(members[1])
+	putFile(t, writer.Allocation("kept"), "inline", contents["inline"])
+	// An open client could still deliver the fragments to a member that returns.
+	require.NoError(t, writer.Close())
+	c.Start(straggler, members[1])
+
+	// These writes need the straggler for their quorum, so it copies the history and rebuilds nothing.
+	c.Kill(sources...)
+	for _, name := range names {
+		putFile(t, c.NewClient().Allocation(name), "empty", nil)
+	}
+	waitForMissingFragments(t, c, straggler, 2*stagedFragmentCount+1)
+
+	// Repair is still paused, so only the deletion can lower the count.
+	require.NoError(t, c.NewClient().DeleteAllocation(t.Context(), "deleted", client.DeleteAllocationOptions{Force: true}))
+	waitForMissingFragments(t, c, straggler, stagedFragmentCount+1)
+
+	// Without sources, "staged" has 6 reachable fragments and "inline" has 5, so the rebuild stops partway.
+	c.MustRun("repair", "resume")
+	waitForMissingFragments(t, c, straggler, 1)
+
+	// The pause keeps the restarted node from rebuilding "staged" a second time.
+	c.MustRun("repair", "pause")
+	putFile(t, c.NewClient().Allocation("kept"), "empty", nil) // Its sync also covers the rebuilt fragments.
+	c.Kill(straggler)
+	c.Start(append([]string{straggler}, sources...)...)
+	waitForMissingFragments(t, c, straggler, 1)
+
+	c.MustRun("repair", "resume")
+	c.WaitHealthy()
+	c.Kill(members[2:6]...)
+	requireFiles(t, c, "kept", contents)
+}
