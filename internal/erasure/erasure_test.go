@@ -40,6 +40,11 @@ func checkSubset(t *testing.T, data []byte, fragments Fragments, slots cluster.S
 	}
 	require.NoError(t, err)
 	require.Equal(t, append([]byte("prefix"), data...), decoded)
+	for slot, expected := range fragments {
+		actual, err := RebuildFragment(testBlob, testStripe, cluster.Slot(slot), subset, len(data))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "slot %d from slots %010b", slot, slots)
+	}
 	require.NoError(t, Rebuild(testBlob, testStripe, subset, len(data)))
 	require.Equal(t, fragments, *subset)
 }
@@ -130,6 +135,8 @@ func TestInconsistentFragmentsAreRefused(t *testing.T) {
 		output, err := Decode(nil, fragments, claimedSize)
 		require.ErrorIs(t, err, ErrInconsistent, name)
 		require.Empty(t, output, name)
+		_, err = RebuildFragment(testBlob, testStripe, 0, fragments, claimedSize)
+		require.ErrorIs(t, err, ErrInconsistent, name)
 		require.ErrorIs(t, Rebuild(testBlob, testStripe, fragments, claimedSize), ErrInconsistent, name)
 		require.Nil(t, fragments[0], name)
 	}
@@ -174,5 +181,28 @@ func BenchmarkStripe(b *testing.B) {
 		runBenchmark("EncodeInto", func() { EncodeInto(buffer, testBlob, testStripe, data) })
 		runBenchmark("Decode", func() { _, _ = Decode(buffer[:0], &fragments, size) })
 		runBenchmark("DecodeWithoutTwo", func() { _, _ = Decode(buffer[:0], withoutTwo, size) })
+	}
+}
+
+func TestRebuildFragmentRefusesNonzeroPadding(t *testing.T) {
+	const size = 7
+	fragments := selectFragments(Encode(testBlob, testStripe, generateData(size)), 0b111111)
+	fragments[5][0] = 1
+	_, err := RebuildFragment(testBlob, testStripe, 9, fragments, size)
+	require.ErrorIs(t, err, ErrInconsistent)
+}
+
+func BenchmarkRebuildFragment(b *testing.B) {
+	for _, size := range []int{4000, 60000, StripeSize} {
+		fragments := selectFragments(Encode(testBlob, testStripe, generateData(size)), 0b0011111100)
+		for _, slot := range []cluster.Slot{0, 9} {
+			b.Run(fmt.Sprintf("size=%d/slot=%d", size, slot), func(b *testing.B) {
+				for b.Loop() {
+					if _, err := RebuildFragment(testBlob, testStripe, slot, fragments, size); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
 	}
 }

@@ -142,25 +142,61 @@ func Rebuild(blob cluster.UniqueID, stripe uint32, fragments *Fragments, size in
 	return nil
 }
 
-// scratchBuffers recycles the memory of RebuildFragment, which is 16 times its result.
+// scratchBuffers recycles the memory for the data shards that RebuildFragment reconstructs only to check the stripe checksum.
 var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// RebuildFragment is Rebuild for one slot. It does not modify fragments.
+// RebuildFragment is Rebuild for one slot. It reads the shards where they are, computes
+// no other slot's parity, and does not modify fragments.
 func RebuildFragment(blob cluster.UniqueID, stripe uint32, slot cluster.Slot, fragments *Fragments, size int) ([]byte, error) {
 	if fragments[slot] != nil {
 		return fragments[slot], nil
 	}
-	if _, err := checkFragments(fragments, size); err != nil {
-		return nil, err
-	}
-	scratch := scratchBuffers.Get().(*[]byte)
-	defer scratchBuffers.Put(scratch)
-	*scratch = slices.Grow((*scratch)[:0], size+GetBufferSize(size))
-	data, err := Decode(*scratch, fragments, size)
+	stripeChecksum, err := checkFragments(fragments, size)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Clone(EncodeInto(data[size:], blob, stripe, data)[slot]), nil
+	shardSize, rebuilt := GetShardSize(size), make([]byte, GetFragmentSize(size))
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], cluster.DataCount*shardSize)
+
+	shards := shardTables.Get().(*Fragments)
+	defer releaseShardTable(shards)
+	isRequired := make([]bool, cluster.MemberCount)
+	for index, fragment := range fragments {
+		switch {
+		case fragment != nil:
+			shards[index] = GetShard(fragment)
+		case index == int(slot):
+			shards[index], isRequired[index] = rebuilt[:0:shardSize], true
+		case index < cluster.DataCount:
+			shards[index], isRequired[index] = (*scratch)[index*shardSize:index*shardSize:(index+1)*shardSize], true
+		}
+	}
+	if err := getEncoder().ReconstructSome(shards[:], isRequired); err != nil {
+		return nil, fmt.Errorf("reconstruct slot %d of a stripe of %d bytes: %w", slot, size, err)
+	}
+	if err := checkDataShards(shards, size, stripeChecksum); err != nil {
+		return nil, err
+	}
+	writeTrailer(blob, stripe, slot, rebuilt, stripeChecksum)
+	return rebuilt, nil
+}
+
+// checkDataShards verifies that the data shards are a stripe of size bytes with stripeChecksum, padded with zeros.
+func checkDataShards(shards *Fragments, size int, stripeChecksum uint64) error {
+	var hasher xxh3.Hasher
+	for index, shard := range shards[:cluster.DataCount] {
+		dataSize := max(0, min(len(shard), size-index*len(shard)))
+		if slices.ContainsFunc(shard[dataSize:], func(value byte) bool { return value != 0 }) {
+			return fmt.Errorf("%w: the padding of slot %d is not zero", ErrInconsistent, index)
+		}
+		_, _ = hasher.Write(shard[:dataSize]) // A Hasher never fails.
+	}
+	if actual := hasher.Sum64(); actual != stripeChecksum {
+		return fmt.Errorf("%w: stripe checksum is %016x, expected %016x", ErrInconsistent, actual, stripeChecksum)
+	}
+	return nil
 }
 
 // checkFragments returns the stripe checksum of fragments that suffice for a stripe of size bytes.
