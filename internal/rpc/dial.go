@@ -30,6 +30,9 @@ func (p *peer) dial(ctx context.Context, class protocol.TrafficClass) (*stream, 
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 	}
 	s := newStream(connection, config, tls.Client)
+	if class == protocol.ClassRepair {
+		s.initialSize = initialRepairReplySize
+	}
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)

@@ -26,7 +26,9 @@ const (
 	headerSize = 14
 	// initialPayloadSize bounds what a header alone can allocate. It holds a message with one full fragment.
 	initialPayloadSize = 288 << 10
-	classCount         = int(protocol.ClassRepair) + 1
+	// initialRepairReplySize holds a batch of fragments without a second allocation and a copy. Only nodes send these replies.
+	initialRepairReplySize = 1 << 20
+	classCount             = int(protocol.ClassRepair) + 1
 )
 
 // protocolNames holds the ALPN name of each traffic class. Any change to a frame or a message needs a new version.
@@ -71,6 +73,8 @@ func appendFrame(buffer []byte, h header, value codec.Value) ([]byte, error) {
 type frameReader struct {
 	source io.Reader
 	header [headerSize]byte
+	// initialSize replaces initialPayloadSize if it is larger.
+	initialSize int
 }
 
 // readFrame returns the next frame. The payload is newly allocated.
@@ -91,7 +95,7 @@ func (r *frameReader) readFrame() (header, []byte, error) {
 func (r *frameReader) readPayload(length int) ([]byte, error) {
 	var payload []byte
 	for len(payload) < length {
-		grown := make([]byte, min(length, max(initialPayloadSize, 4*len(payload))))
+		grown := make([]byte, min(length, max(initialPayloadSize, r.initialSize, 4*len(payload))))
 		if _, err := io.ReadFull(r.source, grown[copy(grown, payload):]); err != nil {
 			return nil, err
 		}
