@@ -24,7 +24,7 @@ func TestDivergedMemberKeepsVersionCommittedDuringAudit(t *testing.T) {
 	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
 		return slices.Contains(droppedKinds, request.GetKind())
 	}
-	divergeReplica(t, c, 1, client.Allocation, "file")
+	divergeReplica(t, c, 1, client.Allocation)
 	c.Clock.Advance(5 * time.Second)
 	client.Put("other", "earlier")
 	c.Clock.Advance(5 * time.Second)
@@ -45,7 +45,7 @@ func TestDivergedMemberKeepsVersionCommittedDuringAudit(t *testing.T) {
 	c.RestartNodes(1)
 	c.RequireConverged(30 * time.Second)
 	require.True(t, isAuditing)
-	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	requireFileOnMember(t, c, 1, client.Allocation)
 	require.Equal(t, "acknowledged", c.NewClient(client.Allocation).Get("other"))
 }
 
@@ -64,7 +64,7 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 	require.False(t, joining.Voting)
 	require.Equal(t, c.Inspect(2, client.Allocation).Committed, joining.Committed)
 
-	divergeReplica(t, c, 1, client.Allocation, "file")
+	divergeReplica(t, c, 3, client.Allocation)
 	c.Clock.Advance(10 * time.Second)
 	require.NotZero(t, c.RequestCounts[repair.KindFetchDigest])
 	require.Zero(t, c.RequestCounts[repair.KindFetchSnapshot])
@@ -72,5 +72,5 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 	c.DropRequest = nil
 	c.RestartNodes(8, 9, 10)
 	c.RequireConverged(30 * time.Second)
-	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	requireFileOnMember(t, c, 3, client.Allocation)
 }

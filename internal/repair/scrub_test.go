@@ -116,17 +116,17 @@ func TestOnlyProvablyLostFilesAreNamed(t *testing.T) {
 }
 
 // divergeReplica removes a file from the state of one member, and changes its digest as a wrong Apply would.
-func divergeReplica(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID, path string) {
+func divergeReplica(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID) {
 	store, key, header := c.Nodes[id].Store, kv.MakeKey(kv.SpaceReplica, allocation, 0), &protocol.ReplicaHeader{}
 	require.NoError(t, codec.Decode(store.Get(key), header))
 	header.State.Digest++
-	store.Write([]kv.Mutation{{Key: key, Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, allocation, 0), path...)}})
+	store.Write([]kv.Mutation{{Key: key, Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, allocation, 0), "file"...)}})
 	store.Sync()
 	c.RestartNodes(id)
 }
 
-func requireFileOnMember(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID, path string) {
-	require.NotNil(t, c.Nodes[id].Store.Get(append(kv.MakeKey(kv.SpaceFile, allocation, 0), path...)), "node ID %d", id)
+func requireFileOnMember(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID) {
+	require.NotNil(t, c.Nodes[id].Store.Get(append(kv.MakeKey(kv.SpaceFile, allocation, 0), "file"...)), "node ID %d", id)
 }
 
 func TestDivergedMemberHeals(t *testing.T) {
@@ -134,11 +134,11 @@ func TestDivergedMemberHeals(t *testing.T) {
 	client.Put("file", "content")
 	c.RequireConverged(time.Second)
 	expected := c.Inspect(2, client.Allocation)
-	divergeReplica(t, c, 1, client.Allocation, "file")
+	divergeReplica(t, c, 1, client.Allocation)
 	require.NotEqual(t, c.GetStatus(2).Digest, c.GetStatus(1).Digest)
 	c.RequireConverged(time.Second)
 	require.Equal(t, expected, c.Inspect(1, client.Allocation))
-	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	requireFileOnMember(t, c, 1, client.Allocation)
 }
 
 func TestDivergedMemberWithUndecidedTailHeals(t *testing.T) {
@@ -154,9 +154,9 @@ func TestDivergedMemberWithUndecidedTailHeals(t *testing.T) {
 	c.DropRequest = nil
 	require.EqualValues(t, 1, c.Inspect(1, client.Allocation).TentativeBatches)
 
-	divergeReplica(t, c, 1, client.Allocation, "file")
+	divergeReplica(t, c, 1, client.Allocation)
 	c.RequireConverged(time.Second)
-	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	requireFileOnMember(t, c, 1, client.Allocation)
 	require.Empty(t, c.NewClient(client.Allocation).Get("abandoned"))
 }
 
@@ -165,12 +165,12 @@ func TestDivergenceWithoutMajorityDiscardsNothing(t *testing.T) {
 	client.Put("file", "content")
 	c.RequireConverged(time.Second)
 	c.KillNodes(7, 8, 9, 10)
-	divergeReplica(t, c, 1, client.Allocation, "file")
+	divergeReplica(t, c, 1, client.Allocation)
 	c.Clock.Advance(10 * time.Second)
 	require.Zero(t, c.RequestCounts[repair.KindFetchSnapshot])
 	c.RestartNodes(7)
 	c.RequireConverged(10 * time.Second)
-	requireFileOnMember(t, c, 1, client.Allocation, "file")
+	requireFileOnMember(t, c, 1, client.Allocation)
 }
 
 // A lack of file descriptors or a wrong file owner can affect all members at once.
