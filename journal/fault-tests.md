@@ -80,3 +80,13 @@ Besides the planted histories of `checker_test.go`, three faults were built into
 The wrong guess was that swapping 3 stale nodes for 3 current ones suffices. `Commit` follows the acknowledgement at once, and any holder that has it protects the write.
 `lost-commit` kills the 4 holders that will return in the middle of a burst, and the coordinators 50 ms later. With it the mutant gives 55 violations in 12 episodes, among them 2 lost writes.
 One episode, as in CI, will often miss it; the simulator and `test/mutants` cover that rule deterministically.
+
+## The long runs
+
+The first eight runs of 8 minutes (seeds 118 to 125; 8.4 million operations, 2,286 faults) lost nothing, but five writes in two runs outlasted their
+quorum by 5.2 to 5.6 s. Each time the quorum was lost under a second after a partition had healed. Reading the code gave two causes; the records do not tell which applied.
+
+- The router timed only the attempts after a failed one. A preemption, or a slow read before the first attempt, began a new 4 s. All attempts now share one deadline (`forward/refusal.go`).
+- The earlier fix dated progress from the latest answered `Prepare`. Six old promises and one new one then counted as a quorum at a time when none existed. It now dates from the first `Prepare`.
+
+Twelve runs with the same seeds and four more then had at most 4.7 s. Porcupine left four of their directories undecided; the same records pass the present checker.
