@@ -42,6 +42,42 @@ Each row compares two builds in one series.
 Not tried: replacing net/http (a profile suggests a tenth of the gateway's CPU), reusing payload buffers, one message for the reads of many allocations, a filter in memory in front of Pebble, and an event loop for each core.
 The targets need about half of today's CPU time and latency for each operation, which the first four would hardly give together.
 
+## Fewer syncs and a longer wait for the fast path
+
+A loaded write usually waits for two syncs, so these attempts made syncs fewer or cheaper, or avoided the second round. None was kept. Each cell has three alternating runs of 3 s.
+Throughput rose from round to round in every session, so compare only figures at the same position.
+
+PUT 4 KiB, op/s. The hypervisor withheld up to 5% in the first round of the first six rows, whose reference run was much slower than any other.
+
+| Variant | Runs | CPU µs, last run |
+|---|---|---|
+| Unchanged | 8,611; 15,206; 16,045 | 1,019 |
+| Certify delay equal to the time of the first 7 members, instead of half | 11,865; 14,109; 16,473 | 968 |
+| Twice that time, and at most 20 ms | 13,363; 15,670; 16,667 | 943 |
+| At least 1 ms between the starts of two syncs, after one with 3 waiters (`nanosleep`) | 12,147; 15,527; 16,636 | 977 |
+| The same with 2 ms | 13,923; 15,990; 16,929 | 860 |
+| 5 threads in each node instead of 3 | 12,437; 14,689; 16,644 | 987 |
+| Unchanged, the reference for the rows below | 14,582; 14,414; 16,275 | 1,025 |
+| Segments of at least 64 MiB instead of 4 | 14,911; 14,869; 16,396 | 1,028 |
+| The same, zero-filled 4 MiB ahead instead of 512 KiB | 13,091; 14,472; 15,608 | 1,059 |
+| Zero-filling with direct I/O | 13,889; 14,478; 15,777 | 996 |
+| Zero-filling in writes of 4 KiB | 14,330; 15,372; 16,037 | 1,037 |
+| No seal after a sync (unsafe; it bounds the gain of a cheaper seal) | 14,589; 15,532; 16,376 | 1,025 |
+
+The commit delay of 2 ms was the best, so it was built with `time.Sleep` and a higher threshold (`experiments/commit-delay`). The hypervisor withheld up to 9% in the first round of the first two rows.
+
+| Variant | Studio mix | PUT 4 KiB | PUT 4 KiB, 32 connections |
+|---|---|---|---|
+| Unchanged | 24,306; 26,655; 30,430 | 11,964; 15,233; 16,106 | 6,076; 6,342; 7,211 |
+| Delay after 8 waiters | 23,778; 29,706; 32,167 | 12,515; 13,765; 14,266 | 5,343; 6,092; 6,535 |
+| Delay after 16 waiters | 25,582; 28,340; 31,643 | 13,378; 14,596; 14,764 | 6,247; 6,664; 6,814 |
+| Delay after 8, and four times the certify delay (still at most 5 ms) | 29,550; 32,061; 31,840 | 14,841; 14,869; 15,155 | 6,187; 6,442; 6,518 |
+
+In the undisturbed rounds the delay gains 4 to 11% on the studio mix, and loses 4 to 11% on PUT. It stays out, because it would tune the store to one mix.
+The loss is probably due to `time.Sleep`, which an idle Go process rounds up to whole milliseconds; the two ways to sleep were not compared in one session.
+
+**Wrong guess:** the second sync is the main gap. A certify delay four times as long gains 3 to 4% on PUT, and the rotation, the zero-filling and the seal each cost too little to measure.
+
 ## The node's own log against plain synced Pebble
 
 `experiments/pebblestore` keeps everything in Pebble, with one sync of its write-ahead log for all waiting writes, and the same cache and memtable sizes. Whole clusters, alternately, three runs each.
