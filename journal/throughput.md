@@ -76,7 +76,9 @@ The commit delay of 2 ms was the best, so it was built with `time.Sleep` and a h
 In the undisturbed rounds the delay gains 4 to 11% on the studio mix, and loses 4 to 11% on PUT. It stays out, because it would tune the store to one mix.
 The loss is probably due to `time.Sleep`, which an idle Go process rounds up to whole milliseconds; the two ways to sleep were not compared in one session.
 
-**Wrong guess:** the second sync is the main gap. A certify delay four times as long gains 3 to 4% on PUT, and the rotation, the zero-filling and the seal each cost too little to measure.
+**Probably a wrong guess** (the share of fast decisions was not counted): the second sync is the main gap. A certify delay four times as long gains 3 to 4% on PUT in the undisturbed rounds, and the rotation, the zero-filling and the seal each cost too little to measure.
+
+A third session (16 threads in the gateway, 2 in each node, and the longer certify delay alone on the studio mix) was discarded, because the hypervisor withheld 43 to 63% in all but one run.
 
 ## The node's own log against plain synced Pebble
 
