@@ -53,7 +53,9 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 		return
 	}
 	r.throttle.charge(roleTarget, recoveryCost)
+	r.admissionCatchUpCount.Add(1)
 	r.requestCatchUp(catchUpKey{allocation, false}, catchUpRequest{waiters: []func(){func() {
+		r.admissionCatchUpCount.Add(-1)
 		// A writer's recovery may have admitted the node meanwhile, and should then keep its ballot.
 		if !r.isJoining(allocation) {
 			done(outcomeFinished)
@@ -74,6 +76,11 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 			}
 		})
 	}}})
+}
+
+// mustAdmissionYield ignores the catch-ups that admissions have requested, or each admission would delay the next.
+func (r *Repairer) mustAdmissionYield() bool {
+	return r.catchUps.hasReadyTask() && int64(r.catchUps.countTasks()) > r.admissionCatchUpCount.Load()
 }
 
 func (r *Repairer) isJoining(allocation cluster.AllocationID) (isJoining bool) {

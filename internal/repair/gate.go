@@ -28,7 +28,7 @@ type gate struct {
 func (r *Repairer) installGates() {
 	r.catchUps.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load}
 	r.catchUps.getPriority = r.getCatchUpPriority
-	r.admissions.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask}
+	r.admissions.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.mustAdmissionYield}
 	r.rebuilds.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask, hasResources: r.hasBudget}
 	r.rebuilds.getPriority = r.getRebuildPriority
 	r.scrubber.tasks.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasRepairBacklog}

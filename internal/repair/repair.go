@@ -90,6 +90,8 @@ type Repairer struct {
 	scrubber  scrubber
 	isPaused  atomic.Bool
 	isRanking atomic.Bool
+	// admissionCatchUpCount is the number of admissions that wait for their catch-up.
+	admissionCatchUpCount atomic.Int64
 	// nextReadErrorLog is an elapsed time.
 	nextReadErrorLog atomic.Int64
 

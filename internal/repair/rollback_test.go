@@ -133,3 +133,14 @@ func TestOldDiskIsAdmittedOnce(t *testing.T) {
 	c.RequireConverged(3 * time.Second)
 	require.Zero(t, c.RequestCounts[protocol.KindPrepare])
 }
+
+func TestAdmissionsDoNotYieldToTheirOwnCatchUps(t *testing.T) {
+	const allocationCount = 1000
+	c, _ := startCluster(t)
+	for range allocationCount {
+		c.CreateAllocation()
+	}
+	c.ReplaceMember(0, 1, kv.NewMemoryStore(kv.SyncManual))
+	// One admission for each yield of 10 ms would take 10 s.
+	c.RequireConverged(2 * time.Second)
+}
