@@ -14,6 +14,7 @@ go_test=(go test -vet=off -timeout=25m)
 # These packages depend on no clock, so they can run at a low priority.
 background_packages=(./internal/sim ./test/mutants)
 excluded_pattern='/(internal/sim|test/mutants)$'
+core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 is_race_enabled=false
 if [[ " $* " == *" -race "* ]]; then
 	is_race_enabled=true
@@ -21,6 +22,8 @@ if [[ " $* " == *" -race "* ]]; then
 	# servers as the external clients and the 30-node benchmark do.
 	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
 	go_test+=('-skip=^TestBenchFindsNoWrongAnswerOn30Nodes$')
+	# Under load, 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
+	if ((core_count < 8)); then excluded_pattern+='|/test(/faults)?$'; fi
 fi
 
 unit_packages=() cluster_packages=()
@@ -39,7 +42,6 @@ status=0
 "${go_test[@]}" "$@" "${unit_packages[@]}" || status=$?
 $is_race_enabled || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
-core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 "${go_test[@]}" "-p=$((core_count / 32 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
 $is_race_enabled || wait_for_background_job || status=$?
 exit "$status"
