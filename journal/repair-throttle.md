@@ -76,7 +76,7 @@ That is 69 µs for each fragment, history and admission included. The 170 µs of
 Before the last change, index lookups were 23% of the CPU, reading replies 18%, `CopyCommitted` 15%, garbage collection 11% and coding 9%. A source used 0.3 cores.
 
 1 GiB of large fragments took 5.6 s and 9.0 s of CPU at a load average of 168, and 7 to 18 s at 200 to 290. **Wrong guess:** that steps of one stripe would help, by fitting
-the transport's first buffer. They took 10.7 to 11.9 s of CPU against 10.7 to 11.7 s. Next to try: encode only the node's own slot, and reuse the reply buffers.
+the transport's first buffer. They took 10.7 to 11.9 s of CPU against 10.7 to 11.7 s. [repair-empty-node.md](repair-empty-node.md) continues this.
 
 The final code, at load averages of 105 to 133: 11.2, 12.4 and 13.1 s for the small fragments, and 6.2, 6.3 and 5.1 s for the large ones. The node got 1.2 to 1.7 of its 3 cores.
 By CPU time alone it could reach 40,000 small fragments or 350 MiB a second, but no run had a quiet machine.
