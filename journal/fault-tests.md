@@ -89,4 +89,5 @@ quorum by 5.2 to 5.6 s. Each time the quorum was lost under a second after a par
 - The router timed only the attempts after a failed one. A preemption, or a slow read before the first attempt, began a new 4 s. All attempts now share one deadline (`forward/refusal.go`).
 - The earlier fix dated progress from the latest answered `Prepare`. Six old promises and one new one then counted as a quorum at a time when none existed. It now dates from the first `Prepare`.
 
-Twelve runs with the same seeds and four more then had at most 4.7 s. Porcupine left four of their directories undecided; the same records pass the present checker.
+Twelve runs with the same seeds and four more (12.9 million operations, 3,523 faults) then had at most 4.7 s. Porcupine left four of their directories undecided; the same records pass the present checker.
+The figures in `docs/guarantees.md` are from a repetition after later changes to repair.
