@@ -122,13 +122,19 @@ type attempt struct {
 	err    error
 	// hasUnresolvedCopy means that members may hold a copy of the operation that result does not describe.
 	hasUnresolvedCopy bool
+	// baseVersion, if isBaseVersionFixed, includes every write that was acknowledged before the operation arrived.
+	// Later attempts keep it, because their own would include concurrent writes, and overwrite those without a conflict.
+	baseVersion        uint64
+	isBaseVersionFixed bool
 }
 
 func makeAttempt(submission *protocol.Submission, result history.Result, err error) attempt {
+	base := submission.Operation.BaseVersion
 	if err != nil {
-		return attempt{err: err, hasUnresolvedCopy: submission.MayBeApplied()}
+		return attempt{err: err, hasUnresolvedCopy: submission.MayBeApplied(), baseVersion: base, isBaseVersionFixed: submission.BaseVersionFixed}
 	}
-	return attempt{result: result, hasUnresolvedCopy: submission.IsRepeated()}
+	// A decision proves that the ballot which gave the base version still stood.
+	return attempt{result: result, hasUnresolvedCopy: submission.IsRepeated(), baseVersion: base, isBaseVersionFixed: true}
 }
 
 // writeReply answers writeRequest.
@@ -143,6 +149,8 @@ func (r *writeReply) Code(c *codec.Codec) {
 	r.homeState.Code(c)
 	codec.Uint(c, &r.knownVersion)
 	c.Bool(&r.hasUnresolvedCopy)
+	codec.Uint(c, &r.baseVersion)
+	c.Bool(&r.isBaseVersionFixed)
 	code := getErrorCode(r.err)
 	codec.Uint(c, &code)
 	switch {

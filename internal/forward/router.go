@@ -269,6 +269,9 @@ func (w *routedWrite) submitLocally(ctx context.Context) (history.Result, error)
 func (w *routedWrite) runAttempt(ctx context.Context, run func(context.Context) attempt) (history.Result, error) {
 	ended := w.runWithinLimit(ctx, run)
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
+	if ended.isBaseVersionFixed {
+		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.baseVersion, true
+	}
 	if ended.err == nil {
 		w.entry.WrittenAt.Store(int64(w.router.getElapsed()))
 	}

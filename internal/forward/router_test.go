@@ -324,3 +324,27 @@ func TestContendedAttemptsShareOneRefusalTimeout(t *testing.T) {
 		require.Less(b.t, duration, 5*time.Second)
 	})
 }
+
+func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
+	for name, first := range map[string]attempt{
+		"lost ballot": makeAttempt(&protocol.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true}, history.Result{}, protocol.ErrContended),
+		"full batch":  makeAttempt(&protocol.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{Status: history.StatusBatchFull}, nil),
+	} {
+		runTestbed(t, func(b *testbed) {
+			b.gateways[0].replies = []writeReply{{attempt: first}}
+			b.requireCommit()
+			require.True(b.t, b.gateways[0].requests[1].Submission.BaseVersionFixed, name)
+			require.EqualValues(b.t, 40, b.getOperation(0, 1).BaseVersion, name)
+		})
+	}
+}
+
+// A base version from a ballot that was already lost may precede acknowledged writes, and would cause a false conflict.
+func TestUnconfirmedBaseVersionIsNotKept(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		first := makeAttempt(&protocol.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{}, protocol.ErrContended)
+		b.gateways[0].replies = []writeReply{{attempt: first}}
+		b.requireCommit()
+		require.False(b.t, b.gateways[0].requests[1].Submission.BaseVersionFixed)
+	})
+}
