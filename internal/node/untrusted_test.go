@@ -16,6 +16,7 @@ import (
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -226,12 +227,34 @@ func TestUndoneBatchesAreBounded(t *testing.T) {
 
 func TestWaitingRecoverRequestsAreBounded(t *testing.T) {
 	c, client := startCluster(t)
+	leaveTentative(c, client)
+	c.Clock.Advance(protocol.MinRecoveryDelay)
 	for range 5000 {
 		handleRequest(c.Nodes[1], client, &protocol.Recover{Allocation: client.Allocation})
 	}
 	require.Equal(t, protocol.StatusNotReady, handleRequest(c.Nodes[1], client, &protocol.Recover{Allocation: client.Allocation}).getStatus(t))
 	c.Clock.Advance(5 * time.Second)
 	require.Equal(t, protocol.StatusOK, requestStatus(t, c, client, &protocol.Recover{Allocation: client.Allocation}))
+}
+
+func TestRecoverRequestPreemptsNoWriterThatMakesProgress(t *testing.T) {
+	c, writer := startCluster(t)
+	reader := c.NewClient(writer.Allocation)
+	reader.Grants[node.AccessWrite] = false
+	getPromise := func() (promised cluster.Ballot) {
+		c.Nodes[1].Node.WithReplica(writer.Allocation, func(replica *protocol.Replica) { promised = replica.GetHeader().Promised })
+		return promised
+	}
+	requireNoRecovery := func() {
+		expected := getPromise()
+		requestStatus(t, c, reader, &protocol.Recover{Allocation: reader.Allocation})
+		require.Equal(t, expected, getPromise())
+	}
+	writer.Put("file", "content")
+	c.Clock.Advance(time.Second)
+	requireNoRecovery()
+	leaveTentative(c, writer)
+	requireNoRecovery()
 }
 
 func TestStagedBlobsAreBounded(t *testing.T) {

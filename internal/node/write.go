@@ -112,6 +112,11 @@ func (n *Node) serveRecover(request *protocol.Recover, responder Responder) prot
 		return status
 	}
 	n.unlockReplica(entry)
+	// A read grant must not suffice to preempt a writer that makes progress, or to add batches to an idle allocation.
+	if !n.repairer.HasStalledTail(request.Allocation, protocol.MinRecoveryDelay) {
+		responder.Reply(successReply)
+		return protocol.StatusOK
+	}
 	if n.pendingRecoverCount.Add(1) > maxPendingRecovers {
 		n.pendingRecoverCount.Add(-1)
 		return protocol.StatusNotReady

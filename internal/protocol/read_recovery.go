@@ -8,9 +8,9 @@ import (
 	"github.com/picoleta/ostraka/internal/history"
 )
 
-// minRecoveryDelay is how long a reader waits for a Commit before it fences the
+// MinRecoveryDelay is how long a reader waits for a Commit before it fences the
 // batch's coordinator. It is long enough not to preempt one that is merely busy.
-const minRecoveryDelay = 200 * time.Millisecond
+const MinRecoveryDelay = 200 * time.Millisecond
 
 // recoverySchedule decides when a waiting read runs a recovery. Every reader of a busy
 // file waits at once, and their recoveries would preempt each other and the writers. So
@@ -25,7 +25,7 @@ type recoverySchedule struct {
 // claimIfDue reports whether the caller must run a recovery now.
 func (s *recoverySchedule) claimIfDue(env *Environment, promised cluster.Ballot, elapsed time.Duration) bool {
 	if s.dueAt == 0 || s.promised != promised {
-		delay := min(minRecoveryDelay+20*env.Transport.GetHedgeDelay(), stallTimeout/4)
+		delay := min(MinRecoveryDelay+20*env.Transport.GetHedgeDelay(), stallTimeout/4)
 		s.promised, s.dueAt = promised, elapsed+delay+time.Duration(env.Random()%uint64(delay))
 	}
 	if s.isRunning || elapsed < s.dueAt {
@@ -39,7 +39,7 @@ func (s *recoverySchedule) claimIfDue(env *Environment, promised cluster.Ballot,
 // are pending or have just ended: in these cases, another batch decides the tail.
 func (c *Coordinator) recoverForRead(done func(error)) {
 	c.mutex.Lock()
-	isBusy := c.pendingCount > 0 || c.env.Clock.GetElapsed() < c.progressAt+minRecoveryDelay
+	isBusy := c.pendingCount > 0 || c.env.Clock.GetElapsed() < c.progressAt+MinRecoveryDelay
 	c.mutex.Unlock()
 	if isBusy {
 		done(ErrContended)
@@ -61,12 +61,20 @@ func (r *quorumRead) runRecovery() {
 			finish(err)
 			return
 		}
-		health, slot := getGroupHealth(c.env.Transport, r.group), cluster.Slot(c.env.Random()%cluster.MemberCount)
-		for range cluster.MemberCount {
-			if (health.slow | health.down).Has(slot) {
-				slot = (slot + 1) % cluster.MemberCount
-			}
-		}
-		c.env.Transport.Call(r.group.Members[slot].Node, ClassForeground, &Recover{Allocation: c.allocation}, new(StatusReply), finish)
+		c.env.Transport.Call(r.chooseRecoveringNode(), ClassForeground, &Recover{Allocation: c.allocation}, new(StatusReply), finish)
 	})
+}
+
+// chooseRecoveringNode prefers a healthy member with a tentative batch, because a member recovers only its own tail.
+func (r *quorumRead) chooseRecoveringNode() cluster.NodeID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	env := r.coordinator.env
+	health, slot := getGroupHealth(env.Transport, r.group), cluster.Slot(env.Random()%cluster.MemberCount)
+	for range cluster.MemberCount {
+		if reply := r.rule.replies[slot]; reply == nil || len(reply.Tentative) == 0 || (health.slow | health.down).Has(slot) {
+			slot = (slot + 1) % cluster.MemberCount
+		}
+	}
+	return r.group.Members[slot].Node
 }

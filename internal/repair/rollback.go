@@ -40,6 +40,12 @@ func (r *Repairer) runRollback(allocation cluster.AllocationID, done func(outcom
 	})
 }
 
+// HasStalledTail reports whether the allocation has had a tail, and no commit, for duration.
+func (r *Repairer) HasStalledTail(allocation cluster.AllocationID, duration time.Duration) bool {
+	entry := r.inventory.getEntry(allocation)
+	return entry.hasTail && r.Environment.Clock.GetElapsed()-entry.progressTime >= duration
+}
+
 // ResolveTail gets the allocation's next version decided. If a peer has already
 // committed it, a copy is enough and fences nobody. Otherwise it runs a recovery.
 func (r *Repairer) ResolveTail(allocation cluster.AllocationID, done func(error)) {
