@@ -76,7 +76,20 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 		call.startedAt, call.category = getElapsed(), categorizeRequest(c.class, request)
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	// A call on an idle connection has nothing to share its system call with, so the caller
+	// writes it, which wakes no thread. Nobody waits for a request that has no reply.
+	isAlone := call.done != nil && len(c.pending) == 0 && c.stream != nil
+	err := c.queueRequest(h, request, call)
+	if err == nil && isAlone && c.queue.claimWriter() {
+		c.writeOnce()
+		return nil
+	}
+	c.startWriter()
+	c.mutex.Unlock()
+	return err
+}
+
+func (c *clientConnection) queueRequest(h header, request protocol.Request, call pendingCall) error {
 	if c.closed || c.draining {
 		return errRetired
 	}
@@ -96,7 +109,6 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 		c.addCall(call)
 	}
 	c.wasUsed = true
-	c.startWriter()
 	return nil
 }
 
@@ -127,26 +139,45 @@ func (c *clientConnection) startWriter() {
 	}
 }
 
-// writeQueued writes once, and reports whether the caller is still responsible for the queue.
-// It calls beforeDelay before a write that is large, and before it waits for the peer.
-func (c *clientConnection) writeQueued(beforeDelay func()) (hasMore bool) {
+// writeOnce writes without waiting for the peer, and passes on the responsibility for what remains. It requires c.mutex, which it releases.
+func (c *clientConnection) writeOnce() {
+	var err error
+	if !c.queue.needsOwnWriter() {
+		err = c.writeQueued(false)
+	}
+	switch {
+	case err != nil:
+	case c.queue.isEmpty():
+		c.queue.hasWriter = false
+	case c.queue.needsOwnWriter():
+		go c.writeUntilEmpty()
+	default:
+		c.peer.pool.writers.addConnection(c)
+	}
+	c.endWrite(err)
+}
+
+func (c *clientConnection) writeUntilEmpty() {
 	var err error
 	c.mutex.Lock()
-	if len(c.queue.chunks) > 1 || c.class != protocol.ClassForeground {
-		beforeDelay()
+	for err == nil && !c.queue.isEmpty() {
+		err = c.writeQueued(true)
 	}
-	if len(c.queue.chunks) > 0 {
-		c.lastWrittenID = c.lastCallID
-		err = c.queue.writeAll(c.stream, &c.mutex, beforeDelay)
-	}
-	hasMore = err == nil && len(c.queue.chunks) > 0
-	// After an error, no other writer may start.
-	c.queue.hasWriter = hasMore || err != nil
+	c.queue.hasWriter = err != nil
+	c.endWrite(err)
+}
+
+func (c *clientConnection) writeQueued(mayWait bool) error {
+	c.lastWrittenID = c.lastCallID
+	return c.queue.writeAll(c.stream, &c.mutex, mayWait)
+}
+
+// endWrite releases c.mutex. After an error the queue keeps hasWriter, so no other writer starts.
+func (c *clientConnection) endWrite(err error) {
 	c.mutex.Unlock()
 	if err != nil {
 		c.fail(err)
 	}
-	return hasMore
 }
 
 // run dials, and then is the reader goroutine.

@@ -10,6 +10,8 @@ import (
 const (
 	// chunkSize is the length from which a chunk takes no further frame, so a long queue is never copied to grow.
 	chunkSize = 64 << 10
+	// maxSharedWriteSize admits a chunk that ends with the fragment of an inline file.
+	maxSharedWriteSize = 2 * chunkSize
 	// maxPooledChunkSize admits a chunk that ends with one full fragment.
 	maxPooledChunkSize = 512 << 10
 )
@@ -44,6 +46,8 @@ type sendQueue struct {
 	spare  []*chunk
 	// byteCount includes the write in progress.
 	byteCount int
+	// hasBacklog is set if the socket retains part of the last write.
+	hasBacklog bool
 	// hasWriter is set while one goroutine is responsible for emptying the queue.
 	hasWriter bool
 }
@@ -62,24 +66,31 @@ func (q *sendQueue) push(h header, value codec.Value) error {
 
 // claimWriter reports whether the caller has become responsible for emptying the queue.
 func (q *sendQueue) claimWriter() bool {
-	if q.hasWriter || len(q.chunks) == 0 {
+	if q.hasWriter || q.isEmpty() {
 		return false
 	}
 	q.hasWriter = true
 	return true
 }
 
+func (q *sendQueue) isEmpty() bool { return len(q.chunks) == 0 && !q.hasBacklog }
+
+// needsOwnWriter reports whether the next write is too long for a goroutine that has other work.
+func (q *sendQueue) needsOwnWriter() bool {
+	return q.hasBacklog || len(q.chunks) > 1 || q.class != protocol.ClassForeground || q.byteCount > maxSharedWriteSize
+}
+
 // writeAll writes everything that is queued. It releases mutex during the write.
-func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex, beforeWait func()) error {
+func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex, mayWait bool) error {
 	chunks, byteCount := q.chunks, q.byteCount
 	q.chunks = q.spare
 	mutex.Unlock()
-	err := s.writeChunks(chunks, beforeWait)
+	hasBacklog, err := s.writeChunks(chunks, mayWait)
 	mutex.Lock()
-	q.spare = chunks[:0]
+	q.spare, q.hasBacklog = chunks[:0], hasBacklog
 	q.byteCount -= byteCount
 	return err
 }
 
 // discard frees the frames of a closed connection.
-func (q *sendQueue) discard() { q.chunks = nil }
+func (q *sendQueue) discard() { q.chunks, q.hasBacklog = nil, false }

@@ -168,9 +168,15 @@ func (c *serverConnection) finishRequest(r Responder, h header, value codec.Valu
 	if err != nil {
 		_ = c.queue.push(encodeError(r.callID, err)) // An error frame is never too large.
 	}
-	if r.callID != c.inlineCallID {
-		c.startWriter()
+	if r.callID == c.inlineCallID {
+		return
 	}
+	// The last outstanding reply has nothing to share its system call with, so the caller writes it, which wakes no thread.
+	if c.activeCount == 0 && !c.queue.needsOwnWriter() && c.queue.claimWriter() {
+		c.writeOnce(false)
+		c.queue.hasWriter = false
+	}
+	c.startWriter()
 }
 
 func (c *serverConnection) startWriter() {
@@ -201,15 +207,19 @@ func (c *serverConnection) flush() {
 func (c *serverConnection) writeQueued() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.queue.chunks) > 0 {
-		if err := c.queue.writeAll(c.stream, &c.mutex, nil); err != nil {
-			// The reader still serves what a departed client has sent, and then ends the connection.
-			c.queue.byteCount = 0
-			c.queue.discard()
-		}
-		c.hasCapacity.Signal()
+	for !c.queue.isEmpty() {
+		c.writeOnce(true)
 	}
 	c.queue.hasWriter = false
+}
+
+func (c *serverConnection) writeOnce(mayWait bool) {
+	if err := c.queue.writeAll(c.stream, &c.mutex, mayWait); err != nil {
+		// The reader still serves what a departed client has sent, and then ends the connection.
+		c.queue.byteCount = 0
+		c.queue.discard()
+	}
+	c.hasCapacity.Signal()
 }
 
 // checkIdle leaves the closing to the client at first, because only it knows that no request is in transit.

@@ -1,19 +1,25 @@
 package rpc
 
 import (
-	"net"
+	"fmt"
+	"slices"
 	"sync"
-	"syscall"
+
+	"github.com/picoleta/ostraka/internal/netio"
 )
 
-const socketBufferSize = 320 << 10
+const (
+	socketBufferSize = 320 << 10
+	// maxBacklogSize is more than any write that does not wait.
+	maxBacklogSize = 1 << 20
+)
 
 var socketBuffers = sync.Pool{New: func() any { return new([socketBufferSize]byte) }}
 
 // socket lies below TLS, which by itself makes a system call for each record of 16 KiB.
 // It borrows a buffer only during a large transfer, so an idle connection holds none.
 type socket struct {
-	net.Conn
+	*netio.Conn
 
 	// These fields belong to the reader goroutine.
 	beforeRead   func() // if set, called before each system call
@@ -25,11 +31,10 @@ type socket struct {
 	writeMutex  sync.Mutex
 	writeBuffer *[socketBufferSize]byte
 	writeLength int
-	beforeWait  func() // if set, called before a write waits for the peer
-	// raw is nil if Conn has no descriptor. tryWrite is the method value of writeUnwritten, which a call would otherwise allocate.
-	raw       syscall.RawConn
-	tryWrite  func(descriptor uintptr) bool
-	unwritten []byte
+	// mayWait is set for the handshake, and then only for the queue's own goroutine. So no other write waits
+	// for the peer, not even for the lock of a TLS control message.
+	mayWait bool
+	backlog []byte
 }
 
 func (s *socket) Read(output []byte) (int, error) {
@@ -61,7 +66,7 @@ func (s *socket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.writeBuffer == nil {
-		return len(record), s.writeFully(record)
+		return len(record), s.writeOrRetain(record)
 	}
 	if s.writeLength+len(record) > socketBufferSize {
 		if err := s.flushLocked(); err != nil {
@@ -74,61 +79,51 @@ func (s *socket) Write(record []byte) (int, error) {
 }
 
 // beginWrite applies to the records that are written until endWrite. If isBuffered, they share system calls.
-func (s *socket) beginWrite(isBuffered bool, beforeWait func()) {
+func (s *socket) beginWrite(isBuffered, mayWait bool) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.beforeWait = beforeWait
+	s.mayWait = mayWait
 	if isBuffered {
 		s.writeBuffer = socketBuffers.Get().(*[socketBufferSize]byte)
 	}
 }
 
-func (s *socket) endWrite() (err error) {
+// endWrite reports whether bytes remain for a write that may wait.
+func (s *socket) endWrite() (hasBacklog bool, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.writeBuffer != nil {
 		err = s.flushLocked()
 		socketBuffers.Put(s.writeBuffer)
+	} else if s.mayWait {
+		err = s.writeOrRetain(nil)
 	}
-	s.writeBuffer, s.beforeWait = nil, nil
-	return err
+	s.writeBuffer, s.mayWait = nil, false
+	return len(s.backlog) > 0, err
 }
 
 func (s *socket) flushLocked() error {
 	data := s.writeBuffer[:s.writeLength]
 	s.writeLength = 0
-	return s.writeFully(data)
+	return s.writeOrRetain(data)
 }
 
-func (s *socket) enableRawWrites() {
-	if connection, hasDescriptor := s.Conn.(syscall.Conn); hasDescriptor {
-		// This fails only on a closed connection, which the first write reports.
-		s.raw, _ = connection.SyscallConn()
-		s.tryWrite = s.writeUnwritten
+// writeOrRetain writes the backlog and then data. Unless it may wait, it retains what the kernel does not take. It requires writeMutex.
+func (s *socket) writeOrRetain(data []byte) (err error) {
+	if len(s.backlog) > 0 {
+		data, s.backlog = append(s.backlog, data...), nil
 	}
-}
-
-// writeFully requires writeMutex.
-func (s *socket) writeFully(data []byte) error {
-	if s.beforeWait != nil {
-		if s.raw != nil {
-			s.unwritten = data
-			// The blocking write below reports any error again.
-			_ = s.raw.Write(s.tryWrite)
-			if data, s.unwritten = s.unwritten, nil; len(data) == 0 {
-				return nil
-			}
+	count := 0
+	switch {
+	case len(data) == 0:
+	case s.mayWait:
+		_, err = s.Conn.Write(data)
+	case len(data) > maxBacklogSize:
+		err = fmt.Errorf("peer has left %d bytes of TLS control messages unread", len(data))
+	default:
+		if count, err = s.TryWrite(data); err == nil && count < len(data) {
+			s.backlog = slices.Clone(data[count:])
 		}
-		s.beforeWait()
 	}
-	_, err := s.Conn.Write(data)
 	return err
-}
-
-// writeUnwritten makes one attempt, which does not block.
-func (s *socket) writeUnwritten(descriptor uintptr) (isDone bool) {
-	if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
-		s.unwritten = s.unwritten[count:]
-	}
-	return true
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/netio"
 )
 
 const (
@@ -25,8 +27,7 @@ func newStream(connection net.Conn, config *tls.Config, wrap func(net.Conn, *tls
 		// Idle timeouts remove dead peers without traffic. If this fails, the cost is only that traffic.
 		_ = tcp.SetKeepAlive(false)
 	}
-	s := &stream{socket: socket{Conn: connection}}
-	s.socket.enableRawWrites()
+	s := &stream{socket: socket{Conn: netio.Wrap(connection), mayWait: true}}
 	s.tls = wrap(&s.socket, config)
 	s.source = s.tls
 	return s
@@ -44,18 +45,16 @@ func adaptTLSConfig(config *tls.Config, protocols []string) *tls.Config {
 }
 
 // writeChunks writes and releases chunks, with one system call for each socketBufferSize bytes.
-// It calls beforeWait, unless that is nil, whenever the kernel's buffer is full.
-func (s *stream) writeChunks(chunks []*chunk, beforeWait func()) (err error) {
-	s.socket.beginWrite(len(chunks) > 1 || len(chunks[0].data) > maxRecordSize, beforeWait)
-	defer func() { err = cmp.Or(err, s.socket.endWrite()) }()
-	for index, chunk := range chunks {
-		if _, err := s.tls.Write(chunk.data); err != nil {
-			return err
-		}
-		chunk.release()
-		chunks[index] = nil
+// Unless it may wait for the peer, it can leave a backlog, which the next call writes first.
+func (s *stream) writeChunks(chunks []*chunk, mayWait bool) (hasBacklog bool, err error) {
+	s.socket.beginWrite(len(chunks) > 1 || len(chunks) == 1 && len(chunks[0].data) > maxRecordSize, mayWait)
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		_, err = s.tls.Write(chunks[index].data)
+		chunks[index].release()
 	}
-	return nil
+	clear(chunks)
+	hasBacklog, endErr := s.socket.endWrite()
+	return hasBacklog, cmp.Or(err, endErr)
 }
 
 // close omits the TLS close_notify alert, which could block. A length prefix already reveals truncation.

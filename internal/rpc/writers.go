@@ -11,7 +11,7 @@ const connectionsPerWriter = 12
 // writerPool writes the small requests of a pool's connections, on as few goroutines as keep up.
 //
 // A writer visits the connections in turn, so under load each system call carries the requests that arrived
-// during one round, and each peer wakes once for all of them. An idle pool writes at once. No timer is involved.
+// during one round, and each peer wakes once for all of them. No timer is involved, and no writer waits for a peer.
 type writerPool struct {
 	mutex sync.Mutex
 	// ready[head:] are the connections that wait for a writer, oldest first.
@@ -55,24 +55,8 @@ func (p *writerPool) takeConnection() *clientConnection {
 func (p *writerPool) runWriter() {
 	// A new goroutine runs ahead of all others. Yielding lets those that are runnable add their requests to this round.
 	runtime.Gosched()
-	isDetached := false
-	// detach replaces a writer that is about to wait for one peer, so that the others are not delayed.
-	detach := func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if !isDetached {
-			isDetached = true
-			p.writerCount--
-			p.startWriterIfNeeded()
-		}
-	}
-	for !isDetached {
-		connection := p.takeConnection()
-		if connection == nil {
-			return
-		}
-		if connection.writeQueued(detach) {
-			p.addConnection(connection)
-		}
+	for connection := p.takeConnection(); connection != nil; connection = p.takeConnection() {
+		connection.mutex.Lock()
+		connection.writeOnce()
 	}
 }

@@ -1,0 +1,128 @@
+// Package netio reads and writes non-blocking sockets without notifying the Go scheduler.
+//
+// An ordinary system call in an idle process wakes the runtime's monitor thread, which then polls every 20 µs
+// until the process is idle again. For a server that handles one message at a time, that costs more than the
+// message (journal/wake-ups.md). A call that cannot block does not need the monitor.
+package netio
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
+type Conn struct {
+	net.Conn
+	// raw is nil if the wrapped connection has no descriptor.
+	raw            syscall.RawConn
+	reader, writer transfer
+}
+
+// transfer is the state of one direction's present call. It is kept here so that a call allocates nothing.
+type transfer struct {
+	mutex   sync.Mutex
+	buffer  []byte
+	count   int
+	errno   syscall.Errno
+	mayWait bool
+	// attempt is the method value of attemptRead or attemptWrite.
+	attempt func(descriptor uintptr) (isDone bool)
+}
+
+// Wrap takes over the reading and writing of connection.
+func Wrap(connection net.Conn) *Conn {
+	c := &Conn{Conn: connection}
+	c.reader.attempt, c.writer.attempt = c.reader.attemptRead, c.writer.attemptWrite
+	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+		// This fails only on a closed connection, which the first call then reports.
+		c.raw, _ = source.SyscallConn()
+	}
+	return c
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(output []byte) (int, error) {
+	if c.raw == nil || len(output) == 0 {
+		return c.Conn.Read(output)
+	}
+	c.reader.begin(output, true)
+	count, err := c.endTransfer(&c.reader, "read", c.raw.Read(c.reader.attempt))
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.raw == nil {
+		return c.Conn.Write(data)
+	}
+	return c.writeRaw(data, true)
+}
+
+// TryWrite writes as much of data as the kernel takes at once, which may be nothing. It waits only for a concurrent Write.
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	if c.raw == nil {
+		return 0, nil
+	}
+	return c.writeRaw(data, false)
+}
+
+func (c *Conn) writeRaw(data []byte, mayWait bool) (int, error) {
+	c.writer.begin(data, mayWait)
+	return c.endTransfer(&c.writer, "write", c.raw.Write(c.writer.attempt))
+}
+
+func (t *transfer) begin(buffer []byte, mayWait bool) {
+	t.mutex.Lock()
+	t.buffer, t.count, t.errno, t.mayWait = buffer, 0, 0, mayWait
+}
+
+// endTransfer returns the errors that package net would. waitErr is the error of the wait for readiness.
+func (c *Conn) endTransfer(t *transfer, operation string, waitErr error) (int, error) {
+	count, errno := t.count, t.errno
+	t.buffer = nil
+	t.mutex.Unlock()
+	var cause error
+	switch {
+	case waitErr != nil:
+		cause = errors.Unwrap(waitErr)
+	case errno != 0:
+		cause = os.NewSyscallError(operation, errno)
+	}
+	if cause == nil {
+		return count, waitErr
+	}
+	return count, &net.OpError{Op: operation, Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
+}
+
+func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
+	for {
+		switch count, errno := readDescriptor(descriptor, t.buffer); errno {
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return false
+		default:
+			t.count, t.errno = max(count, 0), errno
+			return true
+		}
+	}
+}
+
+func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
+	for t.count < len(t.buffer) && t.errno == 0 {
+		switch count, errno := writeDescriptor(descriptor, t.buffer[t.count:]); errno {
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return !t.mayWait
+		default:
+			t.count, t.errno = t.count+max(count, 0), errno
+		}
+	}
+	return true
+}
