@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ type identity struct {
 }
 
 func (h *handler) authenticate(r *request) error {
-	header := r.getHeader("Authorization")
+	header := r.Header.Get("authorization")
 	if header == "" {
 		return h.authenticatePresigned(r)
 	}
@@ -37,7 +36,7 @@ func (h *handler) authenticate(r *request) error {
 	if r.timestamp, err = parseTimestamp(r, authorization.Scope); err != nil {
 		return err
 	}
-	if r.payloadHash = r.getHeader("X-Amz-Content-Sha256"); r.payloadHash == "" {
+	if r.payloadHash = r.Header.Get("x-amz-content-sha256"); r.payloadHash == "" {
 		return newBadRequest("InvalidRequest", "header x-amz-content-sha256 is required")
 	}
 	return h.verifySignature(r, &authorization)
@@ -49,7 +48,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	if err != nil {
 		return err
 	}
-	r.accessKey, err = h.control.GetKey(r.Context(), authorization.AccessKey)
+	r.accessKey, err = h.control.GetKey(r.ctx, authorization.AccessKey)
 	if errors.Is(err, control.ErrNotFound) {
 		return newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist or is revoked")
 	} else if err != nil {
@@ -60,7 +59,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
 	}
 	r.signature = r.signingKey.SignRequest(&sigv4.Request{
-		Method: r.Method, Path: r.URL.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp,
+		Method: r.Method, Path: r.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp,
 	})
 	if !r.signature.Matches(authorization.Signature) {
 		return errSignatureMismatch
@@ -73,8 +72,8 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 
 // parseTimestamp returns the request's time in the signature's format.
 func parseTimestamp(r *request, scope string) (string, error) {
-	timestamp := r.getHeader("X-Amz-Date")
-	if date, found := parseTimeHeader(r, "Date"); found && timestamp == "" {
+	timestamp := r.Header.Get("x-amz-date")
+	if date, found := parseTimeHeader(r, "date"); found && timestamp == "" {
 		timestamp = date.UTC().Format(sigv4.TimestampLayout)
 	}
 	signedTime, err := time.Parse(sigv4.TimestampLayout, timestamp)
@@ -89,12 +88,6 @@ func parseTimestamp(r *request, scope string) (string, error) {
 	return timestamp, nil
 }
 
-// canonicalHeaderNames saves an allocation for each of the headers that nearly every client signs.
-var canonicalHeaderNames = map[string]string{
-	"x-amz-date": "X-Amz-Date", "x-amz-content-sha256": "X-Amz-Content-Sha256", "x-amz-checksum-mode": "X-Amz-Checksum-Mode",
-	"amz-sdk-invocation-id": "Amz-Sdk-Invocation-Id", "amz-sdk-request": "Amz-Sdk-Request",
-}
-
 // appendSignedHeaders requires that the host and every x-amz-* header are signed, so that none can be added in transit.
 func appendSignedHeaders(headers []sigv4.Field, r *request, names string) ([]sigv4.Field, error) {
 	for name := range strings.SplitSeq(names, ";") {
@@ -105,36 +98,26 @@ func appendSignedHeaders(headers []sigv4.Field, r *request, names string) ([]sig
 		headers = append(headers, sigv4.Field{Name: name, Value: getSignedHeader(r, name)})
 	}
 	isSigned := func(name string) bool {
-		return slices.ContainsFunc(headers, func(field sigv4.Field) bool {
-			return len(field.Name) == len(name) && strings.EqualFold(field.Name, name)
-		})
+		return slices.ContainsFunc(headers, func(field sigv4.Field) bool { return field.Name == name })
 	}
 	if !isSigned("host") {
 		return nil, newError(http.StatusForbidden, "AccessDenied", "header host is not signed")
 	}
-	for name := range r.Header {
+	for _, field := range r.Header {
 		// The payload hash is a part of the canonical request in any case.
-		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256" && !isSigned(name) {
-			return nil, newError(http.StatusForbidden, "AccessDenied", "header %s is not signed", strings.ToLower(name))
+		if strings.HasPrefix(field.Name, amzPrefix) && field.Name != "x-amz-content-sha256" && !isSigned(field.Name) {
+			return nil, newError(http.StatusForbidden, "AccessDenied", "header %s is not signed", field.Name)
 		}
 	}
 	return headers, nil
 }
 
-// getSignedHeader includes the headers that net/http moves out of Request.Header.
+// getSignedHeader takes the host from an absolute request target, if there is one, because that selects the bucket.
 func getSignedHeader(r *request, name string) string {
-	if canonical, found := canonicalHeaderNames[name]; found {
-		return r.getHeader(canonical)
-	}
-	switch name {
-	case "host":
+	if name == "host" {
 		return r.Host
-	case "transfer-encoding":
-		return strings.Join(r.TransferEncoding, ",")
-	case "content-length":
-		return strconv.FormatInt(r.ContentLength, 10)
 	}
-	return r.getHeader(http.CanonicalHeaderKey(name))
+	return r.Header.Get(name)
 }
 
 // signingKeyCache holds the signing key of each access key's latest valid request. A key's secret never changes,

@@ -27,12 +27,12 @@ func (h *handler) createBucket(r *request) error {
 		}
 		return err
 	}
-	_, err := h.store.CreateAllocation(r.Context(), r.bucket)
+	_, err := h.store.CreateAllocation(r.ctx, r.bucket)
 	if errors.Is(err, client.ErrInvalid) {
 		return newBadRequest("InvalidBucketName", "%v", err)
 	}
 	if err == nil {
-		r.response.Header().Set("Location", "/"+r.bucket)
+		r.response.AddHeader("Location", "/"+r.bucket)
 	}
 	return err
 }
@@ -55,15 +55,15 @@ func checkBucketConfiguration(r *request) error {
 }
 
 func (h *handler) headBucket(r *request) error {
-	_, err := h.store.StatAllocation(r.Context(), r.bucket)
+	_, err := h.store.StatAllocation(r.ctx, r.bucket)
 	return err
 }
 
 func (h *handler) deleteBucket(r *request) error {
-	if err := h.store.DeleteAllocation(r.Context(), r.bucket, client.DeleteAllocationOptions{}); err != nil {
+	if err := h.store.DeleteAllocation(r.ctx, r.bucket, client.DeleteAllocationOptions{}); err != nil {
 		return err
 	}
-	r.response.WriteHeader(http.StatusNoContent)
+	r.response.WriteHeader(http.StatusNoContent, 0)
 	return nil
 }
 
@@ -109,7 +109,7 @@ func (h *handler) listBuckets(r *request) error {
 	document.addOptionalText("Prefix", query.Prefix)
 	document.openElement("Buckets")
 	var lastName, token string
-	for allocation, err := range h.control.ScanAllocations(r.Context(), query) {
+	for allocation, err := range h.control.ScanAllocations(r.ctx, query) {
 		if err != nil {
 			return err
 		}

@@ -26,17 +26,17 @@ type checksum struct {
 }
 
 func parseChecksum(r *request) (parsed checksum, err error) {
-	parsed.name = strings.ToLower(r.getHeader("X-Amz-Trailer"))
-	for name := range r.Header {
-		if !strings.HasPrefix(name, "X-Amz-Checksum-") || name == "X-Amz-Checksum-Type" && r.isCompletion() {
+	parsed.name = strings.ToLower(r.Header.Get("x-amz-trailer"))
+	for _, field := range r.Header {
+		if !strings.HasPrefix(field.Name, checksumPrefix) || field.Name == checksumTypeName && r.isCompletion() {
 			continue
 		}
 		if parsed.name != "" {
-			return parsed, newBadRequest("InvalidRequest", "expected a single checksum, but found %q and %q", parsed.name, strings.ToLower(name))
+			return parsed, newBadRequest("InvalidRequest", "expected a single checksum, but found %q and %q", parsed.name, field.Name)
 		}
-		parsed.name, parsed.expected = strings.ToLower(name), r.getHeader(name)
+		parsed.name, parsed.expected = field.Name, field.Value
 	}
-	if algorithm := r.getHeader("X-Amz-Sdk-Checksum-Algorithm"); algorithm != "" && parsed.name == "" {
+	if algorithm := r.Header.Get("x-amz-sdk-checksum-algorithm"); algorithm != "" && parsed.name == "" {
 		return parsed, newBadRequest("InvalidRequest", "x-amz-sdk-checksum-algorithm is %q, but the request has no checksum header or trailer", algorithm)
 	}
 	if parsed.name == "" {
@@ -62,7 +62,7 @@ func (c *checksum) verify() error {
 
 // parseChecksumAlgorithm returns the header name of the checksum that x-amz-checksum-algorithm selects, if any.
 func parseChecksumAlgorithm(r *request) (string, error) {
-	text := r.getHeader("X-Amz-Checksum-Algorithm")
+	text := r.Header.Get("x-amz-checksum-algorithm")
 	if text == "" {
 		return "", nil
 	}

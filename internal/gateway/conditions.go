@@ -11,19 +11,19 @@ import (
 
 // parseWriteCondition converts If-Match and If-None-Match, which the members evaluate at the write's position in the history.
 func parseWriteCondition(r *request) (condition client.Condition, err error) {
-	if _, found := r.Header["If-None-Match"]; found {
-		if r.getHeader("If-None-Match") != "*" {
+	if _, found := r.Header.Find("if-none-match"); found {
+		if r.Header.Get("if-none-match") != "*" {
 			return condition, newNotImplemented("If-None-Match other than * on a write")
 		}
 		condition.IfAbsent = true
 	}
-	if _, found := r.Header["If-Match"]; !found {
+	if _, found := r.Header.Find("if-match"); !found {
 		return condition, nil
 	}
 	if condition.IfAbsent {
 		return condition, errPreconditionFailed
 	}
-	return parseMatchCondition(r.getHeader("If-Match"))
+	return parseMatchCondition(r.Header.Get("if-match"))
 }
 
 func parseMatchCondition(value string) (client.Condition, error) {
@@ -42,18 +42,18 @@ func parseMatchCondition(value string) (client.Condition, error) {
 // conditionHeaders names the conditions on a file that a request reads.
 type conditionHeaders struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
 
-var readConditionHeaders = conditionHeaders{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"}
+var readConditionHeaders = conditionHeaders{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
 
 // evaluateConditions returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
 func evaluateConditions(r *request, names *conditionHeaders, info *client.FileInfo) int {
-	if list := r.getHeader(names.match); list != "" {
+	if list := r.Header.Get(names.match); list != "" {
 		if !containsETag(list, info.ETag, false) {
 			return http.StatusPreconditionFailed
 		}
 	} else if limit, found := parseTimeHeader(r, names.unmodifiedSince); found && info.ModTime.Unix() > limit.Unix() {
 		return http.StatusPreconditionFailed
 	}
-	if list := r.getHeader(names.noneMatch); list != "" {
+	if list := r.Header.Get(names.noneMatch); list != "" {
 		if containsETag(list, info.ETag, true) {
 			return http.StatusNotModified
 		}
@@ -78,7 +78,7 @@ func containsETag(list, etag string, allowsWeak bool) bool {
 
 // parseTimeHeader treats an invalid date as absent, as HTTP requires.
 func parseTimeHeader(r *request, name string) (time.Time, bool) {
-	text := r.getHeader(name)
+	text := r.Header.Get(name)
 	if text == "" {
 		return time.Time{}, false
 	}
@@ -97,7 +97,7 @@ func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 	if r.hasParameter("partNumber") {
 		return selectPart(r, info)
 	}
-	text, validator := r.getHeader("Range"), r.getHeader("If-Range")
+	text, validator := r.Header.Get("range"), r.Header.Get("if-range")
 	if text == "" || validator != "" && strings.Trim(validator, `"`) != info.ETag {
 		return byteRange{length: info.Size}, nil
 	}
@@ -106,7 +106,7 @@ func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 
 // boundRange returns a range that contains what selectRange will select from any file.
 func boundRange(r *request) byteRange {
-	if text := r.getHeader("Range"); text != "" && !strings.HasPrefix(text, "bytes=-") && r.getHeader("If-Range") == "" {
+	if text := r.Header.Get("range"); text != "" && !strings.HasPrefix(text, "bytes=-") && r.Header.Get("if-range") == "" {
 		if bounds, err := parseRange(text, client.MaxFileSize); err == nil {
 			return bounds
 		}

@@ -31,7 +31,7 @@ func (h *handler) parseObjectCopy(r *request) (c *objectCopy, err error) {
 	if c.checksumName, err = parseChecksumAlgorithm(r); err != nil {
 		return nil, err
 	}
-	switch directive := r.getHeader("X-Amz-Metadata-Directive"); {
+	switch directive := r.Header.Get("x-amz-metadata-directive"); {
 	case directive == "REPLACE":
 		c.options.ReplaceAttributes = true
 		c.options.Attributes, err = parseAttributes(r)
@@ -49,7 +49,7 @@ func (h *handler) copyObject(r *request) error {
 		return err
 	}
 	if c.source.bucket == r.bucket && !c.options.ReplaceAttributes && c.checksumName == "" && !hasCopyCondition(r) {
-		c.result, err = r.allocation.Copy(r.Context(), c.source.key, r.key, c.options)
+		c.result, err = r.allocation.Copy(r.ctx, c.source.key, r.key, c.options)
 	} else {
 		err = c.source.runOnVersion(r, 0, client.MaxFileSize, func(file *client.File) error { return c.copyVersion(r, file) })
 	}
@@ -88,7 +88,7 @@ func (c *objectCopy) copyVersion(r *request, file *client.File) (err error) {
 	}
 	c.checksum.storeIn(attributes)
 	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
-	c.result, err = r.allocation.CopyFrom(r.Context(), c.source.allocation, c.source.key, r.key, options)
+	c.result, err = r.allocation.CopyFrom(r.ctx, c.source.allocation, c.source.key, r.key, options)
 	return err
 }
 
@@ -112,7 +112,7 @@ func (h *handler) uploadPartCopy(r *request) (err error) {
 	if c.number, err = parsePartNumber(r); err != nil {
 		return err
 	}
-	if c.selected, err = parseCopyRange(r.getHeader(copySourceHeader + "-Range")); err != nil {
+	if c.selected, err = parseCopyRange(r.Header.Get(copySourceHeader + "-range")); err != nil {
 		return err
 	}
 	if c.source, err = h.openCopySource(r); err != nil {
@@ -149,9 +149,9 @@ func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, 
 	}
 	if checksumName == "" {
 		options := client.CopyPartOptions{Source: client.Condition{IfVersion: info.Version}, Offset: offset, Length: length}
-		return c.upload.CopyPart(r.Context(), c.number, c.source.allocation, c.source.key, options)
+		return c.upload.CopyPart(r.ctx, c.number, c.source.allocation, c.source.key, options)
 	}
 	options := client.PutOptions{Size: length, ComputeMD5: true}
 	body := attachChecksum(checksumName, file, &options)
-	return c.upload.PutPart(r.Context(), c.number, body, options)
+	return c.upload.PutPart(r.ctx, c.number, body, options)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	copySourceHeader = "X-Amz-Copy-Source"
+	copySourceHeader = "x-amz-copy-source"
 	// maxStreamedCopySize is S3's limit on one copy request. It applies only where data
 	// moves, because the client waits for the response without any sign of progress.
 	maxStreamedCopySize = 5 << 30
@@ -23,8 +23,8 @@ const (
 )
 
 var copyConditionHeaders = conditionHeaders{
-	copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match",
-	copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since",
+	copySourceHeader + "-if-match", copySourceHeader + "-if-none-match",
+	copySourceHeader + "-if-modified-since", copySourceHeader + "-if-unmodified-since",
 }
 
 // copySource is the file that a copy request reads.
@@ -51,7 +51,7 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 	if r.ContentLength > 0 {
 		return source, newBadRequest("InvalidRequest", "a copy request has no body, but Content-Length is %d", r.ContentLength)
 	}
-	if source, err = parseCopySource(r.getHeader(copySourceHeader)); err == nil {
+	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
 		source.allocation, err = h.openBucket(r, source.bucket, control.AccessRead)
 	}
 	return source, err
@@ -60,7 +60,7 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 func hasCopyCondition(r *request) bool {
 	names := &copyConditionHeaders
 	return slices.ContainsFunc([]string{names.match, names.noneMatch, names.modifiedSince, names.unmodifiedSince},
-		func(name string) bool { return r.getHeader(name) != "" })
+		func(name string) bool { return r.Header.Get(name) != "" })
 }
 
 // runOnVersion calls action with a range of the source's current version, if that satisfies the request's conditions. A metadata-only
@@ -68,7 +68,7 @@ func hasCopyCondition(r *request) bool {
 func (s *copySource) runOnVersion(r *request, offset, length int64, action func(*client.File) error) error {
 	var failedVersion uint64
 	for range maxCopyAttemptCount {
-		file, err := s.allocation.OpenRange(r.Context(), s.key, offset, length)
+		file, err := s.allocation.OpenRange(r.ctx, s.key, offset, length)
 		if err != nil {
 			return err
 		}

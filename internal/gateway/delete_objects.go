@@ -131,7 +131,7 @@ func (d *deletion) deleteKey(r *request) (err error) {
 			return err
 		}
 	}
-	_, err = r.allocation.Delete(r.Context(), d.Key, options)
+	_, err = r.allocation.Delete(r.ctx, d.Key, options)
 	d.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	return err
 }

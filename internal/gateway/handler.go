@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,12 +13,8 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/admission"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/http1"
 )
-
-// maxHeaderCount bounds the work on a request that is not yet authenticated.
-const maxHeaderCount = 256
-
-var serverName = []string{"Ostraka"}
 
 // handler serves S3 with the gateway's own identity, which may access every allocation. It enforces the grants itself.
 type handler struct {
@@ -33,8 +29,6 @@ type handler struct {
 	metrics    *metrics
 	// requestLimiter is keyed by bucket name.
 	requestLimiter *admission.Limiter[string]
-	// isStopping makes each response close its connection.
-	isStopping atomic.Bool
 }
 
 func newHandler(controlClient *control.Client, store *client.Client, config *Config, measured *metrics) *handler {
@@ -44,13 +38,10 @@ func newHandler(controlClient *control.Client, store *client.Client, config *Con
 	}
 }
 
-func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Request) {
-	r := &request{Request: httpRequest, response: response, progressTime: time.Now()}
-	response.Header()["Server"] = serverName
-	if h.isStopping.Load() {
-		response.Header().Set("Connection", "close")
-	}
-	defer h.metrics.recordDuration(r, r.progressTime)
+func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
+	response.AddHeader("Server", "Ostraka")
+	defer h.metrics.recordDuration(r)
 	if err := h.serve(r); err != nil {
 		failure := convertError(err)
 		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
@@ -62,9 +53,6 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, httpRequest *http.Requ
 }
 
 func (h *handler) serve(r *request) error {
-	if len(r.Header) > maxHeaderCount {
-		return newBadRequest("RequestHeaderSectionTooLarge", "the request has %d headers; the limit is %d", len(r.Header), maxHeaderCount)
-	}
 	if err := r.parseTarget(h.domains); err != nil {
 		return err
 	}
@@ -104,9 +92,9 @@ func (h *handler) openBucket(r *request, bucket string, access control.Access) (
 	if r.accessKey.Admin {
 		return allocation, nil
 	}
-	entry, err := h.control.ResolveAllocation(r.Context(), bucket)
+	entry, err := h.control.ResolveAllocation(r.ctx, bucket)
 	if err == nil {
-		err = h.control.AuthorizeKey(r.Context(), r.accessKey, entry.ID, access)
+		err = h.control.AuthorizeKey(r.ctx, r.accessKey, entry.ID, access)
 	}
 	if errors.Is(err, control.ErrNotFound) || errors.Is(err, control.ErrPermission) || errors.Is(err, control.ErrInvalidArgument) {
 		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
@@ -115,7 +103,7 @@ func (h *handler) openBucket(r *request, bucket string, access control.Access) (
 }
 
 func (h *handler) logFailure(r *request, err error) {
-	if r.Context().Err() == nil && h.logLimiter.Allow() {
+	if r.ctx.Err() == nil && h.logLimiter.Allow() {
 		h.logger.Warn("request failed", "method", r.Method, "bucket", r.bucket, "key", r.key, "error", err)
 	}
 }

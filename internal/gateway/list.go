@@ -91,7 +91,7 @@ func (h *handler) fetchPage(r *request, options client.ListOptions) (client.Page
 	if options.PageSize == 0 {
 		return client.Page{}, h.headBucket(r)
 	}
-	return r.allocation.ListPage(r.Context(), options)
+	return r.allocation.ListPage(r.ctx, options)
 }
 
 func (l *listing) beginDocument(bucket string, page *client.Page) *document {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,18 +13,18 @@ const (
 	maxUserMetadataSize = 2 << 10
 )
 
-var contentHeaders = []string{"Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"}
+var contentHeaders = [...]string{"content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires"}
 
 // parseAttributes returns nil if the request has no header to store.
 func parseAttributes(r *request) (attributes map[string]string, err error) {
 	userMetadataSize := 0
-	for name := range r.Header {
-		isUserMetadata := strings.HasPrefix(name, "X-Amz-Meta-")
-		if !isUserMetadata && !slices.Contains(contentHeaders, name) {
+	for _, field := range r.Header {
+		name, value := field.Name, field.Value
+		isUserMetadata := strings.HasPrefix(name, userMetadataPrefix)
+		if !isUserMetadata && !slices.Contains(contentHeaders[:], name) {
 			continue
 		}
-		value := r.getHeader(name)
-		if name == "Content-Encoding" {
+		if name == "content-encoding" {
 			value = removeAWSChunked(value)
 		}
 		if isUserMetadata {
@@ -36,7 +35,7 @@ func parseAttributes(r *request) (attributes map[string]string, err error) {
 		if attributes == nil {
 			attributes = map[string]string{}
 		}
-		attributes[strings.ToLower(name)] = value
+		attributes[name] = value
 	}
 	if userMetadataSize > maxUserMetadataSize {
 		return nil, newBadRequest("MetadataTooLarge", "the user metadata has %d bytes; the limit is %d", userMetadataSize, maxUserMetadataSize)
@@ -49,27 +48,43 @@ func removeAWSChunked(contentEncoding string) string {
 	return strings.TrimSpace(strings.Join(encodings, ","))
 }
 
-var defaultContentType = []string{"binary/octet-stream"}
+// contentResponseHeaders has the usual case of contentHeaders, which some clients depend on.
+var contentResponseHeaders = func() (names [len(contentHeaders)]string) {
+	for index, name := range contentHeaders {
+		names[index] = http.CanonicalHeaderKey(name)
+	}
+	return names
+}()
 
-// setAttributeHeaders adds a file's stored headers to the response, and then applies the response-* parameters.
-func (r *request) setAttributeHeaders(attributes map[string]string, isWholeFile bool) {
-	header := r.response.Header()
-	header["Content-Type"] = defaultContentType
+// addAttributeHeaders adds a file's stored headers to the response. The response-* parameters override them.
+func (r *request) addAttributeHeaders(attributes map[string]string, isWholeFile bool) {
+	contentValues := [len(contentHeaders)]string{"binary/octet-stream"}
+	setContentValue := func(name, value string) {
+		if index := slices.Index(contentHeaders[:], strings.ToLower(name)); index >= 0 {
+			contentValues[index] = value
+		}
+	}
 	for name, value := range attributes {
-		switch {
-		case strings.HasPrefix(name, userMetadataPrefix):
-			header[name] = []string{value} // stays lowercase, because boto3 keeps the case in its result
-		case strings.HasPrefix(name, checksumPrefix):
-			if isWholeFile && name != checksumTypeName && value != "" && r.getHeader("X-Amz-Checksum-Mode") == "ENABLED" {
-				header[name], header[checksumTypeName] = []string{value}, []string{cmp.Or(attributes[checksumTypeName], fullObjectChecksum)}
-			}
-		case slices.Contains(contentHeaders, http.CanonicalHeaderKey(name)):
-			header.Set(name, value)
+		if strings.HasPrefix(name, userMetadataPrefix) {
+			r.response.AddHeader(name, value) // stays lowercase, because boto3 keeps the case in its result
+		} else {
+			setContentValue(name, value)
 		}
 	}
 	for _, field := range r.query {
 		if name, found := strings.CutPrefix(field.Name, "response-"); found {
-			header.Set(name, field.Value)
+			setContentValue(name, field.Value)
+		}
+	}
+	for index, value := range contentValues {
+		if value != "" {
+			r.response.AddHeader(contentResponseHeaders[index], value)
+		}
+	}
+	if isWholeFile && r.Header.Get("x-amz-checksum-mode") == "ENABLED" {
+		if stored := findStoredChecksum(attributes); stored.value != "" {
+			r.response.AddHeader(stored.name, stored.value)
+			r.response.AddHeader(checksumTypeName, stored.checksumType)
 		}
 	}
 }

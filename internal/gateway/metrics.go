@@ -56,8 +56,8 @@ func classifyRequest(r *request) operation {
 	}
 }
 
-func (m *metrics) recordDuration(r *request, start time.Time) {
-	m.latencies[classifyRequest(r)].AddDuration(time.Since(start))
+func (m *metrics) recordDuration(r *request) {
+	m.latencies[classifyRequest(r)].AddDuration(time.Since(r.startTime))
 }
 
 func (m *metrics) newSampler() *latency.Sampler {

@@ -22,13 +22,13 @@ func (h *handler) createMultipartUpload(r *request) error {
 		attributes = map[string]string{}
 	}
 	selected.storeIn(attributes)
-	upload, err := r.allocation.CreateUpload(r.Context(), r.key, attributes)
+	upload, err := r.allocation.CreateUpload(r.ctx, r.key, attributes)
 	if err != nil {
 		return err
 	}
 	if selected.name != "" {
-		header := r.response.Header()
-		header[checksumPrefix+"algorithm"], header[checksumTypeName] = []string{formatAlgorithm(selected.name)}, []string{selected.checksumType}
+		r.response.AddHeader(checksumPrefix+"algorithm", formatAlgorithm(selected.name))
+		r.response.AddHeader(checksumTypeName, selected.checksumType)
 	}
 	document := r.newObjectDocument("InitiateMultipartUploadResult")
 	document.addText("UploadId", upload.GetInfo().ID)
@@ -45,7 +45,7 @@ func (r *request) newObjectDocument(root string) *document {
 
 func parseUploadChecksum(r *request) (storedChecksum, error) {
 	name, err := parseChecksumAlgorithm(r)
-	checksumType := r.getHeader("X-Amz-Checksum-Type")
+	checksumType := r.Header.Get("x-amz-checksum-type")
 	if err != nil || name == "" && checksumType == "" {
 		return storedChecksum{}, err
 	}
@@ -67,7 +67,7 @@ func selectChecksumType(name, checksumType string) (storedChecksum, error) {
 }
 
 func (r *request) openUpload() (*client.Upload, error) {
-	return r.allocation.OpenUpload(r.Context(), r.key, r.getParameter("uploadId"))
+	return r.allocation.OpenUpload(r.ctx, r.key, r.getParameter("uploadId"))
 }
 
 func parsePartNumber(r *request) (int, error) {
@@ -100,22 +100,22 @@ func (h *handler) uploadPart(r *request) error {
 	default:
 		return newBadRequest("InvalidRequest", "the part has %s, but the upload was created for %s", body.checksum.name, name)
 	}
-	part, err := upload.PutPart(r.Context(), number, source, options)
+	part, err := upload.PutPart(r.ctx, number, source, options)
 	if err != nil {
 		return err
 	}
 	stored := findStoredChecksum(part.Attributes)
-	r.setWriteHeaders(part.ETag, stored.name, stored.value)
+	r.addWriteHeaders(part.ETag, stored.name, stored.value)
 	return nil
 }
 
 func (h *handler) abortMultipartUpload(r *request) error {
 	upload, err := r.openUpload()
 	if err == nil {
-		err = upload.Abort(r.Context())
+		err = upload.Abort(r.ctx)
 	}
 	if err == nil {
-		r.response.WriteHeader(http.StatusNoContent)
+		r.response.WriteHeader(http.StatusNoContent, 0)
 	}
 	return err
 }

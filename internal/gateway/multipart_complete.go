@@ -72,7 +72,7 @@ func (h *handler) completeMultipartUpload(r *request) error {
 	etag, err := c.commitFile(r, attributes)
 	// A condition is evaluated before the upload is looked up, so a retry that races the first request can fail either way.
 	if errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed) {
-		switch info, statError := r.allocation.Stat(r.Context(), r.key); {
+		switch info, statError := r.allocation.Stat(r.ctx, r.key); {
 		case statError == nil && info.Attributes[completionAttribute] == attributes[completionAttribute]:
 			etag, attributes, err = info.ETag, info.Attributes, nil
 		case statError != nil && !errors.Is(statError, client.ErrNotFound):
@@ -92,10 +92,10 @@ func (h *handler) completeMultipartUpload(r *request) error {
 
 func (r *request) formatLocation() string {
 	scheme := "http://"
-	if r.TLS != nil {
+	if r.IsTLS {
 		scheme = "https://"
 	}
-	return string(sigv4.AppendEscapedPath([]byte(scheme+r.Host), r.URL.Path))
+	return string(sigv4.AppendEscapedPath([]byte(scheme+r.Host), r.Path))
 }
 
 func (c *completion) computeDigest(uploadID string) string {
@@ -129,14 +129,14 @@ func (c *completion) commitFile(r *request, attributes map[string]string) (strin
 	if sizes := formatPartSizes(parts); sizes != "" {
 		attributes[partSizesAttribute] = sizes
 	}
-	result, err := upload.Complete(r.Context(), parts, client.CompleteOptions{Condition: c.condition, Attributes: attributes})
+	result, err := upload.Complete(r.ctx, parts, client.CompleteOptions{Condition: c.condition, Attributes: attributes})
 	return result.ETag, err
 }
 
 // loadParts returns the stored form of each listed part.
 func (c *completion) loadParts(r *request, upload *client.Upload) ([]client.PartInfo, error) {
 	parts := make([]client.PartInfo, 0, len(c.Parts))
-	for part, err := range upload.ListParts(r.Context(), 0) {
+	for part, err := range upload.ListParts(r.ctx, 0) {
 		if err != nil {
 			return nil, err
 		}
@@ -173,7 +173,7 @@ func checkObjectSize(r *request, parts []client.PartInfo) error {
 	for index := range parts {
 		size += parts[index].Size
 	}
-	if expected := r.getHeader("X-Amz-Mp-Object-Size"); expected != "" && expected != strconv.FormatInt(size, 10) {
+	if expected := r.Header.Get("x-amz-mp-object-size"); expected != "" && expected != strconv.FormatInt(size, 10) {
 		return newBadRequest("InvalidRequest", "x-amz-mp-object-size is %q, but the parts have %d bytes", expected, size)
 	}
 	return nil
@@ -181,7 +181,7 @@ func checkObjectSize(r *request, parts []client.PartInfo) error {
 
 // computeChecksum returns the file's checksum, verified against the request's. selected is the choice made at the upload's creation.
 func (c *completion) computeChecksum(r *request, selected storedChecksum, parts []client.PartInfo) (_ storedChecksum, err error) {
-	checksumType := r.getHeader("X-Amz-Checksum-Type")
+	checksumType := r.Header.Get("x-amz-checksum-type")
 	switch {
 	case selected.name == "" && c.checksum.name == "":
 		return storedChecksum{}, nil

@@ -25,7 +25,7 @@ func (h *handler) listParts(r *request) error {
 	document.addInteger("PartNumberMarker", int64(marker))
 	document.addInteger("MaxParts", int64(pageSize))
 	partCount, isTruncated := 0, false
-	for part, err := range upload.ListParts(r.Context(), marker) {
+	for part, err := range upload.ListParts(r.ctx, marker) {
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (h *handler) listMultipartUploads(r *request) error {
 		Prefix: l.options.Prefix, Delimiter: l.options.Delimiter, PageSize: l.options.PageSize,
 		StartAfter: r.getParameter("key-marker"), StartAfterID: r.getParameter("upload-id-marker"),
 	}
-	page, err := r.allocation.ListUploads(r.Context(), options)
+	page, err := r.allocation.ListUploads(r.ctx, options)
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/http1"
 )
 
 func (h *handler) headObject(r *request) error {
-	info, err := r.allocation.Stat(r.Context(), r.key)
+	info, err := r.allocation.Stat(r.ctx, r.key)
 	if err != nil {
 		return err
 	}
@@ -24,7 +24,7 @@ func (h *handler) headObject(r *request) error {
 
 func (h *handler) getObject(r *request) error {
 	bounds := boundRange(r)
-	file, err := r.allocation.OpenRange(r.Context(), r.key, bounds.offset, bounds.length)
+	file, err := r.allocation.OpenRange(r.ctx, r.key, bounds.offset, bounds.length)
 	if err != nil {
 		return err
 	}
@@ -40,8 +40,7 @@ func (h *handler) getObject(r *request) error {
 		if !response.isPeerGone {
 			h.logFailure(r, err)
 		}
-		// Only a closed connection tells the receiver that the body is incomplete.
-		panic(http.ErrAbortHandler)
+		return nil // the server closes the connection, which tells the receiver that the body is incomplete
 	}
 	if err == nil {
 		response.sendHeader()
@@ -50,7 +49,7 @@ func (h *handler) getObject(r *request) error {
 }
 
 func (h *handler) getObjectTagging(r *request) error {
-	if _, err := r.allocation.Stat(r.Context(), r.key); err != nil {
+	if _, err := r.allocation.Stat(r.ctx, r.key); err != nil {
 		return err
 	}
 	document := newDocument("Tagging", s3Namespace)
@@ -82,26 +81,25 @@ func newObjectResponse(r *request, info client.FileInfo) (response *objectRespon
 	return response, err
 }
 
-var acceptRanges = []string{"bytes"}
-
 func (o *objectResponse) sendHeader() {
 	if o.isHeaderSent {
 		return
 	}
 	o.isHeaderSent = true
-	header, selected := o.request.response.Header(), o.selected
-	values := []string{quoteETag(o.info.ETag), o.info.ModTime.UTC().Format(http.TimeFormat), strconv.FormatInt(selected.length, 10)}
-	header["ETag"], header["Last-Modified"], header["Content-Length"], header["Accept-Ranges"] = values[:1], values[1:2], values[2:], acceptRanges
+	r, selected := o.request, o.selected
+	r.addETagHeader(o.info.ETag)
+	r.response.AddHeaderBytes("Last-Modified", http1.AppendDate(make([]byte, 0, len(http.TimeFormat)), o.info.ModTime))
+	r.response.AddHeader("Accept-Ranges", "bytes")
 	if selected.isPartial {
-		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, o.info.Size))
+		r.response.AddHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, o.info.Size))
 	}
-	o.request.setAttributeHeaders(o.info.Attributes, o.status == http.StatusOK)
-	o.request.response.WriteHeader(o.status)
+	r.addAttributeHeaders(o.info.Attributes, o.status == http.StatusOK)
+	r.response.WriteHeader(o.status, selected.length)
 }
 
 func (o *objectResponse) Write(data []byte) (int, error) {
 	o.sendHeader()
-	count, err := o.request.writeBody(data)
+	count, err := o.request.response.Write(data)
 	o.isPeerGone = err != nil
 	return count, err
 }

@@ -18,11 +18,11 @@ func (h *handler) putObject(r *request) error {
 	if options.Attributes, err = parseAttributes(r); err != nil {
 		return err
 	}
-	result, err := r.allocation.Put(r.Context(), r.key, body, options)
+	result, err := r.allocation.Put(r.ctx, r.key, body, options)
 	if err != nil {
 		return err
 	}
-	r.setWriteHeaders(result.ETag, body.checksum.name, body.checksum.expected)
+	r.addWriteHeaders(result.ETag, body.checksum.name, body.checksum.expected)
 	return nil
 }
 
@@ -37,12 +37,15 @@ func (p *payload) makePutOptions() client.PutOptions {
 	}}
 }
 
-func (r *request) setWriteHeaders(etag, checksumName, checksumValue string) {
-	header := r.response.Header()
-	header["ETag"] = []string{quoteETag(etag)}
+func (r *request) addWriteHeaders(etag, checksumName, checksumValue string) {
+	r.addETagHeader(etag)
 	if checksumName != "" {
-		header[checksumName] = []string{checksumValue}
+		r.response.AddHeader(checksumName, checksumValue)
 	}
+}
+
+func (r *request) addETagHeader(etag string) {
+	r.response.AddHeaderBytes("ETag", append(append(append(make([]byte, 0, 64), '"'), etag...), '"'))
 }
 
 func (h *handler) deleteObject(r *request) error {
@@ -51,11 +54,9 @@ func (h *handler) deleteObject(r *request) error {
 		return err
 	}
 	options := client.DeleteOptions{Condition: condition, IgnoreMissing: true}
-	if _, err := r.allocation.Delete(r.Context(), r.key, options); err != nil {
+	if _, err := r.allocation.Delete(r.ctx, r.key, options); err != nil {
 		return err
 	}
-	r.response.WriteHeader(http.StatusNoContent)
+	r.response.WriteHeader(http.StatusNoContent, 0)
 	return nil
 }
-
-func quoteETag(etag string) string { return `"` + etag + `"` }

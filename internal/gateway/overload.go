@@ -1,10 +1,6 @@
 package gateway
 
-import (
-	"net"
-	"net/http"
-	"sync/atomic"
-)
+import "net/http"
 
 // DefaultMaxRequests is far above the concurrency that saturates a gateway, and keeps its queueing delay well below the 4 s timeout.
 const DefaultMaxRequests = 4096
@@ -30,16 +26,4 @@ func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) er
 	}
 	defer h.requestLimiter.Release(bucket, cost)
 	return serve(h, r)
-}
-
-// limitConnections returns an http.Server.ConnState hook that closes each new connection beyond limit.
-func limitConnections(limit int64) func(net.Conn, http.ConnState) {
-	var connectionCount atomic.Int64
-	return func(connection net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
-			connectionCount.Add(-1)
-		} else if state == http.StateNew && connectionCount.Add(1) > limit {
-			_ = connection.Close()
-		}
-	}
 }

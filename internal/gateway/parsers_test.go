@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"math/rand/v2"
-	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
@@ -50,7 +49,7 @@ const presignedQuery = "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=key/20
 var presignedTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func newTargetRequest(host, path, query string) *request {
-	return &request{Request: &http.Request{Host: host, URL: &url.URL{Path: path, RawQuery: query}, Header: http.Header{}}}
+	return &request{Request: &http1.Request{Host: host, Path: path, RawQuery: query}}
 }
 
 func TestPresignedURLIsValidOnlyForItsLifetime(t *testing.T) {
@@ -73,8 +72,8 @@ func FuzzRequestTarget(f *testing.F) {
 		require.True(t, strings.HasSuffix(path, r.key) && len(r.key) <= maxKeyLength)
 		_, _ = parsePresignedQuery(r, presignedTime)
 		_ = r.moveParametersToHeaders()
-		for name := range r.Header {
-			require.False(t, strings.ContainsAny(name+r.getHeader(name), "\r\n"))
+		for _, field := range r.Header {
+			require.False(t, strings.ContainsAny(field.Name+field.Value, "\r\n"))
 		}
 	})
 }

@@ -62,7 +62,7 @@ func selectPart(r *request, info *client.FileInfo) (byteRange, error) {
 	if err != nil {
 		return byteRange{}, err
 	}
-	if r.getHeader("Range") != "" {
+	if r.Header.Get("range") != "" {
 		return byteRange{}, newBadRequest("InvalidRequest", "a request cannot have both Range and partNumber")
 	}
 	part, partCount := locatePart(info.Attributes[partSizesAttribute], info.Size, number)
@@ -72,6 +72,6 @@ func selectPart(r *request, info *client.FileInfo) (byteRange, error) {
 	case partCount == 0:
 		return byteRange{length: info.Size, isPartial: info.Size > 0}, nil
 	}
-	r.response.Header()["x-amz-mp-parts-count"] = []string{strconv.Itoa(partCount)}
+	r.response.AddHeader("x-amz-mp-parts-count", strconv.Itoa(partCount))
 	return part, nil
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
@@ -33,12 +34,11 @@ type payload struct {
 }
 
 func openPayload(r *request) (p *payload, err error) {
-	p = &payload{source: &bodyReader{request: r}, size: r.ContentLength}
+	p = &payload{source: bodyReader{r.Request}, size: r.ContentLength}
 	if p.checksum, err = parseChecksum(r); err != nil {
 		return nil, err
 	}
-	if _, found := r.Header["Content-Md5"]; found {
-		text := r.getHeader("Content-Md5")
+	if text, found := r.Header.Find("content-md5"); found {
 		if p.expectedMD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(p.expectedMD5) != md5.Size {
 			return nil, newBadRequest("InvalidDigest", "Content-MD5 %q is not %d bytes in base64", text, md5.Size)
 		}
@@ -57,7 +57,7 @@ func openPayload(r *request) (p *payload, err error) {
 		p.sha256 = sha256.New()
 	}
 	// Storing the framing as content would corrupt the file.
-	if r.getHeader("X-Amz-Trailer") != "" || strings.Contains(r.getHeader("Content-Encoding"), awsChunked) {
+	if r.Header.Get("x-amz-trailer") != "" || strings.Contains(r.Header.Get("content-encoding"), awsChunked) {
 		return nil, newBadRequest("InvalidRequest", "aws-chunked encoding and x-amz-trailer require a STREAMING value of x-amz-content-sha256")
 	}
 	return p, checkEntitySize(p.size)
@@ -72,14 +72,14 @@ func checkEntitySize(size int64) error {
 
 func (p *payload) decodeChunks(r *request) error {
 	p.size = -1
-	if text := r.getHeader("X-Amz-Decoded-Content-Length"); text != "" {
+	if text := r.Header.Get("x-amz-decoded-content-length"); text != "" {
 		size, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
 			return newBadRequest("InvalidArgument", "x-amz-decoded-content-length %q is not a size", text)
 		}
 		p.size = int64(size)
 	}
-	p.chunks = newChunkReader(p.source, &r.identity, strings.ToLower(r.getHeader("X-Amz-Trailer")))
+	p.chunks = newChunkReader(p.source, &r.identity, strings.ToLower(r.Header.Get("x-amz-trailer")))
 	p.source = p.chunks
 	return nil
 }
@@ -135,16 +135,11 @@ func (p *payload) readAll(limit int64) (data []byte, err error) {
 	return data, p.verify(sum[:])
 }
 
-// bodyReader reads the HTTP body under the stall timeout, and attributes failures to the sender.
-type bodyReader struct {
-	request *request
-	isEnded bool
-}
+// bodyReader reads the HTTP body, and attributes failures to the sender.
+type bodyReader struct{ request *http1.Request }
 
-func (b *bodyReader) Read(output []byte) (int, error) {
-	b.request.extendDeadlines(!b.isEnded && b.request.ContentLength != 0)
+func (b bodyReader) Read(output []byte) (int, error) {
 	count, err := b.request.Body.Read(output)
-	b.isEnded = err != nil
 	switch {
 	case err == nil || err == io.EOF:
 		return count, err

@@ -4,23 +4,23 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
 const checkInput = "123456789"
 
 func newPayloadRequest(payloadHash, body string, headers ...string) *request {
-	r := &request{Request: httptest.NewRequest(http.MethodPut, "/bucket/key", iotest.OneByteReader(strings.NewReader(body))), response: httptest.NewRecorder()}
+	r := &request{Request: &http1.Request{Method: http.MethodPut, ContentLength: -1, Body: iotest.OneByteReader(strings.NewReader(body))}}
 	r.identity = identity{signingKey: sigv4.DeriveKey("secret", "scope"), timestamp: "timestamp", payloadHash: payloadHash}
 	for index := 0; index < len(headers); index += 2 {
-		r.Header.Set(headers[index], headers[index+1])
+		r.Header = append(r.Header, http1.Field{Name: strings.ToLower(headers[index]), Value: headers[index+1]})
 	}
 	return r
 }

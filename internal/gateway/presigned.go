@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
@@ -50,7 +51,7 @@ func parsePresignedQuery(r *request, now time.Time) (sigv4.Authorization, error)
 		return authorization, newBadRequest(code, "%v", err)
 	}
 	r.timestamp = r.getParameter("X-Amz-Date")
-	r.payloadHash = cmp.Or(r.getParameter("X-Amz-Content-Sha256"), r.getHeader("X-Amz-Content-Sha256"), sigv4.UnsignedPayload)
+	r.payloadHash = cmp.Or(r.getParameter("X-Amz-Content-Sha256"), r.Header.Get("x-amz-content-sha256"), sigv4.UnsignedPayload)
 	signedTime, timeError := time.Parse(sigv4.TimestampLayout, r.timestamp)
 	seconds, lifetimeError := strconv.ParseUint(r.getParameter("X-Amz-Expires"), 10, 31)
 	switch lifetime := time.Duration(seconds) * time.Second; {
@@ -70,16 +71,17 @@ func parsePresignedQuery(r *request, now time.Time) (sigv4.Authorization, error)
 func (r *request) moveParametersToHeaders() error {
 	var remaining []sigv4.Field
 	for _, field := range r.query {
-		switch name := http.CanonicalHeaderKey(field.Name); {
+		name := strings.ToLower(field.Name)
+		switch value, found := r.Header.Find(name); {
 		case slices.Contains(presignedParameters, field.Name):
-		case !strings.HasPrefix(name, "X-Amz-"):
+		case !strings.HasPrefix(name, amzPrefix):
 			remaining = append(remaining, field)
-		case !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(field.Value):
+		case !httpguts.ValidHeaderFieldName(field.Name) || !httpguts.ValidHeaderFieldValue(field.Value):
 			return newBadRequest("InvalidArgument", "query parameter %q has a character that a header cannot have", field.Name)
-		case r.getHeader(name) != "" && r.getHeader(name) != field.Value:
+		case found && value != field.Value:
 			return newBadRequest("InvalidArgument", "query parameter %q differs from the header of that name", field.Name)
-		default:
-			r.setHeader(name, field.Value)
+		case !found:
+			r.Header = append(r.Header, http1.Field{Name: name, Value: field.Value})
 		}
 	}
 	r.query = remaining

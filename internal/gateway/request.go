@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"net/http"
+	"context"
 	"net/url"
 	"strconv"
 	"strings"
@@ -9,37 +9,41 @@ import (
 	"unicode/utf8"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/sigv4"
 )
 
-const maxKeyLength = 1024
+const (
+	maxKeyLength = 1024
+	amzPrefix    = "x-amz-"
+)
 
 // request is one S3 call and its response.
 type request struct {
-	*http.Request
-	response http.ResponseWriter
-	bucket   string
-	key      string
-	query    []sigv4.Field
+	*http1.Request
+	ctx       context.Context
+	response  *http1.Response
+	startTime time.Time
+	bucket    string
+	key       string
+	query     []sigv4.Field
 
 	identity
 	// allocation is set for the routes that require a grant.
 	allocation *client.Allocation
-	// progressTime is when the connection's deadlines were last set.
-	progressTime time.Time
 }
 
 // parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.
 func (r *request) parseTarget(domains []string) error {
-	path := strings.TrimPrefix(r.URL.Path, "/")
+	path := strings.TrimPrefix(r.Path, "/")
 	if r.bucket, r.key = findHostBucket(r.Host, domains), path; r.bucket == "" {
 		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
 	switch {
 	case !utf8.ValidString(path):
-		return newBadRequest("InvalidURI", "path %q is not valid UTF-8", r.URL.Path)
+		return newBadRequest("InvalidURI", "path %q is not valid UTF-8", r.Path)
 	case r.bucket == "" && r.key != "":
-		return newBadRequest("InvalidBucketName", "path %q has an empty bucket name", r.URL.Path)
+		return newBadRequest("InvalidBucketName", "path %q has an empty bucket name", r.Path)
 	case len(r.key) > maxKeyLength:
 		return checkKey(r.key)
 	}
@@ -83,7 +87,7 @@ func checkVersionID(id string) error {
 const maxParameterCount = 64
 
 func (r *request) parseQuery() error {
-	for parameter := range strings.SplitSeq(r.URL.RawQuery, "&") {
+	for parameter := range strings.SplitSeq(r.RawQuery, "&") {
 		if parameter == "" {
 			continue
 		}
@@ -119,11 +123,6 @@ func (r *request) hasParameter(name string) bool {
 	_, found := r.findParameter(name)
 	return found
 }
-
-// getHeader joins repeated values with commas, as the signature does. name is in net/http's canonical form.
-func (r *request) getHeader(name string) string { return strings.Join(r.Header[name], ",") }
-
-func (r *request) setHeader(name, value string) { r.Header[name] = []string{value} }
 
 // parseCount returns a parameter that is a non-negative integer, reduced to at most limit.
 func parseCount(r *request, name string, defaultCount, limit int) (int, error) {

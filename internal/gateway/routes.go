@@ -43,9 +43,9 @@ type route struct {
 }
 
 var (
-	payloadHeaders = []string{"X-Amz-Checksum-", "X-Amz-Sdk-Checksum-Algorithm", "X-Amz-Decoded-Content-Length", "X-Amz-Trailer"}
-	putHeaders     = slices.Concat(payloadHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Meta-"})
-	getHeaders     = []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "X-Amz-Checksum-Mode", "X-Amz-Te"}
+	payloadHeaders = []string{"x-amz-checksum-", "x-amz-sdk-checksum-algorithm", "x-amz-decoded-content-length", "x-amz-trailer"}
+	putHeaders     = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match", "x-amz-meta-"})
+	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "x-amz-checksum-mode", "x-amz-te"}
 	getParameters  = []string{
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
 		"response-content-language", "response-content-type", "response-expires", "partNumber",
@@ -56,10 +56,10 @@ var (
 	sourceHeaders = []string{
 		copySourceHeader, copyConditionHeaders.match, copyConditionHeaders.noneMatch, copyConditionHeaders.modifiedSince, copyConditionHeaders.unmodifiedSince,
 	}
-	copyHeaders       = slices.Concat(sourceHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Meta-", "X-Amz-Metadata-Directive", "X-Amz-Checksum-Algorithm"})
-	partCopyHeaders   = slices.Concat(sourceHeaders, []string{copySourceHeader + "-Range"})
-	uploadHeaders     = []string{"X-Amz-Meta-", "X-Amz-Checksum-Algorithm", "X-Amz-Checksum-Type"}
-	completionHeaders = slices.Concat(payloadHeaders, []string{"If-Match", "If-None-Match", "X-Amz-Mp-Object-Size"})
+	copyHeaders       = slices.Concat(sourceHeaders, []string{"if-match", "if-none-match", "x-amz-meta-", "x-amz-metadata-directive", "x-amz-checksum-algorithm"})
+	partCopyHeaders   = slices.Concat(sourceHeaders, []string{copySourceHeader + "-range"})
+	uploadHeaders     = []string{"x-amz-meta-", "x-amz-checksum-algorithm", "x-amz-checksum-type"}
+	completionHeaders = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match", "x-amz-mp-object-size"})
 	partParameters    = []string{"partNumber"}
 	uploadsParameters = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
 )
@@ -72,7 +72,7 @@ var routes = []route{
 	{http.MethodPut, objectResource, "uploadId", writeBucket, (*handler).uploadPart, partParameters, payloadHeaders},
 	{http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
 	{http.MethodDelete, objectResource, "uploadId", writeBucket, (*handler).abortMultipartUpload, nil, nil},
-	{http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"If-Match"}},
+	{http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"if-match"}},
 	{http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listV2Parameters, nil},
 	{http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
 	{http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
@@ -90,18 +90,18 @@ var routes = []route{
 }
 
 // commonHeaders are accepted on every route.
-var commonHeaders = []string{"X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-User-Agent"}
+var commonHeaders = []string{"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent"}
 
 // defaultHeaderValues are accepted on every route, because they ask for what the gateway does anyway.
 var defaultHeaderValues = map[string][]string{
-	"X-Amz-Acl":                         {"private", "bucket-owner-full-control"},
-	"X-Amz-Storage-Class":               {"STANDARD"},
-	"X-Amz-Object-Annotation-Directive": {"EXCLUDE", "COPY"},
-	"X-Amz-Tagging-Directive":           {"COPY", "REPLACE"},
-	"X-Amz-Tagging":                     {""},
-	"X-Amz-Metadata-Directive":          {"REPLACE"}, // s3fs sends it with CreateMultipartUpload
-	"X-Amz-Object-Ownership":            {"BucketOwnerEnforced"},
-	"X-Amz-Bucket-Object-Lock-Enabled":  {"false", "False"},
+	"x-amz-acl":                         {"private", "bucket-owner-full-control"},
+	"x-amz-storage-class":               {"STANDARD"},
+	"x-amz-object-annotation-directive": {"EXCLUDE", "COPY"},
+	"x-amz-tagging-directive":           {"COPY", "REPLACE"},
+	"x-amz-tagging":                     {""},
+	"x-amz-metadata-directive":          {"REPLACE"}, // s3fs sends it with CreateMultipartUpload
+	"x-amz-object-ownership":            {"BucketOwnerEnforced"},
+	"x-amz-bucket-object-lock-enabled":  {"false", "False"},
 }
 
 // nullVersion selects the only version that an object has.
@@ -109,7 +109,7 @@ var nullVersion = sigv4.Field{Name: "versionId", Value: "null"}
 
 // isOptionHeader reports whether a header can change the meaning of a request.
 func isOptionHeader(name string) bool {
-	return strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") || name == "Content-Range"
+	return strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, "if-") || name == "content-range"
 }
 
 func (r *request) getResourceKind() resourceKind {
@@ -118,7 +118,7 @@ func (r *request) getResourceKind() resourceKind {
 		return serviceResource
 	case r.key == "":
 		return bucketResource
-	case r.Method == http.MethodPut && r.getHeader(copySourceHeader) != "":
+	case r.Method == http.MethodPut && r.Header.Get(copySourceHeader) != "":
 		return copyResource
 	default:
 		return objectResource
@@ -133,7 +133,7 @@ func findRoute(r *request) (*route, error) {
 			return candidate, candidate.checkOptions(r)
 		}
 	}
-	return nil, newNotImplemented("the call %s %q", r.Method, r.URL.RequestURI())
+	return nil, newNotImplemented("the call %s %q", r.Method, strings.TrimSuffix(r.Path+"?"+r.RawQuery, "?"))
 }
 
 func (t *route) checkOptions(r *request) error {
@@ -142,9 +142,9 @@ func (t *route) checkOptions(r *request) error {
 			return newNotImplemented("%s with query parameter %q", r.Method, field.Name)
 		}
 	}
-	for name := range r.Header {
-		if isOptionHeader(name) && !t.acceptsHeader(name) && !slices.Contains(defaultHeaderValues[name], r.getHeader(name)) {
-			return newNotImplemented("%s with this value of header %s", r.Method, strings.ToLower(name))
+	for _, field := range r.Header {
+		if isOptionHeader(field.Name) && !t.acceptsHeader(field.Name) && !slices.Contains(defaultHeaderValues[field.Name], field.Value) {
+			return newNotImplemented("%s with this value of header %s", r.Method, field.Name)
 		}
 	}
 	return nil

@@ -7,24 +7,24 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/http1"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
 const (
-	idleTimeout    = 5 * time.Minute
-	maxHeaderBytes = 32 << 10
+	idleTimeout = 5 * time.Minute
+	// stallTimeout closes a connection on which a request or a response makes no progress.
+	stallTimeout = time.Minute
 	// shutdownTimeout is how long requests in progress may continue once the gateway is told to stop.
 	shutdownTimeout = 10 * time.Second
 )
@@ -64,19 +64,23 @@ func checkEncryption(config *Config) error {
 	return nil
 }
 
-func listenForS3(config *Config) (net.Listener, error) {
+func serveS3(ctx context.Context, config *Config, s3Handler *handler) (err error) {
+	server := http1.Config{
+		Handler: s3Handler.serveHTTP, MaxConnections: maxConnections, StallTimeout: stallTimeout, IdleTimeout: idleTimeout,
+		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: shutdownTimeout, Logger: config.Logger,
+	}
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		if server.TLS, err = security.NewHTTPSConfig(config.TLSCertificateFile, config.TLSKeyFile, config.Logger); err != nil {
+			return err
+		}
+	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
-		return nil, fmt.Errorf("listen for S3: %w", err)
+		return fmt.Errorf("listen for S3: %w", err)
 	}
-	if config.TLSCertificateFile == "" && config.TLSKeyFile == "" {
-		return listener, nil
-	}
-	tlsConfig, err := security.NewHTTPSConfig(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return tls.NewListener(listener, tlsConfig), nil
+	config.Logger.Info("gateway is serving", "s3_address", listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
+	config.Monitor.SetSource(s3Handler.metrics)
+	return http1.Serve(ctx, listener, server)
 }
 
 func joinAndServe(ctx context.Context, config *Config, forwardListener net.Listener) error {
@@ -114,53 +118,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		defer stopForwarding()
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)
-		s3Listener, err := listenForS3(config)
-		if err != nil {
-			return err
-		}
-		config.Logger.Info("gateway is serving", "s3_address", s3Listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
-		config.Monitor.SetSource(measured)
-		s3Handler := newHandler(controlClient, store, config, measured)
-		return serveHTTP(s3Handler.delayShutdown(ctx, config.ShutdownDelay), s3Listener, s3Handler, config.Logger)
+		return serveS3(ctx, config, newHandler(controlClient, store, config, measured))
 	})
 	return errors.Join(group.Wait(), store.Close())
-}
-
-// delayShutdown returns a context that ends delay after ctx. Meanwhile each response closes its connection,
-// because the server cannot close an idle connection without failing a request that is in transit.
-func (h *handler) delayShutdown(ctx context.Context, delay time.Duration) context.Context {
-	delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		h.isStopping.Store(true)
-		time.AfterFunc(delay, cancel)
-	})
-	return delayed
-}
-
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	server := &http.Server{
-		Handler:     handler,
-		ConnContext: storeConnection,
-		ConnState:   limitConnections(maxConnections),
-		// A transfer that makes progress extends these two.
-		ReadTimeout:    stallTimeout,
-		WriteTimeout:   stallTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
-	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(coalescingListener{listener}) }()
-	select {
-	case err := <-failure:
-		return errors.Join(fmt.Errorf("serve S3: %w", err), server.Close())
-	case <-ctx.Done():
-	}
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownContext); err != nil {
-		logger.Warn("aborting requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
-		return server.Close()
-	}
-	return nil
 }

@@ -76,15 +76,11 @@ func (d *document) appendEscaped(text string) {
 	d.data = append(d.data, text[start:]...)
 }
 
-var xmlContentType = []string{"application/xml"}
-
 // sendDocument completes the response and releases d.
 func (r *request) sendDocument(status int, d *document) {
 	d.closeElement(d.root)
-	header := r.response.Header()
-	header["Content-Type"] = xmlContentType
-	header["Content-Length"] = []string{strconv.Itoa(len(d.data))}
-	r.response.WriteHeader(status)
-	_, _ = r.writeBody(d.data) // the peer is gone, and net/http closes the connection
+	r.response.AddHeader("Content-Type", "application/xml")
+	r.response.WriteHeader(status, int64(len(d.data)))
+	_, _ = r.response.Write(d.data) // the peer is gone, and the server closes the connection
 	documentPool.Put(d)
 }

@@ -1,0 +1,145 @@
+package http1
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// maxCopiedSize is the longest body that is copied behind its header. It is one TLS record.
+const maxCopiedSize = 16 << 10
+
+var errBodyTooLong = errors.New("the response body exceeds its declared length")
+
+// messagePool shares the output buffers, so that they stay in the CPU's cache and an idle connection holds none.
+var messagePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Response sends its header with the first data, or when the handler returns. Without WriteHeader it is an empty
+// 200. If the handler writes less than the declared length, the connection closes, which tells the peer.
+type Response struct {
+	connection *connection
+	fields     []byte
+	status     int
+	// remaining counts down the declared length.
+	remaining    int64
+	isHeaderSent bool
+	// isLast is decided when the header is sent.
+	isLast bool
+	err    error
+
+	// dateField is the formatted Date of dateSecond.
+	dateField  []byte
+	dateSecond int64
+}
+
+func (r *Response) reset() {
+	r.fields, r.status, r.remaining, r.isHeaderSent, r.err = r.fields[:0], http.StatusOK, 0, false, nil
+}
+
+// AddHeader adds a field, in the given case. It drops an invalid name, and replaces control characters in value with spaces.
+func (r *Response) AddHeader(name, value string) { appendField(r, name, value) }
+
+// AddHeaderBytes is AddHeader for a value in a buffer, which it does not retain.
+func (r *Response) AddHeaderBytes(name string, value []byte) { appendField(r, name, value) }
+
+func appendField[Text string | []byte](r *Response, name string, value Text) {
+	if !httpguts.ValidHeaderFieldName(name) {
+		return
+	}
+	r.fields = append(append(append(r.fields, name...), ": "...), value...)
+	added := r.fields[len(r.fields)-len(value):]
+	for index, c := range added {
+		if c < ' ' && c != '\t' || c == 0x7f {
+			added[index] = ' '
+		}
+	}
+	r.fields = append(r.fields, "\r\n"...)
+}
+
+// WriteHeader sets the status and the length of the body. For HEAD, that is the length that GET would send.
+func (r *Response) WriteHeader(status int, contentLength int64) {
+	r.status, r.remaining = status, contentLength
+}
+
+// Write sends data at once. It discards the body of a response to HEAD.
+func (r *Response) Write(data []byte) (int, error) {
+	switch {
+	case r.err != nil:
+	case r.connection.request.Method == http.MethodHead:
+	case int64(len(data)) > r.remaining:
+		r.err = errBodyTooLong
+	default:
+		r.err = r.sendData(data)
+		r.remaining -= int64(len(data))
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	return len(data), nil
+}
+
+// finishMessage reports whether the whole response is sent.
+func (r *Response) finishMessage() bool {
+	if r.err == nil && !r.isHeaderSent {
+		r.err = r.sendData(nil)
+	}
+	return r.err == nil && (r.remaining == 0 || r.connection.request.Method == http.MethodHead)
+}
+
+func (r *Response) sendData(data []byte) (err error) {
+	c := r.connection
+	c.extendDeadline()
+	if r.isHeaderSent {
+		_, err = c.stream.Write(data)
+		return err
+	}
+	r.isHeaderSent = true
+	r.isLast = c.request.isLast || !c.body.isDiscardable() || c.server.isDraining.Load()
+	message := messagePool.Get().(*[]byte)
+	defer messagePool.Put(message)
+	*message = r.appendHeader((*message)[:0])
+	if len(data) > maxCopiedSize {
+		_, err = (&net.Buffers{*message, data}).WriteTo(c.stream)
+		return err
+	}
+	*message = append(*message, data...)
+	_, err = c.stream.Write(*message)
+	return err
+}
+
+func (r *Response) appendHeader(output []byte) []byte {
+	if now := time.Now(); now.Unix() != r.dateSecond {
+		r.dateField, r.dateSecond = AppendDate(append(r.dateField[:0], "\r\nDate: "...), now), now.Unix()
+	}
+	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
+	output = append(append(append(output, ' '), http.StatusText(r.status)...), r.dateField...)
+	if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
+		output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), r.remaining, 10)
+	}
+	if r.isLast {
+		output = append(output, "\r\nConnection: close"...)
+	}
+	return append(append(append(output, "\r\n"...), r.fields...), "\r\n"...)
+}
+
+// AppendDate appends instant in http.TimeFormat, without the cost of interpreting a layout. Its year must have four digits.
+func AppendDate(output []byte, instant time.Time) []byte {
+	instant = instant.UTC()
+	year, month, day := instant.Date()
+	hour, minute, second := instant.Clock()
+	output = appendTwoDigits(append(append(output, instant.Weekday().String()[:3]...), ", "...), day)
+	output = append(append(append(output, ' '), month.String()[:3]...), ' ')
+	output = appendTwoDigits(appendTwoDigits(output, year/100), year%100)
+	output = appendTwoDigits(append(output, ' '), hour)
+	output = appendTwoDigits(append(output, ':'), minute)
+	return append(appendTwoDigits(append(output, ':'), second), " GMT"...)
+}
+
+func appendTwoDigits(output []byte, number int) []byte {
+	return append(output, '0'+byte(number/10), '0'+byte(number%10))
+}
