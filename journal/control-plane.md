@@ -78,7 +78,29 @@ the third, with the data, is down. With lost state it has a majority remove its 
 - `--sole-survivor` (etcd's `ForceNewCluster`) is off by default, because the survivor may lack the last commits, such as a raised epoch. It is ignored
   unless all other controllers answer with an empty state.
 
+## A survivor that was behind
+
+A survivor can lack changes even if it was running: `ForceNewCluster` drops the log above the stored commit index, which etcd does not sync by itself. With such a state the
+controllers issued allocation IDs again, so a new owner saw old files. Nodes erased the groups that they had joined since, former members voted with an erased replica, and revoked keys worked.
+Running clients also ignored map deltas until etcd's revision had caught up with theirs.
+
+| Option | Verdict |
+|---|---|
+| Only skip ahead in all counters | Ends the reuse of IDs, but not the erasure or the votes. It is part of the chosen design. |
+| Rebuild the map from the nodes' copies | Repairs membership, but not keys or the catalog, and a former member can register before the node that knows better. Not built. |
+| Nodes store etcd's revision | Storing it moves the node's position, whose report moves the revision: an idle cluster would never stop writing. |
+| **Nodes store a serial that counts all changes except positions, and the controllers refuse a node whose serial they have skipped** | One synced write on each node for each heartbeat that follows a change. Chosen. |
+
+A refusal keeps every disk intact, so a later copy of a controller can still be used. `--accept-lost-changes` overrides it. A change that no node has seen, which is at most the
+last 3 s of the catalog, is lost without a refusal. Group IDs and epochs are not skipped: after the override, members that promised a lost epoch refuse the allocation's ballots, which is safer than letting the old membership decide.
+
+## One valid certificate for each name
+
+A join under a known name used to add a second valid certificate. The token's holder could thus hide behind a real node, and a replaced disk kept a working credential.
+Now the join is refused while that process runs, and otherwise puts the previous public key on a list that every map carries (about 50 bytes for each replaced disk).
+Pinning each node's current key instead would not work, because a node's map has only its peers, and it accepts every node of the cluster.
+
 ## Limits
 
-- Certificates do not expire. Only a node's can be revoked, by removing the node. A process cut off from the controllers honours a revoked key or node until it reconnects.
+- Certificates do not expire. A process cut off from the controllers honours a revoked key or node until it reconnects.
 - The controllers' state has no backup, so the loss of all their disks is final. Nodes refuse to register with controllers that do not know their disk.

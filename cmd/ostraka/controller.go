@@ -27,6 +27,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`address` to bind for the other controllers (default: this one's entry in --peers)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
 	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
+	flags.BoolVar(&config.AcceptsLostChanges, "accept-lost-changes", false, "let nodes run after --sole-survivor restored an older state than they have seen; this can lose data")
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")

@@ -56,8 +56,10 @@ type Map struct {
 	Nodes    map[NodeID]*Node
 	Groups   map[GroupID]*Group
 	// Gateways is sorted by ID, and includes those that are down or removed.
-	Gateways    []Gateway
-	Maintenance Maintenance
+	Gateways []Gateway
+	// ReplacedKeys has the public key of each node's or gateway's certificate that a later one has replaced.
+	ReplacedKeys map[string][]byte
+	Maintenance  Maintenance
 }
 
 // Maintenance holds an operator's orders for the background work of all nodes.

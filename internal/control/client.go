@@ -36,11 +36,16 @@ type Client struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
-	view            atomic.Pointer[mapView]
-	deltaMutex      sync.Mutex   // serializes applyDelta
-	revision        atomic.Int64 // of the last applied delta
-	refreshRequests chan struct{}
+	view atomic.Pointer[mapView]
+	// deltaMutex serializes applyDelta, and guards revision and changeSerial, which are those of the last applied delta.
+	deltaMutex         sync.Mutex
+	revision           int64
+	changeSerial       uint64
+	changeSerialRaised chan struct{}
+	refreshRequests    chan struct{}
+	// supersededCause is set before superseded is closed.
 	superseded      chan struct{}
+	supersededCause error
 
 	allocations *cache[Allocation]
 	keys        *cache[Key]
@@ -52,7 +57,7 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{transport: transport, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
-	c.superseded = make(chan struct{})
+	c.superseded, c.changeSerialRaised = make(chan struct{}), make(chan struct{}, 1)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
@@ -104,9 +109,12 @@ func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpo
 	return reply, nil
 }
 
-// WatchSuperseded returns a channel that is closed when the node or gateway was removed, or
-// another process has registered as this node. This process must then stop.
+// WatchSuperseded returns a channel that is closed when the controllers answer ErrSuperseded or ErrCertificateReplaced.
+// This process must then stop.
 func (c *Client) WatchSuperseded() <-chan struct{} { return c.superseded }
+
+// GetSupersededCause returns that answer, once the channel of WatchSuperseded is closed.
+func (c *Client) GetSupersededCause() error { return c.supersededCause }
 
 // Close stops the background work and closes the connections.
 func (c *Client) Close() {

@@ -30,8 +30,8 @@ type JoinConfig struct {
 }
 
 // LoadOrJoin returns the credentials in the data directory. If they are absent,
-// damaged, or those of another process or cluster, it obtains and stores new
-// ones, and waits for the controllers until ctx ends. Credentials.Self.ID is the process's ID.
+// damaged, replaced, or those of another process or cluster, it obtains and stores new
+// ones. With a join token, it waits for the controllers until ctx ends. Credentials.Self.ID is the process's ID.
 func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	path := filepath.Join(config.DataDirectory, IdentityFileName)
@@ -50,15 +50,27 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 		return nil, err
 	}
 	if loadErr == nil && credentials.GetClusterID() == token.ClusterID {
-		return credentials, nil
+		if loadErr = confirmCertificate(ctx, config.Controllers, credentials, logger); !errors.Is(loadErr, ErrCertificateReplaced) {
+			return credentials, loadErr
+		}
 	}
 	if !errors.Is(loadErr, os.ErrNotExist) {
-		logger.Warn("replacing credentials that are damaged or belong to another process or cluster", "path", path, "error", loadErr)
+		logger.Warn("replacing credentials that are damaged, are outdated, or belong to another process or cluster", "path", path, "error", loadErr)
 	}
 	if credentials, err = requestCredentials(ctx, config, token, logger); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s %q: %w", config.Role, config.Name, err)
 	}
 	return credentials, credentials.Save(path)
+}
+
+func confirmCertificate(ctx context.Context, controllers []string, credentials *security.Credentials, logger *slog.Logger) error {
+	transport, err := newTransport(controllers, credentials.NewControllerClientConfig())
+	if err != nil {
+		return err
+	}
+	defer transport.client.CloseIdleConnections()
+	_, err = callUntilAnswered(ctx, transport, logger, ConfirmCertificateEndpoint, &Empty{})
+	return err
 }
 
 func requestCredentials(ctx context.Context, config JoinConfig, token security.JoinToken, logger *slog.Logger) (*security.Credentials, error) {

@@ -49,8 +49,20 @@ func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
 // Refresh returns once the map includes every change that was committed before the call.
 func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
 
+func (c *Client) newMapRequest() *MapRequest {
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	return &MapRequest{Revision: c.revision, ChangeSerial: c.changeSerial, Latencies: c.latencies.GetRates()}
+}
+
+func (c *Client) getChangeSerial() uint64 {
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	return c.changeSerial
+}
+
 func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
-	delta, err := call(ctx, c.transport, endpoint, &MapRequest{Revision: c.revision.Load(), Latencies: c.latencies.GetRates()})
+	delta, err := call(ctx, c.transport, endpoint, c.newMapRequest())
 	if err == nil {
 		c.applyDelta(delta)
 	}
@@ -74,7 +86,8 @@ func (c *Client) runPolls(poll func() error) {
 	for wasFailing := false; c.lifetime.Err() == nil; {
 		start, interval := time.Now(), minPollInterval
 		err := poll()
-		if errors.Is(err, ErrSuperseded) {
+		if errors.Is(err, ErrSuperseded) || errors.Is(err, ErrCertificateReplaced) {
+			c.supersededCause = err
 			close(c.superseded)
 			return
 		}
@@ -95,7 +108,7 @@ func (c *Client) runPolls(poll func() error) {
 func (c *Client) applyDelta(delta *MapDelta) {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	if delta.Revision <= c.revision.Load() {
+	if cmp.Or(cmp.Compare(delta.ChangeSerial, c.changeSerial), cmp.Compare(delta.Revision, c.revision)) <= 0 {
 		return
 	}
 	if delta.ClearCaches {
@@ -108,7 +121,10 @@ func (c *Client) applyDelta(delta *MapDelta) {
 		previous := c.view.Swap(&mapView{clusterMap: mergeDelta(c.GetMap(), delta), replaced: make(chan struct{})})
 		close(previous.replaced)
 	}
-	c.revision.Store(delta.Revision)
+	if delta.ChangeSerial > c.changeSerial {
+		signal(c.changeSerialRaised)
+	}
+	c.revision, c.changeSerial = delta.Revision, delta.ChangeSerial
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
@@ -118,11 +134,12 @@ func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
 	gateways := slices.Concat(delta.Gateways, base.Gateways)
 	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
 	return &cluster.Map{
-		Revision:    delta.Revision,
-		Maintenance: *cmp.Or(delta.Maintenance, &base.Maintenance),
-		Nodes:       mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
-		Groups:      mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
-		Gateways:    slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
+		Revision:     delta.Revision,
+		Maintenance:  *cmp.Or(delta.Maintenance, &base.Maintenance),
+		Nodes:        mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
+		Groups:       mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		ReplacedKeys: mergeEntries(base.ReplacedKeys, delta.ReplacedKeys, func(key []byte) string { return string(key) }),
+		Gateways:     slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
 	}
 }
 

@@ -48,6 +48,7 @@ type NodeClient struct {
 	LostState bool
 
 	incarnation     uint64
+	record          incarnationRecord
 	position        atomic.Uint64
 	positionChanged chan struct{}
 	reportRound     atomic.Uint64
@@ -62,6 +63,8 @@ type incarnationRecord struct {
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
 	Pending *DiskPosition `json:"pending,omitempty"`
+	// ChangeSerial makes the node a witness of the controllers' state.
+	ChangeSerial uint64 `json:"change_serial,omitempty"`
 }
 
 // ConnectNode performs the start-up proof, and keeps the node live until Close.
@@ -82,6 +85,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	n.NotifyPosition(node.Disk.GetSyncedPosition())
 	n.startWatching(n.sendHeartbeat)
 	n.workers.Go(n.runPositionReports)
+	n.workers.Go(func() { n.storeChangeSerials(node.Disk) })
 	return n, nil
 }
 
@@ -103,14 +107,27 @@ func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner incar
 	}
 	reply, err := register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
 		Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes,
-		Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending},
+		Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending}, ChangeSerial: record.ChangeSerial,
 	})
 	if err != nil {
 		return err
 	}
 	n.LostState, n.incarnation = reply.LostState, record.Pending.Incarnation
-	record.Confirmed, record.Pending = n.incarnation, nil
+	record.Confirmed, record.Pending, record.ChangeSerial = n.incarnation, nil, n.getChangeSerial()
+	n.record = record
 	return storeRecord(node.Disk, record)
+}
+
+// storeChangeSerials runs beside the heartbeat, which a slow disk must not delay.
+func (n *NodeClient) storeChangeSerials(disk Disk) {
+	for receiveSignal(n.lifetime, n.changeSerialRaised) {
+		if serial := n.getChangeSerial(); serial != n.record.ChangeSerial {
+			n.record.ChangeSerial = serial
+			if err := storeRecord(disk, n.record); err != nil {
+				n.logger.Warn("cannot store the controllers' change serial", "error", err)
+			}
+		}
+	}
 }
 
 func storeRecord(disk Disk, record incarnationRecord) error {
@@ -166,8 +183,9 @@ func (n *NodeClient) Close() {
 }
 
 func (n *NodeClient) sendHeartbeat() error {
-	request := MapRequest{Revision: n.revision.Load(), Incarnation: n.incarnation, ReportRound: n.reportRound.Load(), Latencies: n.latencies.GetRates()}
-	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, &request)
+	heartbeat := n.newMapRequest()
+	heartbeat.Incarnation, heartbeat.ReportRound = n.incarnation, n.reportRound.Load()
+	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, heartbeat)
 	if err != nil {
 		return err
 	}

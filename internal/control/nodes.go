@@ -57,8 +57,10 @@ func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
 	return err
 }
 
-// IsRemoved reports whether peer is a node or a gateway that the cached map shows as removed.
+// IsRemoved reports whether peer is a node or a gateway that the cached map shows as removed, or with a later certificate.
 func (c *Client) IsRemoved(peer security.Peer) bool {
-	return peer.Role == security.RoleNode && c.GetMap().IsRemoved(cluster.NodeID(peer.ID)) ||
-		peer.Role == security.RoleGateway && c.GetMap().IsGatewayRemoved(cluster.GatewayID(peer.ID))
+	clusterMap := c.GetMap()
+	return peer.Role == security.RoleNode && clusterMap.IsRemoved(cluster.NodeID(peer.ID)) ||
+		peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID)) ||
+		peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil
 }

@@ -21,34 +21,35 @@ type Endpoint[Request, Reply any] struct {
 
 // The calls of version 1 of the API.
 var (
-	JoinEndpoint             = Endpoint[JoinRequest, JoinReply]{Path: "/v1/join", IsWrite: true}
-	RegisterNodeEndpoint     = Endpoint[NodeRegistration, RegistrationReply]{Path: "/v1/nodes/register", IsWrite: true}
-	ReportPositionEndpoint   = Endpoint[DiskPosition, Empty]{Path: "/v1/nodes/position", IsWrite: true}
-	SubmitReportEndpoint     = Endpoint[ReportSubmission, Empty]{Path: "/v1/nodes/report"}
-	RegisterGatewayEndpoint  = Endpoint[GatewayRegistration, Empty]{Path: "/v1/gateways/register", IsWrite: true}
-	GetMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/get"}
-	WatchMapEndpoint         = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second}
-	HeartbeatEndpoint        = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/heartbeat", Wait: 3 * time.Second}
-	CreateAllocationEndpoint = Endpoint[AllocationCreation, Allocation]{Path: "/v1/allocations/create", IsWrite: true}
-	ResolveEndpoint          = Endpoint[string, Allocation]{Path: "/v1/allocations/resolve"}
-	ListAllocationsEndpoint  = Endpoint[AllocationQuery, Page[Allocation]]{Path: "/v1/allocations/list"}
-	DeleteAllocationEndpoint = Endpoint[cluster.AllocationID, Empty]{Path: "/v1/allocations/delete", IsWrite: true}
-	CreateKeyEndpoint        = Endpoint[KeyCreation, Key]{Path: "/v1/keys/create", IsWrite: true}
-	GetKeyEndpoint           = Endpoint[string, Key]{Path: "/v1/keys/get"}
-	ListKeysEndpoint         = Endpoint[KeyQuery, Page[Key]]{Path: "/v1/keys/list"}
-	UpdateGrantsEndpoint     = Endpoint[GrantUpdate, Key]{Path: "/v1/keys/grants", IsWrite: true}
-	GetKeyNameEndpoint       = Endpoint[string, string]{Path: "/v1/keys/name"}
-	RevokeKeyEndpoint        = Endpoint[string, Empty]{Path: "/v1/keys/revoke", IsWrite: true}
-	ListNodesEndpoint        = Endpoint[Empty, []NodeInfo]{Path: "/v1/nodes/list"}
-	DrainNodeEndpoint        = Endpoint[DrainRequest, Empty]{Path: "/v1/nodes/drain", IsWrite: true}
-	RemoveNodeEndpoint       = Endpoint[RemovalRequest, Empty]{Path: "/v1/nodes/remove", IsWrite: true, Wait: 3 * time.Second}
-	StatusEndpoint           = Endpoint[Empty, Status]{Path: "/v1/status", Wait: 3 * time.Second}
+	JoinEndpoint               = Endpoint[JoinRequest, JoinReply]{Path: "/v1/join", IsWrite: true}
+	ConfirmCertificateEndpoint = Endpoint[Empty, Empty]{Path: "/v1/certificate/confirm"}
+	RegisterNodeEndpoint       = Endpoint[NodeRegistration, RegistrationReply]{Path: "/v1/nodes/register", IsWrite: true}
+	ReportPositionEndpoint     = Endpoint[DiskPosition, Empty]{Path: "/v1/nodes/position", IsWrite: true}
+	SubmitReportEndpoint       = Endpoint[ReportSubmission, Empty]{Path: "/v1/nodes/report"}
+	RegisterGatewayEndpoint    = Endpoint[GatewayRegistration, Empty]{Path: "/v1/gateways/register", IsWrite: true}
+	GetMapEndpoint             = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/get"}
+	WatchMapEndpoint           = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/watch", Wait: 30 * time.Second}
+	HeartbeatEndpoint          = Endpoint[MapRequest, MapDelta]{Path: "/v1/map/heartbeat", Wait: 3 * time.Second}
+	CreateAllocationEndpoint   = Endpoint[AllocationCreation, Allocation]{Path: "/v1/allocations/create", IsWrite: true}
+	ResolveEndpoint            = Endpoint[string, Allocation]{Path: "/v1/allocations/resolve"}
+	ListAllocationsEndpoint    = Endpoint[AllocationQuery, Page[Allocation]]{Path: "/v1/allocations/list"}
+	DeleteAllocationEndpoint   = Endpoint[cluster.AllocationID, Empty]{Path: "/v1/allocations/delete", IsWrite: true}
+	CreateKeyEndpoint          = Endpoint[KeyCreation, Key]{Path: "/v1/keys/create", IsWrite: true}
+	GetKeyEndpoint             = Endpoint[string, Key]{Path: "/v1/keys/get"}
+	ListKeysEndpoint           = Endpoint[KeyQuery, Page[Key]]{Path: "/v1/keys/list"}
+	UpdateGrantsEndpoint       = Endpoint[GrantUpdate, Key]{Path: "/v1/keys/grants", IsWrite: true}
+	GetKeyNameEndpoint         = Endpoint[string, string]{Path: "/v1/keys/name"}
+	RevokeKeyEndpoint          = Endpoint[string, Empty]{Path: "/v1/keys/revoke", IsWrite: true}
+	ListNodesEndpoint          = Endpoint[Empty, []NodeInfo]{Path: "/v1/nodes/list"}
+	DrainNodeEndpoint          = Endpoint[DrainRequest, Empty]{Path: "/v1/nodes/drain", IsWrite: true}
+	RemoveNodeEndpoint         = Endpoint[RemovalRequest, Empty]{Path: "/v1/nodes/remove", IsWrite: true, Wait: 3 * time.Second}
+	StatusEndpoint             = Endpoint[Empty, Status]{Path: "/v1/status", Wait: 3 * time.Second}
 )
 
 // Empty is a request or reply without content.
 type Empty struct{}
 
-// JoinRequest asks for a certificate. A known name keeps its ID.
+// JoinRequest asks for a certificate. A known name keeps its ID, and its earlier certificate becomes invalid.
 type JoinRequest struct {
 	Secret    security.Secret `json:"secret"`
 	Role      security.Role   `json:"role"`
@@ -83,6 +84,8 @@ type NodeRegistration struct {
 	FailureDomain string       `json:"failure_domain"`
 	CapacityBytes int64        `json:"capacity_bytes"`
 	Proof         StartupProof `json:"proof"`
+	// ChangeSerial is the last MapDelta.ChangeSerial that the disk has recorded.
+	ChangeSerial uint64 `json:"change_serial,omitempty"`
 }
 
 // RegistrationReply is the verdict on a StartupProof.
@@ -106,6 +109,8 @@ type ReportSubmission struct {
 // MapRequest asks for the changes after Revision.
 type MapRequest struct {
 	Revision int64 `json:"revision"`
+	// ChangeSerial is that of the delta that gave Revision.
+	ChangeSerial uint64 `json:"change_serial,omitempty"`
 	// Incarnation and ReportRound, the last round received, are set in a node's heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
@@ -116,11 +121,15 @@ type MapRequest struct {
 // MapDelta brings a client's map and caches from the requested revision to Revision.
 type MapDelta struct {
 	Revision int64 `json:"revision"`
+	// ChangeSerial also orders the states before and after a restoration of the controllers, which reuses revisions.
+	ChangeSerial uint64 `json:"change_serial"`
 	// IsFull means that Nodes and Groups replace the client's, and do not add to them.
 	IsFull   bool              `json:"is_full,omitempty"`
 	Nodes    []*cluster.Node   `json:"nodes,omitempty"`
 	Groups   []*cluster.Group  `json:"groups,omitempty"`
 	Gateways []cluster.Gateway `json:"gateways,omitempty"`
+	// ReplacedKeys adds to cluster.Map.ReplacedKeys.
+	ReplacedKeys [][]byte `json:"replaced_keys,omitempty"`
 	// Maintenance is nil if it has not changed.
 	Maintenance *cluster.Maintenance `json:"maintenance,omitempty"`
 	// ClearCaches replaces the two lists below when the controller no longer has them in full.
@@ -133,7 +142,7 @@ type MapDelta struct {
 
 // HasMapChanges reports whether the delta changes a client's cluster.Map.
 func (d *MapDelta) HasMapChanges() bool {
-	return d.IsFull || d.Maintenance != nil || len(d.Nodes)+len(d.Groups)+len(d.Gateways) > 0
+	return d.IsFull || d.Maintenance != nil || len(d.Nodes)+len(d.Groups)+len(d.Gateways)+len(d.ReplacedKeys) > 0
 }
 
 // IsEmpty reports whether the delta only advances the revision.

@@ -55,6 +55,7 @@ type caller struct {
 func (c *controller) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	addRoute(c, mux, control.JoinEndpoint, anonymous, leaderOnly, c.joinCluster)
+	addRoute(c, mux, control.ConfirmCertificateEndpoint, nodes|gateways, linearizable, c.confirmCertificate)
 	addRoute(c, mux, control.RegisterNodeEndpoint, nodes, leaderOnly, c.registerNode)
 	addRoute(c, mux, control.ReportPositionEndpoint, nodes, leaderOnly, c.recordPosition)
 	addRoute(c, mux, control.SubmitReportEndpoint, nodes, leaderOnly, c.recordReport)
@@ -157,12 +158,12 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
 			return caller{}, newRemovedError(peer.Role, peer.Name)
 		}
-		return caller{Peer: peer, kind: nodes}, nil
+		return caller{Peer: peer, kind: nodes}, c.checkNotReplaced(peer)
 	case security.RoleGateway:
 		if readState(c.mirror, func(s *state) bool { return isGatewayRemoved(s.gateways[cluster.GatewayID(peer.ID)]) }) {
 			return caller{}, newRemovedError(peer.Role, peer.Name)
 		}
-		return caller{Peer: peer, kind: gateways}, nil
+		return caller{Peer: peer, kind: gateways}, c.checkNotReplaced(peer)
 	case security.RoleAccessKey:
 		key := readState(c.mirror, func(s *state) *control.Key { return s.getKey(peer.Name) })
 		if key == nil || !key.Authenticates(peer) {
@@ -175,6 +176,13 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	default:
 		return caller{Peer: peer, kind: anonymous}, nil
 	}
+}
+
+func (c *controller) checkNotReplaced(peer security.Peer) error {
+	if readState(c.mirror, func(s *state) bool { return s.replacedKeys[string(peer.PublicKey[:])] }) {
+		return newReplacedError(peer.Role, peer.Name)
+	}
+	return nil
 }
 
 // connection verifies a client's certificate once for all of its requests.
@@ -201,14 +209,15 @@ func (c *connection) identifyPeer(credentials *security.Credentials, r *http.Req
 }
 
 var statusCodes = map[control.ErrorCode]int{
-	control.ErrNotFound:        http.StatusNotFound,
-	control.ErrAlreadyExists:   http.StatusConflict,
-	control.ErrPermission:      http.StatusForbidden,
-	control.ErrInvalidArgument: http.StatusBadRequest,
-	control.ErrUnavailable:     http.StatusServiceUnavailable,
-	control.ErrOutcomeUnknown:  http.StatusInternalServerError,
-	control.ErrTooFewNodes:     http.StatusServiceUnavailable,
-	control.ErrSuperseded:      http.StatusConflict,
+	control.ErrNotFound:            http.StatusNotFound,
+	control.ErrAlreadyExists:       http.StatusConflict,
+	control.ErrPermission:          http.StatusForbidden,
+	control.ErrInvalidArgument:     http.StatusBadRequest,
+	control.ErrUnavailable:         http.StatusServiceUnavailable,
+	control.ErrOutcomeUnknown:      http.StatusInternalServerError,
+	control.ErrTooFewNodes:         http.StatusServiceUnavailable,
+	control.ErrCertificateReplaced: http.StatusForbidden,
+	control.ErrSuperseded:          http.StatusConflict,
 }
 
 func writeError(w http.ResponseWriter, err error) {

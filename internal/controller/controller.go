@@ -43,6 +43,9 @@ type Config struct {
 	// IsSoleSurvivor makes this controller's state that of the cluster, if all other controllers run with empty
 	// data directories. It is off by default, because that state may lack the last changes: journal/control-plane.md.
 	IsSoleSurvivor bool
+	// AcceptsLostChanges lets nodes run although they have seen changes that such a state lacks. It is off by default,
+	// because they then erase the data of lost allocations and slots. Turn it on if no later copy exists: journal/control-plane.md.
+	AcceptsLostChanges bool
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// Monitor, if set, serves the process's metrics and readiness.
@@ -81,10 +84,11 @@ type controller struct {
 	writer      *writer
 	liveness    *liveness
 	reports     *reportCollector
-	// replaceAfter is Config.ReplaceAfter.
-	replaceAfter time.Duration
-	removalMutex sync.Mutex
-	overview     overviewState
+	// replaceAfter and acceptsLostChanges are those of Config.
+	acceptsLostChanges bool
+	replaceAfter       time.Duration
+	removalMutex       sync.Mutex
+	overview           overviewState
 }
 
 // Run serves until ctx is canceled, and then returns nil.
@@ -128,7 +132,7 @@ func Run(ctx context.Context, config Config) error {
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
-		replaceAfter: config.ReplaceAfter,
+		replaceAfter: config.ReplaceAfter, acceptsLostChanges: config.AcceptsLostChanges,
 	}
 	config.Monitor.SetSource(c)
 	return ignoreIfCanceled(ctx, c.serve(ctx, listener))

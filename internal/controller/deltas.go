@@ -24,6 +24,7 @@ type change struct {
 	groupNodes        []cluster.NodeID
 	deletedAllocation *control.Allocation
 	keyID             string
+	replacedKey       []byte
 	isMaintenance     bool
 }
 
@@ -45,15 +46,15 @@ func (l *changeLog) listAfter(revision int64) []change {
 	return l.entries[sort.Search(len(l.entries), func(index int) bool { return l.entries[index].revision > revision }):]
 }
 
-// buildDelta returns what the caller may see of the changes above revision.
-func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
-	delta := &control.MapDelta{Revision: s.revision}
-	if revision < s.changes.startRevision {
+// buildDelta returns what the caller may see of the changes above request.Revision.
+func (s *state) buildDelta(from caller, request *control.MapRequest) *control.MapDelta {
+	delta := &control.MapDelta{Revision: s.revision, ChangeSerial: s.header.ChangeSerial}
+	if request.Revision < s.changes.startRevision || s.header.wasRestoredAfter(request.ChangeSerial) {
 		delta.ClearCaches = true
 		s.addFullMap(delta, from)
 		return delta
 	}
-	changes := s.changes.listAfter(revision)
+	changes := s.changes.listAfter(request.Revision)
 	addInvalidations(delta, from, changes)
 	if from.kind == nodes {
 		if slices.ContainsFunc(changes, func(entry change) bool { return entry.isMaintenance }) {
@@ -65,6 +66,8 @@ func (s *state) buildDelta(from caller, revision int64) *control.MapDelta {
 		switch {
 		case entry.gateway != 0 && !delta.IsFull:
 			delta.Gateways = append(delta.Gateways, *s.gateways[entry.gateway])
+		case entry.replacedKey != nil && !delta.IsFull:
+			delta.ReplacedKeys = append(delta.ReplacedKeys, entry.replacedKey)
 		case entry.node != 0 && from.kind != nodes:
 			delta.Nodes = append(delta.Nodes, s.nodes[entry.node])
 		case entry.group != 0 && from.kind != nodes:
@@ -78,6 +81,9 @@ func (s *state) addFullMap(delta *control.MapDelta, from caller) {
 	delta.IsFull = true
 	for _, gateway := range s.gateways {
 		delta.Gateways = append(delta.Gateways, *gateway)
+	}
+	for key := range s.replacedKeys {
+		delta.ReplacedKeys = append(delta.ReplacedKeys, []byte(key))
 	}
 	if from.kind == nodes {
 		delta.Maintenance = new(s.header.Maintenance)
@@ -120,8 +126,11 @@ func addInvalidations(delta *control.MapDelta, from caller, changes []change) {
 	}
 }
 
-func (c *controller) getMap(_ context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
-	return readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request.Revision) }), nil
+func (c *controller) getMap(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
+	if err := c.checkNoChangeIsLost(ctx, from, request.ChangeSerial); err != nil {
+		return nil, err
+	}
+	return readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request) }), nil
 }
 
 func (c *controller) watchMap(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
@@ -139,7 +148,7 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request cont
 			roundStarted = c.reports.roundStarted.getChannel()
 			reportRequests = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
 		}
-		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request.Revision) })
+		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, &request) })
 		delta.ReportRequests = reportRequests
 		if isFinal || !delta.IsEmpty() {
 			return delta, nil

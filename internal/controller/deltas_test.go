@@ -15,7 +15,7 @@ func TestClientBehindTheChangeLogClearsItsCaches(t *testing.T) {
 		require.NoError(t, s.applyRecord(keyTable+"/key", record, revision+1))
 	}
 	gateway := caller{kind: gateways}
-	require.Equal(t, &control.MapDelta{Revision: s.revision, IsFull: true, ClearCaches: true}, s.buildDelta(gateway, 5))
-	require.Equal(t, &control.MapDelta{Revision: s.revision, ChangedKeys: []string{"key"}}, s.buildDelta(gateway, s.revision-1))
-	require.True(t, s.buildDelta(caller{kind: users, key: &control.Key{}}, s.revision-1).IsEmpty())
+	require.Equal(t, &control.MapDelta{Revision: s.revision, IsFull: true, ClearCaches: true}, s.buildDelta(gateway, &control.MapRequest{Revision: 5}))
+	require.Equal(t, &control.MapDelta{Revision: s.revision, ChangedKeys: []string{"key"}}, s.buildDelta(gateway, &control.MapRequest{Revision: s.revision - 1}))
+	require.True(t, s.buildDelta(caller{kind: users, key: &control.Key{}}, &control.MapRequest{Revision: s.revision - 1}).IsEmpty())
 }

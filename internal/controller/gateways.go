@@ -34,11 +34,11 @@ func (c *controller) listGateways(context.Context, caller, *control.Empty) (*[]c
 
 func (c *controller) removeGateway(ctx context.Context, _ caller, name *string) (*control.Empty, error) {
 	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		id := t.ids.get(formatNameKey(security.RoleGateway, *name))
-		if id == nil {
+		record := t.names.get(formatNameKey(security.RoleGateway, *name))
+		if record == nil {
 			return control.NewError(control.ErrNotFound, "gateway %.80q", *name)
 		}
-		t.gateways.put(cluster.GatewayID(*id), cluster.Gateway{ID: cluster.GatewayID(*id), Name: *name, IsRemoved: true})
+		t.gateways.put(cluster.GatewayID(record.ID), cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: *name, IsRemoved: true})
 		return nil
 	})
 }

@@ -152,10 +152,21 @@ type memoryDisk struct {
 	record   []byte
 }
 
-func (d *memoryDisk) GetSyncedPosition() uint64     { return d.position }
-func (d *memoryDisk) LoadIncarnationRecord() []byte { return d.record }
+// diskMutex guards every memoryDisk, which a running node writes in the background.
+var diskMutex sync.Mutex
+
+func (d *memoryDisk) copyImage() memoryDisk {
+	diskMutex.Lock()
+	defer diskMutex.Unlock()
+	return *d
+}
+
+func (d *memoryDisk) GetSyncedPosition() uint64     { return d.copyImage().position }
+func (d *memoryDisk) LoadIncarnationRecord() []byte { return d.copyImage().record }
 
 func (d *memoryDisk) StoreIncarnationRecord(record []byte) error {
+	diskMutex.Lock()
+	defer diskMutex.Unlock()
 	d.record = record
 	d.position++
 	return nil
@@ -216,6 +227,8 @@ func (n *testNode) setReport(report control.GroupReport) {
 }
 
 func (n *testNode) advancePosition() {
+	diskMutex.Lock()
+	defer diskMutex.Unlock()
 	n.disk.position += 100
 	n.NotifyPosition(n.disk.position)
 }

@@ -140,6 +140,17 @@ func (m *mirror) synchronize(ctx context.Context) error {
 	return m.waitForRevision(ctx, response.Header.Revision)
 }
 
+// verify returns an error of check only if it persists in a synchronized mirror.
+func (m *mirror) verify(ctx context.Context, check func(*state) error) error {
+	if readState(m, check) == nil {
+		return nil
+	}
+	if err := m.synchronize(ctx); err != nil {
+		return err
+	}
+	return readState(m, check)
+}
+
 func (m *mirror) waitForRevision(ctx context.Context, revision int64) error {
 	for {
 		advanced := m.advanced.getChannel()

@@ -58,8 +58,8 @@ func (s *state) describeNode(id cluster.NodeID) control.NodeInfo {
 
 // findNode returns the latest node of that name, which may be removed. It has no address if it never registered.
 func (t *transaction) findNode(name string) (cluster.Node, error) {
-	if id := t.ids.get(formatNameKey(security.RoleNode, name)); id != nil {
-		return *cmp.Or(t.nodes.get(cluster.NodeID(*id)), &cluster.Node{ID: cluster.NodeID(*id), Name: name}), nil
+	if record := t.names.get(formatNameKey(security.RoleNode, name)); record != nil {
+		return *cmp.Or(t.nodes.get(cluster.NodeID(record.ID)), &cluster.Node{ID: cluster.NodeID(record.ID), Name: name}), nil
 	}
 	return cluster.Node{}, control.NewError(control.ErrNotFound, "node %.80q", name)
 }

@@ -25,6 +25,8 @@ type positions struct {
 	UnfinishedStarts int `json:"unfinished_starts,omitempty"`
 	// IsLost records that etcd's directory is known to be old.
 	IsLost bool `json:"is_lost,omitempty"`
+	// IsRestoring is set from a start as the sole survivor until the header records it.
+	IsRestoring bool `json:"is_restoring,omitempty"`
 }
 
 // positionFile is safe for concurrent use.

@@ -2,12 +2,9 @@ package controller
 
 import (
 	"context"
-	"crypto/ed25519"
-	"iter"
 	"net"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
@@ -32,74 +29,6 @@ func validateAddress(address string) error {
 	return nil
 }
 
-func (c *controller) joinCluster(ctx context.Context, _ caller, request *control.JoinRequest) (*control.JoinReply, error) {
-	if request.Role != security.RoleNode && request.Role != security.RoleGateway {
-		return nil, control.NewError(control.ErrPermission, "role %.40q cannot join", request.Role)
-	}
-	// A gateway may read the secret of every access key, so a node's token must not admit one.
-	if !request.Secret.Equals(c.secrets.GetJoinToken(request.Role).Secret) {
-		return nil, control.NewError(control.ErrPermission, "join token is wrong: a %s needs the %s file", request.Role, security.GetJoinTokenFileName(request.Role))
-	}
-	if len(request.PublicKey) != ed25519.PublicKeySize {
-		return nil, control.NewError(control.ErrInvalidArgument, "public key has %d bytes, expected %d", len(request.PublicKey), ed25519.PublicKeySize)
-	}
-	if err := validateLabel("name", request.Name); err != nil {
-		return nil, err
-	}
-	id, err := writeWithReply(ctx, c.writer, func(t *transaction) (uint32, error) { return t.assignID(request.Role, request.Name), nil })
-	if err != nil {
-		return nil, err
-	}
-	c.logger.Info("issuing a certificate", "role", request.Role, "name", request.Name, "id", *id)
-	certificate, err := c.secrets.Authority.IssueCertificate(request.Role, *id, request.Name, request.PublicKey)
-	return &control.JoinReply{Authority: c.secrets.Authority.GetCertificatePEM(), Certificate: certificate}, err
-}
-
-func formatNameKey(role security.Role, name string) string { return string(role) + "/" + name }
-
-// scanJoined iterates over the names that have obtained a certificate for role, each with its latest ID.
-// A certificate grants access even if its holder never registers.
-func (s *state) scanJoined(role security.Role) iter.Seq2[string, uint32] {
-	return func(yield func(string, uint32) bool) {
-		for key, id := range s.ids {
-			if name, hasRole := strings.CutPrefix(key, formatNameKey(role, "")); hasRole && !yield(name, *id) {
-				return
-			}
-		}
-	}
-}
-
-func (t *transaction) isRevoked(role security.Role, id uint32) bool {
-	if role == security.RoleNode {
-		return t.isRemoved(cluster.NodeID(id))
-	}
-	return isGatewayRemoved(t.gateways.get(cluster.GatewayID(id)))
-}
-
-// assignID gives the name of a removed process a new ID, so that its old certificates stay invalid.
-func (t *transaction) assignID(role security.Role, name string) (id uint32) {
-	if stored := t.ids.get(formatNameKey(role, name)); stored != nil && !t.isRevoked(role, *stored) {
-		return *stored
-	}
-	if role == security.RoleNode {
-		t.header.LastNodeID++
-		id = uint32(t.header.LastNodeID)
-	} else {
-		t.header.LastGatewayID++
-		id = uint32(t.header.LastGatewayID)
-	}
-	t.ids.put(formatNameKey(role, name), id)
-	return id
-}
-
-// checkJoined refuses a certificate from an earlier state of the controllers, whose ID may now be another's.
-func (t *transaction) checkJoined(peer security.Peer) error {
-	if id := t.ids.get(formatNameKey(peer.Role, peer.Name)); id == nil || *id != peer.ID {
-		return control.NewError(control.ErrPermission, "controllers have no record of %s with ID %d; their data directories may have been lost", peer, peer.ID)
-	}
-	return nil
-}
-
 func (c *controller) registerGateway(ctx context.Context, from caller, request *control.GatewayRegistration) (*control.Empty, error) {
 	if err := validateAddress(request.Address); err != nil {
 		return nil, err
@@ -120,6 +49,9 @@ func (c *controller) registerGateway(ctx context.Context, from caller, request *
 
 func (c *controller) registerNode(ctx context.Context, from caller, request *control.NodeRegistration) (*control.RegistrationReply, error) {
 	if err := validateRegistration(request); err != nil {
+		return nil, err
+	}
+	if err := c.checkNoChangeIsLost(ctx, from, request.ChangeSerial); err != nil {
 		return nil, err
 	}
 	node := cluster.Node{
@@ -229,19 +161,11 @@ func (c *controller) recordPosition(ctx context.Context, from caller, request *c
 
 func checkIncarnation(from caller, recorded *control.DiskPosition, incarnation uint64) error {
 	if recorded == nil || recorded.Incarnation != incarnation {
-		return control.NewError(control.ErrSuperseded, "incarnation %x of %s is not the registered one", incarnation, from.Peer)
+		return control.NewError(control.ErrSuperseded, "incarnation %x of %s is not the registered one: another process has registered with its name", incarnation, from.Peer)
 	}
 	return nil
 }
 
-// verifyIncarnation synchronizes the mirror before it fails, because ErrSuperseded stops the node.
 func (c *controller) verifyIncarnation(ctx context.Context, from caller, incarnation uint64) error {
-	check := func(s *state) error { return checkIncarnation(from, s.disks[cluster.NodeID(from.ID)], incarnation) }
-	if readState(c.mirror, check) == nil {
-		return nil
-	}
-	if err := c.mirror.synchronize(ctx); err != nil {
-		return err
-	}
-	return readState(c.mirror, check)
+	return c.mirror.verify(ctx, func(s *state) error { return checkIncarnation(from, s.disks[cluster.NodeID(from.ID)], incarnation) })
 }

@@ -45,7 +45,7 @@ func TestStartupProof(t *testing.T) {
 	earlierImage := node.disk
 	startAndCheck("current disk", false)
 
-	runningImage := node.disk
+	runningImage := node.disk.copyImage()
 	stopAfterWrite()
 	node.disk = runningImage
 	startAndCheck("image from the same incarnation", true)
@@ -59,7 +59,7 @@ func TestStartupProof(t *testing.T) {
 	node.disk, node.directory = memoryDisk{}, t.TempDir()
 	startAndCheck("empty data directory", true)
 
-	runningImage = node.disk
+	runningImage = node.disk.copyImage()
 	stopAfterWrite()
 	node.disk = runningImage
 	canceled, cancel := context.WithCancel(t.Context())
@@ -70,7 +70,7 @@ func TestStartupProof(t *testing.T) {
 
 	stopAfterWrite()
 	ownDisk := node.disk
-	node.disk = nodes[1].disk
+	node.disk = nodes[1].disk.copyImage()
 	require.ErrorIs(t, c.startNode(t.Context(), node), control.ErrForeignDisk)
 	node.disk = ownDisk
 	startAndCheck("current disk after lost state", false)
@@ -110,7 +110,7 @@ func TestSecondProcessSupersedesTheFirst(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	first := c.startNodes(1)[0]
-	require.NoError(t, c.startNode(t.Context(), &testNode{name: first.name, directory: first.directory, disk: first.disk}))
+	require.NoError(t, c.startNode(t.Context(), &testNode{name: first.name, directory: first.directory, disk: first.disk.copyImage()}))
 	<-first.WatchSuperseded()
 }
 

@@ -39,6 +39,10 @@ func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*
 		member, err := p.tryStartMember(ctx, *etcdConfig)
 		switch {
 		case err == nil:
+			if err := p.finishRestoration(ctx, member); err != nil {
+				member.close()
+				return nil, fmt.Errorf("record the restoration from this controller: %w", err)
+			}
 			p.member.Store(member)
 			return member, nil
 		case ctx.Err() != nil || len(p.config.Peers) == 1:
@@ -48,6 +52,17 @@ func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*
 			logAt = time.Now().Add(startLogInterval)
 		}
 	}
+}
+
+// finishRestoration precedes the rejoin of the other controllers.
+func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) error {
+	if !p.positions.load().IsRestoring {
+		return nil
+	}
+	if err := member.recordRestoration(ctx); err != nil {
+		return err
+	}
+	return p.positions.update(func(own *positions) { own.IsRestoring = false })
 }
 
 func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
@@ -63,8 +78,9 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	if cause := p.findLostState(own, witnessed, isEmpty); cause != nil {
 		return p.rejoin(ctx, etcdConfig, witnessed, cause)
 	}
+	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
 	// Two empty controllers must not form a new cluster while the one with the data is down.
-	if len(answers) < (otherCount+1)/2 || (isEmpty || p.config.IsSoleSurvivor) && len(answers) < otherCount {
+	if len(answers) < (otherCount+1)/2 || (isEmpty || isSoleSurvivor) && len(answers) < otherCount {
 		return nil, errTooFewAnswers
 	}
 	if own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 {
@@ -74,7 +90,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 		}
 	}
 	// The option does nothing while another controller has state, so it cannot split a working cluster.
-	etcdConfig.ForceNewCluster = p.config.IsSoleSurvivor && !isEmpty && emptyCount == otherCount
+	etcdConfig.ForceNewCluster = isSoleSurvivor && !isEmpty && emptyCount == otherCount
 	member, err := p.startVoter(etcdConfig)
 	if err != nil {
 		return p.rejoin(ctx, etcdConfig, witnessed, err)
@@ -97,7 +113,11 @@ func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty bool) 
 }
 
 func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
-	if err := p.positions.update(func(own *positions) { own.UnfinishedStarts++ }); err != nil {
+	err := p.positions.update(func(own *positions) {
+		own.UnfinishedStarts++
+		own.IsRestoring = etcdConfig.ForceNewCluster
+	})
+	if err != nil {
 		return nil, err
 	}
 	member, err := startEtcd(&etcdConfig, p.config.Logger, p.positions)
@@ -138,7 +158,9 @@ func (p *peerPort) discardState(directory string, witnessed uint64) error {
 	if err := os.Rename(directory, directory+".unusable"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return p.positions.update(func(own *positions) { own.Position, own.IsLost = max(own.Position, witnessed)+1, false })
+	return p.positions.update(func(own *positions) {
+		own.Position, own.IsLost, own.IsRestoring = max(own.Position, witnessed)+1, false, false
+	})
 }
 
 // exchangePositions stores this controller's position and those of the others. It also asks for a learner's promotion.

@@ -17,7 +17,7 @@ import (
 // An etcd key is TABLE/KEY, and its value is the record in JSON.
 const (
 	headerKey       = "header"
-	nameTable       = "name" // ROLE/NAME to ID
+	nameTable       = "name" // The key is ROLE/NAME.
 	nodeTable       = "node"
 	diskTable       = "disk"
 	gatewayTable    = "gateway"
@@ -36,6 +36,9 @@ type header struct {
 	LastGatewayID cluster.GatewayID   `json:"last_gateway_id"`
 	LastSerial    uint64              `json:"last_serial"`
 	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
+	// ChangeSerial rises with every transaction that writes more than disk positions.
+	ChangeSerial uint64        `json:"change_serial"`
+	Restorations []restoration `json:"restorations,omitempty"`
 }
 
 type allocationRecord struct {
@@ -55,8 +58,10 @@ type state struct {
 	header         header
 	headerRevision int64
 
-	ids   map[string]*uint32
-	nodes map[cluster.NodeID]*cluster.Node
+	names map[string]*nameRecord
+	// replacedKeys has the ReplacedKeys of all names.
+	replacedKeys map[string]bool
+	nodes        map[cluster.NodeID]*cluster.Node
 	// removedNodes is a subset of nodes.
 	removedNodes map[cluster.NodeID]*cluster.Node
 	disks        map[cluster.NodeID]*control.DiskPosition
@@ -83,7 +88,8 @@ func (i index[Outer, Inner, Value]) insert(outer Outer, inner Inner, value Value
 
 func newState() *state {
 	return &state{
-		ids: map[string]*uint32{}, nodes: map[cluster.NodeID]*cluster.Node{}, disks: map[cluster.NodeID]*control.DiskPosition{},
+		names: map[string]*nameRecord{}, replacedKeys: map[string]bool{},
+		nodes: map[cluster.NodeID]*cluster.Node{}, disks: map[cluster.NodeID]*control.DiskPosition{},
 		gateways: map[cluster.GatewayID]*cluster.Gateway{}, groups: map[cluster.GroupID]*cluster.Group{},
 		removedNodes:       map[cluster.NodeID]*cluster.Node{},
 		groupsByNode:       index[cluster.NodeID, cluster.GroupID, *cluster.Group]{},
@@ -153,7 +159,7 @@ func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	case headerKey:
 		return s.applyHeader(value, revision)
 	case nameTable:
-		return decodeRecord(value, func(id *uint32) { s.ids[name] = id })
+		return decodeRecord(value, func(record *nameRecord) { s.applyName(name, record) })
 	case nodeTable:
 		return decodeRecord(value, s.applyNode)
 	case diskTable:
@@ -200,6 +206,16 @@ func (s *state) applyHeader(value []byte, revision int64) error {
 	}
 	s.header, s.headerRevision = next, revision
 	return nil
+}
+
+func (s *state) applyName(name string, record *nameRecord) {
+	s.names[name] = record
+	for _, key := range record.ReplacedKeys {
+		if !s.replacedKeys[string(key)] {
+			s.replacedKeys[string(key)] = true
+			s.changes.append(change{revision: s.revision, replacedKey: key})
+		}
+	}
 }
 
 func (s *state) applyNode(node *cluster.Node) {

@@ -22,7 +22,7 @@ type transaction struct {
 	// planner is nil until it is needed, and again after a node changes.
 	planner *placement.Planner
 
-	ids         overlay[string, uint32]
+	names       overlay[string, nameRecord]
 	nodes       overlay[cluster.NodeID, cluster.Node]
 	disks       overlay[cluster.NodeID, control.DiskPosition]
 	gateways    overlay[cluster.GatewayID, cluster.Gateway]
@@ -41,7 +41,7 @@ type overlay[Key comparable, Record any] struct {
 
 func newTransaction(base *state, planner *placement.Planner) *transaction {
 	t := &transaction{base: base, header: base.header, writes: map[string]string{}, planner: planner}
-	t.ids = newOverlay(t, nameTable, newMapGetter(base.ids))
+	t.names = newOverlay(t, nameTable, newMapGetter(base.names))
 	t.nodes = newOverlay(t, nodeTable, newMapGetter(base.nodes))
 	t.disks = newOverlay(t, diskTable, newMapGetter(base.disks))
 	t.gateways = newOverlay(t, gatewayTable, newMapGetter(base.gateways))
@@ -69,12 +69,21 @@ func (o *overlay[Key, Record]) get(key Key) *Record {
 
 func (o *overlay[Key, Record]) put(key Key, record Record) {
 	o.pending[key] = &record
-	o.transaction.addWrite(fmt.Sprintf("%s/%v", o.table, key), encodeRecord(record))
+	o.addWrite(key, encodeRecord(record))
 }
 
 func (o *overlay[Key, Record]) remove(key Key) {
 	o.pending[key] = nil
-	o.transaction.addWrite(fmt.Sprintf("%s/%v", o.table, key), "")
+	o.addWrite(key, "")
+}
+
+func (o *overlay[Key, Record]) addWrite(key Key, value string) {
+	t := o.transaction
+	t.addWrite(fmt.Sprintf("%s/%v", o.table, key), value)
+	// Nodes store the serial, which moves their positions. If those raised it, an idle cluster would never stop writing.
+	if o.table != diskTable {
+		t.header.ChangeSerial = t.base.header.ChangeSerial + 1
+	}
 }
 
 // scan iterates over the pending records, and over those in stored that they do not replace.

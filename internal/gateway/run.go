@@ -111,7 +111,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		case <-ctx.Done():
 			return nil
 		case <-controlClient.WatchSuperseded():
-			return fmt.Errorf("gateway %q was removed from the cluster", config.Name)
+			return controlClient.GetSupersededCause()
 		}
 	})
 	group.Go(func() error {

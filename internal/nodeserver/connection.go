@@ -28,7 +28,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
 	}
 	if s.control.IsRemoved(peer) {
-		return nil, fmt.Errorf("%w: %s was removed from the cluster", protocol.ErrPermission, peer)
+		return nil, fmt.Errorf("%w: %s was removed from the cluster, or has a later certificate", protocol.ErrPermission, peer)
 	}
 	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	if peer.Role == security.RoleAccessKey {

@@ -147,7 +147,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 		rpcServer.Drain()
 	case err = <-serveErrors:
 	case <-s.control.WatchSuperseded():
-		err = fmt.Errorf("node %q was removed, or another process has registered with its name", s.config.Name)
+		err = s.control.GetSupersededCause()
 	}
 	cancel()
 	rpcServer.Close()

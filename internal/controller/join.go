@@ -1,0 +1,130 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// nameRecord is what a node's or gateway's name stands for. Only its latest certificate is valid.
+type nameRecord struct {
+	ID        uint32 `json:"id"`
+	PublicKey []byte `json:"public_key"`
+	// ReplacedKeys has the public keys of the earlier certificates, which every process refuses.
+	ReplacedKeys [][]byte `json:"replaced_keys,omitempty"`
+}
+
+func (c *controller) joinCluster(ctx context.Context, _ caller, request *control.JoinRequest) (*control.JoinReply, error) {
+	if request.Role != security.RoleNode && request.Role != security.RoleGateway {
+		return nil, control.NewError(control.ErrPermission, "role %.40q cannot join", request.Role)
+	}
+	// A gateway may read the secret of every access key, so a node's token must not admit one.
+	if !request.Secret.Equals(c.secrets.GetJoinToken(request.Role).Secret) {
+		return nil, control.NewError(control.ErrPermission, "join token is wrong: a %s needs the %s file", request.Role, security.GetJoinTokenFileName(request.Role))
+	}
+	if len(request.PublicKey) != ed25519.PublicKeySize {
+		return nil, control.NewError(control.ErrInvalidArgument, "public key has %d bytes, expected %d", len(request.PublicKey), ed25519.PublicKeySize)
+	}
+	if err := validateLabel("name", request.Name); err != nil {
+		return nil, err
+	}
+	id, err := writeWithReply(ctx, c.writer, func(t *transaction) (uint32, error) { return c.recordJoin(t, request) })
+	if err != nil {
+		return nil, err
+	}
+	c.logger.Info("issuing a certificate", "role", request.Role, "name", request.Name, "id", *id)
+	certificate, err := c.secrets.Authority.IssueCertificate(request.Role, *id, request.Name, request.PublicKey)
+	return &control.JoinReply{Authority: c.secrets.Authority.GetCertificatePEM(), Certificate: certificate}, err
+}
+
+// recordJoin binds the name to the request's public key, and returns its ID.
+func (c *controller) recordJoin(t *transaction, request *control.JoinRequest) (uint32, error) {
+	key := formatNameKey(request.Role, request.Name)
+	record := nameRecord{PublicKey: request.PublicKey}
+	if stored := t.names.get(key); stored != nil {
+		switch {
+		case bytes.Equal(stored.PublicKey, request.PublicKey):
+			return stored.ID, nil
+		case t.base.replacedKeys[string(request.PublicKey)]:
+			return 0, newReplacedError(request.Role, request.Name)
+		case t.isRevoked(request.Role, stored.ID):
+			// The name gets a new ID, so that the removed one stays invalid.
+			record.ReplacedKeys = stored.ReplacedKeys
+		case c.isRunning(t, process{request.Role, stored.ID}):
+			return 0, control.NewError(control.ErrUnavailable, "%s %q is running with another certificate", request.Role, request.Name)
+		default:
+			record.ID, record.ReplacedKeys = stored.ID, append(slices.Clip(stored.ReplacedKeys), stored.PublicKey)
+		}
+	}
+	if record.ID == 0 {
+		record.ID = t.assignID(request.Role)
+	}
+	t.names.put(key, record)
+	return record.ID, nil
+}
+
+// isRunning is false as soon as the process's heartbeat has lost its connection.
+func (c *controller) isRunning(t *transaction, p process) bool {
+	node, gateway := t.nodes.get(cluster.NodeID(p.id)), t.gateways.get(cluster.GatewayID(p.id))
+	wasUp := p.role == security.RoleNode && node != nil && node.Up || p.role == security.RoleGateway && gateway != nil && gateway.Up
+	return c.liveness.isUp(p, wasUp, time.Now().Add(disconnectTimeout))
+}
+
+func newReplacedError(role security.Role, name string) error {
+	return control.NewError(control.ErrCertificateReplaced, "%s %q has since joined with another certificate", role, name)
+}
+
+// confirmCertificate has nothing to add to the authentication of its caller.
+func (*controller) confirmCertificate(context.Context, caller, *control.Empty) (*control.Empty, error) {
+	return &control.Empty{}, nil
+}
+
+func formatNameKey(role security.Role, name string) string { return string(role) + "/" + name }
+
+// scanJoined iterates over the names that have obtained a certificate for role, each with its latest ID.
+// A certificate grants access even if its holder never registers.
+func (s *state) scanJoined(role security.Role) iter.Seq2[string, uint32] {
+	return func(yield func(string, uint32) bool) {
+		for key, record := range s.names {
+			if name, hasRole := strings.CutPrefix(key, formatNameKey(role, "")); hasRole && !yield(name, record.ID) {
+				return
+			}
+		}
+	}
+}
+
+func (t *transaction) isRevoked(role security.Role, id uint32) bool {
+	if role == security.RoleNode {
+		return t.isRemoved(cluster.NodeID(id))
+	}
+	return isGatewayRemoved(t.gateways.get(cluster.GatewayID(id)))
+}
+
+func (t *transaction) assignID(role security.Role) uint32 {
+	if role == security.RoleNode {
+		t.header.LastNodeID++
+		return uint32(t.header.LastNodeID)
+	}
+	t.header.LastGatewayID++
+	return uint32(t.header.LastGatewayID)
+}
+
+// checkJoined refuses a certificate from an earlier state of the controllers, whose ID may now be another's.
+func (t *transaction) checkJoined(peer security.Peer) error {
+	record := t.names.get(formatNameKey(peer.Role, peer.Name))
+	if record == nil || record.ID != peer.ID {
+		return control.NewError(control.ErrPermission, "controllers have no record of %s with ID %d; their data directories may have been lost", peer, peer.ID)
+	}
+	if !bytes.Equal(record.PublicKey, peer.PublicKey[:]) {
+		return newReplacedError(peer.Role, peer.Name)
+	}
+	return nil
+}
