@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/netio"
 )
 
 // endpoint is a parsed S3 URL.
@@ -47,16 +50,27 @@ const dialTimeout = time.Second
 
 func dialEndpoint(ctx context.Context, target endpoint, deadline time.Time) (*httpConnection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline}
-	dial := dialer.DialContext
-	if target.usesTLS {
-		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", target.address)
+	socket, err := dialer.DialContext(ctx, "tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
+	var connection net.Conn = netio.Wrap(socket)
+	if target.usesTLS {
+		if connection, err = startTLS(ctx, connection, target, deadline); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+	}
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
 	return &httpConnection{connection, bufio.NewReaderSize(connection, 72<<10), stop}, nil
+}
+
+func startTLS(ctx context.Context, socket net.Conn, target endpoint, deadline time.Time) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, time.Until(deadline)))
+	defer cancel()
+	serverName, _, _ := net.SplitHostPort(target.address)
+	// Without small initial records, a small request takes one system call from the start.
+	secured := tls.Client(socket, &tls.Config{ServerName: serverName, DynamicRecordSizingDisabled: true})
+	return secured, secured.HandshakeContext(ctx)
 }
 
 func (c *httpConnection) close() {

@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/netio"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 // connection is used by one goroutine at a time, except for closeIfIdle.
 type connection struct {
 	server *server
-	socket net.Conn
+	socket socket
 	// stream is socket, or TLS on it.
 	stream net.Conn
 	reader *bufio.Reader
@@ -40,10 +42,11 @@ type connection struct {
 	response Response
 }
 
-func newConnection(s *server, socket net.Conn) *connection {
-	c := &connection{server: s, socket: socket, stream: socket}
+func newConnection(s *server, accepted net.Conn) *connection {
+	c := &connection{server: s, socket: socket{Conn: netio.Wrap(accepted)}}
+	c.stream = c.socket.Conn
 	if s.TLS != nil {
-		c.stream = tls.Server(socket, s.TLS)
+		c.stream = tls.Server(&c.socket, s.TLS)
 	}
 	c.reader, c.response.connection = bufio.NewReaderSize(c.stream, readBufferSize), c
 	return c
@@ -75,7 +78,7 @@ func (c *connection) completeHandshake() bool {
 		return false
 	}
 	if record, found := errors.AsType[tls.RecordHeaderError](err); found && record.Conn != nil {
-		c.stream = c.socket
+		c.stream = c.socket.Conn
 		c.refuseRequest(newSyntaxError("this port expects HTTPS"))
 	} else if err != nil {
 		c.server.logWarning("TLS handshake failed", "peer", c.socket.RemoteAddr(), "error", err)
@@ -154,8 +157,20 @@ func (c *connection) refuseRequest(refusal *requestError) {
 
 // lingerBeforeClose ends the output, and discards the input until the peer closes or lingerTimeout passes.
 func (c *connection) lingerBeforeClose() {
-	if halfCloser, found := c.stream.(interface{ CloseWrite() error }); found && halfCloser.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
+	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
+		_ = secured.CloseWrite()
 	}
+	if tcp, isTCP := c.socket.Conn.Conn.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, tcp)
+	}
+}
+
+// sendMessage writes header, which may be empty, and data.
+func (c *connection) sendMessage(header, data []byte) error {
+	c.extendDeadline()
+	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
+		return c.socket.sendEncrypted(secured, header, data)
+	}
+	return c.socket.WriteWithPrefix(header, data)
 }

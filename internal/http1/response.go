@@ -2,29 +2,22 @@ package http1
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
 
-// maxCopiedSize is the longest body that is copied behind its header. It is one TLS record.
-const maxCopiedSize = 16 << 10
-
 var errBodyTooLong = errors.New("the response body exceeds its declared length")
-
-// messagePool shares the output buffers, so that they stay in the CPU's cache and an idle connection holds none.
-var messagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Response sends its header with the first data, or when the handler returns. Without WriteHeader it is an empty
 // 200. If the handler writes less than the declared length, the connection closes, which tells the peer.
 type Response struct {
 	connection *connection
-	fields     []byte
-	status     int
+	// fields has the lines that the handler added, and header is the buffer of the complete header.
+	fields, header []byte
+	status         int
 	// remaining counts down the declared length.
 	remaining    int64
 	isHeaderSent bool
@@ -91,25 +84,15 @@ func (r *Response) finishMessage() bool {
 	return r.err == nil && (r.remaining == 0 || r.connection.request.Method == http.MethodHead)
 }
 
-func (r *Response) sendData(data []byte) (err error) {
+func (r *Response) sendData(data []byte) error {
 	c := r.connection
-	c.extendDeadline()
 	if r.isHeaderSent {
-		_, err = c.stream.Write(data)
-		return err
+		return c.sendMessage(nil, data)
 	}
 	r.isHeaderSent = true
 	r.isLast = c.request.isLast || !c.body.isDiscardable() || c.server.isDraining.Load()
-	message := messagePool.Get().(*[]byte)
-	defer messagePool.Put(message)
-	*message = r.appendHeader((*message)[:0])
-	if len(data) > maxCopiedSize {
-		_, err = (&net.Buffers{*message, data}).WriteTo(c.stream)
-		return err
-	}
-	*message = append(*message, data...)
-	_, err = c.stream.Write(*message)
-	return err
+	r.header = r.appendHeader(r.header[:0])
+	return c.sendMessage(r.header, data)
 }
 
 func (r *Response) appendHeader(output []byte) []byte {

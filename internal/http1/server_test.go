@@ -166,7 +166,7 @@ func TestBodiesOfAnySizeArriveUnchanged(t *testing.T) {
 	data := make([]byte, 8<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	for _, url := range []string{"http://" + startServer(t, nil).address, "https://" + secured.address} {
-		for _, size := range []int{0, 1, readBufferSize, 2 * maxCopiedSize, 2*maxCopiedSize + 2, 300_000, len(data)} {
+		for _, size := range []int{0, 1, readBufferSize, 2 * maxGatheredSize, 2*maxGatheredSize + 2, len(data)} {
 			// The client sends chunks if it cannot see the length.
 			for _, body := range []io.Reader{bytes.NewReader(data[:size]), io.MultiReader(bytes.NewReader(data[:size]))} {
 				response, err := reference.Client().Post(url, "", body)

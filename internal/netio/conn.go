@@ -24,8 +24,10 @@ type Conn struct {
 
 // transfer is the state of one direction's present call. It is kept here so that a call allocates nothing.
 type transfer struct {
-	mutex   sync.Mutex
-	buffer  []byte
+	mutex  sync.Mutex
+	buffer []byte
+	// prefix is what remains to be written before buffer. count excludes it.
+	prefix  []byte
 	count   int
 	errno   syscall.Errno
 	mayWait bool
@@ -62,7 +64,17 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.raw == nil {
 		return c.Conn.Write(data)
 	}
-	return c.writeRaw(data, true)
+	return c.writeRaw(nil, data, true)
+}
+
+// WriteWithPrefix writes prefix and then data, in one system call if the kernel takes both.
+func (c *Conn) WriteWithPrefix(prefix, data []byte) (err error) {
+	if c.raw == nil {
+		_, err = (&net.Buffers{prefix, data}).WriteTo(c.Conn)
+	} else {
+		_, err = c.writeRaw(prefix, data, true)
+	}
+	return err
 }
 
 // TryWrite writes as much of data as the kernel takes at once, which may be nothing. It waits only for a concurrent Write.
@@ -70,11 +82,12 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 	if c.raw == nil {
 		return 0, nil
 	}
-	return c.writeRaw(data, false)
+	return c.writeRaw(nil, data, false)
 }
 
-func (c *Conn) writeRaw(data []byte, mayWait bool) (int, error) {
+func (c *Conn) writeRaw(prefix, data []byte, mayWait bool) (int, error) {
 	c.writer.begin(data, mayWait)
+	c.writer.prefix = prefix
 	return c.endTransfer(&c.writer, "write", c.raw.Write(c.writer.attempt))
 }
 
@@ -86,7 +99,7 @@ func (t *transfer) begin(buffer []byte, mayWait bool) {
 // endTransfer returns the errors that package net would. waitErr is the error of the wait for readiness.
 func (c *Conn) endTransfer(t *transfer, operation string, waitErr error) (int, error) {
 	count, errno := t.count, t.errno
-	t.buffer = nil
+	t.prefix, t.buffer = nil, nil
 	t.mutex.Unlock()
 	var cause error
 	switch {
@@ -115,13 +128,15 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 }
 
 func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
-	for t.count < len(t.buffer) && t.errno == 0 {
-		switch count, errno := writeDescriptor(descriptor, t.buffer[t.count:]); errno {
+	for (len(t.prefix) > 0 || t.count < len(t.buffer)) && t.errno == 0 {
+		switch count, errno := writeDescriptor(descriptor, t.prefix, t.buffer[t.count:]); errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:
 			return !t.mayWait
 		default:
-			t.count, t.errno = t.count+max(count, 0), errno
+			count = max(count, 0)
+			prefixCount := min(count, len(t.prefix))
+			t.prefix, t.count, t.errno = t.prefix[prefixCount:], t.count+count-prefixCount, errno
 		}
 	}
 	return true

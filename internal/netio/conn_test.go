@@ -32,7 +32,10 @@ func TestDataLargerThanTheKernelBuffersIsEchoed(t *testing.T) {
 		_, _ = io.CopyN(remote, remote, int64(len(expected)))
 		_ = remote.Close()
 	}()
-	go func() { _, _ = local.Write(expected) }()
+	go func() {
+		_ = local.WriteWithPrefix(expected[:10<<20], expected[10<<20:20<<20])
+		_, _ = local.Write(expected[20<<20:])
+	}()
 
 	actual, err := io.ReadAll(local)
 	require.NoError(t, err)

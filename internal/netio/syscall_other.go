@@ -13,7 +13,10 @@ func readDescriptor(descriptor uintptr, output []byte) (int, syscall.Errno) {
 	return convertResult(syscall.Read(int(descriptor), output))
 }
 
-func writeDescriptor(descriptor uintptr, data []byte) (int, syscall.Errno) {
+func writeDescriptor(descriptor uintptr, prefix, data []byte) (int, syscall.Errno) {
+	if len(prefix) > 0 {
+		data = prefix
+	}
 	return convertResult(syscall.Write(int(descriptor), data))
 }
 
