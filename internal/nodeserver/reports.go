@@ -17,7 +17,7 @@ const (
 )
 
 // positionSampleInterval keeps a busy node from waking a goroutine for each sync.
-const positionSampleInterval = 50 * time.Millisecond
+const positionSampleInterval = 200 * time.Millisecond
 
 // reportPositions passes the synced position to the controllers, which thereby recognize an old copy of the disk.
 func (s *server) reportPositions(ctx context.Context) {

@@ -215,9 +215,11 @@ func (r *Repairer) resumeWork(entry *inventoryEntry) {
 
 // ObserveReplica must be called, with the replica locked, whenever its Summary may have changed.
 func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summary) {
-	previous := r.inventory.updateEntry(allocation, summary, r.Environment.Clock.GetElapsed())
+	now := r.Environment.Clock.GetElapsed()
+	previous := r.inventory.updateEntry(allocation, summary, now)
 	if summary.HasTail && !previous.hasTail {
-		r.rollbacks.add(allocation, tailTimeout)
+		// Nearly every write gets here, so the first checks share a timer expiry. An early check only computes the deadline.
+		r.rollbacks.add(allocation, tailTimeout-now%(tailTimeout/2))
 	}
 	// A commit may release one missing blob and name another.
 	if summary.MissingFragments > previous.missingFragments || summary.MissingFragments > 0 && summary.Committed.Version != previous.version {

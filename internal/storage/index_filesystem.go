@@ -41,6 +41,21 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return file, err
 }
 
+func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file}, nil
+}
+
+// readOnlyFile reads through readFileAt.
+type readOnlyFile struct{ vfs.File }
+
+func (f readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return readFileAt(f.File, buffer, offset)
+}
+
 // bufferedFile collects the writes of a table, which Pebble would issue 4 KiB at a time.
 type bufferedFile struct {
 	vfs.File

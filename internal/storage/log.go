@@ -2,11 +2,12 @@ package storage
 
 import (
 	"errors"
-	"fmt"
-	"slices"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/picoleta/ostraka/internal/kv"
 )
@@ -25,27 +26,27 @@ type syncWaiter struct {
 
 // commitLog is the group-committed log. Records collect in the pending frame
 // while the previous frame is written and synced.
-//
-// Two workers run it. The one that finishes a sync also runs the callbacks, which
-// saves a wake-up, while the other is free to commit. So a callback that waits
-// for a blocked writer cannot deadlock the log.
 type commitLog struct {
-	writer         *segmentWriter // belongs to the worker that set isCommitting
+	writer         *segmentWriter // belongs to the commit in flight
 	getSegmentSize func() int64
 	fail           func(error)
 	lazySyncDelay  time.Duration
 	notifications  chan struct{}
-	workers        sync.WaitGroup
+	syncs          *syncQueue // nil if the system has no asynchronous sync
+	commits        sync.WaitGroup
 	synced         atomic.Uint64 // an address; changes under mutex
 
-	mutex         sync.Mutex
-	workAvailable sync.Cond
-	progressMade  sync.Cond // the pending frame was taken, synced advanced, or the log stopped
-	pending       frame
-	committing    frame // the frame in flight; afterwards a spare buffer
-	waiters       []syncWaiter
-	readyCalls    []func()
-	lazyTimer     *time.Timer
+	mutex        sync.Mutex
+	progressMade sync.Cond // the pending frame was taken, synced advanced, or the log stopped
+	pending      frame
+	committing   frame // the frame in flight; afterwards a spare buffer
+	waiters      []syncWaiter
+	readyCalls   []func()
+	lazyTimer    *time.Timer
+	// pendingTime is that of the pending frame's first record.
+	pendingTime time.Time
+	// idleReceiver is a receiver of syncs that runs no callback.
+	idleReceiver int
 
 	isCommitting, isDispatching, isTimerArmed bool
 	isSyncRequested, isRotationRequested      bool
@@ -53,8 +54,8 @@ type commitLog struct {
 }
 
 // start runs the log from end, up to which it is synced.
-func (l *commitLog) start(end address) {
-	l.workAvailable.L, l.progressMade.L = &l.mutex, &l.mutex
+func (l *commitLog) start(end address, logger *slog.Logger) {
+	l.progressMade.L = &l.mutex
 	l.notifications = make(chan struct{}, 1)
 	l.pending = newFrame(end, nil)
 	l.synced.Store(uint64(end))
@@ -62,20 +63,26 @@ func (l *commitLog) start(end address) {
 	l.mutex.Lock()
 	l.lazyTimer = time.AfterFunc(l.lazySyncDelay, l.syncLazily)
 	l.mutex.Unlock()
-	l.workers.Go(l.runWorker)
-	l.workers.Go(l.runWorker)
+	if l.writer.file.Fd() != vfs.InvalidFd {
+		var err error
+		if l.syncs, err = openSyncQueue(l.completeAsyncCommit); err != nil {
+			logger.Debug("the log uses blocking syncs", "cause", err)
+		}
+	}
 }
 
-// stop waits for the workers. Unsynced writes stay unsynced.
-func (l *commitLog) stop() error {
+// stop waits for the commit in flight. Unsynced writes stay unsynced.
+func (l *commitLog) stop() (err error) {
 	l.mutex.Lock()
 	l.isStopped = true
 	l.lazyTimer.Stop()
-	l.workAvailable.Broadcast()
 	l.progressMade.Broadcast()
 	l.mutex.Unlock()
-	l.workers.Wait()
-	return l.writer.closeSegment()
+	l.commits.Wait()
+	if l.syncs != nil {
+		err = l.syncs.close()
+	}
+	return errors.Join(err, l.writer.closeSegment())
 }
 
 func (l *commitLog) getSynced() address { return address(l.synced.Load()) }
@@ -97,6 +104,7 @@ func (l *commitLog) waitForRoom(size int) {
 	defer l.mutex.Unlock()
 	for len(l.pending.data) >= limit && !l.isStopped {
 		l.requestSync(l.pending.getEnd())
+		l.startBlockingCommit()
 		l.progressMade.Wait()
 	}
 }
@@ -106,6 +114,9 @@ func (l *commitLog) waitForRoom(size int) {
 func (l *commitLog) appendRecords(mutations []kv.Mutation, locations []location) ([]location, address) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.pending.isEmpty() {
+		l.pendingTime = time.Now()
+	}
 	for _, mutation := range mutations {
 		locations = append(locations, l.pending.appendRecord(mutation.Key, mutation.Value))
 	}
@@ -117,21 +128,22 @@ func (l *commitLog) appendRecords(mutations []kv.Mutation, locations []location)
 	return locations, l.pending.getEnd()
 }
 
+// syncLazily syncs only a frame that has been pending for lazySyncDelay, so frequent requests leave it nothing to do.
 func (l *commitLog) syncLazily() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isTimerArmed = false
+	delay := l.lazySyncDelay - time.Since(l.pendingTime)
+	if l.isTimerArmed = delay > 0 && !l.isStopped; l.isTimerArmed {
+		l.lazyTimer.Reset(delay)
+		return
+	}
 	l.requestSync(l.pending.getEnd())
+	l.startCommit()
 }
 
 // requestSync requires the mutex. A position before the pending frame is synced or in flight.
 func (l *commitLog) requestSync(position address) {
-	if position > l.pending.address && !l.isSyncRequested {
-		l.isSyncRequested = true
-		if !l.isCommitting {
-			l.workAvailable.Signal()
-		}
-	}
+	l.isSyncRequested = l.isSyncRequested || position > l.pending.address
 }
 
 func (l *commitLog) afterSync(position address, done func()) {
@@ -140,6 +152,7 @@ func (l *commitLog) afterSync(position address, done func()) {
 		if position > l.getSynced() {
 			l.waiters = append(l.waiters, syncWaiter{position, done})
 			l.requestSync(position)
+			l.startCommit()
 			l.mutex.Unlock()
 			return
 		}
@@ -153,6 +166,7 @@ func (l *commitLog) waitForSync(position address) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requestSync(position)
+	l.startBlockingCommit()
 	for l.getSynced() < position {
 		if l.isStopped {
 			return errClosed
@@ -167,7 +181,7 @@ func (l *commitLog) rotatePast(id segmentID) error {
 	l.mutex.Lock()
 	if l.pending.address.getSegment() == id {
 		l.isRotationRequested = true
-		l.workAvailable.Signal()
+		l.startBlockingCommit()
 	}
 	for l.pending.address.getSegment() == id && !l.isStopped {
 		l.progressMade.Wait()
@@ -201,93 +215,4 @@ func (l *commitLog) releaseBuffers() {
 	if !l.isCommitting && l.pending.isEmpty() {
 		l.pending, l.committing = newFrame(l.pending.address, nil), frame{}
 	}
-}
-
-func (l *commitLog) hasWork() bool {
-	return !l.isCommitting && (l.isSyncRequested || l.isRotationRequested)
-}
-
-func (l *commitLog) runWorker() {
-	l.mutex.Lock()
-	for !l.isStopped {
-		if l.hasWork() {
-			l.commitPending()
-			l.dispatchCallbacks()
-		} else {
-			l.workAvailable.Wait()
-		}
-	}
-	l.mutex.Unlock()
-}
-
-// commitPending requires the mutex, and releases it during I/O.
-func (l *commitLog) commitPending() {
-	segmentSize := l.getSegmentSize()
-	next := l.pending.getEnd()
-	if l.isRotationRequested || next.getOffset() >= segmentSize {
-		next = next.getSegment().getNext().getStart()
-	}
-	l.committing, l.pending = l.pending, newFrame(next, l.committing.data)
-	l.isCommitting, l.isSyncRequested, l.isRotationRequested = true, false, false
-	l.progressMade.Broadcast()
-
-	l.mutex.Unlock()
-	err := l.writeFrame(&l.committing, next, segmentSize)
-	if err != nil && !errors.Is(err, errClosed) {
-		l.fail(fmt.Errorf("commit the log at %v: %w", l.committing.address, err))
-	}
-	l.mutex.Lock()
-
-	if err != nil {
-		l.isStopped = true
-	} else {
-		l.isCommitting = false
-		l.advanceSynced(next)
-	}
-	l.progressMade.Broadcast()
-}
-
-func (l *commitLog) writeFrame(f *frame, next address, segmentSize int64) error {
-	if err := l.writer.zeroFillAfter(f, segmentSize); err != nil {
-		return err
-	}
-	if err := l.writer.commitFrame(f); err != nil {
-		return err
-	}
-	if next != f.getEnd() {
-		return l.writer.createSegment(next.getSegment())
-	}
-	return nil
-}
-
-func (l *commitLog) advanceSynced(synced address) {
-	l.synced.Store(uint64(synced))
-	l.waiters = slices.DeleteFunc(l.waiters, func(waiter syncWaiter) bool {
-		if waiter.position <= synced {
-			l.readyCalls = append(l.readyCalls, waiter.done)
-		}
-		return waiter.position <= synced
-	})
-	signal(l.notifications)
-}
-
-// dispatchCallbacks requires the mutex, and releases it during the calls.
-func (l *commitLog) dispatchCallbacks() {
-	if l.isDispatching {
-		return
-	}
-	l.isDispatching = true
-	for len(l.readyCalls) > 0 {
-		calls := l.readyCalls
-		l.readyCalls = make([]func(), 0, len(calls))
-		if l.hasWork() {
-			l.workAvailable.Signal()
-		}
-		l.mutex.Unlock()
-		for _, done := range calls {
-			done()
-		}
-		l.mutex.Lock()
-	}
-	l.isDispatching = false
 }

@@ -71,7 +71,7 @@ var defaultLimits = limits{
 	memtableSize:        32 << 20,
 	replaySize:          256 << 20,
 	cacheSlotCount:      1 << 18,
-	lazySyncDelay:       50 * time.Millisecond,
+	lazySyncDelay:       100 * time.Millisecond,
 	maintenanceInterval: 5 * time.Second,
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +13,10 @@ const (
 	minZeroFillSize = 16 << 10
 	maxZeroFillSize = 512 << 10
 	directAlignment = 4 << 10
+	// An inline write that waits holds a processor, and with it any garbage collection.
+	// So after one that took maxInlineDuration, writes block normally for inlineBackoff.
+	maxInlineDuration = 10 * time.Millisecond
+	inlineBackoff     = 2 * time.Second
 )
 
 var zeros [maxZeroFillSize]byte
@@ -27,6 +32,8 @@ type segmentWriter struct {
 	// smallFrameBytes counts the bytes since the last bulk frame.
 	smallFrameBytes int64
 	sealBuffer      [frameHeaderSize]byte
+	// inlineResumeTime, since processStart, is the end of inlineBackoff.
+	inlineResumeTime time.Duration
 }
 
 // createSegment closes the present segment, if any, and continues in a new one.
@@ -64,6 +71,19 @@ func (w *segmentWriter) writeAt(data []byte, offset int64) error {
 	return err
 }
 
+// writeInline is writeAt for a few bytes, by writeCached. If it returns false, writeAt must repeat the write.
+func (w *segmentWriter) writeInline(data []byte, offset int64) bool {
+	start := time.Since(processStart)
+	if start < w.inlineResumeTime || w.file.Fd() == vfs.InvalidFd || !writeCached(w.file.Fd(), data, offset) {
+		return false
+	}
+	if end := time.Since(processStart); end-start > maxInlineDuration {
+		w.inlineResumeTime = end + inlineBackoff
+	}
+	w.segments.growSegment(w.segment, offset+int64(len(data)))
+	return true
+}
+
 // writeBulk is writeAt, but the whole blocks that extend the file bypass the page cache. That takes a tenth of
 // the CPU time, and an upload does not evict small files. No cached page of those blocks can exist, or become stale.
 func (w *segmentWriter) writeBulk(data []byte, offset int64) error {
@@ -99,9 +119,24 @@ func (w *segmentWriter) commitFrame(f *frame) error {
 	return w.writeSeal(f.getEnd())
 }
 
+// canWriteInline reports whether f is small, and needs no zeros after it.
+func (w *segmentWriter) canWriteInline(f *frame, sizeLimit int64) bool {
+	return len(f.data) < bulkSize && w.getZeroFillLength(f, sizeLimit) == 0
+}
+
+// submitFrame writes f and starts its sync, after which w belongs to receiver. If it returns false, commitFrame must follow.
+func (w *segmentWriter) submitFrame(f *frame, syncs *syncQueue, receiver int) bool {
+	f.writeHeader(w.salt)
+	w.smallFrameBytes += int64(len(f.data))
+	return w.writeInline(f.data, f.address.getOffset()) && syncs.submitSync(w.file.Fd(), receiver)
+}
+
 func (w *segmentWriter) writeSeal(start address) error {
 	seal := frame{address: start, data: w.sealBuffer[:]}
 	seal.writeHeader(w.salt)
+	if w.writeInline(seal.data, start.getOffset()) {
+		return nil
+	}
 	return w.writeAt(seal.data, start.getOffset())
 }
 
@@ -114,11 +149,18 @@ func (w *segmentWriter) zeroFillAfter(f *frame, sizeLimit int64) error {
 		w.smallFrameBytes = 0
 		return nil
 	}
-	w.smallFrameBytes += int64(len(f.data))
-	end := f.getEnd().getOffset()
-	length := min(w.smallFrameBytes, maxZeroFillSize, sizeLimit-end)
-	if end+frameHeaderSize <= w.segment.size.Load() || length < minZeroFillSize {
+	length := w.getZeroFillLength(f, sizeLimit)
+	if w.smallFrameBytes += int64(len(f.data)); length == 0 {
 		return nil
 	}
-	return w.writeAt(zeros[:length], end)
+	return w.writeAt(zeros[:length], f.getEnd().getOffset())
+}
+
+func (w *segmentWriter) getZeroFillLength(f *frame, sizeLimit int64) int64 {
+	end := f.getEnd().getOffset()
+	length := min(w.smallFrameBytes+int64(len(f.data)), maxZeroFillSize, sizeLimit-end)
+	if end+frameHeaderSize <= w.segment.size.Load() || length < minZeroFillSize {
+		return 0
+	}
+	return length
 }

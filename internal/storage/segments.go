@@ -151,7 +151,7 @@ func (s *segmentSet) readAt(buffer []byte, start address) (int, error) {
 		source.mutex.RLock()
 		if source.file != nil {
 			defer source.mutex.RUnlock()
-			return source.file.ReadAt(buffer, start.getOffset())
+			return readFileAt(source.file, buffer, start.getOffset())
 		}
 		source.mutex.RUnlock()
 		if err := s.openSegment(source); err != nil {
@@ -159,6 +159,14 @@ func (s *segmentSet) readAt(buffer []byte, start address) (int, error) {
 		}
 	}
 	return 0, fmt.Errorf("read at %v: %w", start, fs.ErrNotExist)
+}
+
+// readFileAt is file.ReadAt, but cheaper for a small range in the page cache.
+func readFileAt(file vfs.File, buffer []byte, offset int64) (int, error) {
+	if len(buffer) > 0 && len(buffer) < bulkSize && file.Fd() != vfs.InvalidFd && readCached(file.Fd(), buffer, offset) {
+		return len(buffer), nil
+	}
+	return file.ReadAt(buffer, offset)
 }
 
 func (s *segmentSet) openSegment(target *segment) error {

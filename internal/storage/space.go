@@ -26,8 +26,11 @@ const (
 	// A large store has about segmentGrowthDivisor segments until they reach maxSegmentSize.
 	segmentGrowthDivisor = 16
 
-	spaceSampleInterval = 100 * time.Millisecond
-	diskFullRetryDelay  = time.Second
+	// The interval between samples of the free space grows by spaceSampleInterval for each bytesPerSpaceSample of it.
+	spaceSampleInterval    = 100 * time.Millisecond
+	bytesPerSpaceSample    = 4 << 30
+	maxSpaceSampleInterval = time.Second
+	diskFullRetryDelay     = time.Second
 )
 
 var processStart = time.Now()
@@ -59,7 +62,8 @@ func (s *Store) GetUsage() Usage {
 // GetSpaceLevel implements kv.Store.
 func (s *Store) GetSpaceLevel() kv.SpaceLevel {
 	now, sampleTime := int64(time.Since(processStart)), s.space.time.Load()
-	if now-sampleTime > int64(spaceSampleInterval) && s.space.time.CompareAndSwap(sampleTime, now) {
+	interval := min(spaceSampleInterval*time.Duration(1+s.space.freeBytes.Load()/bytesPerSpaceSample), maxSpaceSampleInterval)
+	if now-sampleTime > int64(interval) && s.space.time.CompareAndSwap(sampleTime, now) {
 		s.sampleFreeSpace()
 	}
 	usage := s.getSampledUsage()

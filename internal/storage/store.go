@@ -103,7 +103,7 @@ func (s *Store) recoverState() (err error) {
 	}
 	s.sampleFreeSpace()
 	s.log = &commitLog{writer: writer, getSegmentSize: s.getSegmentSize, fail: s.fail, lazySyncDelay: s.options.limits.lazySyncDelay}
-	s.log.start(tail.end)
+	s.log.start(tail.end, s.options.Logger)
 	return nil
 }
 

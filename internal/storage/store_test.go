@@ -3,10 +3,12 @@ package storage
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/kv"
@@ -116,6 +118,54 @@ func TestIdleStoreCheckpointsAndStopsTimers(t *testing.T) {
 		defer store.log.mutex.Unlock()
 		return !store.isTimerArmed && !store.log.isTimerArmed && len(store.memtables) == 1 && len(store.memtables[0].cells) == 0
 	}, testTimeout, pollInterval)
+}
+
+// openRealStore returns a store on the operating system's filesystem, where small commits are asynchronous.
+func openRealStore(t *testing.T) *Store {
+	store, err := Open(t.TempDir(), newTestOptions(vfs.Default, defaultLimits))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
+
+func TestBlockedCallbackDoesNotStallAsynchronousCommits(t *testing.T) {
+	store := openRealStore(t)
+	mutations := []kv.Mutation{{Key: makeFragmentKey(0), Value: []byte("fragment")}}
+	for range 2 * receiverCount {
+		isBlocked, release := make(chan struct{}), make(chan struct{})
+		go store.AfterSync(store.Write(mutations), func() {
+			close(isBlocked)
+			<-release
+		})
+		<-isBlocked
+		for range 2 * receiverCount {
+			position := store.Write(mutations)
+			store.AfterSync(position, func() {})
+			require.NoError(t, store.log.waitForSync(address(position)))
+		}
+		close(release)
+		kvtest.WaitForSync(store, store.Write(mutations))
+	}
+}
+
+func TestConcurrentCommitsOnRealFilesystem(t *testing.T) {
+	store := openRealStore(t)
+	var writers sync.WaitGroup
+	for writer := range 4 {
+		writers.Go(func() {
+			generator, key := kvtest.NewGenerator(uint64(writer)), makeFragmentKey(writer)
+			for index := range 200 {
+				expected := generator.GenerateBytes(1 << (index % 19))
+				position := store.Write([]kv.Mutation{{Key: key, Value: expected}})
+				kvtest.WaitForSync(store, position)
+				actual, err := store.ReadFragment(key)
+				assert.NoError(t, err)
+				assert.Equal(t, expected, actual)
+				assert.GreaterOrEqual(t, store.GetSyncedPosition(), position)
+			}
+		})
+	}
+	writers.Wait()
 }
 
 func TestBlockedCallbackDoesNotStallWriters(t *testing.T) {
