@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -9,15 +11,42 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// directBufferSize is large enough for the runtime to allocate whole pages, which gives the alignment that O_DIRECT needs.
-const directBufferSize = 4 << 20
+const (
+	hugePageSize     = 2 << 20
+	directBufferSize = 2 * hugePageSize
+)
 
-var directBuffers = sync.Pool{New: func() any { return new([directBufferSize]byte) }}
+var directBuffers sync.Pool
+
+// directBuffer is aligned as O_DIRECT needs, and lies in huge pages if the kernel provides them. A request then has
+// one segment for each 2 MiB instead of each 4 KiB, which doubles the bandwidth of a virtio disk (journal/large-files.md).
+type directBuffer struct{ data []byte }
+
+// acquireDirectBuffer maps memory outside the Go heap, whose pages may already be small ones.
+func acquireDirectBuffer() (*directBuffer, error) {
+	if pooled, ok := directBuffers.Get().(*directBuffer); ok {
+		return pooled, nil
+	}
+	mapping, err := unix.Mmap(-1, 0, directBufferSize+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	padding := -reflect.ValueOf(mapping).Pointer() % hugePageSize
+	buffer := &directBuffer{data: mapping[padding:][:directBufferSize]}
+	_ = unix.Madvise(buffer.data, unix.MADV_HUGEPAGE) // Small pages are only slower.
+	runtime.AddCleanup(buffer, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	return buffer, nil
+}
 
 // writeDirect writes a prefix of data past the page cache, and returns its length. offset and len(data) are multiples
 // of directAlignment. The caller writes the rest normally, which also reports a failure of the disk again.
 // An error means that file is unusable.
 func writeDirect(file vfs.File, data []byte, offset int64) (length int, err error) {
+	buffer, err := acquireDirectBuffer()
+	if err != nil {
+		return 0, nil //nolint:nilerr // A normal write needs no buffer.
+	}
+	defer directBuffers.Put(buffer)
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_DIRECT)
@@ -27,10 +56,8 @@ func writeDirect(file vfs.File, data []byte, offset int64) (length int, err erro
 	} else if err != nil {
 		return 0, err
 	}
-	buffer := directBuffers.Get().(*[directBufferSize]byte)
-	defer directBuffers.Put(buffer)
 	for piece := range slices.Chunk(data, directBufferSize) {
-		if _, err := file.WriteAt(buffer[:copy(buffer[:], piece)], offset+int64(length)); err != nil {
+		if _, err := file.WriteAt(buffer.data[:copy(buffer.data, piece)], offset+int64(length)); err != nil {
 			break
 		}
 		length += len(piece)
