@@ -206,3 +206,18 @@ func BenchmarkRebuildFragment(b *testing.B) {
 		}
 	}
 }
+
+func TestSliceDataReturnsARangeOnlyFromConsistentDataShards(t *testing.T) {
+	data := generateData(40)
+	fragments := Encode(testBlob, testStripe, data)
+	for end := 1; end <= len(data); end++ {
+		for start := range end {
+			require.Equal(t, data[start:end], bytes.Join(SliceData(&fragments, len(data), start, end), nil))
+		}
+	}
+	for _, replacement := range [][]byte{nil, fragments[1][1:], Encode(testBlob, testStripe, make([]byte, len(data)))[1]} {
+		fragments[1] = replacement
+		require.Nil(t, SliceData(&fragments, len(data), 0, len(data)))
+		require.NotNil(t, SliceData(&fragments, len(data), 2*GetShardSize(len(data)), len(data)))
+	}
+}

@@ -126,6 +126,21 @@ func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
 	return extended, nil
 }
 
+// SliceData returns bytes [start, end) of a stripe of size bytes as parts of its data shards, without
+// a copy, or nil if those shards are not all present and consistent. The caller has verified each fragment.
+func SliceData(fragments *Fragments, size, start, end int) [][]byte {
+	shardSize := GetShardSize(size)
+	first, parts := fragments[start/shardSize], make([][]byte, 0, cluster.DataCount)
+	for slot := start / shardSize; slot*shardSize < end; slot++ {
+		fragment, offset := fragments[slot], slot*shardSize
+		if len(fragment) != GetFragmentSize(size) || getStripeChecksum(fragment) != getStripeChecksum(first) {
+			return nil
+		}
+		parts = append(parts, fragment[max(start-offset, 0):min(end-offset, shardSize)])
+	}
+	return parts
+}
+
 // Rebuild fills each nil fragment with the bytes that Encode produced. The
 // caller has verified each fragment. On error, fragments is unchanged.
 func Rebuild(blob cluster.UniqueID, stripe uint32, fragments *Fragments, size int) error {

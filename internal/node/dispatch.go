@@ -29,27 +29,27 @@ type Sender interface {
 	Authorize(allocation cluster.AllocationID, access Access, done func(protocol.Status))
 }
 
-// Responder takes exactly one answer to a request. It does not block or call
+// Responder takes exactly one answer to a request, and encodes it at once. It does not block or call
 // the node. For a request that expects no reply, it discards the answer.
 type Responder interface {
 	Reply(reply codec.Value)
 	Fail(err error)
 }
 
-// Handle serves one request. It keeps payload, and may answer after it returns.
-func (n *Node) Handle(sender Sender, kind protocol.Kind, payload []byte, responder Responder) {
+// Handle serves one request. It may answer after it returns, and keeps payload unless it reports that the caller may reuse it.
+func (n *Node) Handle(sender Sender, kind protocol.Kind, payload []byte, responder Responder) (isPayloadReusable bool) {
 	request, allocation, access := newRequest(kind)
 	if request == nil {
 		n.handleRepair(sender, kind, payload, responder)
-		return
+		return false
 	}
 	if err := codec.Decode(payload, request); err != nil {
 		responder.Reply(makeRefusal(kind, protocol.StatusInvalid))
-		return
+		return false
 	}
 	if sender.HasCachedGrant(*allocation, access) {
 		n.serveRequest(sender, request, responder)
-		return
+		return kind == protocol.KindStage // The store has copied the fragment.
 	}
 	sender.Authorize(*allocation, access, func(status protocol.Status) {
 		if status == protocol.StatusOK {
@@ -58,6 +58,7 @@ func (n *Node) Handle(sender Sender, kind protocol.Kind, payload []byte, respond
 			responder.Reply(makeRefusal(kind, status))
 		}
 	})
+	return false
 }
 
 func (n *Node) handleRepair(sender Sender, kind protocol.Kind, payload []byte, responder Responder) {

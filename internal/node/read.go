@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -93,5 +94,6 @@ func (n *Node) serveQuery(allocation cluster.AllocationID, responder Responder, 
 func (n *Node) serveFetchFragments(request *protocol.FetchFragments, responder Responder) protocol.Status {
 	reply := n.repairer.ReadFragments(request)
 	responder.Reply(&reply)
+	bufferpool.Release(reply.Fragments...)
 	return protocol.StatusOK
 }

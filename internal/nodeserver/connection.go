@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/node"
@@ -49,8 +50,8 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		s.requestCounts[kind].Add(1)
 		if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
 			handleForwarded(kind, payload, responder)
-		} else {
-			s.node.Handle(sender, kind, payload, responder)
+		} else if s.node.Handle(sender, kind, payload, responder) {
+			bufferpool.Release(payload)
 		}
 	}, nil
 }

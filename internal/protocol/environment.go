@@ -53,6 +53,11 @@ type Request interface {
 	GetKind() Kind
 }
 
+// PayloadOwner is a reply to which a Transport may pass the buffer that its decoded fields alias, for bufferpool.Release.
+type PayloadOwner interface {
+	SetPayload(payload []byte)
+}
+
 // Transport exchanges messages with nodes. It encodes a request before the
 // method returns. Messages may be lost, delayed or reordered.
 type Transport interface {

@@ -130,7 +130,11 @@ func (m *FetchFragments) Code(c *codec.Codec) {
 type FetchFragmentsReply struct {
 	Status    Status
 	Fragments [][]byte
+	payload   []byte
 }
+
+// SetPayload implements PayloadOwner.
+func (r *FetchFragmentsReply) SetPayload(payload []byte) { r.payload = payload }
 
 // Code implements codec.Value.
 func (r *FetchFragmentsReply) Code(c *codec.Codec) {

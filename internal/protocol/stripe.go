@@ -27,6 +27,8 @@ type StripeRequest struct {
 	Needed cluster.SlotSet
 	// Present has the verified fragments that the caller already holds.
 	Present erasure.Fragments
+	// Payloads, if set, receives the buffers that the fetched fragments alias. The caller may release them after done.
+	Payloads *[cluster.MemberCount][]byte
 }
 
 // FetchStripe calls done once, with all Needed fragments or any K, verified, or with an error.
@@ -164,6 +166,9 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 		if err == nil && !f.isFinished {
 			f.request.Present[source.Slot] = reply.Fragments[0]
 			f.present.Add(source.Slot)
+			if f.request.Payloads != nil {
+				f.request.Payloads[source.Slot] = reply.payload
+			}
 		}
 	})
 }

@@ -28,6 +28,7 @@ type pendingCall struct {
 // clientConnection is one dial and the connection that results. Requests queue from the start of the dial.
 type clientConnection struct {
 	peer        *peer
+	slot        *atomic.Pointer[clientConnection] // in peer.connections
 	class       protocol.TrafficClass
 	callTimeout time.Duration
 	monitor     *monitor
@@ -245,6 +246,9 @@ func (c *clientConnection) finishCall(h header, payload []byte) {
 	case h.frameType == frameError:
 		call.done(c.peer.wrapError(decodeError(h, payload)))
 	default:
+		if owner, ok := call.reply.(protocol.PayloadOwner); ok {
+			owner.SetPayload(payload)
+		}
 		err := codec.Decode(payload, call.reply)
 		if err != nil {
 			err = c.peer.wrapError(fmt.Errorf("decode reply: %w", err))

@@ -33,6 +33,7 @@ func (p *peer) dial(ctx context.Context, class protocol.TrafficClass) (*stream, 
 	if class == protocol.ClassRepair {
 		s.initialSize = initialRepairReplySize
 	}
+	s.isPooled = class == protocol.ClassBulk
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)

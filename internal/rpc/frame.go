@@ -1,4 +1,4 @@
-// Package rpc multiplexes requests over one mutual TLS connection for each peer and traffic class.
+// Package rpc multiplexes requests over mutual TLS: one connection for each peer and traffic class, and up to four for busy bulk traffic.
 //
 // The ALPN name of a connection carries the wire version and the class. After the TLS
 // handshake, the server sends frameReady or frameError, and only then does the client
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -75,9 +76,11 @@ type frameReader struct {
 	header [headerSize]byte
 	// initialSize replaces initialPayloadSize if it is larger.
 	initialSize int
+	// isPooled takes payloads from bufferpool, for a class whose receivers release them.
+	isPooled bool
 }
 
-// readFrame returns the next frame. The payload is newly allocated.
+// readFrame returns the next frame. The caller owns the payload.
 func (r *frameReader) readFrame() (header, []byte, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return header{}, nil, err
@@ -93,6 +96,11 @@ func (r *frameReader) readFrame() (header, []byte, error) {
 
 // readPayload allocates in proportion to the bytes that arrive, since length is untrusted.
 func (r *frameReader) readPayload(length int) ([]byte, error) {
+	if r.isPooled && length <= initialPayloadSize {
+		payload := bufferpool.Acquire(length)
+		_, err := io.ReadFull(r.source, payload)
+		return payload, err
+	}
 	var payload []byte
 	for len(payload) < length {
 		grown := make([]byte, min(length, max(initialPayloadSize, r.initialSize, 4*len(payload))))

@@ -19,6 +19,10 @@ const (
 	// failureLifetime is the age from which a failure says too little to fail calls: they wait for the next dial.
 	// While there is demand, each failed redial renews the failure.
 	failureLifetime = time.Second
+	// maxBulkConnections lets several cores decrypt, and several reads reach the disk, for one peer.
+	maxBulkConnections = 4
+	// busyCallCount keeps a transfer of a few stripes on one connection, which spares it further handshakes.
+	busyCallCount = 4
 )
 
 func getElapsed() time.Duration { return realtime.Clock{}.GetElapsed() }
@@ -37,8 +41,9 @@ type peer struct {
 	resolve func() (string, *tls.Config, error)
 
 	// mutex serializes changes to connections. It is never held together with the mutex of a connection.
-	mutex       sync.Mutex
-	connections [classCount]atomic.Pointer[clientConnection]
+	mutex sync.Mutex
+	// connections is indexed by class. The further bulk connections follow.
+	connections [classCount + maxBulkConnections - 1]atomic.Pointer[clientConnection]
 	// failure is nil unless the peer is down.
 	failure    atomic.Pointer[peerFailure]
 	nextPingAt atomic.Int64
@@ -60,9 +65,10 @@ func (p *peer) send(class protocol.TrafficClass, request protocol.Request, call 
 
 // getConnection returns a connection on which requests may queue, and dials if the redial delay allows.
 func (p *peer) getConnection(class protocol.TrafficClass) (*clientConnection, error) {
-	connection, failure := p.connections[class].Load(), p.failure.Load()
+	slot := p.chooseSlot(class)
+	connection, failure := slot.Load(), p.failure.Load()
 	if connection == nil && (failure == nil || getElapsed() >= failure.occurredAt+failure.redialDelay) {
-		if connection = p.startDial(class, failure); connection == nil {
+		if connection = p.startDial(slot, class, failure); connection == nil {
 			return nil, markNotSent(ErrClosed)
 		}
 	}
@@ -72,18 +78,44 @@ func (p *peer) getConnection(class protocol.TrafficClass) (*clientConnection, er
 	return connection, nil
 }
 
+// chooseSlot returns the slot of the connection for a request of class. A further
+// bulk connection is used only while each earlier one has busyCallCount calls pending.
+func (p *peer) chooseSlot(class protocol.TrafficClass) *atomic.Pointer[clientConnection] {
+	best := &p.connections[class]
+	if class != protocol.ClassBulk || p.failure.Load() != nil {
+		return best
+	}
+	bestCount := countPendingCalls(best.Load())
+	for index := classCount; index < len(p.connections) && bestCount >= busyCallCount; index++ {
+		if count := countPendingCalls(p.connections[index].Load()); count < bestCount {
+			best, bestCount = &p.connections[index], count
+		}
+	}
+	return best
+}
+
+func countPendingCalls(connection *clientConnection) int {
+	if connection == nil {
+		return 0
+	}
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return len(connection.pending)
+}
+
 // startDial returns nil if the pool is closed.
-func (p *peer) startDial(class protocol.TrafficClass, failure *peerFailure) *clientConnection {
+func (p *peer) startDial(slot *atomic.Pointer[clientConnection], class protocol.TrafficClass, failure *peerFailure) *clientConnection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pool.closed.Load() {
 		return nil
 	}
-	connection := p.connections[class].Load()
+	connection := slot.Load()
 	if connection == nil {
 		connection = newClientConnection(p, class)
 		connection.isProbe.Store(failure != nil && getElapsed() < failure.occurredAt+failureLifetime)
-		p.connections[class].Store(connection)
+		connection.slot = slot
+		slot.Store(connection)
 		go connection.run()
 	}
 	return connection
@@ -93,8 +125,7 @@ func (p *peer) startDial(class protocol.TrafficClass, failure *peerFailure) *cli
 func (p *peer) detach(connection *clientConnection, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slot := &p.connections[connection.class]
-	if slot.Load() != connection {
+	if connection.slot.Load() != connection {
 		return
 	}
 	if cause != nil {
@@ -106,7 +137,7 @@ func (p *peer) detach(connection *clientConnection, cause error) {
 		}
 		p.failure.Store(failure)
 	}
-	slot.Store(nil)
+	connection.slot.Store(nil)
 }
 
 func (p *peer) markUp() {
@@ -142,8 +173,8 @@ func (p *peer) probe() {
 func (p *peer) listConnections() (connections []*clientConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for class := range p.connections {
-		if connection := p.connections[class].Load(); connection != nil {
+	for index := range p.connections {
+		if connection := p.connections[index].Load(); connection != nil {
 			connections = append(connections, connection)
 		}
 	}

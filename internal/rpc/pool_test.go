@@ -242,3 +242,19 @@ func TestEachCallEndsOnceAndUnsentCallsNeverArrive(t *testing.T) {
 		require.False(t, arrived[index].Load() && unsent[index].Load(), "call %d", index)
 	}
 }
+
+func TestBulkCallsOpenFurtherConnectionsOnlyWhileBusy(t *testing.T) {
+	handler, responders := newDeferringHandler()
+	f := startFixture(t, handler)
+	callCounts := map[*serverConnection]int{}
+	for index := range 2 * maxBulkConnections * busyCallCount {
+		f.pool.Call("server", protocol.ClassBulk, &testMessage{}, &testMessage{}, func(error) {})
+		responder := receiveValue(t, responders)
+		defer responder.Reply(&testMessage{})
+		callCounts[responder.connection]++
+		require.Len(t, callCounts, min(1+index/busyCallCount, maxBulkConnections))
+	}
+	for _, callCount := range callCounts {
+		require.Equal(t, 2*busyCallCount, callCount)
+	}
+}

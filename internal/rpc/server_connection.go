@@ -81,7 +81,7 @@ func newServerConnection(s *stream, cancel func()) *serverConnection {
 func (c *serverConnection) setClass(class protocol.TrafficClass) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue.class = class
+	c.queue.class, c.stream.isPooled = class, class == protocol.ClassBulk
 }
 
 // serveRequests is the reader goroutine. It returns the reason for which the connection ended.
@@ -116,6 +116,10 @@ func (c *serverConnection) serveRequest(handler Handler) error {
 		responder.Reply(nil)
 	} else {
 		handler(protocol.Kind(h.code), payload, responder)
+	}
+	if c.queue.class == protocol.ClassBulk {
+		// A fragment in the reply is still in this core's cache. The client gets parallelism from further connections.
+		c.flush()
 	}
 	return c.waitForCapacity()
 }

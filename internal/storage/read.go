@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
@@ -61,7 +62,7 @@ func (s *Store) ReadFragment(key []byte) ([]byte, error) {
 			}
 			return nil, fmt.Errorf("%w: %v: %w", kv.ErrFragmentDamaged, source.address, err)
 		}
-		fragment := make([]byte, source.length)
+		fragment := bufferpool.Acquire(int(source.length))
 		if s.log.readUnsynced(fragment, source.address) {
 			return fragment, nil
 		}

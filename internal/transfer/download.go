@@ -4,12 +4,23 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
+
+const (
+	minReadAhead = 2
+	// maxSharedFetches is the number of stripes in transit from which no download exceeds minReadAhead. More would only queue.
+	maxSharedFetches = 32
+)
+
+// fetchCount is the number of stripes in transit for all downloads of the process.
+var fetchCount atomic.Int64
 
 // Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
 type Download struct {
@@ -20,7 +31,7 @@ type Download struct {
 	// unrequested has the bytes that no segment covers yet.
 	unrequested []history.Extent
 	inFlight    []*segment
-	// current holds the buffer that ReadSegment returned last.
+	// current holds the buffers of the bytes that ReadSegment returned last.
 	current *segment
 	window  int
 	buffers freeList
@@ -33,9 +44,11 @@ type segment struct {
 	start, end int // within the stripe
 
 	isFetched chan struct{}
-	buffer    *[]byte
-	data      []byte
-	err       error
+	// unread aliases payloads, or decoded if the stripe had to be reconstructed.
+	unread   [][]byte
+	payloads [cluster.MemberCount][]byte
+	decoded  *[]byte
+	err      error
 }
 
 // NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
@@ -50,22 +63,41 @@ func NewDownload(ctx context.Context, env *protocol.Environment, allocation clus
 
 // ReadSegment returns the next verified bytes, which are valid until the next call or Close, or io.EOF. An error is final.
 func (d *Download) ReadSegment() ([]byte, error) {
+	if d.current == nil || len(d.current.unread) == 0 {
+		if err := d.advanceSegment(); err != nil {
+			return nil, err
+		}
+	}
+	data := d.current.unread[0]
+	d.current.unread = d.current.unread[1:]
+	return data, nil
+}
+
+func (d *Download) advanceSegment() error {
 	d.releaseCurrent()
-	for len(d.inFlight) < d.window && len(d.unrequested) > 0 {
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < maxSharedFetches) {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
+		fetchCount.Add(1)
 		go d.fetchSegment(next)
 	}
-	d.window = min(2*d.window, maxWindow)
 	if len(d.inFlight) == 0 {
-		return nil, io.EOF
+		return io.EOF
 	}
+	// The window grows while the caller has to wait, and otherwise shrinks, so a slow receiver holds little memory.
 	oldest := d.inFlight[0]
-	if <-oldest.isFetched; oldest.err != nil {
-		return nil, oldest.err
+	select {
+	case <-oldest.isFetched:
+		d.window = max(d.window-1, minReadAhead)
+	default:
+		d.window = min(2*d.window, maxWindow)
+		<-oldest.isFetched
+	}
+	if oldest.err != nil {
+		return oldest.err
 	}
 	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
-	return oldest.data, nil
+	return nil
 }
 
 // Close abandons the read-ahead.
@@ -76,10 +108,14 @@ func (d *Download) Close() {
 }
 
 func (d *Download) releaseCurrent() {
-	if d.current != nil {
-		d.buffers.releaseBuffer(d.current.buffer)
-		d.current = nil
+	if d.current == nil {
+		return
 	}
+	bufferpool.Release(d.current.payloads[:]...)
+	if d.current.decoded != nil {
+		d.buffers.releaseBuffer(d.current.decoded)
+	}
+	d.current = nil
 }
 
 func (d *Download) takeSegment() *segment {
@@ -99,9 +135,10 @@ func (d *Download) takeSegment() *segment {
 
 func (d *Download) fetchSegment(s *segment) {
 	defer close(s.isFetched)
+	defer fetchCount.Add(-1)
 	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
 	shardSize := erasure.GetShardSize(stripeSize)
-	request := protocol.StripeRequest{Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: protocol.ClassBulk}
+	request := protocol.StripeRequest{Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: protocol.ClassBulk, Payloads: &s.payloads}
 	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
 		request.Needed.Add(cluster.Slot(slot))
 	}
@@ -112,24 +149,16 @@ func (d *Download) fetchSegment(s *segment) {
 	if s.err = err; err != nil {
 		return
 	}
-	s.buffer = d.buffers.acquireBuffer()
-	if !copyShards(*s.buffer, fragments, request.Needed, stripeSize) {
-		if _, err := erasure.Decode((*s.buffer)[:0], fragments, stripeSize); err != nil {
-			s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", protocol.ErrUnavailable, s.stripe, s.blob.ID, err)
-		}
+	if s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end); s.unread != nil {
+		return
 	}
-	s.data = (*s.buffer)[s.start:s.end]
-}
-
-// copyShards copies the data shards of slots to their offsets in stripe, and reports whether that was possible.
-func copyShards(stripe []byte, fragments *erasure.Fragments, slots cluster.SlotSet, stripeSize int) bool {
-	for slot := range slots.All() {
-		if len(fragments[slot]) != erasure.GetFragmentSize(stripeSize) {
-			return false
-		}
-		copy(stripe[int(slot)*erasure.GetShardSize(stripeSize):], erasure.GetShard(fragments[slot]))
+	s.decoded = d.buffers.acquireBuffer()
+	if _, err := erasure.Decode((*s.decoded)[:0], fragments, stripeSize); err != nil {
+		s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", protocol.ErrUnavailable, s.stripe, s.blob.ID, err)
 	}
-	return slots != 0
+	s.unread = [][]byte{(*s.decoded)[s.start:s.end]}
+	bufferpool.Release(s.payloads[:]...)
+	clear(s.payloads[:])
 }
 
 // fetchFragments is protocol.FetchStripe until ctx ends.

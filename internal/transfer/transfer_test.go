@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/erasure"
@@ -96,7 +97,11 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ protocol.TrafficClass, request pro
 		}
 	case *protocol.FetchFragments:
 		node.fetchCount++
-		reply.(*protocol.FetchFragmentsReply).Fragments = [][]byte{node.fragments[request.Addresses[0]]}
+		stored := node.fragments[request.Addresses[0]]
+		payload := bufferpool.Acquire(len(stored))
+		copy(payload, stored)
+		reply.(protocol.PayloadOwner).SetPayload(payload)
+		reply.(*protocol.FetchFragmentsReply).Fragments = [][]byte{payload}
 	}
 	delay := max(time.Until(node.busyUntil), 0) + node.serviceTime
 	node.busyUntil = time.Now().Add(delay)
@@ -261,5 +266,25 @@ func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T
 		g.modifyNodes(5, func(n *fakeNode) { clear(n.fragments) })
 		_, err = g.downloadExtents(history.Extent{Blob: blob.Blob, Length: 1})
 		require.ErrorIs(t, err, protocol.ErrUnavailable)
+	})
+}
+
+func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 3 * maxWindow
+		content := makeContent(stripeCount * erasure.StripeSize)
+		blob, err := g.uploadContent(content)
+		require.NoError(t, err)
+		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blob, Length: blob.Size}}, false)
+		defer download.Close()
+		for offset := 0; offset < len(content); {
+			data, err := download.ReadSegment()
+			require.NoError(t, err)
+			time.Sleep(2 * maxWindow * serviceTime) // The read-ahead fills recycled buffers meanwhile.
+			require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
+			if offset += len(data); offset > len(content)/2 {
+				require.Less(t, len(download.inFlight), minReadAhead)
+			}
+		}
 	})
 }
