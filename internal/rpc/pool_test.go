@@ -248,7 +248,7 @@ func TestBulkCallsOpenFurtherConnectionsOnlyWhileBusy(t *testing.T) {
 	f := startFixture(t, handler)
 	callCounts := map[*serverConnection]int{}
 	for index := range 2 * maxBulkConnections * busyCallCount {
-		f.pool.Call("server", protocol.ClassBulk, &testMessage{}, &testMessage{}, func(error) {})
+		f.pool.Call("server", protocol.ClassBulk, &testMessage{kind: 1}, &testMessage{}, func(error) {})
 		responder := receiveValue(t, responders)
 		defer responder.Reply(&testMessage{})
 		callCounts[responder.connection]++
