@@ -1,27 +1,13 @@
 package repair
 
 import (
-	"sync"
-
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // maxAuditedLag bounds how far a peer may be behind for its digest to be worth an index lookup.
 // It covers the members of a busy allocation, which are rarely at one version.
 const maxAuditedLag = 4
-
-// getStateDigest returns the replica's digest at version, unless that is not committed or is pruned.
-func (r *Repairer) getStateDigest(entry *inventoryEntry, version uint64) (digest uint64, isKnown bool) {
-	if version >= entry.version {
-		return entry.stateDigest, version == entry.version && version > 0
-	}
-	if record, isFound := history.LoadRecord(r.Store, entry.allocation, version); isFound {
-		return record.Outcome.Digest, true
-	}
-	return 0, false
-}
 
 // checkDigest schedules an audit if a peer that is not ahead has another state at the same version.
 func (r *Repairer) checkDigest(entry *inventoryEntry, peer *AllocationVersion) {
@@ -33,55 +19,28 @@ func (r *Repairer) checkDigest(entry *inventoryEntry, peer *AllocationVersion) {
 	}
 }
 
-// serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
-func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
-	if r.isJoining(request.Allocation) {
-		return &FetchDigestReply{Status: protocol.StatusJoining}
-	}
-	entry := r.inventory.getEntry(request.Allocation)
-	if digest, isKnown := r.getStateDigest(&entry, request.Version); isKnown {
-		return &FetchDigestReply{StateDigest: digest}
-	}
-	return &FetchDigestReply{Status: protocol.StatusBehind}
-}
-
 // audit finds out which state the majority of the members has at one version.
 type audit struct {
 	repairer *Repairer
 	group    *cluster.Group
 	// own is the replica at the start.
-	own inventoryEntry
-
-	mutex   sync.Mutex
-	holders map[uint64]cluster.SlotSet
+	own     inventoryEntry
+	holders digestHolders
 }
 
 func (r *Repairer) runAudit(allocation cluster.AllocationID, done func(outcome)) {
-	a := &audit{repairer: r, own: r.inventory.getEntry(allocation), holders: map[uint64]cluster.SlotSet{}}
+	a := &audit{repairer: r, own: r.inventory.getEntry(allocation)}
 	if a.group, _ = r.findMembership(allocation.Group); a.group == nil || a.own.version == 0 {
 		done(outcomeFinished)
 		return
 	}
 	// The delay lets the peers commit the version too.
 	r.Environment.Clock.AfterFunc(timerResolution, func() {
-		peers := r.listPeers(a.group)
-		round := newRound(len(peers), func(int) { done(a.applyVerdict()) })
-		for _, peer := range peers {
-			a.askPeer(peer, round)
-		}
+		r.pollDigests(a.group, &FetchDigest{Allocation: allocation, Version: a.own.version}, cluster.MemberCount, func(holders digestHolders) {
+			a.holders = holders
+			done(a.applyVerdict())
+		})
 	})
-}
-
-func (a *audit) askPeer(peer cluster.SlotHolder, round *round) {
-	r, request, reply := a.repairer, &FetchDigest{Allocation: a.own.allocation, Version: a.own.version}, &FetchDigestReply{}
-	r.Environment.Transport.Call(peer.Node, protocol.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
-		if err == nil && reply.Status == protocol.StatusOK {
-			a.mutex.Lock()
-			a.holders[reply.StateDigest] |= 1 << peer.Slot
-			a.mutex.Unlock()
-		}
-		round.finishCall(err)
-	}))
 }
 
 // applyVerdict changes nothing without a majority of all members.
@@ -122,14 +81,6 @@ func (a *audit) discardState(majorityCount int) outcome {
 		return outcomeFailed
 	}
 	r.Logger.Error("the replica's state differs from that of the other members, and is replaced", "allocation", allocation, "version", a.own.version)
-	var source cluster.NodeID
-	for _, peer := range r.listPeers(a.group) {
-		for _, slots := range a.holders {
-			if slots.Has(peer.Slot) && slots.Count() == majorityCount {
-				source = peer.Node
-			}
-		}
-	}
-	r.requestSnapshot(allocation, snapshotRequest{peer: source, isUrgent: true})
+	r.requestSnapshot(allocation, snapshotRequest{isUrgent: true})
 	return outcomeFinished
 }

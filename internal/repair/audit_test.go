@@ -74,3 +74,24 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 	c.RequireConverged(30 * time.Second)
 	requireFileOnMember(t, c, 3, client.Allocation)
 }
+
+// Member 10 would answer reads from the copied state, and count toward a majority for it.
+func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
+	// Member 1 cannot finish an audit, and is the only source of a snapshot.
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request protocol.Request) bool {
+		return request.GetKind() == repair.KindFetchDigest && from == c.Nodes[1].Process || request.GetKind() == repair.KindFetchSnapshot && to != 1
+	}
+	divergeReplica(t, c, 1, client.Allocation)
+	c.RestartNodes(10)
+	c.Clock.Advance(2 * time.Minute)
+	require.NotZero(t, c.RequestCounts[repair.KindFetchSnapshot])
+	require.Less(t, c.Inspect(10, client.Allocation).Committed.Version, c.Inspect(1, client.Allocation).Committed.Version)
+
+	c.DropRequest = nil
+	c.RequireConverged(time.Minute)
+	requireFileOnMember(t, c, 10, client.Allocation)
+}

@@ -9,7 +9,13 @@ import (
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-var errSnapshotRefused = errors.New("snapshot is not ahead of the replica")
+// peerMajority peers with one digest end a poll, because the others cannot outnumber them.
+const peerMajority = cluster.MemberCount / 2
+
+var (
+	errSnapshotRefused     = errors.New("snapshot is not ahead of the replica")
+	errSnapshotUnconfirmed = errors.New("too few peers have the snapshot's state digest")
+)
 
 // snapshotRequest merges the requests for a snapshot of one allocation, until a run has ended.
 type snapshotRequest struct {
@@ -45,6 +51,7 @@ func (r *Repairer) getSnapshotRequest(allocation cluster.AllocationID) (request 
 type installation struct {
 	repairer   *Repairer
 	allocation cluster.AllocationID
+	group      *cluster.Group
 	// peers[0] is being asked.
 	peers        []cluster.SlotHolder
 	refusedCount int
@@ -54,8 +61,8 @@ type installation struct {
 func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
 	s := &installation{repairer: r, allocation: allocation, done: done}
 	request, isPending := r.getSnapshotRequest(allocation)
-	if group, _ := r.findMembership(allocation.Group); group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
-		s.peers = r.sortByHealth(r.listPeers(group))
+	if s.group, _ = r.findMembership(allocation.Group); s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
+		s.peers = r.sortByHealth(r.listPeers(s.group))
 	}
 	if index := slices.IndexFunc(s.peers, func(peer cluster.SlotHolder) bool { return peer.Node == request.peer }); index > 0 {
 		s.peers[0], s.peers[index] = s.peers[index], s.peers[0]
@@ -86,25 +93,50 @@ func (s *installation) fetchPage(request *FetchSnapshot) {
 	request.IsUrgent = pending.isUrgent
 	reply := &FetchSnapshotReply{}
 	r.Environment.Transport.Call(s.peers[0].Node, protocol.ClassRepair, request, reply, func(err error) {
-		if err = protocol.GetReplyError(reply.Status, err); err == nil {
-			r.throttle.charge(roleTarget, getPageCost(reply))
-			err = errSnapshotRefused
-			r.replicas.WithReplica(s.allocation, func(replica *protocol.Replica) { err = installPage(replica, reply, request.Snapshot.IsZero()) })
-		}
-		switch {
+		switch err = protocol.GetReplyError(reply.Status, err); {
 		case err != nil:
-			r.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", err)
-			if errors.Is(err, errSnapshotRefused) {
-				s.refusedCount++
-			}
-			s.peers = s.peers[1:]
-			s.askNextPeer()
-		case len(reply.Page) == 0:
-			s.finish(true)
+			s.skipPeer(err)
+		case request.Snapshot.IsZero():
+			s.confirmFirstPage(reply)
 		default:
-			s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+			s.storePage(reply, false)
 		}
 	})
+}
+
+// confirmFirstPage keeps the state of a diverged member from spreading.
+func (s *installation) confirmFirstPage(reply *FetchSnapshotReply) {
+	request := &FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
+	s.repairer.pollDigests(s.group, request, peerMajority, func(holders digestHolders) {
+		if holders.isConfirmed(reply.State.Digest) {
+			s.storePage(reply, true)
+		} else {
+			s.skipPeer(errSnapshotUnconfirmed)
+		}
+	})
+}
+
+func (s *installation) storePage(reply *FetchSnapshotReply, isFirst bool) {
+	r, err := s.repairer, errSnapshotRefused
+	r.throttle.charge(roleTarget, getPageCost(reply))
+	r.replicas.WithReplica(s.allocation, func(replica *protocol.Replica) { err = installPage(replica, reply, isFirst) })
+	switch {
+	case err != nil:
+		s.skipPeer(err)
+	case len(reply.Page) == 0:
+		s.finish(true)
+	default:
+		s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+	}
+}
+
+func (s *installation) skipPeer(cause error) {
+	s.repairer.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
+	if errors.Is(cause, errSnapshotRefused) {
+		s.refusedCount++
+	}
+	s.peers = s.peers[1:]
+	s.askNextPeer()
 }
 
 func getPageCost(reply *FetchSnapshotReply) time.Duration {
