@@ -14,7 +14,7 @@
 set -euo pipefail
 directory=$1 scenario=$2
 shift 2
-ostraka=${OSTRAKA:-ostraka} loaded_seconds=${LOADED_SECONDS:-15}
+ostraka=${OSTRAKA:-ostraka} loaded_seconds=${LOADED_SECONDS:-20}
 OSTRAKA_CONFIG=$(jq -r .config "$directory/cluster.json")
 export OSTRAKA_CONFIG
 
@@ -35,13 +35,13 @@ measure_repair() {
 	echo "healthy after $(get_elapsed "$start") s; CPU of the started nodes $(for name; do get_field "$name" pid; done | get_cpu_seconds) s"
 }
 
-# start_load returns after 3 s of warm-up and 5 s of load. The load then continues for $1 seconds.
+# start_load returns after 5 s of warm-up and one 10 s window of load. The load then continues for $1 seconds.
 start_load() {
 	local start=$((EPOCHSECONDS + ${SETUP_SECONDS:-5}))
 	report=$(mktemp)
-	"$ostraka" bench --json --preload 0 --warm-up 3s --window 5s --concurrency 2048 --start-time "$(date -u -d "@$start" +%FT%TZ)" \
-		--duration "$((5 + $1))s" "${@:2}" >"$report" &
-	sleep "$((start + 8 - EPOCHSECONDS))"
+	"$ostraka" bench --json --preload 0 --warm-up 5s --window 10s --concurrency 2048 --start-time "$(date -u -d "@$start" +%FT%TZ)" \
+		--duration "$((10 + $1))s" "${@:2}" >"$report" &
+	sleep "$(get_elapsed "$((start + 15))" | tr -d -)"
 }
 
 report_load() {

@@ -144,9 +144,10 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request cont
 		changed := c.mirror.changed.getChannel()
 		var roundStarted <-chan struct{}
 		var reportRequests []*control.ReportRequest
+		var requestReleased <-chan time.Time
 		if from.kind == nodes {
 			roundStarted = c.reports.roundStarted.getChannel()
-			reportRequests = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
+			reportRequests, requestReleased = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
 		}
 		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, &request) })
 		delta.ReportRequests = reportRequests
@@ -157,6 +158,7 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request cont
 		select {
 		case <-changed:
 		case <-roundStarted:
+		case <-requestReleased:
 		case <-leaderChanged:
 			isFinal = true
 		case <-expired:

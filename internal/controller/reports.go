@@ -19,6 +19,13 @@ const (
 	stragglerFactor = 4
 )
 
+// A round releases its requests one after another, because nodes that share a machine and
+// all report at once would delay its foreground requests. journal/status.md has the measurements.
+const (
+	releaseInterval = 400 * time.Microsecond
+	maxReleaseTime  = 200 * time.Millisecond
+)
+
 // reportCollector asks nodes for reports in numbered rounds, which their held
 // heartbeats deliver. A node gathers a report after it receives the number, so the
 // report is newer than the request without any comparison of clocks.
@@ -37,6 +44,7 @@ type round struct {
 	number                 uint64
 	start                  time.Time
 	requests               map[cluster.NodeID]*control.ReportRequest
+	releaseTimes           map[cluster.NodeID]time.Time
 	reports                map[cluster.NodeID]timedReport
 	halfComplete, complete chan struct{}
 }
@@ -49,15 +57,19 @@ type timedReport struct {
 func newReportCollector() *reportCollector { return &reportCollector{lastRound: rand.Uint64() >> 1} }
 
 // listRequests returns the node's requests of the open rounds that follow lastReceived.
-func (r *reportCollector) listRequests(id cluster.NodeID, lastReceived uint64) (requests []*control.ReportRequest) {
+// If it withholds one, released delivers when that is due.
+func (r *reportCollector) listRequests(id cluster.NodeID, lastReceived uint64) (requests []*control.ReportRequest, released <-chan time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, open := range r.open {
 		if request := open.requests[id]; request != nil && (open.number > lastReceived || lastReceived > r.lastRound) {
+			if delay := time.Until(open.releaseTimes[id]); delay > 0 {
+				return requests, time.After(delay)
+			}
 			requests = append(requests, request)
 		}
 	}
-	return requests
+	return requests, nil
 }
 
 // collectReports numbers and sends requests, and returns once all are answered or the round times out.
@@ -69,6 +81,7 @@ func (r *reportCollector) collectReports(ctx context.Context, requests map[clust
 	if len(requests) == 0 {
 		return current
 	}
+	current.scheduleReleases()
 	r.mutex.Lock()
 	r.lastRound++
 	current.number, r.open = r.lastRound, append(r.open, current)
@@ -82,6 +95,14 @@ func (r *reportCollector) collectReports(ctx context.Context, requests map[clust
 	defer r.mutex.Unlock()
 	r.open = slices.DeleteFunc(r.open, func(open *round) bool { return open == current })
 	return current
+}
+
+func (r *round) scheduleReleases() {
+	interval := min(releaseInterval, maxReleaseTime/time.Duration(len(r.requests)))
+	r.releaseTimes = make(map[cluster.NodeID]time.Time, len(r.requests))
+	for id := range r.requests {
+		r.releaseTimes[id] = r.start.Add(time.Duration(len(r.releaseTimes)) * interval)
+	}
 }
 
 func (r *round) waitForReports(ctx context.Context) {
@@ -106,7 +127,7 @@ func (r *reportCollector) addReport(id cluster.NodeID, submission *control.Repor
 		if open.number != submission.Round || open.requests[id] == nil || open.reports[id].NodeReport != nil {
 			continue
 		}
-		open.reports[id] = timedReport{&submission.Report, time.Since(open.start)}
+		open.reports[id] = timedReport{&submission.Report, time.Since(open.releaseTimes[id])}
 		if len(open.reports) == (len(open.requests)+1)/2 {
 			close(open.halfComplete)
 		}

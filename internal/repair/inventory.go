@@ -115,6 +115,19 @@ func (v *inventory) getEntry(allocation cluster.AllocationID) inventoryEntry {
 	return inventoryEntry{}
 }
 
+// findSerial is getEntry for a caller that lacks the allocation's creation epoch.
+func (g *groupInventory) findSerial(serial uint64) inventoryEntry {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	entries := g.buckets[getBucket(cluster.AllocationID{Serial: serial})]
+	for i := range entries {
+		if entries[i].allocation.Serial == serial {
+			return entries[i]
+		}
+	}
+	return inventoryEntry{}
+}
+
 // updateEntry records summary, and returns the entry that it replaces.
 func (v *inventory) updateEntry(allocation cluster.AllocationID, summary *Summary, now time.Duration) (previous inventoryEntry) {
 	group, bucket := v.getGroup(allocation.Group), getBucket(allocation)

@@ -26,18 +26,15 @@ func (r *Repairer) NewVerification(baseline *Baseline, targets map[uint64]uint64
 
 // Poll reads the inventory again, and reports whether the node has reached every target.
 func (v *Verification) Poll() bool {
-	v.repairer.inventory.getGroup(v.baseline.Group).visitEntries(func(entry *inventoryEntry) {
-		serial := entry.allocation.Serial
-		if _, isUnreached := v.unreached[serial]; !isUnreached {
-			return
-		}
-		if entry.version >= v.targets[serial] && entry.missingFragments == 0 {
+	group := v.repairer.inventory.getGroup(v.baseline.Group)
+	for serial := range v.unreached {
+		if entry := group.findSerial(serial); entry.version >= v.targets[serial] && entry.missingFragments == 0 {
 			v.reached[serial] = entry.version
 			delete(v.unreached, serial)
 		} else {
-			v.unreached[serial] = *entry
+			v.unreached[serial] = entry
 		}
-	})
+	}
 	return len(v.unreached) == 0
 }
 
