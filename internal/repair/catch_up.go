@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -10,8 +11,10 @@ import (
 const (
 	// comparisonRetryDelay separates a catch-up that peers failed from the comparison that derives it again.
 	comparisonRetryDelay = time.Second
-	// loadedPageLength bounds the batches of a page under load, and so the time for which it locks the replica.
+	// loadedPageLength bounds the batches of a background page under load, and so the length of a burst.
 	loadedPageLength = 32
+	// maxCopyLength batches are copied under one lock of the replica. A request that waits for it delays its whole connection.
+	maxCopyLength = 16
 	// metadataBacklogLength is the number of pending catch-ups above which comparisons wait.
 	metadataBacklogLength = 256
 )
@@ -178,18 +181,21 @@ func (c *catchUp) fetchHistory(after uint64) {
 
 func (c *catchUp) storePage(peer cluster.NodeID, reply *protocol.FetchHistoryReply) error {
 	err := protocol.GetReplyError(reply.Status, nil)
-	if err != nil || len(reply.Batches) == 0 {
+	if err != nil {
 		return err
 	}
-	c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) {
-		if !replica.GetHeader().Installing {
-			err = replica.CopyCommitted(reply.Batches)
+	for batches := range slices.Chunk(reply.Batches, maxCopyLength) {
+		c.repairer.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) {
+			if !replica.GetHeader().Installing {
+				err = replica.CopyCommitted(batches)
+			}
+		})
+		if err != nil {
+			c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
+			return err
 		}
-	})
-	if err != nil {
-		c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
 	}
-	return err
+	return nil
 }
 
 // handlePage must not read reply if err is set.

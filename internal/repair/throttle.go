@@ -15,6 +15,9 @@ const (
 	minShare     = 0.05
 	initialShare = 0.1
 	maxShare     = 4.0
+	// writeCredit raises the floor for each foreground write, by the cost of repairing one. A backlog grows with
+	// the rate of writes, so with a fixed floor a busy node would need many times the length of its outage.
+	writeCredit = 100 * time.Microsecond
 	// The share changes by one of these factors in each adjustmentInterval in which it limited work.
 	increaseFactor     = 1.2
 	decreaseFactor     = 0.5
@@ -206,16 +209,17 @@ func (t *throttle) adjustShare(now time.Duration) {
 	if t.fixedShare > 0 || now-t.adjustedAt < adjustmentInterval {
 		return
 	}
+	floor := min(max(float64(t.writes.sampleCount.Load())*float64(writeCredit)/float64(now-t.adjustedAt), minShare), maxShare)
 	areWritesLate, areWakeUpsLate := t.writes.takeVerdict(maxLateWritePercent), t.wakeUps.takeVerdict(maxLateWakeUpPercent)
 	switch {
 	case now-t.adjustedAt > shareLifetime:
 		t.share = initialShare
 	case areWritesLate || areWakeUpsLate:
-		t.share = max(t.share*decreaseFactor, minShare)
+		t.share *= decreaseFactor
 	default:
 		t.share = min(t.share*increaseFactor, maxShare)
 	}
-	t.adjustedAt = now
+	t.share, t.adjustedAt = max(t.share, floor), now
 }
 
 // observeWakeUp samples the lateness of a timer. It shows the wait for a core, which a request suffers before the node sees it.

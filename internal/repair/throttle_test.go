@@ -30,7 +30,7 @@ func TestThrottleFollowsLatencyBetweenFloorAndCeiling(t *testing.T) {
 	require.InEpsilon(t, maxShare, runGreedyWorker(clock, limiter, time.Second, time.Millisecond), 0.1)
 
 	runGreedyWorker(clock, limiter, 800*time.Millisecond, time.Second)
-	require.InEpsilon(t, minShare, runGreedyWorker(clock, limiter, 500*time.Millisecond, time.Second), 0.1)
+	require.InEpsilon(t, float64(writeCredit)/float64(time.Millisecond), runGreedyWorker(clock, limiter, 500*time.Millisecond, time.Second), 0.1)
 
 	limiter.charge(roleTarget, time.Hour)
 	require.Positive(t, limiter.getDelay(roleTarget))
