@@ -18,6 +18,7 @@ const (
 	KindFetchBatch
 	KindListIncomplete
 	KindFetchDigest
+	KindRebuildStripes
 )
 
 // AllocationVersion says that the sender has committed Version.
@@ -212,4 +213,34 @@ type FetchDigestReply struct {
 func (r *FetchDigestReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	c.Fixed64(&r.StateDigest)
+}
+
+// StripeName identifies a stripe of Size bytes.
+type StripeName struct {
+	Blob        cluster.UniqueID
+	Index, Size uint32
+}
+
+// Code implements codec.Value.
+func (n *StripeName) Code(c *codec.Codec) {
+	n.Blob.Code(c)
+	codec.Uint(c, &n.Index)
+	codec.Uint(c, &n.Size)
+}
+
+// RebuildStripes asks a peer to rebuild the fragments of Slot. The reply is a protocol.FetchFragmentsReply.
+type RebuildStripes struct {
+	Allocation cluster.AllocationID
+	Slot       cluster.Slot
+	Stripes    []StripeName
+}
+
+// GetKind implements protocol.Request.
+func (*RebuildStripes) GetKind() protocol.Kind { return KindRebuildStripes }
+
+// Code implements codec.Value.
+func (m *RebuildStripes) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Slot)
+	codec.LimitedSlice(c, &m.Stripes, maxStepStripes, (*StripeName).Code)
 }

@@ -19,7 +19,7 @@ const (
 	// One step rebuilds at most this much, and then yields to other allocations.
 	maxStepStripes          = 256
 	loadedStepStripes       = 32
-	maxStepFragmentBytes    = 512 << 10
+	maxStepFragmentBytes    = 2 << 20
 	loadedStepFragmentBytes = 128 << 10
 	// maxStepScanCount bounds the records that a step reads with the replica locked.
 	maxStepScanCount = 2048
@@ -161,6 +161,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		done()
 		return
 	}
+	isDelegated := fetch.shouldDelegate(byteCount)
 	if fetch.sources[0].Slot != slot {
 		byteCount *= cluster.DataCount
 	}
@@ -173,7 +174,11 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
 		done()
 	}
-	fetch.startRound()
+	if isDelegated {
+		fetch.delegateStripes()
+	} else {
+		fetch.startRound()
+	}
 }
 
 type stepLimits struct{ stripeCount, byteCount int }
@@ -230,7 +235,7 @@ func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (positi
 	rebuilt := make([]protocol.RebuiltFragment, 0, len(stripes))
 	for i := range stripes {
 		stripe := &stripes[i]
-		fragment, err := erasure.RebuildFragment(stripe.blob.ID, stripe.index, slot, &stripe.fragments, stripe.size)
+		fragment, err := stripe.rebuildFragment(slot)
 		if err != nil {
 			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob.ID, "stripe", stripe.index, "error", err)
 			if fetch.isLost(stripe) || errors.Is(err, erasure.ErrInconsistent) {

@@ -31,6 +31,10 @@ func (s *missingStripe) countNeeded(slot cluster.Slot) int {
 	return max(neededCount, 0)
 }
 
+func (s *missingStripe) rebuildFragment(slot cluster.Slot) ([]byte, error) {
+	return erasure.RebuildFragment(s.blob.ID, s.index, slot, &s.fragments, s.size)
+}
+
 // fragmentFetch gathers the input for rebuilding several stripes of one
 // allocation. It proceeds in rounds, with one request to each source, and each
 // round asks only for as many fragments as are still needed.

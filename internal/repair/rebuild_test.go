@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -54,6 +55,31 @@ func TestLargeBlobIsRebuiltInSteps(t *testing.T) {
 	c.RequireConverged(time.Second)
 	for slot := range cluster.AllSlots.All() {
 		client.RequireFragments(slot, blob, content)
+	}
+}
+
+func TestLargeFragmentsAreRebuiltByPeersOrElseByTheNode(t *testing.T) {
+	for _, isDelegationLost := range []bool{false, true} {
+		c, client := startCluster(t)
+		c.KillNodes(10)
+		content := makeContent(9*erasure.StripeSize + 1)
+		blob := client.PutStaged("large", content, cluster.AllSlots&^(1<<9))
+		// The damaged fragment is a delegate's local input for one of the stripes, or that of its source.
+		for slot := range cluster.Slot(9) {
+			corruptFragment(t, c, client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Stripe: uint32(slot), Slot: slot})
+		}
+		c.RepairOptions.FixedShare = math.Inf(1)
+		c.Clock.Advance(time.Second)
+		hasFetched := false
+		c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+			batch, isBatch := request.(*repair.FetchBatch)
+			hasFetched = hasFetched || from.ID == 10 && isBatch && len(batch.Fragments) > 0
+			return isDelegationLost && request.GetKind() == repair.KindRebuildStripes
+		}
+		c.RestartNodes(10)
+		require.True(t, c.Clock.AdvanceUntil(10*time.Second, func() bool { return c.GetStatus(10) == c.GetStatus(1) }))
+		client.RequireFragments(9, blob, content)
+		require.Equal(t, isDelegationLost, hasFetched)
 	}
 }
 

@@ -249,6 +249,8 @@ func (r *Repairer) Serve(kind protocol.Kind, payload []byte, reply func(codec.Va
 		return decodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
 	case KindFetchDigest:
 		return decodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
+	case KindRebuildStripes:
+		return decodeAndServe(payload, func(request *RebuildStripes) { r.serveRebuildStripes(request, reply) })
 	default:
 		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
 	}
