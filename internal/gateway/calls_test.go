@@ -109,6 +109,17 @@ func testPresignedURLs(f *fixture) {
 	status, header, body := f.sendPresigned(get, "")
 	require.Equal(f, []any{http.StatusOK, "content", "7", "attachment"}, []any{status, body, header.Get("x-amz-meta-shot"), header.Get("Content-Disposition")})
 
+	// Go's client always declares a length.
+	connection, err := net.Dial("tcp", put.SignedHeader.Get("Host"))
+	require.NoError(f, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.0\r\nHost: %s\r\nx-amz-meta-shot: 7\r\n\r\nundeclared", put.URL, put.SignedHeader.Get("Host"))
+	require.NoError(f, err)
+	response, err := io.ReadAll(connection)
+	require.NoError(f, err)
+	require.Contains(f, string(response), "MissingContentLength")
+	f.requireContent(sourceKey, []byte("content"))
+
 	requireRefusal := func(signed v4.PresignedHTTPRequest, expectedStatus int, expectedText string) {
 		f.Helper()
 		status, _, body := f.sendPresigned(&signed, "")

@@ -84,7 +84,7 @@ func (h *handler) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	body, err := openPayload(r)
+	body, err := openContent(r)
 	if err != nil {
 		return err
 	}

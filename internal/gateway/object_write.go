@@ -7,7 +7,7 @@ import (
 )
 
 func (h *handler) putObject(r *request) error {
-	body, err := openPayload(r)
+	body, err := openContent(r)
 	if err != nil {
 		return err
 	}

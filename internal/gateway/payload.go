@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
@@ -61,6 +62,15 @@ func openPayload(r *request) (p *payload, err error) {
 		return nil, newBadRequest("InvalidRequest", "aws-chunked encoding and x-amz-trailer require a STREAMING value of x-amz-content-sha256")
 	}
 	return p, checkEntitySize(p.size)
+}
+
+// openContent is openPayload for a file or a part. HTTP gives a request without a declared
+// length an empty body, which would replace the file although the sender may have sent data.
+func openContent(r *request) (*payload, error) {
+	if r.ContentLength == 0 && r.Header.Get("content-length") == "" {
+		return nil, newError(http.StatusLengthRequired, "MissingContentLength", "an upload requires Content-Length or Transfer-Encoding: chunked")
+	}
+	return openPayload(r)
 }
 
 func checkEntitySize(size int64) error {
