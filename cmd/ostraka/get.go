@@ -46,7 +46,7 @@ symbolic links and empty directories. A file appears under its name only when it
 					if isDirectory, err := hasDirectory(ctx, allocation, path); err != nil {
 						return err
 					} else if isDirectory || path == "" {
-						return getDirectory(command, allocation, path, local, selector.isSet())
+						return getDirectory(command, allocation, path, local)
 					}
 				}
 				return getSingleFile(command, allocation, path, local)

@@ -48,7 +48,7 @@ type downloadEntry struct {
 }
 
 // getDirectory reads one version, so that it never mixes the files before and after an atomic change.
-func getDirectory(command *cobra.Command, allocation *client.Allocation, remotePath, outputDirectory string, isVersionSelected bool) error {
+func getDirectory(command *cobra.Command, allocation *client.Allocation, remotePath, outputDirectory string) error {
 	ctx, group := command.Context(), newTransferGroup(command)
 	// An output directory that already exists keeps its own permissions.
 	_, err := os.Lstat(outputDirectory)
@@ -57,13 +57,6 @@ func getDirectory(command *cobra.Command, allocation *client.Allocation, remoteP
 	if err == nil {
 		group.summary.Version = page.Version
 		download := treeDownload{ctx: ctx, allocation: allocation.AtVersion(page.Version), group: group}
-		err = download.fetchTree(remotePath, outputDirectory, isNew)
-	}
-	if errors.Is(err, client.ErrVersionPruned) && !isVersionSelected {
-		group.progress.printMessage("version %d is no longer retained; fetching the latest version of each file instead", page.Version)
-		group.progress.stop()
-		group = newTransferGroup(command)
-		download := treeDownload{ctx: ctx, allocation: allocation, group: group}
 		err = download.fetchTree(remotePath, outputDirectory, isNew)
 	}
 	return group.finish("fetched", err)

@@ -61,8 +61,12 @@ func removeTree(ctx context.Context, allocation *client.Allocation, path string)
 		err = nil
 	}
 	if err == nil && isFile {
-		result.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{IgnoreMissing: true})
-		result.FileCount++
+		if result.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{IgnoreMissing: true}); err == nil {
+			result.FileCount++
+		}
+	}
+	if err != nil && result.FileCount > 0 {
+		err = fmt.Errorf("deleted %d files, then stopped: %w", result.FileCount, err)
 	}
 	return result, err
 }
@@ -79,7 +83,7 @@ func deleteInBatches(ctx context.Context, allocation *client.Allocation, prefix 
 			result.Version, err = batch.Commit(ctx)
 		}
 		if err != nil {
-			return result, fmt.Errorf("deleted %d files, then stopped: %w", result.FileCount, err)
+			return result, err
 		}
 		result.FileCount += len(page.Entries)
 		if options.StartAfter = page.Next; page.Next == "" {
