@@ -102,7 +102,7 @@ func checkRevocationOnOpenConnections(t *testing.T, c *clustertest.Cluster, _ *c
 	defer file.Close()
 	writes := []func() error{
 		func() error { return s3.put("file", nil, false) },
-		func() error { return <-direct.startPut("file", []byte("content")) },
+		func() error { return <-direct.StartPut("file", []byte("content")) },
 	}
 	reads := []func() error{
 		func() error { _, err := s3.get("file"); return err },
@@ -172,7 +172,7 @@ func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client
 	removeQuota := history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(int64(0))}}
 	require.ErrorIs(t, u.forwardChange(t, "", removeQuota), protocol.ErrPermission)
 	require.ErrorIs(t, u.forwardChange(t, "", history.Change{Kind: history.ChangeDeleteAllocation}), protocol.ErrPermission)
-	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").startChange(removeQuota), protocol.StatusInvalid.String())
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(removeQuota), protocol.StatusInvalid.String())
 	summary, err := allocation.GetSummary(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 1<<20, summary.Settings.QuotaBytes)

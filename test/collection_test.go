@@ -121,7 +121,7 @@ func testPruneUsesTheGatewayBallot(t *testing.T, c *clustertest.Cluster) {
 	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
 	reader, done := newCrashingClient(t, c, "forwarded"), make(chan error, 1)
 	var result *protocol.ReadResult
-	reader.coordinator.Read(protocol.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *protocol.ReadResult, err error) {
+	reader.Coordinator.Read(protocol.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *protocol.ReadResult, err error) {
 		result = read
 		done <- err
 	})
@@ -175,9 +175,9 @@ func testMultipartUploadExpires(t *testing.T, c *clustertest.Cluster) {
 func testInterruptedDeletionIsFinished(t *testing.T, c *clustertest.Cluster) {
 	putFile(t, createAllocation(t, c, "interrupted"), "file", makeContent("interrupted", largeFileSize))
 	crashing := newCrashingClient(t, c, "interrupted")
-	crashing.transport.dropCommits()
-	crashing.requireSuccess(crashing.startChange(history.Change{Kind: history.ChangeDeleteAllocation}))
-	crashing.transport.crashAfterAccepts(nil)
+	crashing.DropCommits()
+	crashing.requireSuccess(crashing.StartChange(history.Change{Kind: history.ChangeDeleteAllocation}))
+	crashing.Crash()
 	connection := c.NewClient()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		for allocation, err := range connection.ListAllocations(t.Context()) {

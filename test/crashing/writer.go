@@ -1,0 +1,97 @@
+// Package crashing runs the production coordinator on a transport that can stop in mid-write.
+// To the nodes, that is the same as a client process that dies.
+package crashing
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/tls"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// Connection is shared by any number of writers.
+type Connection struct {
+	Control *control.Client
+	pool    *rpc.Pool[cluster.NodeID]
+}
+
+// Connect uses the client configuration at configPath.
+func Connect(ctx context.Context, configPath string) (*Connection, error) {
+	config, err := security.LoadClientConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := config.NewCredentials()
+	if err != nil {
+		return nil, err
+	}
+	controlClient, err := control.Connect(ctx, control.Config{Controllers: config.Controllers, Credentials: credentials})
+	if err != nil {
+		return nil, err
+	}
+	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(node cluster.NodeID) (string, *tls.Config, error) {
+		address, _ := controlClient.GetNodeAddress(node)
+		return address, credentials.NewNodeClientConfig(node), nil
+	}})
+	return &Connection{Control: controlClient, pool: pool}, nil
+}
+
+// Close closes the connections to the nodes and the controllers.
+func (c *Connection) Close() {
+	c.pool.Close()
+	c.Control.Close()
+}
+
+// Writer coordinates one allocation until it crashes.
+type Writer struct {
+	Coordinator *protocol.Coordinator
+	environment *protocol.Environment
+	transport   *transport
+	group       cluster.GroupID
+}
+
+// NewWriter returns a writer without a ballot.
+func (c *Connection) NewWriter(allocation cluster.AllocationID) *Writer {
+	transport := &transport{Pool: c.pool, replies: make(chan error, cluster.MemberCount)}
+	environment := realtime.NewEnvironment(transport, c.Control)
+	return &Writer{protocol.NewCoordinator(environment, allocation, protocol.CoordinatorOptions{}), environment, transport, allocation.Group}
+}
+
+// StartPut submits a put of an inline file, and returns the channel of its result.
+func (w *Writer) StartPut(path string, content []byte) <-chan error {
+	change := history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: md5.Sum(content)}}}
+	return w.StartChange(change, content)
+}
+
+// StartChange submits one change, and returns the channel of its result.
+func (w *Writer) StartChange(change history.Change, payloads ...[]byte) <-chan error {
+	operation := history.Operation{ID: w.environment.IDs.NewID(), Author: "crashing client", Changes: []history.Change{change}}
+	done := make(chan error, 1)
+	w.Coordinator.Submit(&protocol.Submission{Operation: operation, Payloads: payloads}, func(_ history.Result, err error) { done <- err })
+	return done
+}
+
+// DropCommits keeps the members from learning of further decisions.
+func (w *Writer) DropCommits() { w.transport.dropCommits() }
+
+// Crash drops all further messages.
+func (w *Writer) Crash() { w.transport.crashAfterAccepts(nil) }
+
+// CrashDuringPut obtains a ballot if necessary, and sends the put only to the members of slots. The channel gets each one's result.
+func (w *Writer) CrashDuringPut(path string, content []byte, slots []int) <-chan error {
+	group := w.environment.Directory.GetGroup(w.group)
+	var receivers []cluster.NodeID
+	for _, slot := range slots {
+		receivers = append(receivers, group.Members[slot].Node)
+	}
+	w.transport.crashAfterAccepts(receivers)
+	w.StartPut(path, content)
+	return w.transport.replies
+}
