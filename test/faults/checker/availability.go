@@ -134,7 +134,7 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 	needsFragments := operation.Request.Kind == record.KindGet || operation.Request.Kind == record.KindGetRange
 	rule, limit := RuleUnavailable, toleratedCount
 	if needsFragments {
-		rule, limit = RuleUnreadable, record.WriteQuorum-record.ReadQuorum
+		rule, limit = RuleFailedGet, record.WriteQuorum-record.ReadQuorum
 	}
 	switch impairedCount := c.countImpairedNodes(operation, period, needsFragments); {
 	case impairedCount > limit:

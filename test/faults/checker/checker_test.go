@@ -182,7 +182,7 @@ func TestAvailability(t *testing.T) {
 		"refusal within 5 s":          {"", makePut(9000, 15000, 1).withOutcome(unknown), makeOutages(record.OutagePause, 4)},
 		"refusal after 5 s":           {RuleSlowRefusal, slowPut, makeOutages(record.OutagePause, 4)},
 		"paused client":               {"", slowPut, append(makeOutages(record.OutagePause, 4), clientPause...)},
-		"unreadable with 1 wiped":     {RuleUnreadable, failedGet, makeOutages(record.OutageWipe, 1)},
+		"unreadable with 1 wiped":     {RuleFailedGet, failedGet, makeOutages(record.OutageWipe, 1)},
 		"unreadable with 2 down":      {"", failedGet, makeOutages(record.OutageKill, 2)},
 		"no listing with 3 down":      {RuleUnavailable, makeList(11000, 11001).withOutcome(unavailable), makeOutages(record.OutageKill, 3)},
 	} {

@@ -22,7 +22,8 @@ type Rule string
 // The rules.
 const (
 	RuleLostWrite        Rule = "P1 acknowledged write lost"
-	RuleUnreadable       Rule = "P2 file unreadable"
+	RuleUnreadable       Rule = "P2 file unreadable at the end"
+	RuleFailedGet        Rule = "P2, P6 get failed with at most 1 node out"
 	RuleDivergence       Rule = "P3 members differ"
 	RuleStaleRead        Rule = "P4 stale read"
 	RuleMixedBytes       Rule = "P4 mixed or corrupt data"
