@@ -41,8 +41,8 @@ By default `go test` runs one package for each core and, in each, one test for e
 On those 2 cores, at a load average of about 70, `TestPromisesHoldUnderFaults` with `-race` reported 61 violations
 of P6 (no answer for about 5 s with a quorum), and no wrong answer. It passed there without `-race`, and with it on 32 cores.
 On four otherwise idle 2-core VMs the instrumented processes left 0 to 12% of the CPU idle, and all four runs missed P6. Two of them were stopped after 200 s,
-before their final reads, and one of those also reported two unreadable files, which was not traced. The test is unchanged, but below 8 cores the `-race` stage
-now omits `test` and `test/faults`. They still run there without `-race`, and with it on larger machines. The time on 2 cores has not been measured since.
+before their final reads, and one of those also reported two unreadable files, which were reads that timed out ([review.md](review.md#two-unreadable-files)). The test is unchanged, but below 8 cores the `-race` stage
+omits `test/faults`. It still runs there without `-race`, and with it on larger machines. The time on 2 cores has not been measured since.
 
 ## Review of two changed fault tests
 
@@ -54,3 +54,17 @@ meet the literal requirement of one conflict, and the README now says so.
 
 **bcd18e6, 64 clients connect first under `-race`: as strict.** The run without `-race` is unchanged, with 64 cold clients and
 no error allowed, and CI always runs it. The instrumented run only looks for data races.
+
+## Second reading of the changes above
+
+| Change | Verdict |
+|---|---|
+| `TestQueueToPausedServerIsBounded` waits for an empty queue | As strict. It still calls once, and now also requires that the queue's count returns to 0. |
+| `TestDamagedIndexAtRunTimeIsFatalAndMarked` has no tombstones | As strict: the same bit flip in a data block, and the same assertions. |
+| `TestIdleStoreReclaimsMetadataRecords` excludes the zero fill | **Less strict**: no test bounded the zero fill any more. It now also requires 130% with the fill. |
+| No `-race` on collection, history, placement and repair | As strict: their tests start no goroutine. But the locks of collection and repair then meet the detector only in `test` and `test/faults`. |
+| No `-race` on the S3 clients, the browser and the 30-node benchmark | Slightly less coverage, and no assertion is lost. The gateway's own tests use instrumented servers. |
+| No `-race` on `test` below 8 cores | **Less strict, and restored.** It left those locks unchecked on small machines, and only `test/faults` had an open failure there. |
+| No `-race` on `test/faults` below 8 cores | Stays. P6 cannot hold on a saturated machine, and a lower rate would change the workload. |
+
+`TestRestartedServerIsUsedAtItsNewAddress` passed 2,400 of 2,400 runs, as 24 processes on 2 cores. The drain frame in the first table explains its failure.

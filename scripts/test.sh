@@ -22,8 +22,8 @@ if [[ " $* " == *" -race "* ]]; then
 	# servers as the external clients and the 30-node benchmark do.
 	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
 	go_test+=('-skip=^TestBenchFindsNoWrongAnswerOn30Nodes$')
-	# Under load, 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
-	if ((core_count < 8)); then excluded_pattern+='|/test(/faults)?$'; fi
+	# The fault test's 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
+	if ((core_count < 8)); then excluded_pattern+='|/test/faults$'; fi
 fi
 
 unit_packages=() cluster_packages=()

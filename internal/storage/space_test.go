@@ -23,6 +23,7 @@ func TestIdleStoreReclaimsMetadataRecords(t *testing.T) {
 		active := store.segments.getSegment(end.getSegment())
 		return active != nil && store.segments.totalSize.Load()-max(active.size.Load()-end.getOffset(), 0) < count*size*11/10
 	}, testTimeout, pollInterval)
+	require.Less(t, store.segments.totalSize.Load(), int64(count*size*13/10), "the zero fill ends with the segment")
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 }
 
