@@ -40,17 +40,49 @@ The waiting fifth node costs availability: it is out of all its groups until one
 
 Checked in the source of etcd 3.7.4 and Pebble 2.1.7: a watch that catches up stops only between revisions; `Create` unlinks a file instead of truncating it, so a
 leftover `TEMPORARY` cannot damage its hard link in the index; `Ingest` syncs the directory before the manifest; a failed `open` of a table keeps its errno.
-S3's and TLS's behaviour was not compared with their documentation again. The descriptor shortage and the mount failure were reproduced in tests with injected errors and disks, not on real processes.
+The descriptor shortage and the mount failure were reproduced in tests with injected errors and disks, not on real processes.
 
-## Suspected, not confirmed or not fixed
+## Second review
 
-- **"Members no longer have the result of an earlier attempt"** stays. It needs a known version that lags by 33 to 256 batches, pruned records, and a bypass.
-  A fresh version costs each write to a quiet allocation a round trip. The retained records can show that a copy applied, but only a clock could show that none did.
-- **A read key can force recoveries.** `Recover` runs one even without a tail, which preempts the writer and adds a batch. The reader would have to ask a holder, and the member require a stalled tail.
-- **A write key can destroy its allocation's earlier versions** with a prune, although the retention needs an admin. It can also overwrite staged fragments, so refusing the prune would not be enough.
+Another reader traced what the first had only suspected, and compared the gateway and TLS with their references.
+
+| Bug | Fix | Test |
+|---|---|---|
+| **A PUT without `Content-Length` replaced the file with an empty one**, and got 200. HTTP gives such a request an empty body, and an unsigned payload has no hash to contradict it. S3 answers 411. | 411 `MissingContentLength`, also for a part. | `TestS3/presigned-urls`; failed first |
+| **A repeated write lost its base version.** After a lost ballot at the home, a full batch or a stale version, the next attempt took a new base that included the concurrent write, and overwrote that without a conflict. | Each attempt returns its base version if a quorum has confirmed it, and later ones keep it. | `TestRepeatedWriteKeepsItsFirstBaseVersion`; failed first |
+| **A read key could force recoveries without limit**, each of which preempted the writer and added a batch. | A member recovers on request only its own tail, after 200 ms without a commit. The reader asks a holder. | `TestRecoverRequestPreemptsNoWriterThatMakesProgress`; failed first |
+| **A stale `--sole-survivor`** issued IDs again, and made nodes erase groups. | [control-plane.md](control-plane.md#a-survivor-that-was-behind) | `TestStaleSurvivorIsRefusedAndReusesNoID` |
+| **A join token gave a second valid certificate for a name**, and a replaced disk kept one. | [control-plane.md](control-plane.md#one-valid-certificate-for-each-name) | `TestRunningProcessKeepsItsName`, `TestOnlyTheLatestCertificateOfANameIsValid` |
+| **`get -r` mixed versions and exited with 0** if its version was pruned meanwhile. | It fails. | None: the fallback is deleted. |
+| **`rm -r` could say "not applied"** after it had deleted the directory, but not the file of that name. | The message counts the deleted files. | None |
+
+### Two unreadable files
+
+The checker had one name, "P2 file unreadable", for a failed final read and for any get that failed during the load with at most 1 node out. The run that reported two had no final reads, and its record is gone.
+Four short runs with `-race` on 1 or 2 cores had no such report. A fifth, on 2 cores with 60 busy loops for 10 s, was cut off likewise and also reported exactly two: gets that waited 4 s for an undecided write.
+Its disks were then started again without the detector. All 9 allocations converged, and with 4 nodes killed all 492 final gets were answered, with no lost write or stale read. The two cases now have separate names.
+
+That cluster had not become healthy 45 s after the busy loops ended. Probably recoveries preempt each other when a round trip takes longer than their delays; that was not traced. It costs time, not data.
+
+### Checked against the reference
+
+| Subject | Reference | Result |
+|---|---|---|
+| S3 conditions and their precedence, ranges, listing with `StartAfter` inside a common prefix, copy conditions, 411 | The API reference in the Go SDK 1.116.1 | Only the 411 differed, apart from what `docs/s3.md` lists. |
+| SigV4, presigned URLs, aws-chunked, routing of unknown subresources | Read only; the real clients' tests cover them | No finding. An unknown subresource never falls through to a plain PUT or DELETE. |
+| `internal/http1`: framing, trailers, `Expect`, a truncated body | Read only | No finding. |
+| etcd's peer TLS | `transport/listener.go` | `AllowedHostnames` is checked on the verified chain at both ends, and ignores the common name. No test showed that; `TestPeerPortAdmitsOnlyControllers` does. |
+| etcd's `ForceNewCluster` | `etcdserver/bootstrap.go` | It drops the log above the stored commit or applied index, so even a running survivor can lose the last change. Nodes now detect that. |
+| Our TLS: self-signed access keys, roles in the SAN, the pinned authority of a join | Read only | Every listener identifies its peer before it serves, and an access key's name counts only with its public key. |
+| fsync and rename | Read only | Each rename that must last is followed by a sync of its directory. `WritePrivateFile` does not sync the parents of a directory that it creates; such a loss looks like an empty disk, which is handled. |
+
+## Known, and not fixed
+
+- **A write key can forge the author and destroy its allocation's earlier versions.** It is trusted with that allocation, so this is documented and no fault. Checks would only look like a defense:
+  a member must accept other authors' batches from a recovery, and besides a prune, an `Accept` or a `Stage` can overwrite a fragment. Closing it needs signed batches, or only gateways as coordinators.
   Divergent histories from such a key would keep the whole group from being complete, and so block a drain.
-- **A join token yields a certificate for an existing name**, which only the log shows. Peers would have to pin each ID's latest public key.
-- **`--sole-survivor` on a controller that was behind** can issue an allocation ID again, whose old files the new owner would see. Its nodes also erase groups that it does not know.
+- **A write whose first coordinator hangs or has lost its ballot** gets its base version at the next one. A quorum read before each forwarded write would close that, for a round trip on every save.
+- **"Members no longer have the result of an earlier attempt"** is an honest unknown outcome. It needs a known version that lags by 33 to 256 batches, pruned records, and a bypass.
+  A fresh version costs each write to a quiet allocation a round trip. The retained records can show that a copy applied, but only a clock could show that none did.
+- **A replaced certificate is refused as a client, not as a server.** To use it, its holder must also take over the node's registered address.
 - **A registration that arrives long after its retry** looks like an old image, and raises the epochs of a healthy node. That is safe.
-- **`rm -r` in several steps** can exit with 4, "not applied", after an earlier step was applied.
-- **`get -r` falls back to the latest version of each file** if its version is pruned meanwhile. It says so, but exits with 0.
