@@ -1,24 +1,18 @@
 package kv
 
-import (
-	"bytes"
-
-	"github.com/google/btree"
-)
-
-const overlayDegree = 16
-
-// overlayFreeList is shared so that an overlay does not allocate its own. Its size is 0, so it holds no state.
-var overlayFreeList = btree.NewFreeListG[Mutation](0)
+import "bytes"
 
 // Overlay is a Reader that shows a set of mutations on top of a base Reader,
 // which it never writes to. Reads may be concurrent with each other only.
 type Overlay struct {
 	base      Reader
-	mutations *btree.BTreeG[Mutation]
+	mutations mutationSet
 	// undoLog has one entry for each write of the open transaction.
 	undoLog       []undoEntry
 	inTransaction bool
+	// The initial arrays of the slices have room for the writes of one save.
+	initialMutations [3]Mutation
+	initialUndoLog   [2]undoEntry
 }
 
 // undoEntry is the mutation that a write replaced. If existed is false, only its key is set.
@@ -27,11 +21,11 @@ type undoEntry struct {
 	existed  bool
 }
 
-func isKeyLess(a, b Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }
-
 // NewOverlay returns an overlay without mutations.
 func NewOverlay(base Reader) *Overlay {
-	return &Overlay{base: base, mutations: btree.NewWithFreeListG(overlayDegree, isKeyLess, overlayFreeList)}
+	o := &Overlay{base: base}
+	o.mutations.sorted, o.undoLog = o.initialMutations[:0], o.initialUndoLog[:0]
+	return o
 }
 
 // SetBase replaces the base, for example with the store that the previous base was written to.
@@ -39,7 +33,7 @@ func (o *Overlay) SetBase(base Reader) { o.base = base }
 
 // Set retains key and value. A nil value deletes the key.
 func (o *Overlay) Set(key, value []byte) {
-	previous, existed := o.mutations.ReplaceOrInsert(Mutation{Key: key, Value: value})
+	previous, existed := o.mutations.putMutation(Mutation{Key: key, Value: value})
 	if o.inTransaction {
 		o.undoLog = append(o.undoLog, undoEntry{Mutation{Key: key, Value: previous.Value}, existed})
 	}
@@ -54,9 +48,9 @@ func (o *Overlay) RunTransaction(write func() bool) {
 	if !write() {
 		for i := len(o.undoLog) - 1; i >= 0; i-- {
 			if entry := o.undoLog[i]; entry.existed {
-				o.mutations.ReplaceOrInsert(entry.mutation)
+				o.mutations.putMutation(entry.mutation)
 			} else {
-				o.mutations.Delete(entry.mutation)
+				o.mutations.removeMutation(entry.mutation.Key)
 			}
 		}
 	}
@@ -64,7 +58,7 @@ func (o *Overlay) RunTransaction(write func() bool) {
 }
 
 // ScanMutations iterates over the mutations in key order.
-func (o *Overlay) ScanMutations(yield func(Mutation) bool) { o.mutations.Ascend(yield) }
+func (o *Overlay) ScanMutations(yield func(Mutation) bool) { o.mutations.visitMutations(nil, yield) }
 
 // AppendMutations appends the last mutation of each key, in key order.
 func (o *Overlay) AppendMutations(mutations []Mutation) []Mutation {
@@ -81,11 +75,13 @@ func (o *Overlay) HasMutation(lower, upper []byte) bool {
 
 // findMutation returns the first mutation in [lower, upper), or the zero Mutation.
 func (o *Overlay) findMutation(lower, upper []byte, excludeLower bool) (found Mutation) {
-	o.mutations.AscendRange(Mutation{Key: lower}, Mutation{Key: upper}, func(mutation Mutation) bool {
+	o.mutations.visitMutations(lower, func(mutation Mutation) bool {
 		if excludeLower && bytes.Equal(mutation.Key, lower) {
 			return true
 		}
-		found = mutation
+		if bytes.Compare(mutation.Key, upper) < 0 {
+			found = mutation
+		}
 		return false
 	})
 	return found
@@ -93,7 +89,7 @@ func (o *Overlay) findMutation(lower, upper []byte, excludeLower bool) (found Mu
 
 // Get implements Reader.
 func (o *Overlay) Get(key []byte) []byte {
-	if mutation, found := o.mutations.Get(Mutation{Key: key}); found {
+	if mutation, found := o.mutations.getMutation(key); found {
 		return mutation.Value
 	}
 	return o.base.Get(key)

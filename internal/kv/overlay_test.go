@@ -53,6 +53,9 @@ func TestOverlayMatchesMap(t *testing.T) {
 		lower := NewOverlay(store)
 		writeRandomKeys(random, lower, expected)
 		upper := NewOverlay(lower)
+		if random.IntN(2) == 0 {
+			upper.mutations.moveToTree()
+		}
 		for range 3 {
 			modified, succeeds := maps.Clone(expected), random.IntN(2) == 0
 			upper.RunTransaction(func() bool {
@@ -69,5 +72,16 @@ func TestOverlayMatchesMap(t *testing.T) {
 		requireKeys(t, random, upper, expected)
 		store.Write(upper.AppendMutations(nil))
 		requireKeys(t, random, store, expected)
+	}
+}
+
+func TestOverlayKeepsMutationsBeyondItsSlice(t *testing.T) {
+	overlay := NewOverlay(NewMemoryStore(SyncAutomatic))
+	var expected []Mutation
+	for index := range byte(2 * maxSliceLength) {
+		mutation := Mutation{Key: []byte{'a', ^index}, Value: []byte{index}}
+		overlay.Set(mutation.Key, mutation.Value)
+		expected = slices.Insert(expected, 0, mutation)
+		require.Equal(t, expected, overlay.AppendMutations(nil))
 	}
 }

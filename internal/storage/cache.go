@@ -7,13 +7,12 @@ import (
 
 const maxCachedEntrySize = 384
 
-// entryCache is a direct-mapped cache of current entries, including absent keys.
-// A hit costs one comparison instead of a search in each memtable and level.
-// Reading and filling require the store's read lock, and updating its write lock.
+// entryCache is a direct-mapped cache of the index, including absent keys. A hit costs one comparison instead
+// of a search in each level. It is valid for the keys that no memtable has, so a write does not touch it.
 type entryCache []atomic.Pointer[cachedEntry]
 
 type cachedEntry struct {
-	key, value []byte
+	entry
 	// isReferenced lets an entry that had a hit survive one miss, so that rare keys do not evict hot ones.
 	isReferenced atomic.Bool
 }
@@ -34,21 +33,17 @@ func (c entryCache) findValue(key []byte, hash keyHash) (value []byte, found boo
 }
 
 // offerEntry may cache an entry that a read did not find.
-func (c entryCache) offerEntry(item *entry, hash keyHash) {
+func (c entryCache) offerEntry(item entry, hash keyHash) {
 	slot := c.getSlot(hash)
-	if cached := slot.Load(); len(item.data) <= maxCachedEntrySize && (cached == nil || !cached.isReferenced.Swap(false)) {
-		slot.Store(&cachedEntry{key: item.getKey(), value: item.getValue()})
+	if cached := slot.Load(); len(item.key)+len(item.value) <= maxCachedEntrySize && (cached == nil || !cached.isReferenced.Swap(false)) {
+		slot.Store(&cachedEntry{entry: item})
 	}
 }
 
-// updateEntry replaces a cached entry. It adds none, so keys that are never read evict nothing.
-func (c entryCache) updateEntry(item *entry, hash keyHash) {
+// removeEntry must be called for each key that a checkpoint changes, while its memtable still has it.
+func (c entryCache) removeEntry(key []byte, hash keyHash) {
 	slot := c.getSlot(hash)
-	switch cached := slot.Load(); {
-	case cached == nil || !bytes.Equal(cached.key, item.getKey()):
-	case len(item.data) > maxCachedEntrySize:
+	if cached := slot.Load(); cached != nil && bytes.Equal(cached.key, key) {
 		slot.Store(nil)
-	default:
-		cached.key, cached.value = item.getKey(), item.getValue()
 	}
 }

@@ -35,9 +35,11 @@ type checkpointState struct {
 // checkpointer mirrors the index's own state.
 type checkpointer struct {
 	wakeup chan struct{}
-	// runMutex serializes checkpoints and guards frozenState.
+	// runMutex serializes checkpoints and guards frozenState and nextFilter.
 	runMutex    sync.Mutex
 	frozenState checkpointState
+	// nextFilter is the filter that is being rebuilt, or nil.
+	nextFilter *keyFilter
 
 	// state and liveBytes change under both mutexes, and may be read under either.
 	stateMutex sync.Mutex
@@ -118,7 +120,7 @@ func (s *Store) ingestFrozenMemtable() error {
 		return s.index.ingestTable(func(add func(key, value []byte)) {
 			c.addStateEntries(changes, add)
 			for item := range frozen.scanEntries(nil, nil) {
-				add(item.getKey(), item.getValue())
+				add(item.key, item.value)
 			}
 		})
 	})
@@ -128,12 +130,32 @@ func (s *Store) ingestFrozenMemtable() error {
 		s.fail(fmt.Errorf("write a checkpoint: %w", err))
 	}
 	c.advanceState(changes)
+	s.publishKeys(frozen)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memtables = memtableStack{s.memtables[0]}
 	s.generation++
 	return nil
+}
+
+// publishKeys updates the filters and the cache for an ingested memtable, before readers stop consulting it.
+func (s *Store) publishKeys(frozen *memtable) {
+	filter, nextFilter := s.filter.Load(), s.checkpointer.nextFilter
+	for item := range frozen.scanEntries(nil, nil) {
+		hash := hashKey(item.key)
+		s.cache.removeEntry(item.key, hash)
+		if item.value != nil {
+			filter.addKey(item.key, hash)
+			nextFilter.addKey(item.key, hash)
+		}
+	}
+}
+
+func (c *checkpointer) setNextFilter(filter *keyFilter) {
+	c.runMutex.Lock()
+	defer c.runMutex.Unlock()
+	c.nextFilter = filter
 }
 
 // computeLiveByteChanges compares the fragments of frozen with the index. Doing
@@ -148,12 +170,12 @@ func (s *Store) computeLiveByteChanges(frozen *memtable) map[segmentID]int64 {
 	s.checkIndexRead(err)
 	for item := range frozen.scanEntries(fragmentLowerBound, fragmentUpperBound) {
 		// With Pebble's default comparer, the prefix is the whole key.
-		if iterator.SeekPrefixGE(item.getKey()) {
-			addChange(item.getKey(), iterator.Value(), -1)
+		if s.filter.Load().mayContain(item.key, hashKey(item.key)) && iterator.SeekPrefixGE(item.key) {
+			addChange(item.key, iterator.Value(), -1)
 		}
 		s.checkIndexRead(iterator.Error())
-		if value := item.getValue(); value != nil {
-			addChange(item.getKey(), value, +1)
+		if item.value != nil {
+			addChange(item.key, item.value, +1)
 		}
 	}
 	s.checkIndexRead(iterator.Close())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -106,16 +107,13 @@ func (x *index) ingestTable(fill func(add func(key, value []byte))) error {
 	return x.db.Ingest(context.Background(), []string{path})
 }
 
-// loadEntry returns the entry of key in reader, which has no value if the key is absent.
-func loadEntry(reader pebble.Reader, key []byte) (entry, error) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return newEntry(key, nil), nil
-	} else if err != nil {
-		return entry{}, err
+// countEntries includes overwritten and deleted ones.
+func (x *index) countEntries() (count int64, err error) {
+	levels, err := x.db.SSTables(pebble.WithProperties())
+	for _, table := range slices.Concat(levels...) {
+		count += int64(table.Properties.NumEntries)
 	}
-	item := newEntry(key, value)
-	return item, closer.Close()
+	return count, err
 }
 
 type pebbleLogger struct {

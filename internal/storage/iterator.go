@@ -22,7 +22,7 @@ func (c *memtableCursor) isValid() bool { return c.index < c.size }
 func (c *memtableCursor) loadBatch(start, upper []byte, includeStart bool) {
 	c.index, c.size = 0, 0
 	for item := range c.table.scanEntries(start, upper) {
-		if includeStart || c.size > 0 || !bytes.Equal(start, item.getKey()) {
+		if includeStart || c.size > 0 || !bytes.Equal(start, item.key) {
 			c.batch[c.size] = item
 			if c.size++; c.size == len(c.batch) {
 				return
@@ -88,8 +88,8 @@ func (m *mergingIterator) settle() bool {
 		m.store.checkIndexRead(m.base.Error())
 		for i := len(m.cursors) - 1; i >= 0; i-- {
 			if cursor := &m.cursors[i]; cursor.isValid() {
-				if item := &cursor.batch[cursor.index]; m.key == nil || bytes.Compare(item.getKey(), m.key) <= 0 {
-					m.key, m.value = item.getKey(), item.getValue()
+				if item := &cursor.batch[cursor.index]; m.key == nil || bytes.Compare(item.key, m.key) <= 0 {
+					m.key, m.value = item.key, item.value
 				}
 			}
 		}
@@ -104,12 +104,12 @@ func (m *mergingIterator) settle() bool {
 func (m *mergingIterator) skipKey() {
 	for i := range m.cursors {
 		cursor := &m.cursors[i]
-		if !cursor.isValid() || !bytes.Equal(cursor.batch[cursor.index].getKey(), m.key) {
+		if !cursor.isValid() || !bytes.Equal(cursor.batch[cursor.index].key, m.key) {
 			continue
 		}
 		if cursor.index++; cursor.index == cursorBatchSize {
 			m.store.mutex.RLock()
-			cursor.loadBatch(cursor.batch[cursorBatchSize-1].getKey(), m.upper, false)
+			cursor.loadBatch(cursor.batch[cursorBatchSize-1].key, m.upper, false)
 			m.store.mutex.RUnlock()
 		}
 	}

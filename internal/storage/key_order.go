@@ -12,50 +12,58 @@ import (
 
 const partitionTreeDegree = 16
 
-// keyOrder sorts the cells of a memtable on demand. It partitions them by key space and allocation, so
+// keyOrder sorts the keys of a memtable on demand. It partitions them by key space and allocation, so
 // a scan sorts only the keys that its own allocation has added to that space since the previous scan.
 type keyOrder struct {
-	partitions map[string]*partition
+	getKey     func(reference) []byte
+	partitions map[partitionPrefix]*partition
 	tree       *btree.BTreeG[*partition]
 }
 
-// partition holds the cells whose keys have one prefix.
+// partitionPrefix is the start of a key, padded with zeros.
+type partitionPrefix [kv.PrefixLength]byte
+
+func getPartitionPrefix(key []byte) (prefix partitionPrefix) {
+	copy(prefix[:], key)
+	return prefix
+}
+
+// partition holds the keys that have one prefix.
 type partition struct {
-	prefix string
+	prefix partitionPrefix
 	// mutex lets one of several concurrent readers sort.
 	mutex sync.Mutex
-	// cells[:sortedCount] is in key order.
-	cells       []*cell
+	// keys[:sortedCount] is in order.
+	keys        []reference
 	sortedCount int
 }
 
-func newKeyOrder() *keyOrder {
-	isLess := func(a, b *partition) bool { return a.prefix < b.prefix }
-	return &keyOrder{partitions: map[string]*partition{}, tree: btree.NewG(partitionTreeDegree, isLess)}
+func newKeyOrder(getKey func(reference) []byte) *keyOrder {
+	isLess := func(a, b *partition) bool { return bytes.Compare(a.prefix[:], b.prefix[:]) < 0 }
+	return &keyOrder{getKey: getKey, partitions: map[partitionPrefix]*partition{}, tree: btree.NewG(partitionTreeDegree, isLess)}
 }
 
-func getPartitionPrefix(key []byte) []byte { return key[:min(len(key), kv.PrefixLength)] }
-
-func (o *keyOrder) addCell(added *cell) {
-	prefix := getPartitionPrefix(added.getKey())
-	target := o.partitions[string(prefix)]
+func (o *keyOrder) addKey(added reference) {
+	prefix := getPartitionPrefix(o.getKey(added))
+	target := o.partitions[prefix]
 	if target == nil {
-		target = &partition{prefix: string(prefix)}
-		o.partitions[target.prefix] = target
+		target = &partition{prefix: prefix}
+		o.partitions[prefix] = target
 		o.tree.ReplaceOrInsert(target)
 	}
-	target.cells = append(target.cells, added)
+	target.keys = append(target.keys, added)
 }
 
-// visitCells calls visit in key order for the cells in [lower, upper), until it returns false. A nil upper is no bound.
-func (o *keyOrder) visitCells(lower, upper []byte, visit func(*cell) bool) {
-	o.tree.AscendGreaterOrEqual(&partition{prefix: string(getPartitionPrefix(lower))}, func(p *partition) bool {
-		if upper != nil && p.prefix >= string(upper) {
+// visitKeys calls visit in order for the keys in [lower, upper), until it returns false. A nil upper is no bound.
+func (o *keyOrder) visitKeys(lower, upper []byte, visit func(reference) bool) {
+	o.tree.AscendGreaterOrEqual(&partition{prefix: getPartitionPrefix(lower)}, func(p *partition) bool {
+		// No key of the partition is below its prefix without padding.
+		if upper != nil && bytes.Compare(bytes.TrimRight(p.prefix[:], "\x00"), upper) >= 0 {
 			return false
 		}
-		cells := p.sortCells()
-		for _, c := range cells[searchCells(cells, lower):] {
-			if upper != nil && bytes.Compare(c.getKey(), upper) >= 0 || !visit(c) {
+		keys := o.sortKeys(p)
+		for _, key := range keys[o.searchKeys(keys, lower):] {
+			if upper != nil && bytes.Compare(o.getKey(key), upper) >= 0 || !visit(key) {
 				return false
 			}
 		}
@@ -63,25 +71,26 @@ func (o *keyOrder) visitCells(lower, upper []byte, visit func(*cell) bool) {
 	})
 }
 
-// searchCells returns the index of the first of the sorted cells whose key is at least key.
-func searchCells(cells []*cell, key []byte) int {
-	index, _ := slices.BinarySearchFunc(cells, key, func(c *cell, key []byte) int { return bytes.Compare(c.getKey(), key) })
+// searchKeys returns the index of the first of the sorted keys that is at least target.
+func (o *keyOrder) searchKeys(keys []reference, target []byte) int {
+	index, _ := slices.BinarySearchFunc(keys, target, func(key reference, target []byte) int { return bytes.Compare(o.getKey(key), target) })
 	return index
 }
 
-// sortCells returns all cells in key order. The result is valid until the next addCell.
-func (p *partition) sortCells() []*cell {
+// sortKeys returns all keys of p in order. The result is valid until the next addKey.
+func (o *keyOrder) sortKeys(p *partition) []reference {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	added := slices.Clone(p.cells[p.sortedCount:])
-	slices.SortFunc(added, func(a, b *cell) int { return bytes.Compare(a.getKey(), b.getKey()) })
-	// Merging from the end moves each sorted cell once, and compares only a few of them.
-	end := p.sortedCount
-	for index, c := range slices.Backward(added) {
-		start := searchCells(p.cells[:end], c.getKey())
-		copy(p.cells[start+index+1:], p.cells[start:end])
-		p.cells[start+index], end = c, start
+	added := p.keys[p.sortedCount:]
+	slices.SortFunc(added, func(a, b reference) int { return bytes.Compare(o.getKey(a), o.getKey(b)) })
+	if end := p.sortedCount; end > 0 {
+		// Merging from the end moves each sorted key once, and compares only a few of them.
+		for index, key := range slices.Backward(slices.Clone(added)) {
+			start := o.searchKeys(p.keys[:end], o.getKey(key))
+			copy(p.keys[start+index+1:], p.keys[start:end])
+			p.keys[start+index], end = key, start
+		}
 	}
-	p.sortedCount = len(p.cells)
-	return p.cells
+	p.sortedCount = len(p.keys)
+	return p.keys
 }

@@ -103,6 +103,9 @@ func (s *Store) runCompactor() {
 			return
 		case <-s.compactor.wakeup:
 		}
+		if s.rebuildFilter() != nil {
+			return
+		}
 		if err := s.compactSegments(s.choosePolicy); err != nil && !errors.Is(err, errClosed) {
 			s.options.Logger.Warn("segment compaction failed", "error", err)
 		}

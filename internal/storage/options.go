@@ -57,9 +57,10 @@ type limits struct {
 	// minSegmentSize is the size of a small store's segments. They grow with the store.
 	minSegmentSize int64
 	// memtableSize and replaySize each trigger a checkpoint, and so bound memory and start-up time.
-	memtableSize   int64
-	replaySize     int64
-	cacheSlotCount int
+	memtableSize      int64
+	replaySize        int64
+	cacheSlotCount    int
+	minFilterCapacity int64
 	// lazySyncDelay bounds how long a write stays unsynced if nothing waits for it.
 	lazySyncDelay time.Duration
 	// maintenanceInterval is the period of the timer that runs until the store is idle and checkpointed.
@@ -71,6 +72,7 @@ var defaultLimits = limits{
 	memtableSize:        32 << 20,
 	replaySize:          256 << 20,
 	cacheSlotCount:      1 << 18,
+	minFilterCapacity:   1 << 17,
 	lazySyncDelay:       100 * time.Millisecond,
 	maintenanceInterval: 5 * time.Second,
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,28 +23,36 @@ func (s *Store) checkIndexRead(err error) {
 func (s *Store) Get(key []byte) []byte {
 	hash := hashKey(key)
 	s.mutex.RLock()
-	if value, found := s.cache.findValue(key, hash); found {
-		s.mutex.RUnlock()
-		return value
-	}
-	item, found := s.memtables.findEntry(key, hash)
-	if found {
-		s.cache.offerEntry(&item, hash)
-		s.mutex.RUnlock()
-		return item.getValue()
+	value, found := s.memtables.findValue(key, hash)
+	if found = found || !s.filter.Load().mayContain(key, hash); !found {
+		value, found = s.cache.findValue(key, hash)
 	}
 	generation := s.generation
 	s.mutex.RUnlock()
+	if found {
+		return value
+	}
 
-	item, err := loadEntry(s.index.db, key)
-	s.checkIndexRead(err)
-
+	item := s.loadEntry(s.index.db, key)
 	s.mutex.RLock()
-	if _, isChanged := s.memtables.findEntry(key, hash); !isChanged && generation == s.generation {
-		s.cache.offerEntry(&item, hash)
+	if _, isChanged := s.memtables.findValue(key, hash); !isChanged && generation == s.generation {
+		s.cache.offerEntry(item, hash)
 	}
 	s.mutex.RUnlock()
-	return item.getValue()
+	return item.value
+}
+
+// loadEntry returns a copy of the entry of key in reader, which is the index or a snapshot of it.
+func (s *Store) loadEntry(reader pebble.Reader, key []byte) entry {
+	ownKey := bytes.Clone(key)
+	value, closer, err := reader.Get(ownKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return entry{key: ownKey}
+	}
+	s.checkIndexRead(err)
+	item := entry{ownKey, bytes.Clone(value)}
+	s.checkIndexRead(closer.Close())
+	return item
 }
 
 // ReadFragment implements kv.Store.
@@ -99,14 +109,12 @@ type snapshot struct {
 
 func (s *snapshot) Get(key []byte) []byte {
 	s.store.mutex.RLock()
-	item, found := s.memtables.findEntry(key, hashKey(key))
+	value, found := s.memtables.findValue(key, hashKey(key))
 	s.store.mutex.RUnlock()
-	if !found {
-		var err error
-		item, err = loadEntry(s.base, key)
-		s.store.checkIndexRead(err)
+	if found {
+		return value
 	}
-	return item.getValue()
+	return s.store.loadEntry(s.base, key).value
 }
 
 func (s *snapshot) NewIterator(lower, upper []byte) kv.Iterator {

@@ -143,15 +143,13 @@ func (r *relocation) flushFrame() error {
 // isCurrentLocation bypasses the cache, which a scan would flush.
 func (s *Store) isCurrentLocation(key []byte, source location) (generation uint64, isCurrent bool) {
 	s.mutex.RLock()
-	item, found := s.memtables.findEntry(key, hashKey(key))
+	encoded, found := s.memtables.findValue(key, hashKey(key))
 	generation = s.generation
 	s.mutex.RUnlock()
 	if !found {
-		var err error
-		item, err = loadEntry(s.index.db, key)
-		s.checkIndexRead(err)
+		encoded = s.loadEntry(s.index.db, key).value
 	}
-	return generation, item.getValue() != nil && parseLocation(item.getValue()) == source
+	return generation, encoded != nil && parseLocation(encoded) == source
 }
 
 // installMoves applies the moves whose keys have not changed. It returns those
@@ -161,7 +159,7 @@ func (s *Store) installMoves(moves []move) (undecided []move) {
 	defer s.mutex.Unlock()
 	for _, move := range moves {
 		// A memtable never has a location in a victim, because victims precede the checkpoint.
-		if _, isChanged := s.memtables.findEntry(move.key, hashKey(move.key)); isChanged {
+		if _, isChanged := s.memtables.findValue(move.key, hashKey(move.key)); isChanged {
 			continue
 		}
 		if move.generation == s.generation {

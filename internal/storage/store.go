@@ -34,6 +34,7 @@ type Store struct {
 	// changes only in keys that memtables shadow.
 	generation     uint64
 	cache          entryCache
+	filter         atomic.Pointer[keyFilter]
 	locationBuffer []location
 	isTimerArmed   bool
 
@@ -97,6 +98,7 @@ func (s *Store) recoverState() (err error) {
 		return err
 	}
 	if isNew {
+		s.filter.Store(newKeyFilter(s.options.limits.minFilterCapacity))
 		if err := s.directory.writeFormat(s.salt); err != nil {
 			return errors.Join(err, writer.closeSegment())
 		}
@@ -175,19 +177,13 @@ func (s *Store) applyRecord(key, value []byte, source location) {
 	if len(value) > 0 && kv.IsFragmentKey(key) {
 		s.setLocation(key, source)
 	} else {
-		s.setEntry(newEntry(key, value))
+		s.memtables[0].setEntry(key, value)
 	}
 }
 
 func (s *Store) setLocation(key []byte, source location) {
 	var buffer [maxLocationSize]byte
-	s.setEntry(newEntry(key, source.appendTo(buffer[:0])))
-}
-
-func (s *Store) setEntry(item entry) {
-	hash := hashKey(item.getKey())
-	s.memtables[0].setEntry(item, hash)
-	s.cache.updateEntry(&item, hash)
+	s.memtables[0].setEntry(key, source.appendTo(buffer[:0]))
 }
 
 // AfterSync implements kv.Store. Callbacks that had to wait run one at a time, in order of sync.
