@@ -22,6 +22,9 @@ type Value interface {
 	Code(c *Codec)
 }
 
+// scratchSize exceeds the size of most messages and stored records.
+const scratchSize = 512
+
 // Codec is the state of one encoding or decoding pass. After the first
 // decoding error the input counts as exhausted, so Code methods need no checks.
 type Codec struct {
@@ -29,13 +32,15 @@ type Codec struct {
 	buffer   []byte
 	decoding bool
 	err      error
+	// scratch is the buffer of Encode, which outlasts a pass.
+	scratch [scratchSize]byte
 }
 
 // codecs recycles Codecs, which escape to the heap through the call of Value.Code.
 var codecs = sync.Pool{New: func() any { return new(Codec) }}
 
 func (c *Codec) release() {
-	*c = Codec{}
+	c.buffer, c.decoding, c.err = nil, false, nil
 	codecs.Put(c)
 }
 
@@ -50,7 +55,13 @@ func Append(buffer []byte, value Value) []byte {
 
 // Encode returns the encoding of value.
 func Encode(value Value) []byte {
-	return Append(make([]byte, 0, 128), value)
+	c := codecs.Get().(*Codec)
+	defer c.release()
+	c.buffer = c.scratch[:0]
+	if value.Code(c); len(c.buffer) > scratchSize {
+		return c.buffer
+	}
+	return append(make([]byte, 0, len(c.buffer)), c.buffer...)
 }
 
 // Decode fills the zero value from all of data. Decoded byte slices alias data.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/kv"
@@ -19,6 +20,9 @@ type applier struct {
 	// lastWriters maps each path that the batch changed to the index of the last operation that did.
 	lastWriters map[string]int
 	revertible
+	// record and digestBuffer are here to save their allocations.
+	record       Record
+	digestBuffer [192]byte
 
 	// The fields of the current operation.
 	operation      *Operation
@@ -37,23 +41,32 @@ type revertible struct {
 	released   []Blob
 }
 
+// maxRecycledWrites keeps the memory of a large batch out of appliers.
+const maxRecycledWrites = 1024
+
+// appliers recycles appliers with their lastWriters and pathWrites.
+var appliers = sync.Pool{New: func() any { return &applier{lastWriters: map[string]int{}} }}
+
 func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State, batch *SealedBatch) *applier {
-	keys := keyBuilder{allocation}
-	a := &applier{
-		keys:        keys,
-		effects:     &Effects{Writes: kv.NewOverlay(reader), keys: keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted},
-		version:     parent.Head.Version + 1,
-		results:     make([]Result, len(batch.Operations)),
-		lastWriters: make(map[string]int, len(batch.Operations)),
-	}
+	a := appliers.Get().(*applier)
+	a.keys, a.version, a.results = keyBuilder{allocation}, parent.Head.Version+1, make([]Result, len(batch.Operations))
+	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
 	a.state = parent
 	// The unsigned difference cannot overflow.
 	if batch.Time > parent.Time || uint64(parent.Time-batch.Time) > uint64(maxClockSkew) {
 		a.state.Time = batch.Time
 	}
-	a.pathWrites = make([]pathWrite, 0, len(batch.Operations))
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
+}
+
+func (a *applier) release() {
+	if cap(a.pathWrites) <= maxRecycledWrites {
+		a.revertLastWriters(a.pathWrites)
+		clear(a.pathWrites)
+		*a = applier{lastWriters: a.lastWriters, revertible: revertible{pathWrites: a.pathWrites[:0]}}
+		appliers.Put(a)
+	}
 }
 
 func (a *applier) getValue(key []byte) []byte {

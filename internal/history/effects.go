@@ -61,12 +61,13 @@ func (e *Effects) hasPrefix(prefix []byte) bool {
 // buildEffects ends the batch: it advances the head and the digest, and writes the record.
 func (a *applier) buildEffects(batch *SealedBatch) *Effects {
 	effects := a.effects
-	record := Record{Encoded: batch.Encoded, Time: a.state.Time}
-	a.indexSupersededPaths(&record)
+	record := &a.record
+	record.Encoded, record.Time = batch.Encoded, a.state.Time
+	a.indexSupersededPaths(record)
 
 	effects.State, effects.Outcome.Results = a.state, a.results
 	effects.State.Head = Head{Version: a.version, Hash: batch.Hash}
-	digest := effects.computeDigest()
+	digest := a.computeDigest()
 	effects.State.Digest, effects.Outcome.Digest = digest, digest
 
 	record.Outcome = effects.Outcome
@@ -77,8 +78,9 @@ func (a *applier) buildEffects(batch *SealedBatch) *Effects {
 }
 
 // computeDigest hashes the state, which still has the parent's digest, the results and the writes.
-func (e *Effects) computeDigest() uint64 {
-	digest := xxh3.Hash(codec.Append(codec.Append(make([]byte, 0, 160), &e.State), &e.Outcome))
+func (a *applier) computeDigest() uint64 {
+	e := a.effects
+	digest := xxh3.Hash(codec.Append(codec.Append(a.digestBuffer[:0], &e.State), &e.Outcome))
 	for mutation := range e.Writes.ScanMutations {
 		digest = xxh3.HashSeed(mutation.Value, xxh3.HashSeed(mutation.Key, digest))
 	}

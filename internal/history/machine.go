@@ -40,6 +40,7 @@ func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Eff
 	}
 
 	effects := a.buildEffects(batch)
+	a.release()
 	m.operations.appendBatch(effects.State.Head, batch.Operations)
 	return effects
 }

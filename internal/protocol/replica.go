@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
@@ -60,6 +61,7 @@ func (h *ReplicaHeader) IsVoting(allocation cluster.AllocationID, joinEpoch clus
 type Replica struct {
 	store      kv.Store
 	allocation cluster.AllocationID
+	headerKey  []byte
 	joinEpoch  cluster.Epoch
 	machine    *history.Machine
 	header     ReplicaHeader
@@ -70,9 +72,9 @@ type Replica struct {
 
 // LoadReplica reads a replica from store. One that was never written is empty.
 func LoadReplica(store kv.Store, allocation cluster.AllocationID, membership Membership) *Replica {
-	r := &Replica{store: store, allocation: allocation, machine: history.NewMachine(allocation)}
+	r := &Replica{store: store, allocation: allocation, headerKey: kv.MakeKey(kv.SpaceReplica, allocation, 0), machine: history.NewMachine(allocation)}
 	r.header.Slot = membership.Slot
-	if value := store.Get(kv.MakeKey(kv.SpaceReplica, allocation, 0)); value != nil {
+	if value := store.Get(r.headerKey); value != nil {
 		decodeStored(value, &r.header)
 	}
 	for _, withoutFragments := range r.header.TailWithoutFragments {
@@ -177,8 +179,19 @@ type transaction struct {
 	viewLength int
 }
 
+// transactions recycles the transactions that writeTransaction has stored.
+var transactions = sync.Pool{New: func() any { return new(transaction) }}
+
 func (r *Replica) beginTransaction() *transaction {
-	return &transaction{store: r.store, mutations: make([]kv.Mutation, 0, 8)}
+	t := transactions.Get().(*transaction)
+	t.store = r.store
+	return t
+}
+
+func (t *transaction) release() {
+	clear(t.mutations)
+	*t = transaction{mutations: t.mutations[:0]}
+	transactions.Put(t)
 }
 
 func (t *transaction) setKey(key, value []byte) {
@@ -202,7 +215,7 @@ func (t *transaction) getReader() kv.Reader {
 	return t.view
 }
 
-// writeTransaction stores t with the header. It writes even if nothing changed,
+// writeTransaction stores t with the header, and ends t. It writes even if nothing changed,
 // so that the reply to a repeated request also waits for the first one's sync.
 func (r *Replica) writeTransaction(t *transaction) {
 	flags := r.header.TailWithoutFragments[:0]
@@ -210,8 +223,9 @@ func (r *Replica) writeTransaction(t *transaction) {
 		flags = append(flags, r.tail[i].withoutFragments)
 	}
 	r.header.TailWithoutFragments = flags
-	t.setKey(kv.MakeKey(kv.SpaceReplica, r.allocation, 0), codec.Encode(&r.header))
+	t.setKey(r.headerKey, codec.Encode(&r.header))
 	r.syncPosition = r.store.Write(t.mutations)
+	t.release()
 	if len(r.tail) > 0 {
 		r.tail[0].effects.Writes.SetBase(r.store)
 	}
