@@ -62,6 +62,7 @@ func (c *Client) ListAllocations(ctx context.Context) iter.Seq2[AllocationInfo, 
 // DeleteAllocationOptions are the optional parameters of DeleteAllocation.
 type DeleteAllocationOptions struct {
 	// Force deletes an allocation that has files. Without it, that is ErrAllocationNotEmpty.
+	// It also deletes an allocation that has permanently lost its quorum.
 	Force bool
 }
 
@@ -83,7 +84,9 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	}
 	m := mutation{operation: history.Operation{Author: c.credentials.Self.Name}}
 	m.addChange(history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: !options.Force})
-	if _, err := c.commitTo(ctx, entry.ID, &m); err != nil && !errors.Is(err, ErrAllocationNotFound) {
+	_, err = c.commitTo(ctx, entry.ID, &m)
+	isLost := options.Force && errors.Is(err, protocol.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
+	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
 	}
 	if err := c.control.DeleteAllocation(ctx, entry); err != nil {

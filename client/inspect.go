@@ -78,6 +78,24 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, 
 	return Inspection{Members: members}, nil
 }
 
+// isLost reports whether the allocation can never commit again: a removed
+// node does not return, and admitting a joining member needs DataCount votes.
+func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
+	clusterMap := a.client.control.GetMap()
+	group := clusterMap.Groups[id.Group]
+	if group == nil {
+		return false
+	}
+	inspection, _ := a.inspectGroup(ctx, id, group) // After an error, no member counts as lost.
+	lostCount := 0
+	for slot, member := range inspection.Members {
+		if member.State == "joining" || clusterMap.IsRemoved(group.Members[slot].Node) {
+			lostCount++
+		}
+	}
+	return cluster.MemberCount-lostCount < cluster.DataCount
+}
+
 // askMembers returns a channel that receives one reply or error for each member.
 func (c *Client) askMembers(group *cluster.Group, id cluster.AllocationID) <-chan *memberReply {
 	replies := make(chan *memberReply, cluster.MemberCount)
