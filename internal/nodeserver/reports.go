@@ -12,7 +12,8 @@ import (
 
 const (
 	// verificationTimeout is how long a report waits for writes in flight to complete on this node.
-	verificationTimeout  = 150 * time.Millisecond
+	verificationTimeout = 150 * time.Millisecond
+	// verificationInterval doubles with each poll, because a node with a backlog has thousands of targets.
 	verificationInterval = 5 * time.Millisecond
 )
 
@@ -76,10 +77,11 @@ func (s *server) verifyTargets(request *control.ReportRequest) (reports []contro
 		}
 	}
 	pending := slices.Clone(verifications)
-	for deadline := time.Now().Add(verificationTimeout); ; time.Sleep(verificationInterval) {
+	for deadline, interval := time.Now().Add(verificationTimeout), verificationInterval; ; interval *= 2 {
 		if pending = slices.DeleteFunc(pending, (*repair.Verification).Poll); len(pending) == 0 || time.Now().After(deadline) {
 			break
 		}
+		time.Sleep(interval)
 	}
 	for _, verification := range verifications {
 		report := makeGroupReport(verification.Summarize())
