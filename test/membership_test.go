@@ -24,9 +24,9 @@ func startMembershipCluster(t *testing.T, nodeCount int, timeout time.Duration) 
 	return clustertest.Start(t, clustertest.Options{Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()}})
 }
 
-func startWithVariable(t *testing.T, c *clustertest.Cluster, name, variable string) {
+func startWithVariable(t *testing.T, c *clustertest.Cluster, name string, variables ...string) {
 	start := c.NewCommand("dev", "start", "--dir", c.Directory, name)
-	start.Env = append(start.Env, variable)
+	start.Env = append(start.Env, variables...)
 	requireExitCode(t, 0, clustertest.RunCommand(t, start))
 }
 
@@ -146,6 +146,31 @@ func TestNewNodeTakesItsShareAndDrainReturnsIt(t *testing.T) {
 	// Each read now needs the fragment that the new node copied.
 	c.Kill("node-0", "node-1", "node-2", "node-4")
 	contents.requireReadable(t, c)
+}
+
+func TestPlacementFollowsFailureDomainsAndCapacity(t *testing.T) {
+	t.Parallel()
+	const nodeCount, domainCount, smallNode = 20, 5, "node-0"
+	c := startMembershipCluster(t, nodeCount, time.Hour)
+	for index := range nodeCount {
+		name, capacity := fmt.Sprint("node-", index), "8GiB"
+		if name == smallNode {
+			capacity = "2GiB"
+		}
+		c.Kill(name)
+		startWithVariable(t, c, name, fmt.Sprint("OSTRAKA_FAILURE_DOMAIN=rack-", index%domainCount), "OSTRAKA_CAPACITY="+capacity)
+	}
+	c.WaitHealthy()
+	contents := fillAllocations(t, c, 60)
+	require.Equal(t, 2, getClusterStatus(c).MaxMembersPerDomain)
+	nodes := listNodesByName(c)
+	require.Less(t, 2*nodes[smallNode].Allocations, nodes["node-5"].Allocations)
+
+	c.Kill("node-1", "node-6", "node-11", "node-16")
+	connection := c.NewClient()
+	for name := range contents {
+		putFile(t, connection.Allocation(name), "empty", nil)
+	}
 }
 
 func TestAllocationSurvivesTwoPermanentLossesOfFourNodes(t *testing.T) {

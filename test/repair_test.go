@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/history"
 )
 
 func waitForRepairStatus(t *testing.T, c *clustertest.Cluster, isExpected func(*client.RepairStatus) bool) {
@@ -160,4 +162,62 @@ func TestRepairSkipsReleasedDataAndKeepsProgressAcrossRestart(t *testing.T) {
 	c.WaitHealthy()
 	c.Kill(members[2:6]...)
 	requireFiles(t, c, "kept", contents)
+}
+
+// copyHistoryTo makes node catch up although repair is paused, which it does for a write that it receives.
+func copyHistoryTo(t *testing.T, allocation *client.Allocation, node string) {
+	t.Helper()
+	waitUntilTrue(t, node+" has the history of "+allocation.GetName(), func() bool {
+		version := putFile(t, allocation, "empty", nil).Version
+		inspection, err := allocation.Inspect(t.Context())
+		require.NoError(t, err)
+		return slices.ContainsFunc(inspection.Members, func(member client.MemberReport) bool {
+			return member.Node == node && member.Version+1 >= version && member.Version > 0
+		})
+	})
+}
+
+// Pruning needs the current files on all members, so the straggler may lack only the earlier version.
+func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	allocation := createAllocation(t, c, "film")
+	members := getMembers(t, allocation)
+	straggler := members[0]
+	c.MustRun("repair", "pause")
+	c.Kill(straggler)
+	writer := c.NewClient()
+	putFile(t, writer.Allocation("film"), "file", makeContent("earlier", inlineSize))
+	require.NoError(t, writer.Close())
+	c.Start(straggler)
+	copyHistoryTo(t, allocation, straggler)
+	waitForMissingFragments(t, c, straggler, 1)
+
+	// An empty file has no fragments. The pause remains, so only the prune can lower the count.
+	for range 2 * history.RetainedRecords {
+		putFile(t, allocation, "file", nil)
+	}
+	c.MustRun("allocation", "set", "film", "--retention", "0s")
+	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
+	c.WaitHealthy()
+
+	c.MustRun("repair", "resume")
+	waitUntilTrue(t, "the first record is pruned", func() bool { return !hasLogRecord(t, allocation, 1) })
+	contents := map[string][]byte{"file": makeContent("current", stagedSize)}
+	putFile(t, allocation, "file", contents["file"])
+	c.Wipe(straggler)
+	c.Start(straggler)
+	c.WaitHealthy()
+	c.Kill(members[1:5]...)
+	requireFiles(t, c, "film", contents)
+}
+
+func hasLogRecord(t *testing.T, allocation *client.Allocation, version uint64) bool {
+	for record, err := range allocation.Log(t.Context()) {
+		require.NoError(t, err)
+		if record.Version == version {
+			return true
+		}
+	}
+	return false
 }

@@ -80,6 +80,17 @@ func TestScrub(t *testing.T) {
 		c.Start(members[6:]...)
 	})
 
+	t.Run("RunsInTheBackground", func(t *testing.T) {
+		c := c.ForSubtest(t)
+		earlierCount := countLogMatches(t, c, members[0], "damaged_fragments=1")
+		corruptFile(t, c, "inline", members[:1])
+		c.Kill(members[0])
+		startWithVariable(t, c, members[0], "OSTRAKA_SCRUB_INTERVAL=1s")
+		waitUntilTrue(t, "a pass finds the damage", func() bool { return countLogMatches(t, c, members[0], "damaged_fragments=1") > earlierCount })
+		c.Kill(members[0])
+		c.Start(members[0])
+	})
+
 	t.Run("ReadersSkipCorruptFragments", func(t *testing.T) {
 		c := c.ForSubtest(t)
 		corruptFile(t, c, "staged", members[:4])
