@@ -113,7 +113,7 @@ func (s *socket) writeOrRetain(data []byte) (err error) {
 	if len(s.backlog) > 0 {
 		data, s.backlog = append(s.backlog, data...), nil
 	}
-	count := 0
+	var count int
 	switch {
 	case len(data) == 0:
 	case s.mayWait:
