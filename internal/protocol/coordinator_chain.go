@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// maxUndecidedBatches is the pipeline depth. Further writes wait, and so share a batch.
-	maxUndecidedBatches = 3
+	// Beyond unpacedBatches undecided ones, batches are a pacedBatches-th of the decision time apart, and writes that
+	// arrive meanwhile share one. With only a limit on the depth, batches would bunch, and a write could wait for a whole decision.
+	unpacedBatches      = 2
+	pacedBatches        = 4
+	maxUndecidedBatches = 8
 	maxUndecidedBytes   = 8 << 20
 	targetBatchBytes    = 2 << 20
 	// maxRecoveryBatches kept batches are decided before a recovery adds its own. Otherwise
@@ -50,7 +53,7 @@ func (c *Coordinator) advanceChain(t *term) {
 	}
 	health := getGroupHealth(c.env.Transport, t.group)
 	hasQuorum := (cluster.AllSlots &^ (health.down | t.fenced | t.errors.getDenied())).Count() >= cluster.WriteQuorum
-	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.appendBatch(t) {
+	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.isBatchDue(t) && c.appendBatch(t) {
 		continue
 	}
 	if hasQuorum {
@@ -104,6 +107,11 @@ func (t *term) hasPipelineCapacity() bool {
 		return len(undecided) < maxRecoveryBatches && byteCount < maxUndecidedBytes
 	}
 	return t.decided.Version >= t.recoveryVersion && len(undecided) < maxUndecidedBatches && byteCount < maxUndecidedBytes
+}
+
+func (c *Coordinator) isBatchDue(t *term) bool {
+	undecided := t.getUndecided()
+	return len(undecided) < unpacedBatches || len(c.queue) == 0 || c.hasReached(undecided[len(undecided)-1].createdAt+t.decisionTime/pacedBatches)
 }
 
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
@@ -193,6 +201,7 @@ func (c *Coordinator) decideBatches(t *term) {
 	}
 	last := undecided[len(undecided)-1]
 	t.decided = last.batch.GetHead()
+	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)
 	c.progressAt = max(c.progressAt, last.createdAt)
 	c.contentionLevel = max(0, c.contentionLevel-1)

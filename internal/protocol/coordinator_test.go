@@ -138,6 +138,22 @@ func TestConcurrentWritesShareBatches(t *testing.T) {
 	require.True(t, client.IsIdle())
 }
 
+func TestBatchesOfABusyAllocationAreSpreadOverTheDecisionTime(t *testing.T) {
+	const decisionTime = 4 * time.Millisecond
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	client.term.decisionTime = decisionTime
+	for i := range 100 {
+		client.put(fmt.Sprint(i), "content")
+	}
+	require.Len(t, client.term.getUndecided(), unpacedBatches)
+
+	client.advanceClock(decisionTime / pacedBatches)
+	undecided := client.term.getUndecided()
+	require.Len(t, undecided, unpacedBatches+1)
+	require.Len(t, undecided[unpacedBatches].submissions, 100-unpacedBatches)
+}
+
 func TestOverlappingWritesConflict(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")

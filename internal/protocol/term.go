@@ -34,6 +34,8 @@ type term struct {
 	// undone is the rollback record, until that batch takes it.
 	undone  []cluster.UniqueID
 	members [cluster.MemberCount]memberProgress
+	// decisionTime is the moving average of the time from a batch's creation to its decision.
+	decisionTime time.Duration
 }
 
 // chainEntry is a batch that the term sends.
@@ -67,6 +69,11 @@ type memberProgress struct {
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
+
+// recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.
+func (t *term) recordDecisionTime(sample time.Duration) {
+	t.decisionTime += (min(sample, 5*max(t.decisionTime, time.Millisecond)) - t.decisionTime) / 4
+}
 
 // getEntriesAbove returns the retained batches above version.
 func (t *term) getEntriesAbove(version uint64) []*chainEntry {

@@ -12,7 +12,11 @@ import (
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-const maxPendingCalls = 8192
+const (
+	maxPendingCalls = 8192
+	// sharingInterval is about one round of a busy writer. Calls that are further apart cannot share a system call.
+	sharingInterval = 200 * time.Microsecond
+)
 
 // errRetired tells peer.send to use another connection.
 var errRetired = errors.New("connection takes no further request")
@@ -46,6 +50,7 @@ type clientConnection struct {
 	pending map[uint64]pendingCall
 	// Calls up to lastCallID exist. Those up to lastWrittenID may have reached the server, and those up to lastFinishedID have ended.
 	lastCallID, lastWrittenID, lastFinishedID uint64
+	lastCallAt                                time.Duration
 
 	idleTimer *time.Timer
 	wasUsed   bool // since idleTimer was set
@@ -77,11 +82,13 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 		call.startedAt, call.category = getElapsed(), categorizeRequest(c.class, request)
 	}
 	c.mutex.Lock()
-	// A call on an idle connection has nothing to share its system call with, so the caller
-	// writes it, which wakes no thread. Nobody waits for a request that has no reply.
-	isAlone := call.done != nil && len(c.pending) == 0 && c.stream != nil
+	// The caller writes a lone call itself, which wakes no thread. Nobody waits for a request that has no reply.
+	isAlone := call.done != nil && (len(c.pending) == 0 || !c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval)
+	if call.done != nil && call.category == categoryRead {
+		c.peer.pool.latency.addOccupancy(isAlone)
+	}
 	err := c.queueRequest(h, request, call)
-	if err == nil && isAlone && c.queue.claimWriter() {
+	if err == nil && isAlone && c.stream != nil && c.queue.claimWriter() {
 		c.writeOnce()
 		return nil
 	}
@@ -104,9 +111,6 @@ func (c *clientConnection) queueRequest(h header, request protocol.Request, call
 		return markNotSent(err)
 	}
 	if call.done != nil {
-		if call.category == categoryRead {
-			c.peer.pool.latency.addOccupancy(len(c.pending) == 0)
-		}
 		c.addCall(call)
 	}
 	c.wasUsed = true
@@ -129,7 +133,7 @@ func (c *clientConnection) sendPingLocked() {
 }
 
 func (c *clientConnection) addCall(call pendingCall) {
-	c.lastCallID++
+	c.lastCallID, c.lastCallAt = c.lastCallID+1, call.startedAt
 	c.pending[c.lastCallID] = call
 	c.startMonitoring()
 }

@@ -16,7 +16,7 @@ const (
 	lateFactor     = 4
 	minLateLatency = 10 * time.Millisecond
 	// Spare requests need this much between the median and the 95th percentile of reads,
-	// and this fraction, of fractionScale, of the reads on connections without another call.
+	// and this fraction, of fractionScale, of the reads alone in their system call.
 	minSpareJitter       = time.Millisecond
 	minSpareIdleFraction = fractionScale / 2
 	fractionScale        = 1 << 16
@@ -87,7 +87,7 @@ type latencyStatistics struct {
 	idleFraction atomic.Int64
 }
 
-// addOccupancy records whether a read found its connection without other calls.
+// addOccupancy records whether a read had no other call to share its system call with.
 func (s *latencyStatistics) addOccupancy(isIdle bool) {
 	fraction, sample := s.idleFraction.Load(), int64(0)
 	if isIdle {
@@ -97,6 +97,7 @@ func (s *latencyStatistics) addOccupancy(isIdle bool) {
 }
 
 // shouldSendSpares is false on a busy pool, where the variation comes from queues that spares would lengthen.
+// Calls that are merely pending do not count: they pile up when members are slow, which is when spares help most.
 func (s *latencyStatistics) shouldSendSpares() bool {
 	return s.idleFraction.Load() >= minSpareIdleFraction && s.readTail.getValue()-s.getMedian(categoryRead) >= minSpareJitter
 }

@@ -19,6 +19,9 @@ const (
 	maxQueuedReplyBytes = 64 << 20
 )
 
+// minSharedReplies further outstanding requests make a reply wait for a writer goroutine, and so for those that end with it.
+const minSharedReplies = 3
+
 // Responder answers one request, by exactly one call of Reply or Fail. Its methods
 // may be called from any goroutine, also after the handler has returned, and never block.
 type Responder struct {
@@ -175,8 +178,8 @@ func (c *serverConnection) finishRequest(r Responder, h header, value codec.Valu
 	if r.callID == c.inlineCallID {
 		return
 	}
-	// The last outstanding reply has nothing to share its system call with, so the caller writes it, which wakes no thread.
-	if c.activeCount == 0 && !c.queue.needsOwnWriter() && c.queue.claimWriter() {
+	// With few replies to share a system call with, the caller writes, which wakes no thread.
+	if c.activeCount < minSharedReplies && !c.queue.needsOwnWriter() && c.queue.claimWriter() {
 		c.writeOnce(false)
 		c.queue.hasWriter = false
 	}
