@@ -74,6 +74,7 @@ That cluster had not become healthy 45 s after the busy loops ended. Probably re
 | etcd's peer TLS | `transport/listener.go` | `AllowedHostnames` is checked on the verified chain at both ends, and ignores the common name. No test showed that; `TestPeerPortAdmitsOnlyControllers` does. |
 | etcd's `ForceNewCluster` | `etcdserver/bootstrap.go` | It drops the log above the stored commit or applied index, so even a running survivor can lose the last change. Nodes now detect that. |
 | Our TLS: self-signed access keys, roles in the SAN, the pinned authority of a join | Read only | Every listener identifies its peer before it serves, and an access key's name counts only with its public key. |
+| The log's asynchronous sync and raw reads | Read only | The layouts of `iocb` and `io_event` are right, a failed sync reaches the result, and a descriptor stays locked during a raw read. |
 | fsync and rename | Read only | Each rename that must last is followed by a sync of its directory. `WritePrivateFile` does not sync the parents of a directory that it creates; such a loss looks like an empty disk, which is handled. |
 
 ## Known, and not fixed
