@@ -48,6 +48,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	}
 	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
+		if kind == protocol.KindStage {
+			s.disk.store.WaitForUploadRoom(len(payload))
+		}
 		if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
 			handleForwarded(kind, payload, responder)
 		} else if s.node.Handle(sender, kind, payload, responder) {

@@ -12,11 +12,11 @@ import (
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
-// Writers wait while the pending frame exceeds a limit. The lower limit for bulk
-// writes bounds the data that a small write's sync has to carry.
+// Writers wait while the pending frame exceeds a limit. The lower limit for bulk writes bounds the data that a
+// small write's sync has to carry. It leaves room for the uploads that pass WaitForUploadRoom together.
 const (
 	maxPendingBytes     = 8 << 20
-	maxPendingBulkBytes = 2 << 20
+	maxPendingBulkBytes = maxUploadShare + 1<<20
 )
 
 type syncWaiter struct {
@@ -43,6 +43,7 @@ type commitLog struct {
 	waiters      []syncWaiter
 	readyCalls   []func()
 	lazyTimer    *time.Timer
+	uploadCredit uploadCredit
 	// pendingTime is that of the pending frame's first record.
 	pendingTime time.Time
 	// idleReceiver is a receiver of syncs that runs no callback.
@@ -103,10 +104,16 @@ func (l *commitLog) waitForRoom(size int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.pending.data) >= limit && !l.isStopped {
-		l.requestSync(l.pending.getEnd())
-		l.startBlockingCommit()
-		l.progressMade.Wait()
+		l.waitForNextFrame()
 	}
+	l.uploadCredit.observeWrite(size)
+}
+
+// waitForNextFrame requires the mutex, and may return early.
+func (l *commitLog) waitForNextFrame() {
+	l.requestSync(l.pending.getEnd())
+	l.startBlockingCommit()
+	l.progressMade.Wait()
 }
 
 // appendRecords adds mutations to the pending frame, appends the location of
