@@ -7,7 +7,6 @@ import (
 	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -112,7 +111,7 @@ func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, op
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:
 		result.data, result.isDataShared = cached.Data, true
-	case c.cache != nil && blob.Size <= erasure.InlineLimit:
+	case c.cache != nil:
 		c.cache.Put(key, blobcache.Blob{ID: blob.ID, Data: read.Data})
 		result.isDataShared = true
 	}

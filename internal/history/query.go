@@ -200,7 +200,8 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Parts, (*Part).Code)
 }
 
-// GetInlineBlob returns the blob of a file that is exactly one single-stripe blob.
+// GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.
+// The fragments of a larger one would delay other replies on the foreground connection.
 func (a *Answer) GetInlineBlob() (Blob, bool) {
 	if a.File == nil || len(a.File.Extents) != 1 {
 		return Blob{}, false
