@@ -43,6 +43,7 @@ func TestCluster(t *testing.T) {
 		"Ranges":                testRanges,
 		"OpenKeepsItsVersion":   testOpenKeepsItsVersion,
 		"CacheIsNeverStale":     testCacheIsNeverStale,
+		"OwnWriteUpdatesCache":  testOwnWriteUpdatesCache,
 		"FailedBody":            testFailedBody,
 		"BeforeCommit":          testBeforeCommit,
 		"Conditions":            testConditions,

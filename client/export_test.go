@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/history"
 )
 
@@ -12,4 +13,10 @@ func PruneHistory(ctx context.Context, allocation *Allocation, version uint64) e
 	m.addChange(history.Change{Kind: history.ChangePrune, Version: version})
 	_, err := allocation.commitMutation(ctx, &m)
 	return err
+}
+
+// GetCachedData returns what the cache would propose for path.
+func (a *Allocation) GetCachedData(ctx context.Context, path string) []byte {
+	id, _ := a.resolveID(ctx, AccessRead)
+	return a.client.cache.Get(blobcache.Key{Allocation: id, Path: path}).Data
 }

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/blobcache"
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/transfer"
@@ -68,6 +70,7 @@ func (a *Allocation) putInline(ctx context.Context, path string, data []byte, op
 		return WriteResult{}, err
 	}
 	prepared := makeInlineBody(data)
+	prepared.isPayloadBorrowed = true
 	if err := prepared.finishBody(options); err != nil {
 		return WriteResult{}, err
 	}
@@ -107,7 +110,21 @@ func (a *Allocation) commitPut(ctx context.Context, path string, condition Condi
 	if err != nil {
 		return WriteResult{}, err
 	}
+	a.client.updateCachedBlob(blobcache.Key{Allocation: m.allocation, Path: path}, m.operation.Changes[0].Content.Inline, body)
 	return WriteResult{Version: result.GetFileVersion(), Size: body.content.Size, ETag: body.content.ETag.String()}, nil
+}
+
+// updateCachedBlob spares the next read of a path that is being read, and leaves other writes out of the cache.
+// id is zero unless a coordinator in this process gave it to the payload. If another ID was committed, the entry is merely never used.
+func (c *Client) updateCachedBlob(key blobcache.Key, id cluster.UniqueID, body *preparedBody) {
+	if id == (cluster.UniqueID{}) || !c.cache.Contains(key) {
+		return
+	}
+	data := body.payload
+	if body.isPayloadBorrowed {
+		data = bytes.Clone(data)
+	}
+	c.cache.Put(key, blobcache.Blob{ID: id, Data: data})
 }
 
 // validatePut refuses before the upload what the commit would refuse after it.
@@ -127,7 +144,9 @@ type preparedBody struct {
 	content    history.Content
 	attributes []history.Attribute
 	payload    []byte
-	blob       *transfer.StagedBlob
+	// isPayloadBorrowed means that the caller may modify payload after the put.
+	isPayloadBorrowed bool
+	blob              *transfer.StagedBlob
 }
 
 func makeInlineBody(data []byte) preparedBody {

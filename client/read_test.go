@@ -108,6 +108,29 @@ func testCacheIsNeverStale(t *testing.T, f *fixture) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
+func testOwnWriteUpdatesCache(t *testing.T, f *fixture) {
+	for round := range 6 {
+		expected := makeContent(fmt.Sprint(round), 1000)
+		buffer := bytes.Clone(expected)
+		var err error
+		if round%2 == 0 {
+			_, err = f.PutBytes(t.Context(), "file", buffer, client.PutOptions{})
+		} else {
+			_, err = f.Put(t.Context(), "file", bytes.NewReader(buffer), client.PutOptions{})
+		}
+		require.NoError(t, err)
+		clear(buffer) // The caller still owns it.
+		if round == 0 {
+			require.Nil(t, f.GetCachedData(t.Context(), "file"), "the path was never read")
+		} else {
+			require.Equal(t, expected, f.GetCachedData(t.Context(), "file"))
+		}
+		actual, _, err := f.Get(t.Context(), "file")
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func testList(t *testing.T, f *fixture) {
 	for _, path := range []string{"a.txt", "a/1", "a/2", "a/b/3", "b", "c/4"} {
 		f.putFile(path, []byte(path))

@@ -58,6 +58,8 @@ type mutation struct {
 	blobs []*transfer.StagedBlob
 	// base is zero if the coordinator fixes the base version.
 	base baseVersion
+	// allocation is the target of the latest commit attempt.
+	allocation cluster.AllocationID
 }
 
 func (m *mutation) addCondition(path string, condition Condition) {
@@ -131,7 +133,8 @@ func (a *Allocation) commitMutation(ctx context.Context, m *mutation) (result hi
 }
 
 func (c *Client) commitTo(ctx context.Context, id cluster.AllocationID, m *mutation) (history.Result, error) {
-	write := forward.Write{Allocation: id, Submission: protocol.Submission{Operation: m.operation, Payloads: m.payloads}}
+	m.allocation = id
+	write := forward.Write{Allocation: id, Submission: protocol.Submission{Operation: m.operation, Payloads: m.payloads}, FinalChanges: &m.operation.Changes}
 	if m.base.allocation == id {
 		write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = m.base.version, true
 	}

@@ -8,6 +8,7 @@ package blobcache
 import (
 	"container/list"
 	"hash/maphash"
+	"strings"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -16,7 +17,7 @@ import (
 const (
 	shardCount = 16
 	// entryOverhead approximates the bytes of an entry, its list element and its map slot.
-	entryOverhead = 224
+	entryOverhead = 240
 )
 
 // Key is the path under which a blob was last read.
@@ -34,18 +35,21 @@ type Blob struct {
 type entry struct {
 	key  Key
 	blob Blob
+	// isReferenced is set by Get, which is cheaper than reordering the list.
+	isReferenced bool
+	element      *list.Element
 }
 
 func (e *entry) getCost() int64 { return int64(entryOverhead + len(e.key.Path) + cap(e.blob.Data)) }
 
 type shard struct {
 	mutex     sync.Mutex
-	elements  map[Key]*list.Element
-	recency   list.List // of *entry, most recently used first
+	entries   map[Key]*entry
+	queue     list.List // of *entry, in the order of eviction
 	usedBytes int64
 }
 
-// Cache is a least-recently-used cache that is safe for concurrent use. A nil Cache stores nothing.
+// Cache evicts by the second-chance algorithm, and is safe for concurrent use. A nil Cache stores nothing.
 type Cache struct {
 	seed          maphash.Seed
 	shardCapacity int64
@@ -59,7 +63,7 @@ func New(capacityBytes int64) *Cache {
 	}
 	cache := &Cache{seed: maphash.MakeSeed(), shardCapacity: capacityBytes / shardCount}
 	for index := range cache.shards {
-		cache.shards[index].elements = map[Key]*list.Element{}
+		cache.shards[index].entries = map[Key]*entry{}
 	}
 	return cache
 }
@@ -77,36 +81,57 @@ func (c *Cache) Get(key Key) Blob {
 	}
 	s := c.lockShard(key)
 	defer s.mutex.Unlock()
-	element := s.elements[key]
-	if element == nil {
+	found := s.entries[key]
+	if found == nil {
 		return Blob{}
 	}
-	s.recency.MoveToFront(element)
-	return element.Value.(*entry).blob
+	if !found.isReferenced {
+		found.isReferenced = true // an unconditional store would take the cache line from other cores
+	}
+	return found.blob
 }
 
-// Put replaces the blob under key, and evicts the least recently used entries that no longer fit.
+// Contains reports whether key has a blob. It does not count as a use.
+func (c *Cache) Contains(key Key) bool {
+	if c == nil {
+		return false
+	}
+	s := c.lockShard(key)
+	defer s.mutex.Unlock()
+	return s.entries[key] != nil
+}
+
+// Put replaces the blob under key, and evicts the entries that no longer fit. A replacement does not count as a use.
 func (c *Cache) Put(key Key, blob Blob) {
 	if c == nil {
 		return
 	}
 	s := c.lockShard(key)
 	defer s.mutex.Unlock()
-	if element := s.elements[key]; element != nil {
-		s.removeElement(element)
+	stored := s.entries[key]
+	if stored == nil {
+		// The path may be a part of a much longer string.
+		stored = &entry{key: Key{key.Allocation, strings.Clone(key.Path)}}
+		s.entries[stored.key], stored.element = stored, s.queue.PushBack(stored)
+	} else {
+		s.usedBytes -= stored.getCost()
 	}
-	added := &entry{key: key, blob: blob}
-	if added.getCost() > c.shardCapacity {
-		return
+	stored.blob = blob
+	if s.usedBytes += stored.getCost(); stored.getCost() > c.shardCapacity {
+		s.removeEntry(stored)
 	}
-	s.elements[key] = s.recency.PushFront(added)
-	for s.usedBytes += added.getCost(); s.usedBytes > c.shardCapacity; {
-		s.removeElement(s.recency.Back())
+	for s.usedBytes > c.shardCapacity {
+		if oldest := s.queue.Front().Value.(*entry); oldest.isReferenced {
+			oldest.isReferenced = false
+			s.queue.MoveToBack(oldest.element)
+		} else {
+			s.removeEntry(oldest)
+		}
 	}
 }
 
-func (s *shard) removeElement(element *list.Element) {
-	removed := s.recency.Remove(element).(*entry)
-	delete(s.elements, removed.key)
+func (s *shard) removeEntry(removed *entry) {
+	s.queue.Remove(removed.element)
+	delete(s.entries, removed.key)
 	s.usedBytes -= removed.getCost()
 }

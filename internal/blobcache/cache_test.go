@@ -1,6 +1,7 @@
 package blobcache
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 
@@ -47,4 +48,17 @@ func TestEvictionKeepsRecentlyUsedEntriesWithinCapacity(t *testing.T) {
 	}
 	require.LessOrEqual(t, cachedBytes, capacity)
 	require.Greater(t, cachedBytes, capacity/2)
+}
+
+func BenchmarkConcurrentGets(b *testing.B) {
+	cache, keys := New(64<<20), make([]Key, 1000)
+	for index := range keys {
+		keys[index].Path = strconv.Itoa(index)
+		cache.Put(keys[index], makeBlob(1, 4096))
+	}
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			cache.Get(keys[rand.IntN(len(keys))])
+		}
+	})
 }

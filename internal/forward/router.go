@@ -81,6 +81,8 @@ type Write struct {
 	Submission protocol.Submission
 	// Restage makes the staged blobs durable on the current members. It is required if Submission.Staging is set.
 	Restage func(context.Context) ([]protocol.Staging, error)
+	// FinalChanges, if set, receives the changes of a decided operation, with any inline blob IDs that this process last assigned.
+	FinalChanges *[]history.Change
 }
 
 // routedWrite is the state of a Write across its attempts.
@@ -122,6 +124,9 @@ func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error
 		case result.Status == history.StatusStale, result.Status == history.StatusBatchFull:
 			w.assignID()
 		default:
+			if w.FinalChanges != nil {
+				*w.FinalChanges = w.Submission.Operation.Changes
+			}
 			return result, nil
 		}
 	}
