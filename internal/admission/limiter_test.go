@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func TestBusyKeysConvergeToEqualSharesAndLeaveCapacity(t *testing.T) {
 		}
 	}
 	fillKey(0)
-	require.EqualValues(t, capacity/2, limiter.used[0])
+	require.EqualValues(t, capacity/2, limiter.getShard(0).used[0])
 	for range capacity {
 		for key := range keyCount {
 			fillKey(key)
@@ -23,7 +24,7 @@ func TestBusyKeysConvergeToEqualSharesAndLeaveCapacity(t *testing.T) {
 		}
 	}
 	for key := range keyCount {
-		require.InDelta(t, capacity/(keyCount+1), limiter.used[key], 5)
+		require.InDelta(t, capacity/(keyCount+1), limiter.getShard(key).used[key], 5)
 	}
 	require.True(t, limiter.TryAcquire(keyCount, 1))
 }
@@ -33,6 +34,17 @@ func TestCostAboveTheCapacityIsAdmittedAlone(t *testing.T) {
 	require.True(t, limiter.TryAcquire("large", 20))
 	require.False(t, limiter.TryAcquire("small", 1))
 	limiter.Release("large", 20)
-	require.Empty(t, limiter.used)
+	require.Empty(t, limiter.getShard("large").used)
 	require.True(t, limiter.TryAcquire("small", 1))
+}
+
+func BenchmarkConcurrentKeys(b *testing.B) {
+	limiter := NewLimiter[int](4096)
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if key := rand.IntN(100); limiter.TryAcquire(key, 1) {
+				limiter.Release(key, 1)
+			}
+		}
+	})
 }
