@@ -80,7 +80,7 @@ func parseTimestamp(r *request, scope string) (string, error) {
 	switch {
 	case err != nil:
 		return "", newError(http.StatusForbidden, "AccessDenied", "x-amz-date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
-	case time.Since(signedTime).Abs() > maxClockSkew:
+	case r.startTime.Sub(signedTime).Abs() > maxClockSkew:
 		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v", timestamp, maxClockSkew)
 	case scope[:sigv4.DateLength] != timestamp[:sigv4.DateLength]:
 		return "", newBadRequest("AuthorizationHeaderMalformed", "the date of credential scope %q is not that of request time %s", scope, timestamp)

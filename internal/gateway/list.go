@@ -114,12 +114,7 @@ func (l *listing) addParameters(document *document, pageSizeName string, isTrunc
 func (l *listing) addEntries(document *document, entries []client.Entry) {
 	for index := range entries {
 		if entry := &entries[index]; !entry.IsPrefix {
-			document.openElement("Contents")
-			document.addText("Key", l.encodeKey(entry.Path))
-			document.addTime("LastModified", entry.ModTime)
-			document.addETag(entry.ETag)
-			document.addInteger("Size", entry.Size)
-			document.addText("StorageClass", "STANDARD")
+			document.data = l.appendContentsStart(document.data, &entry.FileInfo)
 			if l.includesOwner {
 				addOwner(document)
 			}
@@ -131,6 +126,20 @@ func (l *listing) addEntries(document *document, entries []client.Entry) {
 			l.addCommonPrefix(document, entry.Path)
 		}
 	}
+}
+
+// appendContentsStart joins adjacent tags into constants, because it writes nearly all of a listing.
+func (l *listing) appendContentsStart(data []byte, file *client.FileInfo) []byte {
+	data = append(data, "<Contents><Key>"...)
+	if l.isURLEncoded {
+		data = sigv4.AppendEscapedPath(data, file.Path)
+	} else {
+		data = appendEscapedText(data, file.Path)
+	}
+	data = appendTime(append(data, "</Key><LastModified>"...), file.ModTime)
+	data = appendETagElement(append(data, "</LastModified>"...), file.ETag)
+	data = strconv.AppendInt(append(data, "<Size>"...), file.Size, 10)
+	return append(data, "</Size><StorageClass>STANDARD</StorageClass>"...)
 }
 
 func (l *listing) addCommonPrefix(document *document, prefix string) {

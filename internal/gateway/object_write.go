@@ -18,12 +18,23 @@ func (h *handler) putObject(r *request) error {
 	if options.Attributes, err = parseAttributes(r); err != nil {
 		return err
 	}
-	result, err := r.allocation.Put(r.ctx, r.key, body, options)
+	result, err := r.putPayload(body, options)
 	if err != nil {
 		return err
 	}
 	r.addWriteHeaders(result.ETag, body.checksum.name, body.checksum.expected)
 	return nil
+}
+
+// putPayload saves a small file a buffer and a copy, and the timer of a body that may be slow to arrive.
+func (r *request) putPayload(body *payload, options client.PutOptions) (client.WriteResult, error) {
+	if body.chunks == nil {
+		if data, isTaken := r.TakeBufferedBody(); isTaken {
+			body.recordData(data, true)
+			return r.allocation.PutBytes(r.ctx, r.key, data, options)
+		}
+	}
+	return r.allocation.Put(r.ctx, r.key, body, options)
 }
 
 // makePutOptions returns the options that verify the payload before the commit, and store its checksum.

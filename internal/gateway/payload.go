@@ -96,15 +96,18 @@ func (p *payload) decodeChunks(r *request) error {
 
 func (p *payload) Read(output []byte) (int, error) {
 	count, err := p.source.Read(output)
-	p.readCount += int64(count)
-	p.isEnded = err == io.EOF
+	p.recordData(output[:count], err == io.EOF)
+	return count, err
+}
+
+func (p *payload) recordData(data []byte, isEnded bool) {
+	p.readCount, p.isEnded = p.readCount+int64(len(data)), isEnded
 	if p.sha256 != nil {
-		p.sha256.Write(output[:count])
+		p.sha256.Write(data)
 	}
 	if p.checksum.hash != nil {
-		p.checksum.hash.Write(output[:count])
+		p.checksum.hash.Write(data)
 	}
-	return count, err
 }
 
 // verify checks everything that the request declared about its body. The caller supplies the MD5, which it needs for the ETag.

@@ -28,7 +28,7 @@ func (h *handler) authenticatePresigned(r *request) error {
 	case !r.hasParameter("X-Amz-Signature"):
 		return newError(http.StatusForbidden, "AccessDenied", "the request has no Authorization header and no X-Amz-Signature")
 	}
-	authorization, err := parsePresignedQuery(r, time.Now())
+	authorization, err := parsePresignedQuery(r, r.startTime)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (d *document) closeElement(name string) {
 
 func (d *document) addText(name, text string) {
 	d.openElement(name)
-	d.appendEscaped(text)
+	d.data = appendEscapedText(d.data, text)
 	d.closeElement(name)
 }
 
@@ -49,31 +49,36 @@ func (d *document) addInteger(name string, value int64) {
 	d.closeElement(name)
 }
 
-// addTime writes whole seconds, as S3 does, so that a listing agrees with Last-Modified.
 func (d *document) addTime(name string, value time.Time) {
 	d.openElement(name)
-	d.data = value.UTC().AppendFormat(d.data, time.RFC3339)
-	d.data = append(d.data[:len(d.data)-1], ".000Z"...)
+	d.data = appendTime(d.data, value)
 	d.closeElement(name)
 }
 
-func (d *document) addETag(etag string) {
-	d.data = append(d.data, "<ETag>&quot;"...)
-	d.appendEscaped(etag)
-	d.data = append(d.data, "&quot;</ETag>"...)
+func (d *document) addETag(etag string) { d.data = appendETagElement(d.data, etag) }
+
+// appendTime writes whole seconds, as S3 does, so that a listing agrees with Last-Modified.
+func appendTime(output []byte, value time.Time) []byte {
+	output = value.UTC().AppendFormat(output, time.RFC3339)
+	return append(output[:len(output)-1], ".000Z"...)
 }
 
-// appendEscaped writes control characters as references, as S3 does. Clients avoid them with encoding-type=url.
-func (d *document) appendEscaped(text string) {
+// appendETagElement escapes nothing, because an ETag of the store has only hexadecimal digits and a hyphen.
+func appendETagElement(output []byte, etag string) []byte {
+	return append(append(append(output, "<ETag>&quot;"...), etag...), "&quot;</ETag>"...)
+}
+
+// appendEscapedText writes control characters as references, as S3 does. Clients avoid them with encoding-type=url.
+func appendEscapedText(output []byte, text string) []byte {
 	start := 0
 	for index := range len(text) {
 		if c := text[index]; c < ' ' || c == '&' || c == '<' || c == '>' {
-			d.data = append(append(d.data, text[start:index]...), "&#"...)
-			d.data = append(strconv.AppendInt(d.data, int64(c), 10), ';')
+			output = append(append(output, text[start:index]...), "&#"...)
+			output = append(strconv.AppendInt(output, int64(c), 10), ';')
 			start = index + 1
 		}
 	}
-	d.data = append(d.data, text[start:]...)
+	return append(output, text[start:]...)
 }
 
 // sendDocument completes the response and releases d.
