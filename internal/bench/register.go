@@ -130,6 +130,8 @@ func (r *register) checkRead(observed observation, started, now tick) violationK
 		return staleRead
 	case observed.exists && !observed.matchesMetadata(source):
 		return wrongMetadata
+	case len(r.current) == 1 && r.current[0] == source && source.applied != never:
+		// The read proves nothing new. Even unchanged stores would take the cache lines from other cores.
 	case count == 1:
 		r.markApplied(source, started, now)
 	default:
