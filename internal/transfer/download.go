@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -14,9 +15,10 @@ import (
 )
 
 const (
+	// minReadAhead applies to a slow receiver, and while the process has sharedWindow stripes in transit.
 	minReadAhead = 2
-	// maxSharedFetches is the number of stripes in transit from which no download exceeds minReadAhead. More would only queue.
-	maxSharedFetches = 32
+	// slowReceiverTime is the time for one stripe from which a receiver gains nothing from more than minReadAhead.
+	slowReceiverTime = 50 * time.Millisecond
 )
 
 // fetchCount is the number of stripes in transit for all downloads of the process.
@@ -32,9 +34,10 @@ type Download struct {
 	unrequested []history.Extent
 	inFlight    []*segment
 	// current holds the buffers of the bytes that ReadSegment returned last.
-	current *segment
-	window  int
-	buffers freeList
+	current    *segment
+	advancedAt time.Duration
+	window     int
+	buffers    freeList
 }
 
 // segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
@@ -74,29 +77,26 @@ func (d *Download) ReadSegment() ([]byte, error) {
 }
 
 func (d *Download) advanceSegment() error {
+	if d.current != nil && d.env.Clock.GetElapsed()-d.advancedAt >= slowReceiverTime {
+		d.window = minReadAhead
+	}
 	d.releaseCurrent()
-	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < maxSharedFetches) {
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < sharedWindow) {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
 		fetchCount.Add(1)
 		go d.fetchSegment(next)
 	}
+	d.window = min(2*d.window, maxWindow)
 	if len(d.inFlight) == 0 {
 		return io.EOF
 	}
-	// The window grows while the caller has to wait, and otherwise shrinks, so a slow receiver holds little memory.
 	oldest := d.inFlight[0]
-	select {
-	case <-oldest.isFetched:
-		d.window = max(d.window-1, minReadAhead)
-	default:
-		d.window = min(2*d.window, maxWindow)
-		<-oldest.isFetched
-	}
-	if oldest.err != nil {
+	if <-oldest.isFetched; oldest.err != nil {
 		return oldest.err
 	}
 	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
+	d.advancedAt = d.env.Clock.GetElapsed()
 	return nil
 }
 

@@ -280,7 +280,7 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 		for offset := 0; offset < len(content); {
 			data, err := download.ReadSegment()
 			require.NoError(t, err)
-			time.Sleep(2 * maxWindow * serviceTime) // The read-ahead fills recycled buffers meanwhile.
+			time.Sleep(slowReceiverTime) // The read-ahead fills recycled buffers meanwhile.
 			require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
 			if offset += len(data); offset > len(content)/2 {
 				require.Less(t, len(download.inFlight), minReadAhead)

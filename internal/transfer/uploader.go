@@ -13,7 +13,7 @@ import (
 const (
 	// maxWindow is the number of stripes that one transfer keeps in flight.
 	maxWindow = 8
-	// sharedWindow is divided among concurrent uploads, each of which gets at least one stripe.
+	// sharedWindow is divided among concurrent uploads, each of which gets at least one stripe. Downloads share another.
 	sharedWindow = 64
 	// minBacklogLimit is the number of fragments by which a node may lag behind the quorum before it is skipped.
 	minBacklogLimit   = 48
