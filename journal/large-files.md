@@ -1,0 +1,75 @@
+# Large files
+
+GET of 64 MiB files ran at half the speed of MinIO and SeaweedFS, and PUT at half of what the disk can take. The figures are from a 32-core VM with one virtio disk: 10 nodes and
+one gateway with 10 threads, through S3, with fsync and internal TLS on, and 16 connections (32 below 64 MiB). **A cell is one run of 1 or 2 s unless it lists several**, and the hypervisor withheld
+at most 4% unless a row says so. Differences below 15% are noise. CPU is in ms for each MiB of the file.
+
+**Short PUT runs are quantized.** Sixteen uploads of 64 MiB finish together, so a run of 3 s reports 341, 683 or 1,024 MiB/s. The disk's rate (`/proc/diskstats`) is the better figure; 1.67 MiB on disk is 1 MiB of a file.
+
+## Downloads
+
+Each byte was copied ten times between the page cache and the HTTP socket, two buffers were allocated and zeroed for it, and it was hashed three times. One copy, both allocations and one hash are gone.
+
+| Change, each on top of the last | MiB/s | CPU: gateway, nodes, machine | Gateway's peak, MiB |
+|---|---|---|---|
+| Before | 5,120 | 1.91, 2.10, 4.34 | 845 |
+| Pooled buffers on both sides; data shards go to the response as they are | 6,784 | 1.40, 1.71, 3.44 | 814 |
+| Four connections to a node, and 32 stripes of read-ahead for all downloads | 6,016 | 1.38, 1.89, 3.56 | 495 |
+| The node's reader writes each reply itself, while the fragment is in its cache | 6,304 | 1.39, 1.70, 3.44 | 543 |
+| The same with 16 threads in the gateway | 7,840 | 1.35, 1.47, 3.12 | 514 |
+| 16 threads, but one connection and a separate writer | 6,912 | 1.45, 1.62, 3.41 | 526 |
+
+- The stripe checksum is now computed only after a reconstruction. Each data shard has its own checksum, which the node and the client verify, and the shards must name the same stripe checksum. Range reads already worked so.
+- **The gateway's threads are now the limit**: 10 threads at 1.4 ms give 7,100 MiB/s. `dev up` keeps 10, because 16 lowered GET 4 KiB from 109,000 to 92,000 op/s, and the studio mix from 32,700 to 31,800.
+- What remains in the gateway: AES-GCM 0.3 ms (Go's does not use VAES), the kernel 0.8, the copy out of TLS 0.14 and the checksum 0.03. The floor of 1.5 ms in `roofline.md` is too low: AES-GCM at both ends and
+  the kernel's five copies take more than 2. This kernel has no TLS offload.
+- **Files of 256 KiB to 1.5 MiB came with the quorum read**, on the foreground connection and in unpooled buffers. On the bulk connection they take a second round trip, but GET 1 MiB went from 2,950-3,607 to 5,605 MiB/s, and
+  GET 300 KiB from 2,770 to 3,853. They no longer delay small replies, and a range fetches only its shards. The second round trip was not timed on a real network. GET 8 MiB ran at 5,912.
+- **Wrong guess:** the read-ahead should shrink whenever the next stripe is ready. It then shrinks until the stream stalls: one `curl` got 1,450 to 1,600 MiB/s, against 2,280 to 2,460 with a fixed window.
+  Shrinking when all stripes are ready fixed that, but left first downloads at 1,190. Now only a receiver that takes 50 ms for a stripe gets the small window, and all downloads share 64 stripes.
+- Assembling the stripe, for one write of 1.5 MiB instead of six, gave one `curl` 2,410 to 2,690 MiB/s, which is within the noise.
+
+## Uploads
+
+Ten files, each written directly in a loop, for 0.5 to 0.7 s, twice. "Frames" adds what the log does: a sync for each write, and its partial blocks and seal through the page cache.
+
+| Writes of 2 MiB, MiB/s | Pages of 4 KiB | Huge pages |
+|---|---|---|
+| No sync | 1,075; 1,103 | 2,013; 2,054 |
+| A sync for each | 972; 978 | 1,724; 1,806 |
+| Frames, in segments of 4 MiB | 834; 876 | 1,621; 1,340 |
+| Frames, in segments of 32 MiB or more | 858; 894 | 1,556; 1,546; 1,608; 1,456 |
+| Frames, after `fallocate` | 967; 1,054 | 1,301; 1,383 |
+| Frames of 4 MiB; of 8 MiB | | 1,340; 1,700 and 1,443; 1,964 |
+
+**Wrong guess:** syncs and small segments limit the disk. The number of memory segments in a request does: the device takes 254, and handles each separately. With the direct buffer in huge pages,
+PUT 64 MiB went from 897 to 1,866 MiB/s on the disk (1,216 at the client), which is 91% of the limit without syncs, and from 11.4 to 7.6 ms of CPU. Pooled request buffers alone changed no rate.
+Where transparent huge pages are disabled, the old rate applies. PUT 1 MiB runs at 900 MiB/s, and PUT 300 KiB at 506.
+
+MD5 is now 35% of the gateway's time. `minio/md5-simd` 1.1.2, with writes of 1.5 MiB, was rejected because it slows every stream:
+
+| Streams | `crypto/md5`, MiB/s (CPU) | `md5-simd` |
+|---|---|---|
+| 1 | 649 (1.62) | 614 (2.40) |
+| 4 | 2,291 (1.62) | 804 (1.46) |
+| 16 | 8,697 (1.60) | 2,068 (0.65) |
+
+A window of 16 or 24 stripes instead of 8 gave one CLI upload 826 to 865 MiB/s against 740 to 855, which does not pay for the memory.
+Not built: reading the body straight into the fragments, queueing a fragment without a copy, and building frames in the direct buffer. The profiles bound each at 5% of the CPU time, and the disk is the limit.
+
+## Small operations beside large transfers
+
+The studio mix at 1,000 op/s, on other allocations, beside 16 uploads that saturate the shared disk. A `Stage` waited for room in the log while it held its replica's lock. The upload's own base read or commit then
+blocked the foreground connection's reader, and with it every other allocation. It now waits before the lock.
+
+| Variant | Get, p50 / p99 ms | Put, p50 / p99 ms | Disk, MiB/s | Withheld |
+|---|---|---|---|---|
+| Waiting under the lock, frames of 4 MiB | 7.4 / 54 | 74 / 145 | 1,630 | 10% |
+| Waiting under the lock, 2 MiB | 6.1 / 71 | 54 / 129 | 1,378 | 15% |
+| Waiting before the lock, 2 MiB | 3.2 / 22 | 43 / 75 | 1,705 | 4% |
+| 512 KiB after each small write | 2.5 / 7.0 | 23 / 42 | 1,323 | 8% |
+| 256 KiB after each small write | 2.9 / 10 | 19 / 32 | 1,135 | 14% |
+| **Kept:** 512 KiB while small writes are frequent | 3.0 / 9.6 | 24 / 40 | 1,272 | 15% |
+
+Shrinking after each small write also slowed uploads that ran alone (1,520 MiB/s on the disk), because their own commits are small writes. Beside downloads that saturate the gateway, gets took 5.3 / 17 ms and puts 14 / 28.
+So saturating transfers still raise the p99 of small operations to several times that of an idle cluster.
