@@ -15,6 +15,13 @@ import (
 // So a callback that waits for a blocked writer cannot deadlock the log.
 const receiverCount = 2
 
+// The kernel runs an asynchronous sync on the submitter's CPU, where it waits behind a burst of requests. So a
+// saturated log, whose commits share a wake-up among many writes anyway, uses blocking syncs: journal/node-wake-ups.md.
+const (
+	maxSaturation   = 16
+	blockSaturation = maxSaturation / 2
+)
+
 // claimCommit reports whether the caller must start a commit. It requires the mutex.
 func (l *commitLog) claimCommit() bool {
 	if l.isCommitting || l.isStopped || !l.isSyncRequested && !l.isRotationRequested {
@@ -38,7 +45,7 @@ func (l *commitLog) startCommit() {
 		return
 	}
 	segmentSize, end := l.getSegmentSize(), l.pending.getEnd()
-	if l.syncs == nil || l.mustRotate(segmentSize) || !l.writer.canWriteInline(&l.pending, segmentSize) {
+	if l.syncs == nil || l.saturation >= blockSaturation || l.mustRotate(segmentSize) || !l.writer.canWriteInline(&l.pending, segmentSize) {
 		go l.commitPending()
 		return
 	}
@@ -108,6 +115,11 @@ func (l *commitLog) finishCommit(receiver int, err error) {
 		l.advanceSynced(l.pending.address)
 	}
 	l.progressMade.Broadcast()
+	if l.isSyncRequested {
+		l.saturation = min(l.saturation+1, maxSaturation)
+	} else {
+		l.saturation = max(l.saturation-1, 0)
+	}
 	if l.isDispatching {
 		l.startCommit()
 		return

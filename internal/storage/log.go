@@ -48,6 +48,8 @@ type commitLog struct {
 	pendingTime time.Time
 	// idleReceiver is a receiver of syncs that runs no callback.
 	idleReceiver int
+	// saturation rises when a commit ends with the next one requested, and falls otherwise.
+	saturation int
 
 	isCommitting, isDispatching, isTimerArmed bool
 	isSyncRequested, isRotationRequested      bool
