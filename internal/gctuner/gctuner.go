@@ -20,8 +20,11 @@ const (
 	targetInterval = time.Second
 	// minHeapSize is the heap goal below which the runtime does not go at defaultPercent. It scales with the percentage.
 	minHeapSize = 4 << 20
-	// idleTimeout is the time without a collection after which the headroom returns to the operating system.
+	// idleTimeout is the time without a collection after which the headroom is reconsidered.
 	idleTimeout = 5 * time.Second
+	// A process that allocates less than idleBytesPerSecond returns its free memory to the operating system.
+	// A busier one would pay a page fault for each page again.
+	idleBytesPerSecond = 256 << 10
 )
 
 type tuner struct {
@@ -32,6 +35,7 @@ type tuner struct {
 	samples        [2]metrics.Sample
 	allocatedBytes uint64
 	sampledAt      time.Time
+	percent        int
 	idleTimer      *time.Timer
 }
 
@@ -41,9 +45,11 @@ func Start(maxHeadroom uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	t := &tuner{maxHeadroom: maxHeadroom, sampledAt: time.Now()}
+	t := &tuner{maxHeadroom: maxHeadroom, sampledAt: time.Now(), percent: defaultPercent}
 	t.samples[0].Name, t.samples[1].Name = "/gc/heap/live:bytes", "/gc/heap/allocs:bytes"
-	t.idleTimer = time.AfterFunc(idleTimeout, releaseHeadroom)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.idleTimer = time.AfterFunc(idleTimeout, t.handleIdleTimeout)
 	t.watchNextCycle()
 }
 
@@ -55,27 +61,41 @@ func (t *tuner) watchNextCycle() {
 func (t *tuner) handleCycle() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	metrics.Read(t.samples[:])
-	now, allocatedBytes := time.Now(), t.samples[1].Value.Uint64()
-	bytesPerSecond := float64(allocatedBytes-t.allocatedBytes) / now.Sub(t.sampledAt).Seconds()
-	t.allocatedBytes, t.sampledAt = allocatedBytes, now
-
-	percent := computePercent(t.samples[0].Value.Uint64(), bytesPerSecond, t.maxHeadroom)
-	debug.SetGCPercent(percent)
-	if percent > defaultPercent {
+	t.adjustPercent()
+	t.allocatedBytes, t.sampledAt = t.samples[1].Value.Uint64(), time.Now()
+	if t.percent > defaultPercent {
 		t.idleTimer.Reset(idleTimeout)
 	}
 	t.watchNextCycle()
+}
+
+// handleIdleTimeout judges the time since the previous timeout or cycle.
+func (t *tuner) handleIdleTimeout() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.adjustPercent() < idleBytesPerSecond {
+		// The sample stays, so that handleCycle also sees the low rate.
+		debug.FreeOSMemory()
+		return
+	}
+	t.allocatedBytes, t.sampledAt = t.samples[1].Value.Uint64(), time.Now()
+	t.idleTimer.Reset(idleTimeout)
+}
+
+// adjustPercent follows the allocation rate since sampledAt, which it returns. It requires the mutex.
+func (t *tuner) adjustPercent() (bytesPerSecond float64) {
+	metrics.Read(t.samples[:])
+	bytesPerSecond = float64(t.samples[1].Value.Uint64()-t.allocatedBytes) / time.Since(t.sampledAt).Seconds()
+	// A change stops the world.
+	if percent := computePercent(t.samples[0].Value.Uint64(), bytesPerSecond, t.maxHeadroom); percent != t.percent {
+		t.percent = percent
+		debug.SetGCPercent(percent)
+	}
+	return bytesPerSecond
 }
 
 // computePercent returns the GOGC at which an allocation rate of bytesPerSecond causes a collection each targetInterval.
 func computePercent(liveBytes uint64, bytesPerSecond float64, maxHeadroom uint64) int {
 	headroom := min(bytesPerSecond*targetInterval.Seconds(), float64(maxHeadroom))
 	return max(defaultPercent, int(100*headroom/float64(max(liveBytes, minHeapSize))))
-}
-
-// releaseHeadroom runs a collection, after which handleCycle sees the lower rate.
-func releaseHeadroom() {
-	debug.SetGCPercent(defaultPercent)
-	debug.FreeOSMemory()
 }

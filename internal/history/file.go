@@ -153,11 +153,15 @@ func (f *File) Code(c *codec.Codec) {
 }
 
 func (f *File) codeHeader(c *codec.Codec) {
+	f.codeSummary(c)
+	codec.Slice(c, &f.Attributes, (*Attribute).Code)
+}
+
+func (f *File) codeSummary(c *codec.Codec) {
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
 	codec.Int(c, &f.Size)
 	f.ETag.Code(c)
-	codec.Slice(c, &f.Attributes, (*Attribute).Code)
 }
 
 func (f *File) getEncodedSize() int {

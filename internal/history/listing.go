@@ -1,10 +1,17 @@
 package history
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// A page that exceeds shortPageLength entries grows by typicalPageLength at once, which saves the copies of doubling.
+const (
+	shortPageLength   = 4
+	typicalPageLength = 128
 )
 
 // page enforces the limits of one answer.
@@ -58,6 +65,9 @@ func listByDelimiter[T any](q *queryContext, cursor listCursor[T], makePrefixEnt
 			if !page.reserveEntry() {
 				return entries
 			}
+			if len(entries) == shortPageLength {
+				entries = slices.Grow(entries, int(min(page.remainingEntries+1, typicalPageLength)))
+			}
 			entries = append(entries, entry)
 			page.remainingBytes -= size
 		}
@@ -88,13 +98,12 @@ func (q *queryContext) listFiles() Status {
 	cursor := newFileCursor(q.reader, q.keys, q.query.Path, version)
 	defer cursor.close()
 	cursor.decode = decodeFileHeader
+	if q.query.WithoutAttributes {
+		// A listing uses only the last file that the cursor has decoded for a path.
+		cursor.decode = new(fileSummary).decodeFile
+	}
 	cursor.seekPath(getNextPath(q.query.StartAfter))
 	q.answer.Entries = listByDelimiter(q, cursor, func(prefix string) Entry { return Entry{Path: prefix, IsPrefix: true} })
-	if q.query.WithoutAttributes {
-		for i := range q.answer.Entries {
-			q.answer.Entries[i].File.Attributes = nil
-		}
-	}
 	return StatusOK
 }
 

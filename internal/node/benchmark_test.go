@@ -26,6 +26,8 @@ import (
 const (
 	benchmarkAllocationCount = 1000
 	benchmarkDepth           = 64
+	// minReadReplySize is exceeded by a fragment or a page of a listing.
+	minReadReplySize = 512
 )
 
 // requestLoad sends one coordinator's requests to a node on a real store. It implements node.Responder.
@@ -64,7 +66,7 @@ func (l *requestLoad) Reply(reply codec.Value) {
 			l.b.Errorf("the reply to Accept is %+v", reply)
 		}
 	case *protocol.ReadReply:
-		if l.output = codec.Append(l.output[:0], reply); reply.Fragment == nil {
+		if l.output = codec.Append(l.output[:0], reply); len(l.output) < minReadReplySize {
 			l.b.Errorf("the reply to Read is %+v", reply)
 		}
 	}
@@ -152,6 +154,21 @@ func BenchmarkRead(b *testing.B) {
 	for range b.N {
 		allocation, path := locateFile(int(zipf.Uint64()))
 		load.addRequest(&protocol.Read{Allocation: allocation, Query: history.Query{Kind: history.QueryFile, Path: path}, WithAnswer: true, WithFragment: true})
+	}
+	load.measureRequests(b)
+}
+
+// BenchmarkList lists 100 files.
+func BenchmarkList(b *testing.B) {
+	load := newRequestLoad(b)
+	for file := range 100 * benchmarkAllocationCount {
+		load.addSave(file)
+	}
+	load.sendRequests()
+	for index := range b.N {
+		allocation, _ := locateFile(index)
+		query := history.Query{Kind: history.QueryList, Path: "project/shots/", Delimiter: "/", WithoutAttributes: true}
+		load.addRequest(&protocol.Read{Allocation: allocation, Query: query, WithAnswer: true})
 	}
 	load.measureRequests(b)
 }

@@ -92,14 +92,26 @@ func (s *Store) Checkpoint() error {
 	return s.ingestFrozenMemtable()
 }
 
+// makeNextMemtable gives a busy store's memtable its final size, because writers would wait for the table to grow.
+func (s *Store) makeNextMemtable() *memtable {
+	slotCount := minSlotCount
+	s.mutex.RLock()
+	if active := s.memtables[0]; active.exceedsLimits(&s.options.limits, 1) {
+		slotCount = len(active.slots)
+	}
+	s.mutex.RUnlock()
+	return newMemtable(slotCount)
+}
+
 func (s *Store) freezeMemtable() {
+	next := s.makeNextMemtable()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var state checkpointState
 	state.replayStart, state.synced = s.log.getPendingRange()
 	if s.memtables[0].appliedBytes > 0 || state != s.checkpointer.state {
 		s.checkpointer.frozenState = state
-		s.memtables = memtableStack{newMemtable(), s.memtables[0]}
+		s.memtables = memtableStack{next, s.memtables[0]}
 		s.memtableFrozen.Broadcast()
 	}
 }

@@ -10,7 +10,11 @@ import (
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
-const partitionTreeDegree = 16
+const (
+	partitionTreeDegree = 16
+	// maxUnsortedFiles bounds the sort at the start of a listing, for which all writers wait.
+	maxUnsortedFiles = 1024
+)
 
 // keyOrder sorts the keys of a memtable on demand. It partitions them by key space and allocation, so
 // a scan sorts only the keys that its own allocation has added to that space since the previous scan.
@@ -52,6 +56,9 @@ func (o *keyOrder) addKey(added reference) {
 		o.tree.ReplaceOrInsert(target)
 	}
 	target.keys = append(target.keys, added)
+	if kv.Space(prefix[0]) == kv.SpaceFile && len(target.keys)-target.sortedCount > maxUnsortedFiles {
+		o.sortKeys(target)
+	}
 }
 
 // visitKeys calls visit in order for the keys in [lower, upper), until it returns false. A nil upper is no bound.

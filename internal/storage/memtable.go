@@ -68,8 +68,9 @@ type memtable struct {
 	lastVisible reference
 }
 
-func newMemtable() *memtable {
-	table := &entryTable{slots: make([]slot, minSlotCount)}
+// newMemtable takes a slotCount that is a power of two.
+func newMemtable(slotCount int) *memtable {
+	table := &entryTable{slots: make([]slot, slotCount)}
 	table.order = newKeyOrder(table.getKey)
 	return &memtable{table, math.MaxUint64}
 }

@@ -60,7 +60,7 @@ func Open(path string, options Options) (*Store, error) {
 	s := &Store{
 		options:   options,
 		directory: d,
-		memtables: memtableStack{newMemtable()},
+		memtables: memtableStack{newMemtable(minSlotCount)},
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
