@@ -1,7 +1,10 @@
 // Command logsync compares the ways to make one small log append durable in an idle Go process.
-// It starts 10 copies of itself, sends each a request every 5 ms, and reports the latency until all have replied.
+// It starts 10 copies of itself, sends each a request after each pause of 4 ms, and reports the latency until all have replied.
 //
 // usage: logsync DIRECTORY METHOD...
+//
+// A method combines words: none, raw or aio selects the calls, direct adds O_DIRECT, worker a hand-off, and small zero-fills page by page.
+// journal/node-wake-ups.md has the results.
 package main
 
 import (
