@@ -51,6 +51,32 @@ Put p50 / p99 in successive rounds.
 and syncs to each save, and on these VMs that load costs more than the delay. Reads
 became slower too. The losing designs are in `experiments/latency`.
 
+## What the tail consists of
+
+120 nodes on 12 VMs, 6 gateways, 5,000 op/s. A temporary trace in the gateways recorded each read and write with its path through the protocol. Designs were switched every second, since
+the VMs' speed drifts more within 10 s than most designs differ. Times are those in the gateway, without the client's round trip, as p50 / p99 over 15,000 writes or 60,000 reads.
+
+| Design | Write at its coordinator | Wait for a batch in the 3 busiest allocations, p99 |
+|---|---|---|
+| At most 3 undecided batches | 11.3 / 25.5 | 8.2 |
+| **At most 8, a quarter of the decision time apart** | 11.7 / 26.1 | 3.6 |
+| The same, with the certificate at once | 11.0 / 24.9 | 3.9 |
+| The same, with twice the delay | 11.6 / 36.6 | 3.9 |
+| At most 16, an eighth apart, with the certificate at once | 10.8 / 23.9 | 2.3 |
+
+- **Batches bunch behind a limit on the depth**: three leave together, and the next write waits for their decision. In noisier windows of 10 s, those allocations made 45 and 73% of the slowest hundredth of writes, and
+  9 and 44% with pacing. The total hardly moves at this size, but the busiest allocation of 600 nodes has four times the writes.
+- **The certificate's delay hardly matters.** After the log's sync had become cheaper, delays of 0, 1 and 2 times the default gave 21.1, 21.8 and 20.1, and the fast path decided 55, 67 and 72% of the writes.
+- **Spares switched themselves off under faults.** They required that half of the reads find no call pending on their connection, and calls pile up when members are slow. In the worst windows only a third of
+  the reads had spares, and reads without them had a p99 of 27 to 31 against 11 to 19. The condition is now that calls are too far apart to share a system call. With 1, 2 and 4 spares the p99 was 16.9, 15.4 and 15.7.
+- **The benchmark's data directories were on a loop device**, which emulates power loss and doubles the time of a sync. They are now on the VM's own disk. That and the asynchronous sync together took a write from 11.3 to 7.8.
+- **A read of a path with an undecided write** (1 to 2% of reads) takes twice as long, and made 40% of the slowest hundredth before writes became faster, and 10% after. Asking the coordinator for its decided version
+  would bound it at two round trips. It was not built, because it changes the read rule for at most 2 ms.
+- **A first write under a new ballot** takes 16 instead of 8. At 1.2% of the writes it made 30% of the slowest hundredth. Taking ballots ahead of time would preempt Go clients, so it was not built.
+
+At the same time and on the same VMs, plain echoes had a p99 of 10 to 13 from the load generators to the gateways, and 8 to 16 for "6 of 8" from the gateways. An open, which is one of each, had 20 to 23.
+So the store adds little to this network's tail, and the target of 10 is below it: one echo between idle VMs had a p99 of 10.3 to 10.9.
+
 ## Changes that were not measured alone
 
 They follow from counting, and were in place for all of the figures above.

@@ -73,7 +73,7 @@ type Transport interface {
 	// GetHedgeDelay returns how long a foreground read may take before further members are asked.
 	GetHedgeDelay() time.Duration
 	// ShouldSendSpares reports whether requests beyond a quorum are worth their cost:
-	// reply times vary widely, and connections are mostly idle.
+	// reply times vary widely, and the transport is not busy.
 	ShouldSendSpares() bool
 }
 

@@ -94,6 +94,8 @@ type quorumRead struct {
 	errors     slotErrors
 	// answerers are the members that the quorum phase asked for an answer.
 	answerers cluster.SlotSet
+	// request is reused, because the transport encodes it during the call.
+	request   Read
 	result    ReadResult
 	fragments erasure.Fragments
 	timer     Timer
@@ -176,7 +178,8 @@ func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 }
 
 func (r *quorumRead) askMember(slot cluster.Slot) {
-	request := &Read{
+	request := &r.request
+	*request = Read{
 		Allocation: r.coordinator.allocation,
 		Query:      r.options.Query,
 		// A listing is costly, so only one member and the spares compute it.

@@ -83,12 +83,13 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 	}
 	c.mutex.Lock()
 	// The caller writes a lone call itself, which wakes no thread. Nobody waits for a request that has no reply.
-	isAlone := call.done != nil && (len(c.pending) == 0 || !c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval)
-	if call.done != nil && call.category == categoryRead {
+	isAlone := false
+	if call.done != nil && c.class == protocol.ClassForeground {
+		isAlone = len(c.pending) == 0 || !c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval
 		c.peer.pool.latency.addOccupancy(isAlone)
 	}
 	err := c.queueRequest(h, request, call)
-	if err == nil && isAlone && c.stream != nil && c.queue.claimWriter() {
+	if err == nil && isAlone && !c.peer.pool.latency.isBusy() && c.stream != nil && c.queue.claimWriter() {
 		c.writeOnce()
 		return nil
 	}

@@ -15,11 +15,9 @@ const (
 	// A reply is late if it takes lateFactor times the pool's median, and at least minLateLatency.
 	lateFactor     = 4
 	minLateLatency = 10 * time.Millisecond
-	// Spare requests need this much between the median and the 95th percentile of reads,
-	// and this fraction, of fractionScale, of the reads alone in their system call.
-	minSpareJitter       = time.Millisecond
-	minSpareIdleFraction = fractionScale / 2
-	fractionScale        = 1 << 16
+	// Spare requests need this much between the median and the 95th percentile of reads.
+	minSpareJitter = time.Millisecond
+	fractionScale  = 1 << 16
 )
 
 // latencyCategory groups the foreground calls whose latencies are comparable.
@@ -83,23 +81,26 @@ type latencyStatistics struct {
 	medians [categoryPing]quantileEstimate
 	// readTail omits slow peers, because hedging exists to avoid them.
 	readTail quantileEstimate
-	// idleFraction is a moving average. Concurrent samples may overwrite each other.
-	idleFraction atomic.Int64
+	// sharedFraction is the moving average, of fractionScale, of the calls that are not alone. Concurrent samples may overwrite each other.
+	sharedFraction atomic.Int64
 }
 
-// addOccupancy records whether a read had no other call to share its system call with.
-func (s *latencyStatistics) addOccupancy(isIdle bool) {
-	fraction, sample := s.idleFraction.Load(), int64(0)
-	if isIdle {
-		sample = fractionScale
+// addOccupancy records whether a call had no other call to share its system call with.
+func (s *latencyStatistics) addOccupancy(isAlone bool) {
+	fraction, sample := s.sharedFraction.Load(), int64(fractionScale)
+	if isAlone {
+		sample = 0
 	}
-	s.idleFraction.Store(fraction + (sample-fraction)/256)
+	s.sharedFraction.Store(fraction + (sample-fraction)/256)
 }
+
+// isBusy reports whether most calls can share a system call. Calls that are
+// merely pending do not count: they pile up when members are slow.
+func (s *latencyStatistics) isBusy() bool { return s.sharedFraction.Load() > fractionScale/2 }
 
 // shouldSendSpares is false on a busy pool, where the variation comes from queues that spares would lengthen.
-// Calls that are merely pending do not count: they pile up when members are slow, which is when spares help most.
 func (s *latencyStatistics) shouldSendSpares() bool {
-	return s.idleFraction.Load() >= minSpareIdleFraction && s.readTail.getValue()-s.getMedian(categoryRead) >= minSpareJitter
+	return !s.isBusy() && s.readTail.getValue()-s.getMedian(categoryRead) >= minSpareJitter
 }
 
 func (s *latencyStatistics) addSample(category latencyCategory, latency time.Duration, isFromHealthyPeer bool) {

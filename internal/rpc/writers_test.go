@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -17,5 +19,33 @@ func TestFullSocketDoesNotDelayOtherPeers(t *testing.T) {
 	for range 1000 {
 		f.pool.Send("paused", protocol.ClassForeground, request)
 		require.NoError(t, f.callServer(nil))
+	}
+}
+
+// Each reply is the only outstanding one, so its caller writes it until the kernel's buffers are full.
+func TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder(t *testing.T) {
+	const replyCount = 1000
+	handler, responders := newDeferringHandler()
+	s := startFixture(t, handler).dialStream()
+	makeReply := func(callID uint64) *testMessage {
+		return &testMessage{data: bytes.Repeat([]byte{byte(callID)}, chunkSize/2)}
+	}
+	sentCount := uint64(0)
+	for hasBacklog := false; !hasBacklog; {
+		sentCount++
+		require.Less(t, sentCount, uint64(replyCount), "the kernel's buffers never filled")
+		writeFrame(t, s, header{frameType: frameRequest, code: 1, callID: sentCount}, &testMessage{})
+		responder := receiveValue(t, responders)
+		responder.Reply(makeReply(sentCount))
+		responder.connection.mutex.Lock()
+		hasBacklog = responder.connection.queue.byteCount > 4*chunkSize
+		responder.connection.mutex.Unlock()
+	}
+
+	for callID := uint64(1); callID <= sentCount; callID++ {
+		h, payload, err := s.readFrame()
+		require.NoError(t, err)
+		require.Equal(t, callID, h.callID)
+		require.Equal(t, codec.Encode(makeReply(callID)), payload)
 	}
 }
