@@ -6,6 +6,24 @@ at most 4% unless a row says so. Differences below 15% are noise. CPU is in ms f
 
 **Short PUT runs are quantized.** Sixteen uploads of 64 MiB finish together, so a run of 3 s reports 341, 683 or 1,024 MiB/s. The disk's rate (`/proc/diskstats`) is the better figure; 1.67 MiB on disk is 1 MiB of a file.
 
+## Result
+
+The builds before and after, alternately, with the same generator. The later build also has the new HTTP server and socket calls. The hypervisor withheld 0 to 6% in the first two rows.
+
+| Measure | Before | After |
+|---|---|---|
+| GET 64 MiB, MiB/s (CPU) | 5,312 (3.98); 5,184 (4.16); 4,992 (4.08) | 6,368 (3.41); 6,560 (3.28) |
+| PUT 64 MiB, MiB/s at the client / on the disk (CPU) | 576 / 1,086 (11.4); 512 / 1,020 (12.3); 512 / 976 (11.9) | 1,152 / 1,737 (7.7); 1,120 / 1,671 (7.7) |
+| GET 64 MiB in a disturbed series, with the share withheld | 6,080 (2%); 5,472 (6%) | 6,208 (9%); 4,736 (25%) |
+| One stream of 1 GiB in that series: CLI upload | 504; 468; 363 | 725; 671 |
+| Its first download, from the disk | 1,617; 1,685; 1,440 | 1,380; 1,108 |
+| Its second download | 2,584; 2,434; 1,794 | 2,864; 2,193 |
+| S3 upload (bound by MD5); first download | 542; 1,608 | 626; 1,639 |
+| S3, later downloads | 1,856 to 2,222 | 1,341 to 2,259 |
+
+Both targets are missed: GET is below the peers' 7,200 to 7,400, and PUT reaches 82 to 91% of the disk's 2,030 MiB/s. The CLI's first download was slower than before in every series;
+the cause was not found, and reordered reads that defeat the kernel's read-ahead are only a guess.
+
 ## Downloads
 
 Each byte was copied ten times between the page cache and the HTTP socket, two buffers were allocated and zeroed for it, and it was hashed three times. One copy, both allocations and one hash are gone.
