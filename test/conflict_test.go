@@ -137,14 +137,6 @@ func TestOverlappingWritesWithABallotHolder(t *testing.T) {
 	}
 }
 
-// eofHook runs a function when it is read, and then ends.
-type eofHook func()
-
-func (h eofHook) Read([]byte) (int, error) {
-	h()
-	return 0, io.EOF
-}
-
 func TestWriteDuringALargeUploadMakesItConflict(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

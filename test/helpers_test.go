@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,4 +115,46 @@ func waitUntilConverged(t *testing.T, allocation *client.Allocation, minVersion 
 func requireExitCode(t *testing.T, expected int, result clustertest.Result) {
 	t.Helper()
 	require.Equal(t, expected, result.ExitCode, "stdout: %s\nstderr: %s", result.Stdout, result.Stderr)
+}
+
+func waitUntilTrue(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); !condition(); time.Sleep(2 * pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+func countLogMatches(t *testing.T, c *clustertest.Cluster, name, text string) int {
+	log, err := os.ReadFile(c.GetProcess(name).LogFile)
+	require.NoError(t, err)
+	return strings.Count(string(log), text)
+}
+
+func startWithVariable(t *testing.T, c *clustertest.Cluster, name string, variables ...string) {
+	start := c.NewCommand("dev", "start", "--dir", c.Directory, name)
+	start.Env = append(start.Env, variables...)
+	requireExitCode(t, 0, clustertest.RunCommand(t, start))
+}
+
+func getClusterStatus(c *clustertest.Cluster) (status client.Status) {
+	c.MustRunJSON(&status, "status")
+	return status
+}
+
+func listNodesByName(c *clustertest.Cluster) map[string]client.Node {
+	var nodes []client.Node
+	c.MustRunJSON(&nodes, "nodes", "list")
+	byName := map[string]client.Node{}
+	for _, node := range nodes {
+		byName[node.Name] = node
+	}
+	return byName
+}
+
+// eofHook runs a function when it is read, and then ends.
+type eofHook func()
+
+func (h eofHook) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
 }

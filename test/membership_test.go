@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -22,12 +21,6 @@ const replaceAfter = 2 * time.Second
 
 func startMembershipCluster(t *testing.T, nodeCount int, timeout time.Duration) *clustertest.Cluster {
 	return clustertest.Start(t, clustertest.Options{Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()}})
-}
-
-func startWithVariable(t *testing.T, c *clustertest.Cluster, name string, variables ...string) {
-	start := c.NewCommand("dev", "start", "--dir", c.Directory, name)
-	start.Env = append(start.Env, variables...)
-	requireExitCode(t, 0, clustertest.RunCommand(t, start))
 }
 
 // allocationContents maps the names of allocations to their files.
@@ -57,34 +50,6 @@ func (contents allocationContents) requireReadable(t *testing.T, c *clustertest.
 	for name, files := range contents {
 		requireFiles(t, c, name, files)
 	}
-}
-
-func listNodesByName(c *clustertest.Cluster) map[string]client.Node {
-	var nodes []client.Node
-	c.MustRunJSON(&nodes, "nodes", "list")
-	byName := map[string]client.Node{}
-	for _, node := range nodes {
-		byName[node.Name] = node
-	}
-	return byName
-}
-
-func getClusterStatus(c *clustertest.Cluster) (status client.Status) {
-	c.MustRunJSON(&status, "status")
-	return status
-}
-
-func waitUntilTrue(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); !condition(); time.Sleep(2 * pollInterval) {
-		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
-	}
-}
-
-func countLogMatches(t *testing.T, c *clustertest.Cluster, name, text string) int {
-	log, err := os.ReadFile(c.GetProcess(name).LogFile)
-	require.NoError(t, err)
-	return strings.Count(string(log), text)
 }
 
 // startContinuousWrites overwrites one path of each allocation until stop, which adds the last contents to contents.

@@ -12,8 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/devcluster"
 )
 
-const directoryFlag = "dir"
-
 func newDevCommand() *cobra.Command {
 	command := newParentCommand("dev", "Run a local cluster of real processes",
 		newDevUpCommand(),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -12,7 +13,10 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const environmentAnnotation = "environment"
+const (
+	directoryFlag         = "dir"
+	environmentAnnotation = "environment"
+)
 
 // bindEnvironment makes flag default to its OSTRAKA_* variable: --data-dir to OSTRAKA_DATA_DIR.
 func bindEnvironment(flag *pflag.Flag) {
@@ -68,3 +72,29 @@ func (s *byteSize) String() string {
 }
 
 func (*byteSize) Type() string { return "size" }
+
+// repairShare is repair.Options.FixedShare as a flag.
+type repairShare float64
+
+func (s *repairShare) Set(text string) error {
+	switch share, err := strconv.ParseFloat(text, 64); {
+	case text == "adaptive":
+		*s = 0
+	case text == "off":
+		*s = repairShare(math.Inf(1))
+	case err == nil && share >= 0.01 && share <= 4:
+		*s = repairShare(share)
+	default:
+		return fmt.Errorf("expected adaptive, off, or a number from 0.01 to 4, not %q", text)
+	}
+	return nil
+}
+
+func (s *repairShare) String() string {
+	if *s == 0 {
+		return "adaptive"
+	}
+	return fmt.Sprint(float64(*s))
+}
+
+func (*repairShare) Type() string { return "limit" }

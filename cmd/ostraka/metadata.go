@@ -90,3 +90,11 @@ func parseUnixTime(text string) time.Time {
 	}
 	return time.Unix(0, 0).Add(sinceEpoch)
 }
+
+// getLocalName returns the name under which a download creates path.
+func getLocalName(path string, metadata fileMetadata) string {
+	if metadata.mode.Type() == fs.ModeSymlink {
+		return strings.TrimSuffix(path, linkSuffix)
+	}
+	return path
+}

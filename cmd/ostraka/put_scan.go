@@ -151,11 +151,3 @@ func makeUploadEntry(directory *uploadEntry, child fs.DirEntry, stored storedDir
 	}
 	return entry, err
 }
-
-// getLocalName returns the name under which a download creates path.
-func getLocalName(path string, metadata fileMetadata) string {
-	if metadata.mode.Type() == fs.ModeSymlink {
-		return strings.TrimSuffix(path, linkSuffix)
-	}
-	return path
-}

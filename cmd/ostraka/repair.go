@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -75,29 +74,3 @@ func writeUnrebuildableFiles(output io.Writer, files []client.UnrebuildableFile)
 		fmt.Fprintf(output, "cannot rebuild:\t%s (%s)\n", escapeText(file.Allocation+"/"+file.Path), escapeText(file.Kind))
 	}
 }
-
-// repairShare is repair.Options.FixedShare as a flag.
-type repairShare float64
-
-func (s *repairShare) Set(text string) error {
-	switch share, err := strconv.ParseFloat(text, 64); {
-	case text == "adaptive":
-		*s = 0
-	case text == "off":
-		*s = repairShare(math.Inf(1))
-	case err == nil && share >= 0.01 && share <= 4:
-		*s = repairShare(share)
-	default:
-		return fmt.Errorf("expected adaptive, off, or a number from 0.01 to 4, not %q", text)
-	}
-	return nil
-}
-
-func (s *repairShare) String() string {
-	if *s == 0 {
-		return "adaptive"
-	}
-	return fmt.Sprint(float64(*s))
-}
-
-func (*repairShare) Type() string { return "limit" }

@@ -101,3 +101,18 @@ func (g *Group) GetSlotsJoinedBy(epoch Epoch) (slots SlotSet) {
 	}
 	return slots
 }
+
+// GetNodes returns the members of the group, followed by its former members and its incoming node.
+func (g *Group) GetNodes() []NodeID {
+	nodes := make([]NodeID, 0, MemberCount+len(g.Former))
+	for _, member := range g.Members {
+		nodes = append(nodes, member.Node)
+	}
+	for _, holder := range g.Former {
+		nodes = append(nodes, holder.Node)
+	}
+	if g.Incoming.Node != 0 {
+		nodes = append(nodes, g.Incoming.Node)
+	}
+	return nodes
+}

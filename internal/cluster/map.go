@@ -69,21 +69,6 @@ type Maintenance struct {
 	ScrubSerial uint64 `json:"scrub_serial,omitempty"`
 }
 
-// GetNodes returns the members of the group, followed by its former members and its incoming node.
-func (g *Group) GetNodes() []NodeID {
-	nodes := make([]NodeID, 0, MemberCount+len(g.Former))
-	for _, member := range g.Members {
-		nodes = append(nodes, member.Node)
-	}
-	for _, holder := range g.Former {
-		nodes = append(nodes, holder.Node)
-	}
-	if g.Incoming.Node != 0 {
-		nodes = append(nodes, g.Incoming.Node)
-	}
-	return nodes
-}
-
 func (m *Map) findGateway(id GatewayID) *Gateway {
 	index, isFound := slices.BinarySearchFunc(m.Gateways, id, func(gateway Gateway, id GatewayID) int { return cmp.Compare(gateway.ID, id) })
 	if !isFound {

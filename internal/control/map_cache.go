@@ -154,21 +154,3 @@ func mergeEntries[ID comparable, Entry any](base map[ID]Entry, changes []Entry, 
 	}
 	return merged
 }
-
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// receiveSignal reports whether a signal arrived before ctx ended.
-func receiveSignal(ctx context.Context, channel chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-channel:
-		return true
-	}
-}

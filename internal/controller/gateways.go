@@ -42,3 +42,21 @@ func (c *controller) removeGateway(ctx context.Context, _ caller, name *string) 
 		return nil
 	})
 }
+
+func (c *controller) registerGateway(ctx context.Context, from caller, request *control.GatewayRegistration) (*control.Empty, error) {
+	if err := validateAddress(request.Address); err != nil {
+		return nil, err
+	}
+	c.liveness.recordHeartbeat(getProcess(from))
+	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true}
+	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
+		if err := t.checkJoined(from.Peer); err != nil {
+			return err
+		}
+		if t.isRevoked(from.Role, from.ID) {
+			return newRemovedError(from.Role, from.Name)
+		}
+		t.gateways.put(gateway.ID, gateway)
+		return nil
+	})
+}

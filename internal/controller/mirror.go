@@ -16,30 +16,6 @@ const (
 	reloadInterval = 100 * time.Millisecond
 )
 
-// broadcast wakes any number of waiters. Take the channel before checking the condition.
-type broadcast struct {
-	mutex   sync.Mutex
-	channel chan struct{}
-}
-
-func (b *broadcast) getChannel() <-chan struct{} {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.channel == nil {
-		b.channel = make(chan struct{})
-	}
-	return b.channel
-}
-
-func (b *broadcast) notify() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.channel != nil {
-		close(b.channel)
-		b.channel = nil
-	}
-}
-
 // mirror follows etcd into a state.
 type mirror struct {
 	member *etcdMember

@@ -102,26 +102,3 @@ func (r *reconciler) updatePeriods(view *topology, now time.Time) {
 		}
 	}
 }
-
-// countDownMembers counts the nodes that are down, not removed, and still have a slot.
-func (t *topology) countDownMembers() int {
-	isDown := map[cluster.NodeID]bool{}
-	for _, group := range t.groups {
-		for _, member := range group.Members {
-			if node := t.nodes[member.Node]; !node.Up && node.State != cluster.NodeRemoved {
-				isDown[node.ID] = true
-			}
-		}
-	}
-	return len(isDown)
-}
-
-func (t *topology) isMassOutage(downCount int) bool {
-	nodeCount := 0
-	for _, node := range t.nodes {
-		if node.State != cluster.NodeRemoved {
-			nodeCount++
-		}
-	}
-	return downCount > maxReplacedCount && float64(downCount) > maxReplacedFraction*float64(nodeCount)
-}

@@ -29,24 +29,6 @@ func validateAddress(address string) error {
 	return nil
 }
 
-func (c *controller) registerGateway(ctx context.Context, from caller, request *control.GatewayRegistration) (*control.Empty, error) {
-	if err := validateAddress(request.Address); err != nil {
-		return nil, err
-	}
-	c.liveness.recordHeartbeat(getProcess(from))
-	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true}
-	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		if err := t.checkJoined(from.Peer); err != nil {
-			return err
-		}
-		if t.isRevoked(from.Role, from.ID) {
-			return newRemovedError(from.Role, from.Name)
-		}
-		t.gateways.put(gateway.ID, gateway)
-		return nil
-	})
-}
-
 func (c *controller) registerNode(ctx context.Context, from caller, request *control.NodeRegistration) (*control.RegistrationReply, error) {
 	if err := validateRegistration(request); err != nil {
 		return nil, err

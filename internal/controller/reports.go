@@ -144,3 +144,21 @@ func (c *controller) recordReport(ctx context.Context, from caller, submission *
 	c.reports.addReport(cluster.NodeID(from.ID), submission)
 	return &control.Empty{}, nil
 }
+
+func (r *round) getMedianLatency() time.Duration {
+	latencies := []time.Duration{0}
+	for _, report := range r.reports {
+		latencies = append(latencies, report.latency)
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+func (r *round) findReport(node cluster.NodeID, id cluster.GroupID) *control.GroupReport {
+	if report := r.reports[node].NodeReport; report != nil {
+		if index := slices.IndexFunc(report.Groups, func(group control.GroupReport) bool { return group.Group == id }); index >= 0 {
+			return &report.Groups[index]
+		}
+	}
+	return nil
+}

@@ -34,14 +34,6 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) 
 	return c.summarizeStatus(view, evidence), nil
 }
 
-func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey, error) {
-	requests := map[cluster.NodeID]*control.ReportRequest{}
-	for id := range view.nodes {
-		requests[id] = &control.ReportRequest{}
-	}
-	return c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
-}
-
 func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.Status {
 	status := &control.Status{Groups: len(view.groups)}
 	for _, gateway := range readState(c.mirror, (*state).listGateways) {
@@ -52,7 +44,7 @@ func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.
 	}
 	view.summarizeNodes(status, evidence.first, c.liveness.isConnected)
 	status.UnrebuildableFiles, status.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
-	judgeHealth(status, view.summarizeGroups(status, evidence))
+	classifyHealth(status, view.summarizeGroups(status, evidence))
 	return status
 }
 
@@ -77,15 +69,6 @@ func (t *topology) summarizeNodes(status *control.Status, first *round, isConnec
 	}
 	slices.Sort(status.DownNodes)
 	slices.Sort(status.SlowNodes)
-}
-
-func (r *round) getMedianLatency() time.Duration {
-	latencies := []time.Duration{0}
-	for _, report := range r.reports {
-		latencies = append(latencies, report.latency)
-	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
 }
 
 func (t *topology) summarizeGroups(status *control.Status, evidence *survey) (found findings) {
@@ -127,24 +110,6 @@ func (t *topology) summarizeGroups(status *control.Status, evidence *survey) (fo
 	return found
 }
 
-// selectSlots returns the slots of group whose members match.
-func (t *topology) selectSlots(group *cluster.Group, matches func(*cluster.Node) bool) (slots cluster.SlotSet) {
-	for slot, member := range group.Members {
-		if matches(t.nodes[member.Node]) {
-			slots.Add(cluster.Slot(slot))
-		}
-	}
-	return slots
-}
-
-func (t *topology) partitionByDomain(group *cluster.Group) map[string]cluster.SlotSet {
-	partition := map[string]cluster.SlotSet{}
-	for slot, member := range group.Members {
-		partition[t.nodes[member.Node].FailureDomain] |= 1 << slot
-	}
-	return partition
-}
-
 // addDomainCost adds the allocations of a group that would lack a quorum without the members in lost.
 func (s *groupSummary) addDomainCost(cost control.DomainCost, lost cluster.SlotSet, allocationCount int) control.DomainCost {
 	if (s.voting &^ lost).Count() < cluster.WriteQuorum {
@@ -166,7 +131,7 @@ func findWorstDomain(costs map[string]control.DomainCost) (worst control.DomainC
 	return worst
 }
 
-func judgeHealth(status *control.Status, found findings) {
+func classifyHealth(status *control.Status, found findings) {
 	for _, cause := range []struct {
 		description string
 		count       int

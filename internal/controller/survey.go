@@ -9,21 +9,6 @@ import (
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// topology is a copy of the nodes and groups of a state.
-type topology struct {
-	nodes            map[cluster.NodeID]*cluster.Node
-	groups           map[cluster.GroupID]*cluster.Group
-	allocationCounts map[cluster.GroupID]int
-}
-
-func (s *state) copyTopology() *topology {
-	result := &topology{nodes: maps.Clone(s.nodes), groups: maps.Clone(s.groups), allocationCounts: make(map[cluster.GroupID]int, len(s.groups))}
-	for id := range s.groups {
-		result.allocationCounts[id] = s.countAllocations(id)
-	}
-	return result
-}
-
 // survey is evidence about some groups that nodes gathered after it began.
 type survey struct {
 	// first has each node's first report.
@@ -87,15 +72,6 @@ func (c *controller) surveySubset(ctx context.Context, view *topology, groups []
 		}
 	}
 	return c.surveyGroups(ctx, view, groups, requests)
-}
-
-func (r *round) findReport(node cluster.NodeID, id cluster.GroupID) *control.GroupReport {
-	if report := r.reports[node].NodeReport; report != nil {
-		if index := slices.IndexFunc(report.Groups, func(group control.GroupReport) bool { return group.Group == id }); index >= 0 {
-			return &report.Groups[index]
-		}
-	}
-	return nil
 }
 
 // requestVerification adds the group to the second round, unless its members were idle or equal.
@@ -226,4 +202,12 @@ func (e *groupEvidence) findCurrentMembers(settled cluster.SlotSet) cluster.Slot
 func (e *groupEvidence) isCopyFinished() bool {
 	report := e.incoming
 	return report != nil && report.Epoch == e.group.Epoch && !report.Unverified && report.Lagging+report.MissingFragments == 0
+}
+
+func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey, error) {
+	requests := map[cluster.NodeID]*control.ReportRequest{}
+	for id := range view.nodes {
+		requests[id] = &control.ReportRequest{}
+	}
+	return c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
 }

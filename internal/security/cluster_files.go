@@ -1,14 +1,11 @@
 package security
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-
-	"github.com/pelletier/go-toml/v2"
 )
 
 // The files that InitializeCluster writes.
@@ -22,8 +19,6 @@ const (
 	// ClientConfigFileName has the first admin key.
 	ClientConfigFileName = "client.toml"
 )
-
-const formatVersion = 1
 
 // ClientConfig is the content of client.toml.
 type ClientConfig struct {
@@ -157,30 +152,4 @@ func LoadControllerSecrets(path string) (*ControllerSecrets, error) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return &ControllerSecrets{Authority: &Authority{certificate, privateKey}, JoinToken: token, GatewayJoinToken: gatewayToken, AdminKey: file.AdminKey}, nil
-}
-
-func checkFormatVersion(path string, version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("read %s: format_version is %d, expected %d", path, version, formatVersion)
-	}
-	return nil
-}
-
-func readTOML(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), value); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	return nil
-}
-
-func writeTOML(path string, value any) error {
-	content, err := toml.Marshal(value)
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", path, err)
-	}
-	return WritePrivateFile(path, content)
 }

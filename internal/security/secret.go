@@ -10,10 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/base64"
-	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 )
 
 const redactedText = "[redacted]"
@@ -43,48 +40,4 @@ func generateSecret() Secret {
 	var random [30]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	return Secret(base64.RawURLEncoding.EncodeToString(random[:]))
-}
-
-// WritePrivateFile replaces path atomically and durably with a file that only
-// its owner can read. It creates missing directories with mode 0700.
-func WritePrivateFile(path string, content []byte) error {
-	if err := replaceFile(path, content); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return nil
-}
-
-func replaceFile(path string, content []byte) error {
-	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directory, filepath.Base(path)+".*.tmp") // mode 0600
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(file.Name()) }()
-	if _, err := file.Write(content); err != nil {
-		_ = file.Close()
-		return err
-	}
-	if err := syncAndClose(file); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directoryFile, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return syncAndClose(directoryFile)
-}
-
-func syncAndClose(file *os.File) error {
-	if err := file.Sync(); err != nil {
-		_ = file.Close()
-		return err
-	}
-	return file.Close()
 }
