@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -70,8 +69,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 func newClient(controlClient *control.Client, credentials *security.Credentials, cacheBytes int64, logger *slog.Logger) *Client {
 	c := &Client{control: controlClient, credentials: credentials, cache: blobcache.New(cacheBytes), logger: cmp.Or(logger, slog.Default())}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.nodes = rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: c.resolveNode, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
-	c.gateways = rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: c.resolveGateway, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
+	c.nodes = rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
+	c.gateways = rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: controlClient.ResolveGateway, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
 	c.env = realtime.NewEnvironment(c.nodes, controlClient)
 	c.coordinators = coordinators.NewTable(c.env, coordinators.DefaultCapacity)
 	c.uploader = transfer.NewUploader(c.env)
@@ -81,21 +80,6 @@ func newClient(controlClient *control.Client, credentials *security.Credentials,
 	}
 	c.router = forward.NewRouter(routerConfig)
 	return c
-}
-
-func (c *Client) resolveNode(id cluster.NodeID) (string, *tls.Config, error) {
-	address, isFound := c.control.GetNodeAddress(id)
-	if !isFound {
-		return "", nil, fmt.Errorf("the cluster map lacks node ID %d", id)
-	}
-	return address, c.credentials.NewNodeClientConfig(id), nil
-}
-
-func (c *Client) resolveGateway(id cluster.GatewayID) (string, *tls.Config, error) {
-	if address, isFound := c.control.GetMap().FindGatewayAddress(id); isFound {
-		return address, c.credentials.NewGatewayClientConfig(id), nil
-	}
-	return "", nil, fmt.Errorf("the cluster map lacks gateway ID %d", id)
 }
 
 // startCleanup runs cleanup in the background, unless the client is closed.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/control/controltest"
 	"github.com/picoleta/ostraka/internal/coordinators"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/forward"
@@ -132,19 +132,12 @@ func checkRevocationOnOpenConnections(t *testing.T, c *clustertest.Cluster, _ *c
 
 // forwardChange sends change to the gateway's forwarding port, as a client does under contention.
 func (u *user) forwardChange(t *testing.T, author string, change history.Change) error {
-	config, err := security.LoadClientConfig(u.configPath)
-	require.NoError(t, err)
-	credentials, err := config.NewCredentials()
-	require.NoError(t, err)
-	directory, err := control.Connect(t.Context(), control.Config{Controllers: config.Controllers, Credentials: credentials})
+	directory, err := controltest.Connect(t.Context(), u.configPath)
 	require.NoError(t, err)
 	defer directory.Close()
 	allocation, err := directory.ResolveAllocation(t.Context(), u.allocation.GetName())
 	require.NoError(t, err)
-	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: func(id cluster.GatewayID) (string, *tls.Config, error) {
-		address, _ := directory.GetMap().FindGatewayAddress(id)
-		return address, credentials.NewGatewayClientConfig(id), nil
-	}})
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: directory.ResolveGateway})
 	defer gateways.Close()
 	// Without a route to the nodes, the router cannot fall back to coordinating by itself.
 	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported }})

@@ -27,9 +27,10 @@ type Config struct {
 // protocol.Directory, and answers from its caches while every controller is
 // down. It is safe for concurrent use.
 type Client struct {
-	transport *transport
-	logger    *slog.Logger
-	latencies *latency.Sampler
+	transport   *transport
+	credentials *security.Credentials
+	logger      *slog.Logger
+	latencies   *latency.Sampler
 
 	// lifetime ends at Close, and bounds all background work.
 	lifetime context.Context
@@ -56,8 +57,8 @@ func newClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{transport: transport, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()), refreshRequests: make(chan struct{}, 1)}
-	c.superseded, c.changeSerialRaised = make(chan struct{}), make(chan struct{}, 1)
+	c := &Client{transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default())}
+	c.refreshRequests, c.changeSerialRaised, c.superseded = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)

@@ -35,14 +35,6 @@ func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
 // GetGroup implements protocol.Directory without locking.
 func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
 
-// GetNodeAddress returns the address of a node in the cached map, unless it was removed.
-func (c *Client) GetNodeAddress(id cluster.NodeID) (string, bool) {
-	if node := c.GetMap().Nodes[id]; node != nil && node.State != cluster.NodeRemoved {
-		return node.Address, true
-	}
-	return "", false
-}
-
 // RequestRefresh implements protocol.Directory. It never blocks, and is rate-limited.
 func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
 

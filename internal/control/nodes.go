@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/security"
 )
 
 // NodeInfo is a node with its share of the data.
@@ -55,12 +54,4 @@ func (c *Client) DrainNode(ctx context.Context, request DrainRequest) error {
 func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
 	_, err := call(ctx, c.transport, RemoveNodeEndpoint, &request)
 	return err
-}
-
-// IsRemoved reports whether peer is a node or a gateway that the cached map shows as removed, or with a later certificate.
-func (c *Client) IsRemoved(peer security.Peer) bool {
-	clusterMap := c.GetMap()
-	return peer.Role == security.RoleNode && clusterMap.IsRemoved(cluster.NodeID(peer.ID)) ||
-		peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID)) ||
-		peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil
 }

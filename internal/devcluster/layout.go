@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -29,7 +30,7 @@ func (c *Cluster) prepareManifest(settings Settings) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := security.LoadClientConfig(manifest.Config)
+	config, err := client.LoadConfig(manifest.Config)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,6 @@ package nodeserver
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
@@ -20,7 +18,7 @@ const coordinatorCapacity = 256
 
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
 func (s *server) makeCollectionOptions(ctx context.Context, env *protocol.Environment) collection.Options {
-	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.resolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
 	context.AfterFunc(ctx, gateways.Close)
 	table := coordinators.NewTable(env, coordinatorCapacity)
 	s.router = forward.NewRouter(forward.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
@@ -40,12 +38,4 @@ func (s *server) makeCollectionOptions(ctx context.Context, env *protocol.Enviro
 			}()
 		},
 	}
-}
-
-func (s *server) resolveGateway(id cluster.GatewayID) (string, *tls.Config, error) {
-	address, isFound := s.control.GetMap().FindGatewayAddress(id)
-	if !isFound {
-		return "", nil, fmt.Errorf("the cluster map lacks gateway ID %d", id)
-	}
-	return address, s.credentials.NewGatewayClientConfig(id), nil
 }

@@ -178,12 +178,11 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 }
 
 func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
-	address, isKnown := s.control.GetNodeAddress(id)
-	if !isKnown {
+	address, tlsConfig, err := s.control.ResolveNode(id)
+	if err != nil {
 		s.control.RequestRefresh()
-		return "", nil, fmt.Errorf("node ID %d is not in the cluster map", id)
 	}
-	return address, s.credentials.NewNodeClientConfig(id), nil
+	return address, tlsConfig, err
 }
 
 func (s *server) followMap(ctx context.Context) {

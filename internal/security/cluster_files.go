@@ -20,7 +20,7 @@ const (
 	ClientConfigFileName = "client.toml"
 )
 
-// ClientConfig is the content of client.toml.
+// ClientConfig is the content of a new client.toml. Package client reads that file.
 type ClientConfig struct {
 	// Controllers lists the API addresses, as host:port.
 	Controllers []string `toml:"controllers"`
@@ -30,28 +30,8 @@ type ClientConfig struct {
 	CertificateAuthority string `toml:"certificate_authority,multiline"`
 }
 
-// LoadClientConfig reads and validates a client.toml.
-func LoadClientConfig(path string) (*ClientConfig, error) {
-	var config ClientConfig
-	if err := readTOML(path, &config); err != nil {
-		return nil, err
-	}
-	if _, err := config.NewCredentials(); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	if err := ValidateControllerAddresses(config.Controllers); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	return &config, nil
-}
-
 // Save writes the configuration to a private file.
 func (c *ClientConfig) Save(path string) error { return writeTOML(path, c) }
-
-// NewCredentials returns the TLS credentials of the configured access key.
-func (c *ClientConfig) NewCredentials() (*Credentials, error) {
-	return AccessKey{ID: c.AccessKey, Secret: c.SecretKey}.NewCredentials(c.CertificateAuthority)
-}
 
 // ValidateControllerAddresses requires at least one address, and host:port format.
 func ValidateControllerAddresses(addresses []string) error {

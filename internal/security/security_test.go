@@ -80,9 +80,9 @@ func TestRoleRequiresTheClustersAuthority(t *testing.T) {
 
 func TestAccessKeyProvesItsDerivedPublicKey(t *testing.T) {
 	secrets, directory := initializeTestCluster(t)
-	config, err := LoadClientConfig(filepath.Join(directory, ClientConfigFileName))
-	require.NoError(t, err)
-	credentials, err := config.NewCredentials()
+	var config ClientConfig
+	require.NoError(t, readTOML(filepath.Join(directory, ClientConfigFileName), &config))
+	credentials, err := AccessKey{ID: config.AccessKey, Secret: config.SecretKey}.NewCredentials(config.CertificateAuthority)
 	require.NoError(t, err)
 	node := issueCredentials(t, secrets, RoleNode, 1)
 	state, err := runHandshake(t, credentials.NewNodeClientConfig(1), node.NewServerConfig())

@@ -16,7 +16,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/control/controltest"
 )
 
 const (
@@ -39,15 +39,7 @@ func main() {
 }
 
 func listAllocations(ctx context.Context, configPath string, nodes []string) (names []string, _ error) {
-	config, err := security.LoadClientConfig(configPath)
-	if err != nil {
-		return nil, err
-	}
-	credentials, err := config.NewCredentials()
-	if err != nil {
-		return nil, err
-	}
-	connection, err := control.Connect(ctx, control.Config{Controllers: config.Controllers, Credentials: credentials})
+	connection, err := controltest.Connect(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}

@@ -5,15 +5,14 @@ package crashing
 import (
 	"context"
 	"crypto/md5"
-	"crypto/tls"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/control/controltest"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/realtime"
 	"github.com/picoleta/ostraka/internal/rpc"
-	"github.com/picoleta/ostraka/internal/security"
 )
 
 // Connection is shared by any number of writers.
@@ -24,22 +23,11 @@ type Connection struct {
 
 // Connect uses the client configuration at configPath.
 func Connect(ctx context.Context, configPath string) (*Connection, error) {
-	config, err := security.LoadClientConfig(configPath)
+	controlClient, err := controltest.Connect(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := config.NewCredentials()
-	if err != nil {
-		return nil, err
-	}
-	controlClient, err := control.Connect(ctx, control.Config{Controllers: config.Controllers, Credentials: credentials})
-	if err != nil {
-		return nil, err
-	}
-	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(node cluster.NodeID) (string, *tls.Config, error) {
-		address, _ := controlClient.GetNodeAddress(node)
-		return address, credentials.NewNodeClientConfig(node), nil
-	}})
+	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode})
 	return &Connection{Control: controlClient, pool: pool}, nil
 }
 
