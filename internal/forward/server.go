@@ -33,18 +33,25 @@ type connection struct {
 
 // NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
 func (r *Router) NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer) (rpc.Handler, error) {
-	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: r}
-	if peer.Role == security.RoleAccessKey {
-		key, err := authorizer.GetKey(ctx, peer.Name)
-		if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
-			return nil, fmt.Errorf("%w: access key is unknown or revoked", protocol.ErrPermission)
-		}
-		if err != nil {
-			return nil, err
-		}
-		c.isUser = !key.Admin
+	isUser, err := AuthenticatePeer(ctx, peer, authorizer)
+	if err != nil {
+		return nil, err
 	}
+	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: r, isUser: isUser}
 	return c.handleRequest, nil
+}
+
+// AuthenticatePeer returns protocol.ErrPermission for an access key that the controllers do not confirm.
+// isUser is true for an access key without admin rights.
+func AuthenticatePeer(ctx context.Context, peer security.Peer, authorizer Authorizer) (isUser bool, err error) {
+	if peer.Role != security.RoleAccessKey {
+		return false, nil
+	}
+	key, err := authorizer.GetKey(ctx, peer.Name)
+	if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
+		return false, fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
+	}
+	return err == nil && !key.Admin, err
 }
 
 func (c *connection) handleRequest(kind protocol.Kind, payload []byte, responder rpc.Responder) {

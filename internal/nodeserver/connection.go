@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/rpc"
@@ -31,17 +32,11 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if s.control.IsRemoved(peer) {
 		return nil, fmt.Errorf("%w: %s was removed from the cluster, or has a later certificate", protocol.ErrPermission, peer)
 	}
-	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
-	if peer.Role == security.RoleAccessKey {
-		key, err := s.control.GetKey(ctx, peer.Name)
-		if err != nil && !errors.Is(err, control.ErrNotFound) {
-			return nil, err
-		}
-		if err != nil || !key.Authenticates(peer) {
-			return nil, fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
-		}
-		sender.isUser = !key.Admin
+	isUser, err := forward.AuthenticatePeer(ctx, peer, s.control)
+	if err != nil {
+		return nil, err
 	}
+	sender := &sender{server: s, peer: peer, isUser: isUser, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	handleForwarded, err := s.router.NewHandler(ctx, peer, s.control)
 	if err != nil {
 		return nil, err

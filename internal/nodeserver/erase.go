@@ -12,20 +12,12 @@ import (
 // erasureRetryDelay outlasts the reads that are parked on a replica.
 const erasureRetryDelay = 200 * time.Millisecond
 
-// eraseLeftGroups deletes the replicas of each group that leaves the node's map.
+// eraseLeftGroups deletes the replicas of each group that has left the node's map.
 // The controllers keep a former member in the map until its group is back at 10 of 10.
 func (s *server) eraseLeftGroups(ctx context.Context) {
-	for {
-		_, replaced := s.control.WatchMap()
-		for _, id := range listStoredGroups(s.disk.store) {
-			if s.node.HasLeft(id) {
-				s.eraseGroup(ctx, id)
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-replaced:
+	for _, id := range listStoredGroups(s.disk.store) {
+		if s.node.HasLeft(id) {
+			s.eraseGroup(ctx, id)
 		}
 	}
 }

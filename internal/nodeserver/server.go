@@ -133,9 +133,9 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	var workers sync.WaitGroup
 	serveErrors := make(chan error, 1)
 	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
-	workers.Go(func() { s.followMap(ctx) })
+	workers.Go(func() { s.followMap(ctx, s.notifyRepairer) })
 	workers.Go(func() { s.reportPositions(ctx) })
-	workers.Go(func() { s.eraseLeftGroups(ctx) })
+	workers.Go(func() { s.followMap(ctx, func(*cluster.Map) { s.eraseLeftGroups(ctx) }) })
 	// A shutdown does not wait for the deletion, which the next start resumes.
 	go s.deleteDamagedStores(ctx)
 	s.control.StartReporting(s.collectReport)
@@ -185,15 +185,20 @@ func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
 	return address, tlsConfig, err
 }
 
-func (s *server) followMap(ctx context.Context) {
+// followMap calls handleMap with the current map, and then after each change, until ctx ends.
+func (s *server) followMap(ctx context.Context, handleMap func(*cluster.Map)) {
 	for {
 		clusterMap, replaced := s.control.WatchMap()
-		s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
-		s.node.GetRepairer().HandleMapChange()
+		handleMap(clusterMap)
 		select {
 		case <-ctx.Done():
 			return
 		case <-replaced:
 		}
 	}
+}
+
+func (s *server) notifyRepairer(clusterMap *cluster.Map) {
+	s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
+	s.node.GetRepairer().HandleMapChange()
 }
