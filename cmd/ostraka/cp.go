@@ -46,14 +46,7 @@ Within one allocation, a copy of the current version moves no data. For local fi
 				if r.source, err = selector.selectVersion(command.Context(), connection.Allocation(sourceName)); err != nil {
 					return err
 				}
-				if isRecursive {
-					if isDirectory, err := hasDirectory(command.Context(), r.source, sourcePath); err != nil {
-						return err
-					} else if isDirectory || sourcePath == "" {
-						return r.copyDirectory(command)
-					}
-				}
-				return r.copyFile(command)
+				return r.copyPath(command, isRecursive)
 			})
 		},
 	}
@@ -61,6 +54,17 @@ Within one allocation, a copy of the current version moves no data. For local fi
 	command.Flags().BoolVar(&r.options.Target.IfAbsent, "if-absent", false, "copy only if TARGET does not exist")
 	selector.addFlags(command, "at", "read")
 	return command
+}
+
+func (r *copyRequest) copyPath(command *cobra.Command, isRecursive bool) error {
+	if isRecursive {
+		if isDirectory, err := hasDirectoryOrRoot(command.Context(), r.source, r.sourcePath); err != nil {
+			return err
+		} else if isDirectory {
+			return r.copyDirectory(command)
+		}
+	}
+	return r.copyFile(command)
 }
 
 func (r *copyRequest) copyFile(command *cobra.Command) error {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -35,27 +34,29 @@ symbolic links and empty directories. A file appears under its name only when it
 				if !isRecursive && isDirectoryPath(path) {
 					return newUsageError("%s is a directory; use -r", arguments[0])
 				}
-				ctx := command.Context()
-				if local != standardStream {
-					var stop context.CancelFunc
-					ctx, stop = cancelOnSignal(ctx) // Temporary files must be removed.
-					defer stop()
-					command.SetContext(ctx)
-				}
-				if isRecursive {
-					if isDirectory, err := hasDirectory(ctx, allocation, path); err != nil {
-						return err
-					} else if isDirectory || path == "" {
-						return getDirectory(command, allocation, path, local)
-					}
-				}
-				return getSingleFile(command, allocation, path, local)
+				return getPath(command, allocation, path, local, isRecursive)
 			})
 		},
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "fetch the files under a directory")
 	selector.addFlags(command, "at", "read")
 	return command
+}
+
+func getPath(command *cobra.Command, allocation *client.Allocation, remotePath, local string, isRecursive bool) error {
+	if local != standardStream {
+		ctx, stop := cancelOnSignal(command.Context()) // Temporary files must be removed.
+		defer stop()
+		command.SetContext(ctx)
+	}
+	if isRecursive {
+		if isDirectory, err := hasDirectoryOrRoot(command.Context(), allocation, remotePath); err != nil {
+			return err
+		} else if isDirectory {
+			return getDirectory(command, allocation, remotePath, local)
+		}
+	}
+	return getSingleFile(command, allocation, remotePath, local)
 }
 
 func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -93,22 +92,13 @@ func newNodesDrainCommand() *cobra.Command {
 	return command
 }
 
-// waitForNodes polls until isDone holds for each named node that is not removed. It outlasts an outage of the controllers.
+// waitForNodes polls until isDone holds for each named node that is not removed.
 func waitForNodes(ctx context.Context, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
 	isPending := func(node client.Node) bool {
 		return slices.Contains(names, node.Name) && node.State != cluster.NodeRemoved && !isDone(&node)
 	}
-	for {
-		nodes, err := connection.ListNodes(ctx)
-		if err == nil && !slices.ContainsFunc(nodes, isPending) || err != nil && !errors.Is(err, client.ErrUnavailable) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(drainPollInterval):
-		}
-	}
+	_, err := pollUntil(ctx, drainPollInterval, connection.ListNodes, func(nodes []client.Node) bool { return !slices.ContainsFunc(nodes, isPending) })
+	return err
 }
 
 func newNodesRemoveCommand() *cobra.Command {

@@ -96,6 +96,12 @@ func hasDirectory(ctx context.Context, allocation *client.Allocation, path strin
 	return len(page.Entries) > 0, err
 }
 
+// hasDirectoryOrRoot also accepts the root of an allocation that has no files.
+func hasDirectoryOrRoot(ctx context.Context, allocation *client.Allocation, path string) (bool, error) {
+	isDirectory, err := hasDirectory(ctx, allocation, path)
+	return isDirectory || path == "", err
+}
+
 // explainMissingFile adds advice to err if that is due to path being a directory or a symbolic link.
 func explainMissingFile(ctx context.Context, allocation *client.Allocation, path string, err error, advice string) error {
 	if !isMissingFile(err) {

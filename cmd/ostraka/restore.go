@@ -49,9 +49,9 @@ func restorePath(ctx context.Context, allocation *client.Allocation, path string
 		} else if isFile {
 			return allocation.Restore(ctx, path, version)
 		}
-		if isDirectory, err := hasDirectory(ctx, view, path); err != nil {
+		if isDirectory, err := hasDirectoryOrRoot(ctx, view, path); err != nil {
 			return client.ChangeResult{}, err
-		} else if isDirectory || path == "" {
+		} else if isDirectory {
 			return allocation.RestorePrefix(ctx, makePrefix(path), version)
 		}
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +27,9 @@ func newScrubCommand() *cobra.Command {
 				if err := connection.StartScrub(command.Context()); err != nil || !mustWait {
 					return err
 				}
-				status, err := waitForScrub(command.Context(), connection)
+				status, err := pollUntil(command.Context(), scrubPollInterval, connection.GetRepairStatus, func(status *client.RepairStatus) bool {
+					return status.Scrub.PendingNodes == 0 || status.IsPaused
+				})
 				if err != nil {
 					return err
 				}
@@ -38,21 +39,6 @@ func newScrubCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&mustWait, "wait", false, "return once every node has finished, and has replaced what it can")
 	return command
-}
-
-// waitForScrub outlasts an outage of the controllers.
-func waitForScrub(ctx context.Context, connection *client.Client) (*client.RepairStatus, error) {
-	for {
-		status, err := connection.GetRepairStatus(ctx)
-		if err == nil && (status.Scrub.PendingNodes == 0 || status.IsPaused) || err != nil && !errors.Is(err, client.ErrUnavailable) {
-			return status, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(scrubPollInterval):
-		}
-	}
 }
 
 func checkScrubResult(status *client.RepairStatus) error {

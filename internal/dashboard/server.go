@@ -41,7 +41,6 @@ type Config struct {
 // Server is a running dashboard.
 type Server struct {
 	config   Config
-	listener net.Listener
 	http     *http.Server
 	sessions sessionTable
 }
@@ -55,7 +54,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, listener: listener}
+	s := &Server{config: config}
 	s.http = &http.Server{
 		Handler: s.newHandler(), ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 32 << 10,
