@@ -1,12 +1,10 @@
 package test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -96,9 +94,7 @@ func TestSlowGatewayDeclinesWithoutAFailedWrite(t *testing.T) {
 		time.Sleep(pauseDuration)
 		c.Resume("gateway-0")
 		time.Sleep(pollInterval)
-		log, err := os.ReadFile(c.GetProcess("gateway-0").LogFile)
-		require.NoError(t, err)
-		if bytes.Contains(log, []byte("gateway declines to coordinate writes")) {
+		if countLogMatches(t, c, "gateway-0", "gateway declines to coordinate writes") > 0 {
 			declinedCount++
 		}
 	}

@@ -143,17 +143,9 @@ func testKilledUploadIsAborted(t *testing.T, c *clustertest.Cluster) {
 	waitUntilCollectorCommits(t, allocation, history.ChangeAbortBlob)
 }
 
-// stallingReader is an empty reader that takes its duration to end.
-type stallingReader time.Duration
-
-func (r stallingReader) Read([]byte) (int, error) {
-	time.Sleep(time.Duration(r))
-	return 0, io.EOF
-}
-
 func testStalledUploadSurvives(t *testing.T, c *clustertest.Cluster) {
 	allocation, content := createAllocation(t, c, "stalled"), makeContent("stalled", stagedSize)
-	_, err := allocation.Put(t.Context(), "file", io.MultiReader(bytes.NewReader(content), stallingReader(3*collectionTimeout)), client.PutOptions{})
+	_, err := allocation.Put(t.Context(), "file", io.MultiReader(bytes.NewReader(content), eofHook(func() { time.Sleep(3 * collectionTimeout) })), client.PutOptions{})
 	require.NoError(t, err)
 	requireFiles(t, c, "stalled", map[string][]byte{"file": content})
 	require.Empty(t, listCollectorChanges(t, allocation))

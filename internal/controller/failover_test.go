@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/control"
 )
@@ -34,9 +35,19 @@ func TestClientSkipsUnresponsiveController(t *testing.T) {
 	c := startCluster(t, 1)
 	// Like a paused process, this listener completes TCP handshakes and never reads.
 	unresponsive := listenOnLoopback(t).Addr().String()
-	client, err := control.Connect(t.Context(), c.newKeyConfig(c.secrets.AdminKey, unresponsive, c.addresses[0]))
-	require.NoError(t, err)
-	client.Close()
+	config := c.newKeyConfig(c.secrets.AdminKey, unresponsive, c.addresses[0])
+	// Each client starts at a random address, so one alone would miss the failover in half of the runs.
+	var connecting errgroup.Group
+	for range 16 {
+		connecting.Go(func() error {
+			client, err := control.Connect(t.Context(), config)
+			if err == nil {
+				client.Close()
+			}
+			return err
+		})
+	}
+	require.NoError(t, connecting.Wait())
 }
 
 func TestCachesServeWhileAllControllersAreDown(t *testing.T) {

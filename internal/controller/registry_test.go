@@ -112,6 +112,7 @@ func TestSecondProcessSupersedesTheFirst(t *testing.T) {
 	first := c.startNodes(1)[0]
 	require.NoError(t, c.startNode(t.Context(), &testNode{name: first.name, directory: first.directory, disk: first.disk.copyImage()}))
 	<-first.WatchSuperseded()
+	require.ErrorIs(t, first.GetSupersededCause(), control.ErrSuperseded)
 }
 
 func TestJoinChecksTokenAndStoredIdentity(t *testing.T) {

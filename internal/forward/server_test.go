@@ -42,10 +42,13 @@ func TestInconsistentRequestIsRefused(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add(codec.Encode(makeTestRequest()))
 	f.Add(codec.Encode(&writeReply{attempt: attempt{err: protocol.ErrNoSpace}}))
-	f.Fuzz(func(_ *testing.T, payload []byte) {
-		_, _ = decodeWrite(payload)
-		_ = codec.Decode(payload, new(writeReply))
-		_ = codec.Decode(payload, new(reportRequest))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		_, writeErr := decodeWrite(payload)
+		for _, err := range []error{writeErr, codec.Decode(payload, new(writeReply)), codec.Decode(payload, new(reportRequest))} {
+			if err != nil {
+				require.ErrorIs(t, err, codec.ErrMalformed)
+			}
+		}
 	})
 }
 
