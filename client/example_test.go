@@ -71,7 +71,6 @@ func ExampleCondition() {
 	}
 }
 
-// Readers see all frames of the render, or none.
 func ExampleAllocation_Restore() {
 	ctx := context.Background()
 	c, film := openAllocation(ctx)
@@ -94,6 +93,7 @@ func ExampleAllocation_Restore() {
 	}
 }
 
+// Readers see all frames of the render, or none.
 func ExampleBatch() {
 	ctx := context.Background()
 	c, film := openAllocation(ctx)

@@ -14,6 +14,13 @@ import (
 // inspectTimeout is the time after which a silent member counts as down.
 const inspectTimeout = 2 * time.Second
 
+// The values of MemberReport.State.
+const (
+	memberVoting  = "voting"
+	memberJoining = "joining"
+	memberDown    = "down"
+)
+
 // Inspection is each member's own account of an allocation, by slot.
 type Inspection struct {
 	Members []MemberReport `json:"members"`
@@ -58,7 +65,7 @@ func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *c
 	if err != nil {
 		return id, nil, err
 	}
-	group := a.client.control.GetMap().Groups[id.Group]
+	group := a.client.control.GetGroup(id.Group)
 	if group == nil {
 		return id, nil, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
 	}
@@ -70,7 +77,7 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, 
 	members := make([]MemberReport, cluster.MemberCount)
 	for slot, member := range group.Members {
 		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})
-		members[slot] = MemberReport{Node: node.Name, State: "down", Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
+		members[slot] = MemberReport{Node: node.Name, State: memberDown, Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
 	}
 	if err := collectReports(ctx, members, a.client.askMembers(group, id)); err != nil {
 		return Inspection{}, err
@@ -89,7 +96,7 @@ func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
 	inspection, _ := a.inspectGroup(ctx, id, group) // After an error, no member counts as lost.
 	lostCount := 0
 	for slot, member := range inspection.Members {
-		if member.State == "joining" || clusterMap.IsRemoved(group.Members[slot].Node) {
+		if member.State == memberJoining || clusterMap.IsRemoved(group.Members[slot].Node) {
 			lostCount++
 		}
 	}
@@ -131,11 +138,11 @@ func collectReports(ctx context.Context, members []MemberReport, replies <-chan 
 
 func makeMemberReport(node string, received *memberReply) MemberReport {
 	if received.err != nil {
-		return MemberReport{Node: node, State: "down", Error: received.err.Error()}
+		return MemberReport{Node: node, State: memberDown, Error: received.err.Error()}
 	}
-	reply, state := &received.reply, "joining"
+	reply, state := &received.reply, memberJoining
 	if reply.Voting {
-		state = "voting"
+		state = memberVoting
 	}
 	return MemberReport{
 		Node: node, State: state, Version: reply.Committed.Version, HistoryHash: reply.Committed.Hash.String(),

@@ -25,6 +25,7 @@ type PutOptions struct {
 	Size int64
 	// ComputeMD5 makes the ETag of a large file its MD5, as S3 does for a single PUT. That limits
 	// the upload to the speed of MD5 on one core. The ETag of a file up to 256 KiB is always its MD5.
+	// It is off by default for that reason. Set it if a reader compares the ETag with an MD5: journal/design-review.md.
 	ComputeMD5 bool
 	// BeforeCommit runs after the end of the body. It may change the attributes, or cancel the put with an error.
 	BeforeCommit func(*Content) error

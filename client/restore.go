@@ -61,7 +61,7 @@ func (a *Allocation) rebuildRestoredFiles(ctx context.Context, change *history.C
 
 // hasCompleteQuorum reports whether a write quorum of members has every fragment that is retained for version.
 func (c *Client) hasCompleteQuorum(ctx context.Context, id cluster.AllocationID, version uint64) bool {
-	group := c.control.GetMap().Groups[id.Group]
+	group := c.control.GetGroup(id.Group)
 	if group == nil {
 		return false
 	}

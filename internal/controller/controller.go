@@ -41,7 +41,8 @@ type Config struct {
 	// PeerListenAddress serves etcd's peer traffic. The default is Peers[Name].
 	PeerListenAddress string
 	// IsSoleSurvivor makes this controller's state that of the cluster, if all other controllers run with empty
-	// data directories. It is off by default, because that state may lack the last changes: journal/control-plane.md.
+	// data directories. It is off by default, because that state may lack the last changes.
+	// Turn it on for one start after a majority of the controllers have lost their data: journal/control-plane.md.
 	IsSoleSurvivor bool
 	// AcceptsLostChanges lets nodes run although they have seen changes that such a state lacks. It is off by default,
 	// because they then erase the data of lost allocations and slots. Turn it on if no later copy exists: journal/control-plane.md.
