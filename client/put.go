@@ -101,6 +101,9 @@ func (a *Allocation) receiveBody(ctx context.Context, path string, body io.Reade
 		return preparedBody{}, baseVersion{}, err
 	}
 	base, err := tracker.finishBase(ctx)
+	if err != nil && prepared.blob != nil {
+		a.abortBlobs([]*transfer.StagedBlob{prepared.blob}, err)
+	}
 	return prepared, base, err
 }
 

@@ -12,10 +12,12 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/history"
@@ -161,6 +163,29 @@ func testCancellation(t *testing.T, f *fixture) {
 	for _, path := range notApplied {
 		f.requireAbsent(path)
 	}
+}
+
+// The context ends between the upload and the commit. A select between two ready channels then takes either, so the put is repeated.
+func testCancellationAfterUpload(t *testing.T, f *fixture) {
+	const putCount = 12
+	content := makeContent("content", erasure.InlineLimit+1)
+	for range putCount {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := f.PutBytes(ctx, "file", content, client.PutOptions{BeforeCommit: func(*client.Content) error { cancel(); return nil }})
+		require.ErrorIs(t, err, context.Canceled)
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		abortCount := 0
+		for record, err := range f.Log(t.Context()) {
+			require.NoError(collect, err)
+			for _, operation := range record.Operations {
+				if operation.Result == "applied" && operation.Changes[0].Kind == history.ChangeAbortBlob.String() {
+					abortCount++
+				}
+			}
+		}
+		require.Equal(collect, putCount, abortCount)
+	}, clustertest.ConvergenceTimeout, 50*time.Millisecond)
 }
 
 func testBatch(t *testing.T, f *fixture) {
