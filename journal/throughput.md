@@ -45,7 +45,7 @@ The targets need about half of today's CPU time and latency for each operation, 
 ## Fewer syncs and a longer wait for the fast path
 
 A loaded write usually waits for two syncs, so these attempts made syncs fewer or cheaper, or avoided the second round. None was kept. Each cell has three alternating runs of 3 s.
-Throughput rose from round to round in every session, so compare only figures at the same position.
+Throughput rose from round to round in every series, so compare only figures at the same position.
 
 PUT 4 KiB, op/s. The hypervisor withheld up to 5% in the first round of the first six rows, whose reference run was much slower than any other.
 
@@ -74,11 +74,11 @@ The commit delay of 2 ms was the best, so it was built with `time.Sleep` and a h
 | Delay after 8, and four times the certify delay (still at most 5 ms) | 29,550; 32,061; 31,840 | 14,841; 14,869; 15,155 | 6,187; 6,442; 6,518 |
 
 In the undisturbed rounds the delay gains 4 to 11% on the studio mix, and loses 4 to 11% on PUT. It stays out, because it would tune the store to one mix.
-The loss is probably due to `time.Sleep`, which an idle Go process rounds up to whole milliseconds; the two ways to sleep were not compared in one session.
+The loss is probably due to `time.Sleep`, which an idle Go process rounds up to whole milliseconds; the two ways to sleep were not compared in one series of runs.
 
 **Probably a wrong guess** (the share of fast decisions was not counted): the second sync is the main gap. A certify delay four times as long gains 3 to 4% on PUT in the undisturbed rounds, and the rotation, the zero-filling and the seal each cost too little to measure.
 
-A third session (16 threads in the gateway, 2 in each node, and the longer certify delay alone on the studio mix) was discarded, because the hypervisor withheld 43 to 63% in all but one run.
+A third series (16 threads in the gateway, 2 in each node, and the longer certify delay alone on the studio mix) was discarded, because the hypervisor withheld 43 to 63% in all but one run.
 
 ## The node's own log against plain synced Pebble
 
