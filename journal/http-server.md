@@ -9,7 +9,7 @@ On GET 4 KiB, net/http took 16% of the gateway's CPU time outside the handler, a
 |---|---|
 | net/http, tuned further | Its header maps, context and background read cannot be turned off |
 | fasthttp | **Not measured**: the module proxy refused one of its dependencies |
-| Our own loop: about 800 lines, with chunked decoding and character classes from Go's libraries | Chosen. S3 needs little of HTTP: every response has a known length, and there is no HTTP/2 |
+| Our own loop: about 850 lines, with chunked decoding and character classes from Go's libraries | Chosen. S3 needs little of HTTP: every response has a known length, and there is no HTTP/2 |
 
 `experiments/httpservers` answers `get-4k` from memory, without authentication. That is the roofline of the exchange: **about 43 µs at both ends**, and the generator's 7 threads are the limit.
 
@@ -41,6 +41,8 @@ Each row adds to the one above. The hypervisor withheld 0 to 5% of the CPU time 
   A fuzz target requires that net/http parses every accepted header identically.
 - **Names are lowercased once**, in the parser, because SigV4 and the stored attributes need that form. A request's header costs two allocations.
 - **One deadline for each connection**, moved at most once a second, instead of two timer updates for each request. An idle connection wakes once a minute.
+- **`100 Continue` is sent for an empty body too.** The first version omitted it, as net/http does. The AWS CLI's test over HTTP then passed in 68 s, and now does in 7.6 s, with one build of the CLI.
+  The probable cause is that botocore keeps the early status for the connection's next response, and retries after its timeout of 60 s.
 - **The price.** A connection holds 18 KiB of buffer instead of 8, so that a small PUT needs one read and no copy. A handler's context ends with its connection, and a disconnect shows only at the next read or write,
   now over HTTPS too: a long copy runs to its end. More than 256 header fields get a plain 431 instead of an S3 error document.
 

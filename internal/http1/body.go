@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http/httputil"
@@ -24,22 +25,29 @@ func newBody(c *connection) body {
 	if b.remaining < 0 {
 		b.chunks = httputil.NewChunkedReader(c.reader)
 	} else if b.remaining == 0 {
-		b.err = io.EOF
+		// Without this interim response, botocore misreads the connection's next one and waits for its timeout.
+		b.err = cmp.Or(b.sendContinue(), io.EOF)
 	}
 	return b
 }
 
-func (b *body) Read(output []byte) (count int, err error) {
+// sendContinue answers "Expect: 100-continue", once.
+func (b *body) sendContinue() error {
 	c := b.connection
+	if !c.request.expectsContinue || c.response.isHeaderSent {
+		return nil
+	}
+	c.request.expectsContinue = false
+	return c.sendMessage(nil, []byte("HTTP/1.1 100 Continue\r\n\r\n"))
+}
+
+func (b *body) Read(output []byte) (count int, err error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	c.extendDeadline()
-	if c.request.expectsContinue && !c.response.isHeaderSent {
-		c.request.expectsContinue = false
-		if _, b.err = io.WriteString(c.stream, "HTTP/1.1 100 Continue\r\n\r\n"); b.err != nil {
-			return 0, b.err
-		}
+	b.connection.extendDeadline()
+	if b.err = b.sendContinue(); b.err != nil {
+		return 0, b.err
 	}
 	if b.chunks != nil {
 		count, b.err = b.readChunks(output)

@@ -130,9 +130,9 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 		}
 		return false
 	}
+	c.response.reset()
 	c.body = newBody(c)
 	c.request.Body, c.request.IsTLS = &c.body, c.server.TLS != nil
-	c.response.reset()
 	c.server.Handler(ctx, &c.request, &c.response)
 	switch {
 	case !c.response.finishMessage():

@@ -200,7 +200,7 @@ func (r *Request) parseFraming(isLegacy bool) error {
 	if expectation != "" && !equalsToken(expectation, "100-continue") {
 		return &requestError{http.StatusExpectationFailed, fmt.Sprintf("expect %.80q is not 100-continue", expectation)}
 	}
-	r.expectsContinue = expectation != "" && !isLegacy && r.ContentLength != 0
+	r.expectsContinue = expectation != "" && !isLegacy
 	r.isLast = isLegacy || httpguts.HeaderValuesContainsToken([]string{r.Header.Get("connection")}, "close")
 	return nil
 }

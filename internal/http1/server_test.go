@@ -125,20 +125,21 @@ func TestPipelinedRequestFollowsOnlyAKnownEnd(t *testing.T) {
 	next, embeddedLength := formatSuccess(""), "Content-Length: "+strconv.Itoa(len(emptyGet))
 	server := startServer(t, nil)
 	for name, test := range map[string]struct{ request, expected string }{
-		"declared length":      {formatPut("", "Content-Length: 2", "ab"), formatSuccess("ab") + next},
-		"chunks":               {formatPut("", chunkedField, "1;x=y\r\na\r\n2\r\nbc\r\n0\r\nA: b\r\n\r\n"), formatSuccess("abc") + next},
-		"HEAD":                 {"HEAD /?7 HTTP/1.1\r\nHost: h\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\n" + next},
-		"unread body":          {formatPut("ignore", embeddedLength, emptyGet), next + next},
-		"unread long body":     {formatPut("ignore", "Content-Length: 1000000", ""), lastSuccess},
-		"unread chunks":        {formatPut("ignore", chunkedField, "0\r\n\r\n"), lastSuccess},
-		"unanswered Expect":    {formatPut("ignore", continueField, ""), lastSuccess},
-		"Connection: close":    {formatPut("", "Connection: close", ""), lastSuccess},
-		"truncated body":       {formatPut("", "Content-Length: 100", ""), lastFailure},
-		"malformed chunk":      {formatPut("", chunkedField, "1\r\nab\r\n0\r\n\r\n"), lastFailure},
-		"unterminated trailer": {formatPut("", chunkedField, "0\r\n"), lastFailure},
-		"short response":       {formatPut("1", "Content-Length: 2", "ab"), "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nab"},
-		"long response":        {formatPut("-1", "Content-Length: 4", "abcd"), "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nab"},
-		"panic":                {formatPut("panic", "A: b", ""), ""},
+		"declared length":       {formatPut("", "Content-Length: 2", "ab"), formatSuccess("ab") + next},
+		"chunks":                {formatPut("", chunkedField, "1;x=y\r\na\r\n2\r\nbc\r\n0\r\nA: b\r\n\r\n"), formatSuccess("abc") + next},
+		"HEAD":                  {"HEAD /?7 HTTP/1.1\r\nHost: h\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\n" + next},
+		"unread body":           {formatPut("ignore", embeddedLength, emptyGet), next + next},
+		"unread long body":      {formatPut("ignore", "Content-Length: 1000000", ""), lastSuccess},
+		"unread chunks":         {formatPut("ignore", chunkedField, "0\r\n\r\n"), lastSuccess},
+		"unanswered Expect":     {formatPut("ignore", continueField, ""), lastSuccess},
+		"Expect without a body": {formatPut("", "Expect: 100-continue", ""), "HTTP/1.1 100 Continue\r\n\r\n" + next + next},
+		"Connection: close":     {formatPut("", "Connection: close", ""), lastSuccess},
+		"truncated body":        {formatPut("", "Content-Length: 100", ""), lastFailure},
+		"malformed chunk":       {formatPut("", chunkedField, "1\r\nab\r\n0\r\n\r\n"), lastFailure},
+		"unterminated trailer":  {formatPut("", chunkedField, "0\r\n"), lastFailure},
+		"short response":        {formatPut("1", "Content-Length: 2", "ab"), "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nab"},
+		"long response":         {formatPut("-1", "Content-Length: 4", "abcd"), "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nab"},
+		"panic":                 {formatPut("panic", "A: b", ""), ""},
 	} {
 		c := server.sendOnNewConnection(test.request + emptyGet)
 		_ = c.socket.CloseWrite() // the server may have closed already
