@@ -34,6 +34,8 @@ type CoordinatorOptions struct {
 	// WaitForAllMembers makes a recovery wait up to a second for every reachable member, so that
 	// its verdict is the plain rule: complete at K holders, roll back below. Members' recoveries set it.
 	WaitForAllMembers bool
+	// RecoveryPreemptionLimit is the Submission.PreemptionLimit of Recover.
+	RecoveryPreemptionLimit int
 }
 
 // Coordinator runs the writes and reads of one allocation. It is safe for
@@ -141,7 +143,7 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 
 // Recover completes or rolls back every tentative batch, and admits joining members, under a new ballot.
 func (c *Coordinator) Recover(done func(error)) {
-	c.Submit(&Submission{isRecovery: true}, func(_ history.Result, err error) { done(err) })
+	c.Submit(&Submission{isRecovery: true, PreemptionLimit: c.options.RecoveryPreemptionLimit}, func(_ history.Result, err error) { done(err) })
 }
 
 // Withdraw ends a submission without calling its done, after which Submission.MayBeApplied

@@ -46,12 +46,16 @@ func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
 	})
 }
 
-// runAdmission makes a joining member a voting one: it copies the history, and then runs a recovery.
 func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outcome)) {
 	if !r.isJoining(allocation) {
 		done(outcomeFinished)
 		return
 	}
+	r.windows.runTask(allocation.Group, done, func(done func(outcome)) { r.admitMember(allocation, done) })
+}
+
+// admitMember makes this joining member a voting one: it copies the history, and then runs a recovery.
+func (r *Repairer) admitMember(allocation cluster.AllocationID, done func(outcome)) {
 	r.throttle.charge(roleTarget, recoveryCost)
 	r.admissionCatchUpCount.Add(1)
 	r.requestCatchUp(catchUpKey{allocation, false}, catchUpRequest{waiters: []func(){func() {

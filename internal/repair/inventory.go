@@ -39,7 +39,10 @@ type inventoryEntry struct {
 	// fingerprint is 0 for the empty history, which thereby equals an absent replica.
 	fingerprint uint64
 	// progressTime is when the tail appeared or version last advanced.
-	progressTime     time.Duration
+	progressTime time.Duration
+	// coordinator owns the promised ballot. takeoverTime is when it replaced another while the tail was tentative, or 0.
+	coordinator      uint64
+	takeoverTime     time.Duration
 	missingFragments uint64
 	hasTail          bool
 	isInstalling     bool
@@ -51,8 +54,10 @@ type Summary struct {
 	Committed        history.Head
 	StateDigest      uint64
 	MissingFragments uint64
-	HasTail          bool
-	IsInstalling     bool
+	// Coordinator owns the promised ballot. It is 0 without a tail.
+	Coordinator  uint64
+	HasTail      bool
+	IsInstalling bool
 }
 
 // Summarize returns the Summary of a replica with this header.
@@ -61,6 +66,9 @@ func Summarize(header *protocol.ReplicaHeader) Summary {
 		return Summary{IsInstalling: true}
 	}
 	summary := Summary{Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
+	if summary.HasTail {
+		summary.Coordinator = header.Promised.Coordinator
+	}
 	if header.State.Deleted {
 		summary.MissingFragments = 0
 	}
@@ -144,8 +152,11 @@ func (v *inventory) updateEntry(allocation cluster.AllocationID, summary *Summar
 	entry := &group.buckets[bucket][index]
 	previous = *entry
 	if !entry.hasTail || entry.version != summary.Committed.Version {
-		entry.progressTime = now
+		entry.progressTime, entry.takeoverTime = now, 0
+	} else if entry.coordinator != summary.Coordinator {
+		entry.takeoverTime = now
 	}
+	entry.coordinator = summary.Coordinator
 	group.digests[bucket] ^= entry.fingerprint ^ fingerprint
 	entry.version, entry.stateDigest, entry.fingerprint = summary.Committed.Version, summary.StateDigest, fingerprint
 	entry.hasTail, entry.missingFragments, entry.isInstalling = summary.HasTail, summary.MissingFragments, summary.IsInstalling

@@ -88,6 +88,7 @@ type Repairer struct {
 	throttle  *throttle
 	progress  progress
 	scrubber  scrubber
+	windows   recoveryWindows
 	isPaused  atomic.Bool
 	isRanking atomic.Bool
 	// admissionCatchUpCount is the number of admissions that wait for their catch-up.
@@ -129,6 +130,7 @@ func New(config Config, replicas Replicas) *Repairer {
 		hints:            hints{byPeer: map[cluster.NodeID]*peerHints{}},
 		snapshots:        snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
 		throttle:         newThrottle(env.Clock, config.Options.FixedShare),
+		windows:          recoveryWindows{clock: env.Clock, byGroup: map[cluster.GroupID]recoveryWindow{}},
 		memberships:      map[cluster.GroupID]protocol.Membership{},
 		catchUpRequests:  map[catchUpKey]catchUpRequest{},
 		snapshotRequests: map[cluster.AllocationID]snapshotRequest{},

@@ -36,8 +36,10 @@ type Cluster struct {
 	DropRequest func(from *Process, to cluster.NodeID, request protocol.Request) bool
 	// IsDisconnected, if set, selects the connections that fail.
 	IsDisconnected func(from *Process, to cluster.NodeID) bool
-	RequestCounts  map[protocol.Kind]int
-	RefreshCount   int
+	// ExtraLatency delays each request further. ServiceTime is how long a request occupies its node, while later ones queue.
+	ExtraLatency, ServiceTime time.Duration
+	RequestCounts             map[protocol.Kind]int
+	RefreshCount              int
 	// RepairOptions applies to the nodes that start afterwards.
 	RepairOptions repair.Options
 }

@@ -32,6 +32,8 @@ type Process struct {
 	isKilled, isPaused bool
 	// backlog holds the events that arrived during a pause.
 	backlog []func()
+	// busyUntil is when the process has served the requests that were sent to it.
+	busyUntil time.Duration
 }
 
 func (c *Cluster) newProcess(id cluster.NodeID) *Process {
@@ -99,7 +101,9 @@ func (p *Process) deliver(to cluster.NodeID, request protocol.Request, call *cal
 		return
 	}
 	target, kind, payload := c.Nodes[to].Node, request.GetKind(), codec.Encode(request)
-	c.Nodes[to].AfterFunc(networkDelay, func() { target.Handle(p, kind, payload, call) })
+	receiver, now := c.Nodes[to], p.GetElapsed()
+	receiver.busyUntil = max(receiver.busyUntil, now) + c.ServiceTime
+	receiver.AfterFunc(receiver.busyUntil-now+networkDelay+c.ExtraLatency, func() { target.Handle(p, kind, payload, call) })
 }
 
 // GetHealth implements protocol.Transport. A paused node seems up, which is the worst case.

@@ -1,0 +1,62 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/node/nodetest"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// abandonTails leaves a tentative batch on every member of allocationCount new allocations.
+func abandonTails(c *nodetest.Cluster, allocationCount int) {
+	for range allocationCount {
+		crashDuringWrite(c, c.NewClient(c.CreateAllocation()), cluster.MemberCount)
+	}
+}
+
+// emptyFourDisks makes four members join allocationCount new allocations.
+func emptyFourDisks(c *nodetest.Cluster, allocationCount int) {
+	for range allocationCount {
+		c.CreateAllocation()
+	}
+	for slot := range cluster.Slot(4) {
+		c.ReplaceMember(slot, allNodes[slot], kv.NewMemoryStore(kv.SyncManual))
+	}
+}
+
+func TestCompetingRecoveriesFinishOnSlowMembers(t *testing.T) {
+	const maxBallotsPerAllocation = 15
+	for name, test := range map[string]struct {
+		start                     func(*nodetest.Cluster, int)
+		allocationCount           int
+		extraLatency, serviceTime time.Duration
+	}{
+		"rollbacks with high latency":  {start: abandonTails, allocationCount: 9, extraLatency: time.Second},
+		"rollbacks with long queues":   {start: abandonTails, allocationCount: 100, serviceTime: 10 * time.Millisecond},
+		"admissions with high latency": {start: emptyFourDisks, allocationCount: 9, extraLatency: time.Second},
+		"admissions with long queues":  {start: emptyFourDisks, allocationCount: 100, serviceTime: 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.NewCluster(t, 1)
+			test.start(c, test.allocationCount)
+			c.ExtraLatency, c.ServiceTime = test.extraLatency, test.serviceTime
+			clear(c.RequestCounts)
+			c.RequireConverged(time.Minute)
+			require.LessOrEqual(t, c.RequestCounts[protocol.KindPrepare]/cluster.MemberCount, maxBallotsPerAllocation*test.allocationCount)
+		})
+	}
+}
+
+func TestManyTailsAreResolvedSoonAfterTheQuorumReturns(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	abandonTails(c, 200)
+	c.KillNodes(allNodes[6:]...)
+	c.Clock.Advance(time.Minute)
+	c.RestartNodes(7)
+	c.RequireConverged(10 * time.Second)
+}
