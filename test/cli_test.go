@@ -24,6 +24,7 @@ func TestCLI(t *testing.T) {
 		"directories": checkRecursiveCommands,
 		"tree":        checkTreeRoundTrip,
 		"links":       checkDownloadStaysInside,
+		"pruned":      checkDownloadOfPrunedVersionFails,
 		"atomic":      checkAtomicPut,
 		"versions":    checkEarlierVersions,
 		"restore":     checkRestore,

@@ -3,9 +3,11 @@ package test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -104,6 +106,35 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 	requireExitCode(t, exitFailure, c.Run("get", "-r", "links/second", filepath.Join(parent, "merged")))
 	require.Len(t, readTree(t, filepath.Join(parent, "merged")), 3)
 	require.Equal(t, expected, describeTree(t, outside))
+}
+
+func checkDownloadOfPrunedVersionFails(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
+	c.MustRun("allocation", "set", "pruned", "--retention=0s")
+	// The warnings about these names exceed a pipe's capacity, which blocks the download after it has selected its version.
+	for index := range 200 {
+		putFile(t, allocation, fmt.Sprint("tree/../", strings.Repeat("x", 900), index), nil)
+	}
+	selected := allocation.AtVersion(putFile(t, allocation, "tree/file", []byte("old")).Version)
+	output := t.TempDir()
+	download := c.NewCommand("get", "-r", "pruned/tree", output)
+	stderr, err := download.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, download.Start())
+	defer func() { _ = download.Process.Kill() }()
+	_, err = stderr.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	putFile(t, allocation, "tree/file", []byte("new"))
+	require.Eventually(t, func() bool {
+		_, _, err := selected.Get(t.Context(), "tree/file")
+		return errors.Is(err, client.ErrVersionPruned)
+	}, clustertest.ConvergenceTimeout, pollInterval)
+	messages, err := io.ReadAll(stderr)
+	require.NoError(t, err)
+	require.Error(t, download.Wait())
+	require.Empty(t, readTree(t, output))
+	require.Equal(t, exitNotFound, download.ProcessState.ExitCode())
+	require.Contains(t, string(messages), client.ErrVersionPruned.Error())
 }
 
 func checkAtomicPut(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {

@@ -48,11 +48,24 @@ func removeFile(ctx context.Context, allocation *client.Allocation, path string)
 }
 
 // removeTree deletes the directory path and the file path. S3 allows both to exist at once.
-func removeTree(ctx context.Context, allocation *client.Allocation, path string) (result client.ChangeResult, err error) {
+func removeTree(ctx context.Context, allocation *client.Allocation, path string) (client.ChangeResult, error) {
 	isFile, err := hasFile(ctx, allocation, path)
 	if err != nil {
-		return result, err
+		return client.ChangeResult{}, err
 	}
+	return deleteTree(ctx, allocation, path, isFile)
+}
+
+// treeDeleter is the part of client.Allocation that deleteTree uses.
+type treeDeleter interface {
+	DeletePrefix(ctx context.Context, prefix string) (client.ChangeResult, error)
+	Delete(ctx context.Context, path string, options client.DeleteOptions) (uint64, error)
+	ListPage(ctx context.Context, options client.ListOptions) (client.Page, error)
+	NewBatch() *client.Batch
+}
+
+// deleteTree may need several writes, so its error counts the files that were deleted before it.
+func deleteTree(ctx context.Context, allocation treeDeleter, path string, isFile bool) (result client.ChangeResult, err error) {
 	result, err = allocation.DeletePrefix(ctx, makePrefix(path))
 	if errors.Is(err, client.ErrTooManyFiles) {
 		result, err = deleteInBatches(ctx, allocation, makePrefix(path))
@@ -71,7 +84,7 @@ func removeTree(ctx context.Context, allocation *client.Allocation, path string)
 	return result, err
 }
 
-func deleteInBatches(ctx context.Context, allocation *client.Allocation, prefix string) (result client.ChangeResult, err error) {
+func deleteInBatches(ctx context.Context, allocation treeDeleter, prefix string) (result client.ChangeResult, err error) {
 	options := client.ListOptions{Prefix: prefix}
 	for {
 		page, err := allocation.ListPage(ctx, options)

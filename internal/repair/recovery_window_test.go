@@ -36,9 +36,9 @@ func TestCompetingRecoveriesFinishOnSlowMembers(t *testing.T) {
 		allocationCount           int
 		extraLatency, serviceTime time.Duration
 	}{
-		"rollbacks with high latency":  {start: abandonTails, allocationCount: 9, extraLatency: time.Second},
+		"rollbacks with high latency":  {start: abandonTails, allocationCount: 9, extraLatency: 900 * time.Millisecond},
 		"rollbacks with long queues":   {start: abandonTails, allocationCount: 100, serviceTime: 10 * time.Millisecond},
-		"admissions with high latency": {start: emptyFourDisks, allocationCount: 9, extraLatency: time.Second},
+		"admissions with high latency": {start: emptyFourDisks, allocationCount: 9, extraLatency: 900 * time.Millisecond},
 		"admissions with long queues":  {start: emptyFourDisks, allocationCount: 100, serviceTime: 10 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -16,8 +16,7 @@ import (
 // buildFaultTest returns a function that runs the command and requires success.
 func buildFaultTest(t *testing.T) func(arguments ...string) string {
 	binary := filepath.Join(t.TempDir(), "faulttest")
-	output, err := exec.Command("go", "build", fmt.Sprint("-race=", clustertest.IsRaceEnabled()), "-o", binary, "./cmd/faulttest").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(t, clustertest.BuildCommand("./test/faults/cmd/faulttest", binary))
 	return func(arguments ...string) string {
 		output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
 		t.Logf("faulttest %s\n%s", arguments[0], output)

@@ -45,7 +45,7 @@ var getWorkspace = sync.OnceValues(func() (*workspace, error) {
 	if err := watchdog.Start(); err != nil {
 		return nil, err
 	}
-	return &workspace{directory, input}, buildBinary(filepath.Join(directory, "ostraka"))
+	return &workspace{directory, input}, BuildCommand("./cmd/ostraka", filepath.Join(directory, "ostraka"))
 })
 
 // GetBinary returns the path of the ostraka binary. It is built once for each test process, with -race if the tests are.
@@ -70,15 +70,17 @@ func IsRaceEnabled() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func buildBinary(path string) error {
+// BuildCommand writes the binary of mainPackage, which is relative to the module root, to path. It has -race if the tests do.
+func BuildCommand(mainPackage, path string) error {
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return fmt.Errorf("go env GOMOD: %w", err)
 	}
-	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-ldflags=-w", "-o", path, "./cmd/ostraka")
+	// Unlike `go build`, `go run` keeps the linked binary in the build cache, so all test processes share one link.
+	build := exec.Command("go", "run", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-exec=cp", mainPackage, path)
 	build.Dir = filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build the ostraka binary: %w\n%s", err, output)
+		return fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)
 	}
 	// `go test` reuses a cached result unless a directory that the test opened has changed.
 	for _, sources := range []string{"client", "cmd", "internal"} {
