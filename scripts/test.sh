@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs all tests. It first installs the S3 clients and the browser tools, and Go downloads the modules. Arguments go to `go test`.
 # With -race, it runs the tests of concurrent code.
+# OSTRAKA_TEST_SET=background selects only the simulator and the mutants, and OSTRAKA_TEST_SET=foreground all others.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 # shellcheck source=scripts/background.sh
@@ -15,9 +16,10 @@ go_test=(go test -vet=off -timeout=25m)
 background_packages=(./internal/sim ./test/mutants)
 excluded_pattern='/(internal/sim|test/mutants)$'
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-is_race_enabled=false
+test_set=${OSTRAKA_TEST_SET:-all}
+if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_packages[@]}"; fi
 if [[ " $* " == *" -race "* ]]; then
-	is_race_enabled=true
+	test_set=foreground
 	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
 	# servers as the external clients and the 30-node benchmark do.
 	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
@@ -40,8 +42,8 @@ done <<<"$packages"
 
 status=0
 "${go_test[@]}" "$@" "${unit_packages[@]}" || status=$?
-$is_race_enabled || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
+[[ $test_set == foreground ]] || start_background_job "${go_test[@]}" "$@" "${background_packages[@]}"
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
 "${go_test[@]}" "-p=$((core_count / 32 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
-$is_race_enabled || wait_for_background_job || status=$?
+[[ $test_set == foreground ]] || wait_for_background_job || status=$?
 exit "$status"
