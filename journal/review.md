@@ -53,8 +53,8 @@ Another reader traced what the first had only suspected, and compared the gatewa
 | **A read key could force recoveries without limit**, each of which preempted the writer and added a batch. | A member recovers on request only its own tail, after 200 ms without a commit. The reader asks a holder. | `TestRecoverRequestPreemptsNoWriterThatMakesProgress`; failed first |
 | **A stale `--sole-survivor`** issued IDs again, and made nodes erase groups. | [control-plane.md](control-plane.md#a-survivor-that-was-behind) | `TestStaleSurvivorIsRefusedAndReusesNoID` |
 | **A join token gave a second valid certificate for a name**, and a replaced disk kept one. | [control-plane.md](control-plane.md#one-valid-certificate-for-each-name) | `TestRunningProcessKeepsItsName`, `TestOnlyTheLatestCertificateOfANameIsValid` |
-| **`get -r` mixed versions and exited with 0** if its version was pruned meanwhile. | It fails. | None: the fallback is deleted. |
-| **`rm -r` could say "not applied"** after it had deleted the directory, but not the file of that name. | The message counts the deleted files. | None |
+| **`get -r` mixed versions and exited with 0** if its version was pruned meanwhile. | It fails. | `TestCLI/pruned` |
+| **`rm -r` could say "not applied"** after it had deleted the directory, but not the file of that name. | The message counts the deleted files. | `TestPartialRecursiveRemovalReportsItsCount` |
 
 ### Two unreadable files
 
@@ -62,7 +62,7 @@ The checker had one name, "P2 file unreadable", for a failed final read and for 
 Four short runs with `-race` on 1 or 2 cores had no such report. A fifth, on 2 cores with 60 busy loops for 10 s, was cut off likewise and also reported exactly two: gets that waited 4 s for an undecided write.
 Its disks were then started again without the detector. All 9 allocations converged, and with 4 nodes killed all 492 final gets were answered, with no lost write or stale read. The two cases now have separate names.
 
-That cluster had not become healthy 45 s after the busy loops ended. Probably recoveries preempt each other when a round trip takes longer than their delays; that was not traced. It costs time, not data.
+That cluster had not become healthy 45 s after the busy loops ended. Recoveries preempted each other and congested the members: [recovery-congestion.md](recovery-congestion.md).
 
 ### Checked against the reference
 
