@@ -72,6 +72,11 @@ func (c *Config) validate() error {
 	if c.Peers[c.Name] == "" {
 		return fmt.Errorf("peers %v has no address for this controller's name %q", c.Peers, c.Name)
 	}
+	for name, address := range c.Peers {
+		if err := cmp.Or(validateLabel("name", name), security.ValidateControllerAddresses([]string{address})); err != nil {
+			return fmt.Errorf("peers: %w", err)
+		}
+	}
 	return validateAddress(c.AdvertiseAddress)
 }
 
@@ -111,6 +116,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
+	unlock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	etcdConfig, err := newEtcdConfig(config, credentials)
 	if err != nil {
 		return err
