@@ -89,7 +89,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
 	})
 	if err != nil {
-		return fmt.Errorf("join the cluster: %w", err)
+		return err
 	}
 	measured := new(metrics)
 	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}

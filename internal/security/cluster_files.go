@@ -3,7 +3,7 @@ package security
 import (
 	"errors"
 	"fmt"
-	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 )
@@ -39,8 +39,8 @@ func ValidateControllerAddresses(addresses []string) error {
 		return errors.New("controllers must list at least one address")
 	}
 	for _, address := range addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("controller address must be host:port: %w", err)
+		if parsed, err := url.Parse("https://" + address); err != nil || parsed.Host != address || parsed.Port() == "" {
+			return fmt.Errorf("controller address %q must be host:port, without spaces or a scheme", address)
 		}
 	}
 	return nil

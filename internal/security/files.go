@@ -56,6 +56,9 @@ func syncAndClose(file *os.File) error {
 const formatVersion = 1
 
 func checkFormatVersion(path string, version int) error {
+	if version == 0 {
+		return fmt.Errorf("read %s: format_version is missing, so this is the wrong file or an empty one", path)
+	}
 	if version != formatVersion {
 		return fmt.Errorf("read %s: format_version is %d, expected %d", path, version, formatVersion)
 	}

@@ -22,9 +22,9 @@ type JoinToken struct {
 	Secret    Secret
 }
 
-// ParseJoinToken reverses Encode, and ignores surrounding white space.
+// ParseJoinToken reverses Encode, and ignores a byte order mark and surrounding white space.
 func ParseJoinToken(text Secret) (JoinToken, error) {
-	match := joinTokenPattern.FindStringSubmatch(strings.TrimSpace(text.Reveal()))
+	match := joinTokenPattern.FindStringSubmatch(strings.TrimSpace(strings.TrimPrefix(text.Reveal(), "\uFEFF")))
 	if match == nil {
 		return JoinToken{}, errors.New("join token is malformed: expected the content of the " + JoinTokenFileName + " or " + GatewayJoinTokenFileName + " file that `ostraka cluster init` wrote")
 	}
