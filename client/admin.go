@@ -25,6 +25,27 @@ type (
 	Node = control.NodeInfo
 	// Gateway is an S3 gateway, with the fields ID, Name, Address and Up.
 	Gateway = cluster.Gateway
+	// NodeState is an operator's decision about a Node.
+	NodeState = cluster.NodeState
+	// DomainCost is the effect of losing the failure domain Name: UnwritableAllocations and UnreadableAllocations.
+	DomainCost = control.DomainCost
+	// NodeID identifies a Node.
+	NodeID = cluster.NodeID
+	// GatewayID identifies a Gateway.
+	GatewayID = cluster.GatewayID
+	// AllocationID identifies an allocation. One that is created again under the same name gets another.
+	AllocationID = cluster.AllocationID
+	// GroupID identifies the placement group in an AllocationID.
+	GroupID = cluster.GroupID
+	// Epoch numbers the memberships of a placement group.
+	Epoch = cluster.Epoch
+)
+
+// The values of NodeState.
+const (
+	NodeActive   = cluster.NodeActive
+	NodeDraining = cluster.NodeDraining
+	NodeRemoved  = cluster.NodeRemoved
 )
 
 // The access levels. AccessWrite includes AccessRead, and AccessNone removes a grant.

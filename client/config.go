@@ -35,6 +35,9 @@ type Config struct {
 
 // LoadConfig reads and validates a client.toml. An unknown key is an error.
 func LoadConfig(path string) (Config, error) {
+	if path == "" {
+		return Config{}, makeInvalidError("path of the client configuration is empty, expected that of a client.toml")
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("read client configuration: %w", err)

@@ -48,6 +48,8 @@ func TestLoadConfig(t *testing.T) {
 	}
 	_, err = client.LoadConfig(filepath.Join(directory, "absent.toml"))
 	require.ErrorIs(t, err, os.ErrNotExist)
+	_, err = client.LoadConfig("")
+	require.ErrorContains(t, err, "is empty")
 }
 
 func TestMalformedConfigNamesTheCause(t *testing.T) {

@@ -9,6 +9,15 @@ import (
 // RepairStatus is the background work of the cluster, with the fields that `ostraka repair status --json` prints.
 type RepairStatus = control.RepairStatus
 
+// RepairBacklog is the pending work in a RepairStatus or NodeRepair.
+type RepairBacklog = control.RepairBacklog
+
+// NodeRepair is one node's part of a RepairStatus.
+type NodeRepair = control.NodeRepair
+
+// ScrubStatus is the progress of the scrub in a RepairStatus.
+type ScrubStatus = control.ScrubStatus
+
 // UnrebuildableFile is a file, with the fields Allocation, Path and Kind, of which too few intact fragments remain.
 type UnrebuildableFile = control.UnrebuildableFile
 
