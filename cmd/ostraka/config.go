@@ -53,6 +53,9 @@ func useClient(command *cobra.Command, use func(*client.Client) error) error {
 	}
 	config.CacheBytes = new(int64(0)) // No command reads a file twice.
 	connection, err := client.Open(command.Context(), config)
+	if errors.Is(err, client.ErrUnavailable) {
+		return unreachableClusterError{err}
+	}
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ Within one allocation, a copy of the current version moves no data. For local fi
 				return err
 			}
 			if !isRecursive && isDirectoryPath(sourcePath) {
-				return newUsageError("%s is a directory; use -r", arguments[0])
+				return newDirectoryError(arguments[0])
 			}
 			return useClient(command, func(connection *client.Client) error {
 				r.sourcePath, r.target, r.targetPath = sourcePath, connection.Allocation(targetName), resolveTarget(sourcePath, targetPath)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -28,6 +29,11 @@ type loggedError struct{ error }
 
 func (e loggedError) Unwrap() error { return e.error }
 
+// unreachableClusterError marks a failure to reach the controllers, which 'ostraka status' would only repeat.
+type unreachableClusterError struct{ error }
+
+func (e unreachableClusterError) Unwrap() error { return e.error }
+
 func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
@@ -53,12 +59,20 @@ var errorClasses = []struct {
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
 	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
 	{client.ErrInvalid, exitUsage, ""},
+	{context.Canceled, exitFailure, "The command was interrupted."},
 }
 
 // classifyError returns the exit code for err, and what the user can do next.
 func classifyError(command *cobra.Command, err error) (exitCode int, advice string) {
 	if errors.As(err, new(usageError)) {
-		return exitUsage, fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+		advice = fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+		if !command.HasSubCommands() {
+			advice = fmt.Sprintf("Usage: %s\nRun '%s --help' for details.", command.UseLine(), command.CommandPath())
+		}
+		return exitUsage, advice
+	}
+	if errors.As(err, new(unreachableClusterError)) {
+		return exitUnavailable, "The request was not applied. Check that the controllers are running, and that the configuration file belongs to their cluster. 'ostraka dev up' resumes a local cluster."
 	}
 	for _, class := range errorClasses {
 		if errors.Is(err, class.target) {

@@ -32,7 +32,7 @@ symbolic links and empty directories. A file appears under its name only when it
 			}
 			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
 				if !isRecursive && isDirectoryPath(path) {
-					return newUsageError("%s is a directory; use -r", arguments[0])
+					return newDirectoryError(arguments[0])
 				}
 				return getPath(command, allocation, path, local, isRecursive)
 			})

@@ -3,8 +3,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,7 @@ func newRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 4 unavailable (certainly not applied), 5 outcome unknown, 6 not found.`
+	root.Version = getVersion()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().String(configFlag, "", "client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
@@ -72,11 +75,22 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 // newParentCommand returns a command that only holds subcommands. An unknown subcommand is a usage error.
 func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	command := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
+		Use: name, Short: summary, Args: rejectUnknownSubcommand, SuggestionsMinimumDistance: 2,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(subcommands...)
 	return command
+}
+
+func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
+	err := cobra.NoArgs(command, arguments)
+	if err == nil {
+		return nil
+	}
+	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+		return fmt.Errorf("%w; similar commands: %s", err, strings.Join(suggestions, ", "))
+	}
+	return err
 }
 
 // cancelOnSignal returns a context that SIGINT, SIGTERM or a closed terminal cancels, for a command that must clean up.

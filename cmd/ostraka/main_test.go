@@ -33,6 +33,9 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"frobnicate":                  "unknown command",
 		"dev sideways":                "unknown command",
+		"allocation lst":              "similar commands: list",
+		"put a b film/":               "Usage: ostraka put [-r] LOCAL REMOTE",
+		"cp scene.blend film/":        "'ostraka put' for a local file",
 		"ls --colour":                 "unknown flag",
 		"put only-one":                "accepts 2 arg(s)",
 		"put - /absolute":             "ALLOCATION/PATH",
@@ -65,6 +68,33 @@ func TestMissingConfigurationSaysWhatToDo(t *testing.T) {
 	exitCode, stderr := runInProcess(t, newRootCommand(), "status")
 	require.Equal(t, exitFailure, exitCode)
 	require.Contains(t, stderr, "ostraka dev up")
+}
+
+func TestVersionFlagIsAccepted(t *testing.T) {
+	exitCode, stderr := runInProcess(t, newRootCommand(), "--version")
+	require.Equal(t, exitSuccess, exitCode, stderr)
+}
+
+func TestUnreachableClusterDoesNotRecommendStatus(t *testing.T) {
+	directory := t.TempDir()
+	exitCode, stderr := runInProcess(t, newRootCommand(), "cluster", "init", "--dir", directory, "--controllers", "127.0.0.1:0")
+	require.Equal(t, exitSuccess, exitCode, stderr)
+
+	exitCode, stderr = runInProcess(t, newRootCommand(), "status", "--timeout", "50ms", "--config", filepath.Join(directory, "client.toml"))
+	require.Equal(t, exitUnavailable, exitCode, stderr)
+	require.Contains(t, stderr, "ostraka dev up")
+	require.NotContains(t, stderr, "ostraka status")
+}
+
+func TestInterruptedCommandNamesTheCause(t *testing.T) {
+	_, advice := classifyError(newRootCommand(), fmt.Errorf("read: %w", context.Canceled))
+	require.Contains(t, advice, "interrupted")
+}
+
+func TestEmptyClusterHasNoFailureDomainLine(t *testing.T) {
+	var output strings.Builder
+	writeStatus(&output, &client.Status{})
+	require.NotContains(t, output.String(), "failure domains")
 }
 
 func TestExitCodeOfEachErrorClass(t *testing.T) {

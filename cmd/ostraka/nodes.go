@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -53,9 +52,9 @@ func formatLiveness(isUp bool) string {
 func formatNodeState(node *client.Node) string {
 	liveness := formatLiveness(node.Up)
 	switch {
-	case node.State == cluster.NodeActive:
+	case node.State == client.NodeActive:
 		return liveness
-	case node.State == cluster.NodeDraining && node.IsEmpty():
+	case node.State == client.NodeDraining && node.IsEmpty():
 		return liveness + ",drained"
 	default:
 		return liveness + "," + string(node.State)
@@ -95,7 +94,7 @@ func newNodesDrainCommand() *cobra.Command {
 // waitForNodes polls until isDone holds for each named node that is not removed.
 func waitForNodes(ctx context.Context, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
 	isPending := func(node client.Node) bool {
-		return slices.Contains(names, node.Name) && node.State != cluster.NodeRemoved && !isDone(&node)
+		return slices.Contains(names, node.Name) && node.State != client.NodeRemoved && !isDone(&node)
 	}
 	_, err := pollUntil(ctx, drainPollInterval, connection.ListNodes, func(nodes []client.Node) bool { return !slices.ContainsFunc(nodes, isPending) })
 	return err

@@ -23,6 +23,14 @@ func parseRemote(remote string) (allocation, path string, err error) {
 	return allocation, path, nil
 }
 
+// newDirectoryError reports that remote, which lacks -r, is not the path of a file.
+func newDirectoryError(remote string) error {
+	if !strings.Contains(remote, "/") {
+		return newUsageError("%s names an allocation; use -r, or ALLOCATION/PATH for a remote file, or 'ostraka put' for a local file", remote)
+	}
+	return newUsageError("%s is a directory; use -r", remote)
+}
+
 func formatRemote(allocation *client.Allocation, path string) string {
 	return escapeText(allocation.GetName() + "/" + path)
 }

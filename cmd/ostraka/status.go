@@ -99,7 +99,9 @@ func writeStatus(output io.Writer, status *client.Status) {
 		fmt.Fprintf(output, "moving:\t%d of %d groups\n", status.MovingGroups, status.Groups)
 	}
 	fmt.Fprintf(output, "space:\t%s of %s used\n", humanize.IBytes(uint64(status.UsedBytes)), humanize.IBytes(uint64(status.CapacityBytes)))
-	fmt.Fprintf(output, "failure domains:\tone holds up to %d of an allocation's 10 members\n", status.MaxMembersPerDomain)
+	if status.MaxMembersPerDomain > 0 {
+		fmt.Fprintf(output, "failure domains:\tone holds up to %d of an allocation's 10 members\n", status.MaxMembersPerDomain)
+	}
 	if domain := status.WorstDomain; domain.Name != "" {
 		fmt.Fprintf(output, "worst domain:\tlosing %s would leave up to %d allocations unwritable, and %d unreadable\n",
 			escapeText(domain.Name), domain.UnwritableAllocations, domain.UnreadableAllocations)
