@@ -17,7 +17,7 @@ requests a catch-up. It now yields only if there are more catch-ups than admissi
 | With the two changes for large fragments | 209, 150, 70 | 11.3, 11.3, 11.5 | 15.2, 16.0, 16.0 |
 | And no yielding to an admission's own catch-up | 89, 76, 62 | 6.4, 6.2, 6.5 | 13.7, 12.6, 13.4 |
 
-## Large fragments: still missed
+## Large fragments: the node's own cost
 
 For 1 GiB the node reads 6 GiB through TLS. That was 37% of its CPU, `RebuildFragment` 26%, and allocating and growing the reply buffers 7%.
 
@@ -36,10 +36,24 @@ For 1 GiB the node reads 6 GiB through TLS. That was 37% of its CPU, `RebuildFra
 The load averages of the first pair were the remains of an earlier burst. A seventh run of both changes, with the metrics sampled, took 4.5 s: 0.5 s to start, and then about 280 MiB/s on 2.2 cores.
 Not tried: several steps of one allocation in flight (this workload has only 8 allocations), and recycling reply buffers, which needs an ownership rule in the transport.
 
-## Foreground p99 with 600 nodes: still missed
+## Large fragments: peers rebuild them
+
+On a quiet machine the node still needed 7.4 to 9.5 s of CPU for each GiB, of which decryption was 25%, receiving 15% and copying 14%: three cores allow about 350 MiB/s, and a real link
+would have to carry six times the rate. So an idle node now asks its peers to rebuild (`RebuildStripes`), and receives only the result. What a peer does not deliver, the node fetches itself,
+which keeps the detection of lost files in one place. Small fragments are not delegated, because they would make each peer connect to five others for a few bytes.
+
+| 512 MiB, from the page cache | Time, s | CPU of the node, s |
+|---|---|---|
+| The node rebuilds, steps of 512 KiB | 1.71, 1.74 | 4.3, 3.7 |
+| Peers rebuild, steps of 2 MiB | 1.32, 1.30, 1.74 | 1.4, 1.4, 1.8 |
+
+**Wrong guess:** that CPU was the only limit. The first rebuild after the upload took 3.0 s with both versions, because the sources read from the one disk, at 1.6 to 1.8 GB/s.
+With 1 GiB that is 250 MiB/s cold and 420 to 470 warm. The peak of about 350 MiB is mostly the collector's headroom, and was left.
+
+## Foreground p99 with 600 nodes
 
 At load averages of 54, 63 and 90, a put's p99 rose 1.4, 3.5 and 1.7 times, and a get's 1.7, 3.5 and 1.8 times. The 5 s window also holds the start of six processes and the
-reconnections to them, and no run separated that from repair. Nothing was changed for this row.
+reconnections to them, and no run separated that from repair. [repair-return.md](repair-return.md) continues this.
 
 ## Review of `Replica.DiscardState`
 
@@ -51,10 +65,14 @@ This is reasoning and tests, not model checking.
 - **Bug:** a member that committed a later version during the audit had no tail, and discarded with only six peers. If they had not learned of that commit, they could not recover without it,
   and it refused their older snapshots: the allocation was unavailable until a seventh member returned, or for good if four had discarded. Any batch above the audited version now needs seven.
 - **Bug:** joining members counted in the majority, so a discard could leave five voting members. They now refuse `FetchDigest`.
-- **Left as it is:** if the preferred source fails, the snapshot may come from another diverged member, and a later audit must repeat the replacement.
+- **Bug:** any snapshot could come from a diverged member. Its copy would answer reads, and count toward a majority for the wrong state. The node now polls the peers' digests at the snapshot's
+  version, and needs two that agree and fewer for any other. Requiring five was rejected, because only four members of a write quorum may have that version.
 
 ## End-to-end coverage
 
 A test on real processes shows that a deleted allocation leaves the backlog during a pause, and that a partial rebuild survives a kill. A first version also pruned during the pause, and timed out
-at that step in 3 of 5 runs, after 10 or 15 s. The likely cause is that a prune waits for all members, and a pause keeps some behind; that was not confirmed.
-Pruned data and the order of rebuilds are tested only in virtual time: from outside, the order shows only through timing.
+at that step in 3 of 5 runs, after 10 or 15 s. By the code, a prune waits for all members, which a pause can keep behind, and then retries with a backoff of up to 10 s, twice if it
+must first reconnect. That is intended. The present test lets the straggler lack only the earlier version, and passes. The test of the order throttles the node to 4 files at a time.
+
+Trying `nodes remove --force` on a fifth empty disk showed that the lost allocation could not be deleted, so the status stayed `unavailable` forever. `allocation delete --force` now removes
+the catalog entry if five members are joining or removed. The replicas on the other members are not collected.

@@ -46,6 +46,27 @@ The adaptive throttle is the default because in the quiet run it was nearly as q
 - Noise that repair does not cause also holds it at the floor. A version that compared the late samples with a baseline taken at the floor was written, but its only run was at a
   load average above 120, with p99 in seconds. It was dropped unmeasured, and is the next thing to try.
 
+## A floor that follows the writes
+
+At 25,000 op/s a healthy p99 is five times the median, so more than 5% of the writes are always "late", and the share stayed between 5% and 18%. The returned node
+finished 600 to 700 items a second of a backlog of 7,400 allocations and 55,000 fragments, and caught up only when the load ended. A backlog grows with the rate of writes,
+so the floor is now 100 µs for each write that the node serves. In one run of each, 5,400 allocations lagged after 6 s without it, and 20 with it.
+A baseline for the late samples was not built: a restarted node has none. History is also copied 16 batches for each lock, instead of a page of about 1,000; that was not timed alone.
+
+The same outage at 25,000 op/s on a quiet VM, three runs of each setting in turn, with 10 s windows. The load ends 10 s after the return. No run had an error.
+
+| Setting | Repair time, s | p99 of put, healthy / in repair, ms | p99 of get |
+|---|---|---|---|
+| off | 8.6, 7.5, 7.5 | 31 / 136, 26 / 54, 33 / 92 | 20 / 83, 17 / 30, 21 / 54 |
+| fixed 0.25 | 25.9, 26.7, 26.2 | 31 / 54, 29 / 67, 29 / 48 | 20 / 28, 19 / 43, 20 / 27 |
+| adaptive | 9.6, 9.6, 9.6 | 29 / 64, 25 / 52, 36 / 86 | 19 / 37, 16 / 27, 23 / 34 |
+
+By medians, the adaptive throttle takes 1.3 times as long as none, with 70% of its put p99. The fixed share takes 3.5 times as long, with 58%. No setting keeps p99 within 1.5 times,
+probably because the urgent catch-ups of the busiest allocations, which no setting limits, copy most of the history in the first 3 s.
+
+**3 s is out of reach without halving the cost.** With no throttle the node uses 15 to 17 s of CPU, its clients included, on 3 cores. History takes about 4 s, at about 65 µs for each batch
+in a flat profile (evaluation 18% of the node, the store's writes 13%, lookups of absent keys 10%), and fragments the rest. Not tried: delegating small fragments as well as large ones.
+
 ## Order
 
 A rebuild's priority is the number of members that hold its allocation completely. While more than 32 allocations wait, the node asks each peer every 5 s
