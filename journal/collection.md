@@ -30,7 +30,7 @@ but at 600 nodes each node would contact all of its several hundred peers, mostl
 The operation goes to the home gateway, and shares its ballot and batches. A node waits 3 s for a silent gateway, where a client waits 50 ms,
 because 600 nodes that each misjudge a busy gateway would preempt it all the time. A Go client that coordinates for itself is preempted once in each round.
 
-A round starts half a retention after the oldest version has expired, at most 10 minutes. Computed, not measured, for 6,250 overwrites a second over 80,000 allocations (Zipf 0.99):
+A round starts up to half a retention after the oldest version has expired, at most 10 minutes ([node-memtable.md](node-memtable.md) has the spread). Computed, not measured, for 6,250 overwrites a second over 80,000 allocations (Zipf 0.99):
 
 | Delay | 7.5 s | 15 s | **30 s** (60 s retention) |
 |---|---|---|---|

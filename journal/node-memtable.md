@@ -34,3 +34,15 @@ These were found by reading the code and profiles, and were not measured one by 
 - A busy store's memtable starts with its predecessor's table size.
 - The collector's tuner took 5 s without a collection for idleness, also in a process that was merely slow to fill its headroom. It then returned all free memory, which showed as 3% of a node's CPU in a short run, beside 7% of page faults.
   It now looks at the allocation rate.
+
+## An aged store
+
+Studio mix at 15,000 op/s in an open loop for 22 s, with a retention of 5 s; p99 of PUT in each second, which was 6 to 13 ms in quiet ones. One run for each row, on a noisy host.
+
+| Variant | First round of prunes | Removal of segments (two rounds) |
+|---|---|---|
+| Start | 62 | 24; 25 |
+| Prunes are due at a quarter to a half of the retention, by allocation, and 8 run at once instead of 32 | 20 | 30; 23 |
+
+All allocations had become due together, and each node's reader worked through their prunes before any request. For 64 KiB files, no zero-filling after frames of 32 KiB gave 8,816 op/s,
+and zero-filling in writes of 32 KiB 9,462, against 9,053: within the noise, so neither was kept.

@@ -33,7 +33,8 @@ const (
 const Author = "collector"
 
 const (
-	pruneConcurrency   = 32
+	// pruneConcurrency bounds the prunes, of about 1 ms each, behind which a request can wait on a member.
+	pruneConcurrency   = 8
 	cleanupConcurrency = 4
 	maxBackoff         = 10 * time.Second
 )

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxPruneDelay bounds how long expired versions wait to share a prune. The delay is half the retention otherwise.
+	// maxPruneDelay bounds how long expired versions wait to share a prune. The delay is up to half the retention otherwise.
 	maxPruneDelay = 10 * time.Minute
 	// maxRetention keeps deadlines from overflowing.
 	maxRetention = 100 * 365 * 24 * time.Hour
@@ -108,15 +108,18 @@ func (c *Collector) getRetention(group cluster.GroupID, t *tracker) time.Duratio
 }
 
 // getPruneDeadline returns the uptime of the next prune. It requires the mutex, and a timeline that is not empty.
-func (c *Collector) getPruneDeadline(group cluster.GroupID, t *tracker) time.Duration {
-	retention := c.getRetention(group, t)
-	return t.timeline[0].uptime + retention + min(max(retention/2, timelineResolution), maxPruneDelay)
+func (c *Collector) getPruneDeadline(allocation cluster.AllocationID, t *tracker) time.Duration {
+	retention := c.getRetention(allocation.Group, t)
+	delay := min(retention/2, maxPruneDelay)
+	// Allocations that became busy together would otherwise prune together, and requests would queue behind them all.
+	phase := time.Duration(allocation.Serial * 0x9e3779b97f4a7c15 >> 56)
+	return t.timeline[0].uptime + retention + max(delay-delay/2*phase/256, timelineResolution)
 }
 
 // schedulePrune requires the mutex.
 func (c *Collector) schedulePrune(allocation cluster.AllocationID, t *tracker) {
 	if len(t.timeline) > 0 {
-		c.prunes.Add(allocation, max(c.getPruneDeadline(allocation.Group, t)-c.getUptime(), 0))
+		c.prunes.Add(allocation, max(c.getPruneDeadline(allocation, t)-c.getUptime(), 0))
 	}
 }
 
@@ -131,7 +134,7 @@ func (c *Collector) updateTarget(allocation cluster.AllocationID, t *tracker) bo
 	if len(t.timeline) == 0 && t.state.HasPrunableData() {
 		t.timeline = t.timeline.addObservation(observation{t.state.Head.Version, now})
 	}
-	if len(t.timeline) == 0 || !t.isPruning && now < c.getPruneDeadline(allocation.Group, t) {
+	if len(t.timeline) == 0 || !t.isPruning && now < c.getPruneDeadline(allocation, t) {
 		return false
 	}
 	// The retention may have grown since the prune began.
