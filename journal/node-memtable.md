@@ -43,6 +43,9 @@ Studio mix at 15,000 op/s in an open loop for 22 s, with a retention of 5 s; p99
 |---|---|---|
 | Start | 62 | 24; 25 |
 | Prunes are due at a quarter to a half of the retention, by allocation, and 8 run at once instead of 32 | 20 | 30; 23 |
+| Also pauses between the removals of segments | 16 | 23; 19 |
 
-All allocations had become due together, and each node's reader worked through their prunes before any request. For 64 KiB files, no zero-filling after frames of 32 KiB gave 8,816 op/s,
+All allocations had become due together, and each node's reader worked through their prunes before any request. The gain of the pauses is near the noise, and the seconds with a removal are still the worst.
+
+For 64 KiB files, no zero-filling after frames of 32 KiB gave 8,816 op/s,
 and zero-filling in writes of 32 KiB 9,462, against 9,053: within the noise, so neither was kept.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/kv"
 )
@@ -78,7 +79,7 @@ func (s *Store) compactSegments(getPolicy func() compactionPolicy) error {
 		}
 	}
 	for {
-		closed, err := s.removeDeadSegments()
+		closed, err := s.removeDeadSegments(getPolicy())
 		if err != nil {
 			return err
 		}
@@ -136,17 +137,22 @@ func (s *Store) listClosedSegments() (closed []segmentUsage) {
 	return closed
 }
 
-// removeDeadSegments returns the closed segments that remain.
-func (s *Store) removeDeadSegments() (remaining []segmentUsage, err error) {
+// removeDeadSegments returns the closed segments that remain. It pauses, because a filesystem
+// may discard the freed blocks at once, and the log's syncs then wait for the disk.
+func (s *Store) removeDeadSegments(policy compactionPolicy) (remaining []segmentUsage, err error) {
 	for _, usage := range s.listClosedSegments() {
 		if usage.liveBytes != 0 {
 			remaining = append(remaining, usage)
 			continue
 		}
+		start := time.Now()
 		if err := s.segments.removeSegment(usage.segment); err != nil {
 			return nil, err
 		}
 		delete(s.compactor.attempted, usage.id)
+		if err := s.sleep(time.Since(start) * time.Duration(policy.pauseFactor)); err != nil {
+			return nil, err
+		}
 	}
 	s.sampleFreeSpace()
 	return remaining, nil
