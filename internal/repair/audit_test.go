@@ -87,9 +87,11 @@ func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
 	}
 	divergeReplica(t, c, 1, client.Allocation)
 	c.RestartNodes(10)
-	c.Clock.Advance(2 * time.Minute)
+	isCopied := func() bool {
+		return c.Inspect(10, client.Allocation).StateDigest == c.Inspect(1, client.Allocation).StateDigest
+	}
+	require.False(t, c.Clock.AdvanceUntil(2*time.Minute, isCopied))
 	require.NotZero(t, c.RequestCounts[repair.KindFetchSnapshot])
-	require.Less(t, c.Inspect(10, client.Allocation).Committed.Version, c.Inspect(1, client.Allocation).Committed.Version)
 
 	c.DropRequest = nil
 	c.RequireConverged(time.Minute)
