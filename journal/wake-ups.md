@@ -20,7 +20,7 @@ switches on an operation that sends them 13 messages. Only 13% of their time was
 | Delaying `Commit` until another message shares its packet | Not built. At 12 messages a second on a connection it would wait 80 ms, and so would readers of that path |
 
 A write on the caller's thread must never wait: it may hold a coordinator's lock, or be the thread that completes a node's syncs. So the socket keeps what the kernel does not take, and a goroutine of that
-connection finishes it. This also replaced the hand-over of a shared writer that was about to block. The sync path has its own entry.
+connection finishes it. This also replaced the hand-over of a shared writer that was about to block. [node-wake-ups.md](node-wake-ups.md) has the sync path.
 
 ## When is a message lone?
 
@@ -36,3 +36,20 @@ A busy gateway gains from the opposite: one writer that visits all connections i
 | Never, and a new writer does not yield first | 89,390; 111,528; 113,936 | 34,752; 29,648; 33,402 |
 
 Only a writer for each connection is clearly worse; the rest is near the noise. The chosen rule behaves like the second row under load, and like the first when idle.
+
+## What limits a closed loop on one machine
+
+With 128 connections the studio mix reaches 33,000 to 37,000 op/s on half of the cores, and a get takes 2.8 ms, against 1.1 ms among gets alone. With 512 connections it reaches 55,000.
+Settings were switched every second on one cluster; op/s in three rounds.
+
+| Setting | Studio mix | PUT 4 KiB |
+|---|---|---|
+| Unchanged | 35,394; 35,440; 36,958 | 16,858; 22,148; 24,104 |
+| **Wrong guess:** reads wait behind `Accept`s. Reads on connections of their own | 35,822; 36,882; 31,638 | |
+| Batches half of the decision time apart, from the second on | 34,666; 36,538; 36,924 | 20,158; 22,652; 20,194 |
+| Four times the certificate's delay | 35,382; 28,626; 38,076 | 20,038; 18,710; 20,304 |
+| Two spare reads | 36,786; 35,154; 32,636 | |
+
+The wait is in the kernel's run queues: the nodes' threads spent 9 s there for 31 s of running, and the gateway's 4 for 19, although cores were idle. Probably the kernel wakes the
+receiver of a loopback message on the sender's core. Keeping the nodes on 20 cores and the gateway on the other 12 (`taskset`, one run of 1 s each) raised the mix from 32,942 to 40,778, PUT from 19,874 to 21,425 and GET
+from 97,368 to 107,541, but a lone PUT took 1.46 instead of 1.25 ms, and a lone GET 0.54 instead of 0.44. `ostraka dev up` does not pin processes: it is a trade-off, and one that exists only on loopback.
