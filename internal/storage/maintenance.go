@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/kv"
@@ -27,11 +28,13 @@ func (s *Store) startMaintenance() {
 	s.background.Go(s.runCompactor)
 }
 
-// armMaintenanceTimer requires the mutex.
+// armMaintenanceTimer requires the mutex. The interval varies, because a cluster's nodes get their first
+// writes together, and checkpoints that coincide on four members of a group delay its writes.
 func (s *Store) armMaintenanceTimer() {
 	if !s.isTimerArmed {
 		s.isTimerArmed = true
-		s.maintenanceTimer.Reset(s.options.limits.maintenanceInterval)
+		interval := s.options.limits.maintenanceInterval
+		s.maintenanceTimer.Reset(interval - rand.N(interval/4))
 	}
 }
 
@@ -39,7 +42,7 @@ func (s *Store) armMaintenanceTimer() {
 func (s *Store) runCheckpointer() {
 	defer s.releaseStalledWriters()
 	_, previousEnd := s.log.getPendingRange()
-	age := 0
+	age := rand.N(maxCheckpointAge)
 	for {
 		select {
 		case <-s.closing:
