@@ -36,6 +36,9 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 	logger := cmp.Or(config.Logger, slog.Default())
 	path := filepath.Join(config.DataDirectory, IdentityFileName)
 	credentials, loadErr := security.LoadCredentials(path)
+	if errors.Is(loadErr, security.ErrNewerFormat) {
+		return nil, loadErr
+	}
 	if loadErr == nil && (credentials.Self.Role != config.Role || credentials.Self.Name != config.Name) {
 		loadErr = fmt.Errorf("%s belongs to %s, expected %s %q", path, credentials.Self, config.Role, config.Name)
 	}

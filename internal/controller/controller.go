@@ -103,6 +103,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	if err := checkDirectoryFormat(config.DataDirectory); err != nil {
+		return err
+	}
 	secrets, err := security.LoadControllerSecrets(config.SecretsPath)
 	if err != nil {
 		return err

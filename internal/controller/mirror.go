@@ -60,6 +60,14 @@ func (m *mirror) run(ctx context.Context) error {
 }
 
 func (m *mirror) load(response *clientv3.GetResponse) error {
+	// The header is not the first key, and its version explains why another record would not decode.
+	for _, record := range response.Kvs {
+		if string(record.Key) == headerKey {
+			if err := refuseNewerFormat(record.Value); err != nil {
+				return fmt.Errorf("decode etcd key %q: %w", record.Key, err)
+			}
+		}
+	}
 	loaded := newState()
 	for _, record := range response.Kvs {
 		if err := loaded.applyRecord(string(record.Key), record.Value, record.ModRevision); err != nil {

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -51,8 +50,8 @@ func (m *etcdMember) recordRestoration(ctx context.Context) error {
 	if err != nil || len(response.Kvs) == 0 {
 		return err
 	}
-	var restored header
-	if err := json.Unmarshal(response.Kvs[0].Value, &restored); err != nil {
+	restored, err := decodeHeader(response.Kvs[0].Value)
+	if err != nil {
 		return err
 	}
 	restored.skipLostValues(time.Now())

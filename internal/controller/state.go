@@ -25,8 +25,7 @@ const (
 	allocationTable = "allocation"
 	keyTable        = "key"
 
-	formatVersion = 1
-	btreeDegree   = 32
+	btreeDegree = 32
 )
 
 // header is written by every transaction, so its revision identifies the whole state.
@@ -194,12 +193,9 @@ func decodeRecord[Record any](value []byte, apply func(*Record)) error {
 }
 
 func (s *state) applyHeader(value []byte, revision int64) error {
-	var next header
-	if err := json.Unmarshal(value, &next); err != nil {
+	next, err := decodeHeader(value)
+	if err != nil {
 		return err
-	}
-	if next.FormatVersion != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", next.FormatVersion, formatVersion)
 	}
 	if next.Maintenance != s.header.Maintenance {
 		s.changes.append(change{revision: revision, isMaintenance: true})

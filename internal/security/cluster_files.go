@@ -115,10 +115,7 @@ func InitializeCluster(directory string, controllerAddresses []string) (*Control
 // LoadControllerSecrets reads the ControllerSecretsFileName file at path.
 func LoadControllerSecrets(path string) (*ControllerSecrets, error) {
 	var file controllerSecretsFile
-	if err := readTOML(path, &file); err != nil {
-		return nil, err
-	}
-	if err := checkFormatVersion(path, file.FormatVersion); err != nil {
+	if err := readVersionedTOML(path, &file); err != nil {
 		return nil, err
 	}
 	certificate, err := parseCertificate(file.Authority)

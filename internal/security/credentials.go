@@ -48,10 +48,7 @@ func NewCredentials(authorityPEM, certificatePEM string, privateKey ed25519.Priv
 // LoadCredentials reads a file that Credentials.Save wrote.
 func LoadCredentials(path string) (*Credentials, error) {
 	var file credentialsFile
-	if err := readTOML(path, &file); err != nil {
-		return nil, err
-	}
-	if err := checkFormatVersion(path, file.FormatVersion); err != nil {
+	if err := readVersionedTOML(path, &file); err != nil {
 		return nil, err
 	}
 	privateKey, err := parsePrivateKey(file.PrivateKey)

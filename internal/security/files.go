@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,14 +56,25 @@ func syncAndClose(file *os.File) error {
 
 const formatVersion = 1
 
-func checkFormatVersion(path string, version int) error {
-	if version == 0 {
+// ErrNewerFormat means that a later release wrote a file, which must therefore not be replaced.
+var ErrNewerFormat = errors.New("written by a newer release")
+
+// readVersionedTOML decodes format_version first, because the other keys of a newer version may have other types.
+func readVersionedTOML(path string, value any) error {
+	var header struct {
+		Version int `toml:"format_version"`
+	}
+	switch err := readTOML(path, &header); {
+	case err != nil:
+		return err
+	case header.Version == 0:
 		return fmt.Errorf("read %s: format_version is missing, so this is the wrong file or an empty one", path)
+	case header.Version > formatVersion:
+		return fmt.Errorf("read %s: %w: format_version is %d, and this release reads version %d", path, ErrNewerFormat, header.Version, formatVersion)
+	case header.Version != formatVersion:
+		return fmt.Errorf("read %s: format_version is %d, expected %d", path, header.Version, formatVersion)
 	}
-	if version != formatVersion {
-		return fmt.Errorf("read %s: format_version is %d, expected %d", path, version, formatVersion)
-	}
-	return nil
+	return readTOML(path, value)
 }
 
 func readTOML(path string, value any) error {

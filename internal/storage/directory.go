@@ -13,7 +13,10 @@ import (
 
 const (
 	formatVersion = 1
-	formatLayout  = "ostraka node storage\nversion %d\nsalt %016x\n"
+	// Every version of the format file starts with versionLayout and ends with checksumLayout.
+	versionLayout  = "ostraka node storage\nversion %d\n"
+	formatLayout   = versionLayout + "salt %016x\n"
+	checksumLayout = "checksum %08x\n"
 
 	formatFileName       = "FORMAT"
 	lockFileName         = "LOCK"
@@ -96,8 +99,27 @@ func (d *directory) markLost(cause error) error {
 }
 
 func encodeFormat(version int, salt uint64) string {
-	content := fmt.Sprintf(formatLayout, version, salt)
-	return fmt.Sprintf("%schecksum %08x\n", content, crc32.ChecksumIEEE([]byte(content)))
+	return appendChecksum(fmt.Sprintf(formatLayout, version, salt))
+}
+
+func appendChecksum(content string) string {
+	return content + fmt.Sprintf(checksumLayout, crc32.ChecksumIEEE([]byte(content)))
+}
+
+// checkVersion returns ErrUnsupportedFormat if the format file is intact and has another version.
+// It must precede any change to the directory, and any search for damage. loadFormat reports all other faults.
+func (d *directory) checkVersion() error {
+	stored, err := d.readFile(formatFileName)
+	if isEnvironmentError(err) {
+		return err
+	}
+	content := string(stored)
+	checksumOffset := max(0, len(content)-len(appendChecksum("")))
+	var version int
+	if _, err := fmt.Sscanf(content, versionLayout, &version); err == nil && version != formatVersion && content == appendChecksum(content[:checksumOffset]) {
+		return fmt.Errorf("%w: version is %d, and this release reads version %d", ErrUnsupportedFormat, version, formatVersion)
+	}
+	return nil
 }
 
 // loadFormat returns the salt of the store's frame checksums. If there is no
@@ -115,11 +137,8 @@ func (d *directory) loadFormat() (salt uint64, isNew bool, err error) {
 		return 0, false, classifyReadError(err)
 	}
 	var version int
-	if _, err := fmt.Sscanf(string(content), formatLayout, &version, &salt); err != nil || string(content) != encodeFormat(version, salt) {
+	if _, err := fmt.Sscanf(string(content), formatLayout, &version, &salt); err != nil || string(content) != encodeFormat(formatVersion, salt) {
 		return 0, false, newLostStateError("file %s is damaged", formatFileName)
-	}
-	if version != formatVersion {
-		return 0, false, fmt.Errorf("%w: version is %d, and this release reads version %d", ErrUnsupportedFormat, version, formatVersion)
 	}
 	return salt, false, nil
 }

@@ -74,6 +74,9 @@ func Open(path string, options Options) (*Store, error) {
 }
 
 func (s *Store) recoverState() (err error) {
+	if err := s.directory.checkVersion(); err != nil {
+		return err
+	}
 	// Recovery writes a little, also on a full disk. The compactor restores the reserve.
 	s.directory.releaseReserve()
 	var isNew bool

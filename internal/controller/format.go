@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// formatVersion covers the data directory and the records in etcd: docs/formats.md.
+const formatVersion = 1
+
+// refuseNewerFormat decodes only the format_version of a JSON record, because the other fields of a newer version may have other types.
+func refuseNewerFormat(record []byte) error {
+	var stored struct {
+		Version int `json:"format_version"`
+	}
+	if json.Unmarshal(record, &stored) == nil && stored.Version > formatVersion {
+		return fmt.Errorf("%w: format_version is %d, and this release reads version %d", security.ErrNewerFormat, stored.Version, formatVersion)
+	}
+	return nil
+}
+
+// checkDirectoryFormat must precede any write to directory, and the start of etcd, whose failure counts as damage.
+func checkDirectoryFormat(directory string) error {
+	path := filepath.Join(directory, positionsFileName)
+	content, _ := os.ReadFile(path) // openPositionFile handles a file that is absent or unreadable.
+	if err := refuseNewerFormat(content); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func decodeHeader(value []byte) (decoded header, err error) {
+	if err := refuseNewerFormat(value); err != nil {
+		return header{}, err
+	}
+	if err = json.Unmarshal(value, &decoded); err == nil && decoded.FormatVersion != formatVersion {
+		err = fmt.Errorf("format_version is %d, expected %d", decoded.FormatVersion, formatVersion)
+	}
+	return decoded, err
+}
