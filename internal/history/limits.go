@@ -37,7 +37,7 @@ const (
 	DuplicateWindow = 4096
 	// RetainedRecords is the number of latest batch records that are never pruned.
 	RetainedRecords = 32
-	// DefaultRetention applies until a ChangeSettings sets another.
+	// DefaultRetention applies until a ChangeSettings sets another. Stored settings are relative to it, so it never changes.
 	DefaultRetention = 24 * time.Hour
 
 	// maxClockSkew separates skew between coordinators, which State.Time hides, from a wrong clock,
