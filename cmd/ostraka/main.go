@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 4 unavailable (certainly not applied), 5 outcome unknown, 6 not found.`
-	root.Version = getVersion()
+	root.Version = releaseVersion
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().String(configFlag, "", "client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")

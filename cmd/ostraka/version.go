@@ -4,17 +4,12 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
 
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+// releaseVersion is that of the first entry of CHANGELOG.md.
+const releaseVersion = "0.1.0"
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -22,9 +17,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := getVersion()
-			return printResult(command, map[string]string{"version": version, "go": runtime.Version()}, func(output io.Writer) {
-				fmt.Fprintf(output, "ostraka %s, built with %s\n", version, runtime.Version())
+			return printResult(command, map[string]string{"version": releaseVersion, "go": runtime.Version()}, func(output io.Writer) {
+				fmt.Fprintf(output, "ostraka %s, built with %s\n", releaseVersion, runtime.Version())
 			})
 		},
 	}
