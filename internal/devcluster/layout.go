@@ -45,7 +45,7 @@ func (c *Cluster) createCredentials(manifest *Manifest) error {
 			return err
 		}
 	}
-	_, err := security.InitializeCluster(c.getPath(credentialsDirectory), manifest.Settings.getControllerAddresses())
+	_, err := security.InitializeCluster(c.getPath(credentialsDirectory), manifest.Settings.GetControllerAddresses())
 	if errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s has credentials but no %s; use an empty --dir", c.directory, manifestName)
 	}
@@ -88,7 +88,7 @@ func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 		return append(arguments, "--advertise", addresses[mainPort], "--peer-listen", addresses[peerPort], "--peers", strings.Join(peers, ","),
 			"--dashboard-listen", addresses[dashboardPort], "--secrets-file", c.getPath(credentialsDirectory, security.ControllerSecretsFileName))
 	}
-	arguments = append(arguments, "--controllers", strings.Join(settings.getControllerAddresses(), ","),
+	arguments = append(arguments, "--controllers", strings.Join(settings.GetControllerAddresses(), ","),
 		"--join-token-file", c.getPath(credentialsDirectory, security.GetJoinTokenFileName(security.Role(process.Role))))
 	if process.Role == RoleGateway {
 		return append(arguments, "--forward-listen", addresses[peerPort], "--forward-advertise", addresses[peerPort], "--domain", "localhost")

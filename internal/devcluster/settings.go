@@ -84,7 +84,8 @@ func (s Settings) getAddresses(role Role, index int) (addresses []string) {
 	return addresses
 }
 
-func (s Settings) getControllerAddresses() (addresses []string) {
+// GetControllerAddresses returns the API address of each controller.
+func (s Settings) GetControllerAddresses() (addresses []string) {
 	for index := range s.ControllerCount {
 		addresses = append(addresses, s.getAddresses(RoleController, index)[mainPort])
 	}

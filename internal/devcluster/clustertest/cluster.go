@@ -35,6 +35,10 @@ type Options struct {
 	Nodes, Gateways, Controllers int
 	// Environment has NAME=VALUE entries for every process, such as OSTRAKA_REPLACE_AFTER=2s.
 	Environment []string
+	// PortBase, unless 0, replaces the reservation of free ports.
+	PortBase int
+	// PrepareDirectory, if set, fills the empty directory before the first process starts.
+	PrepareDirectory func(directory string, settings devcluster.Settings)
 }
 
 // Cluster is a running cluster.
@@ -53,9 +57,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	settings.NodeCount = cmp.Or(options.Nodes, settings.NodeCount)
 	settings.GatewayCount = cmp.Or(options.Gateways, settings.GatewayCount)
 	settings.ControllerCount = cmp.Or(options.Controllers, settings.ControllerCount)
-	settings.PortBase = ReservePorts(t, settings.CountPorts())
+	if settings.PortBase = options.PortBase; settings.PortBase == 0 {
+		settings.PortBase = ReservePorts(t, settings.CountPorts())
+	}
 
 	c := &Cluster{Directory: MakeDirectory(t), t: t, environment: options.Environment}
+	if options.PrepareDirectory != nil {
+		options.PrepareDirectory(c.Directory, settings)
+	}
 	t.Cleanup(c.destroy)
 	c.MustRun("dev", "up", "--detach", "--dir", c.Directory, fmt.Sprint("--port-base=", settings.PortBase),
 		fmt.Sprint("--nodes=", settings.NodeCount), fmt.Sprint("--gateways=", settings.GatewayCount), fmt.Sprint("--controllers=", settings.ControllerCount))
