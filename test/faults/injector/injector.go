@@ -31,6 +31,8 @@ type Config struct {
 	Seed      uint64
 	// Rate limits the operations per second.
 	Rate int
+	// LargePercent is workload.Config.LargePercent.
+	LargePercent uint
 	// Episodes selects from ListEpisodes.
 	Episodes       []string
 	Duration       time.Duration

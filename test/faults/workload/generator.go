@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,10 @@ const (
 	maxValueSize = 3300 << 10
 	// partSize is S3's minimum for each part but the last.
 	partSize = 5 << 20
+	// The range of large values starts among the inline files, and ends beyond the read-ahead of 8 stripes.
+	minLargeSize, maxLargeSize = 64 << 10, 16 << 20
+	// maxTransferCancelDelay is about the time of a large transfer.
+	maxTransferCancelDelay = 100 * time.Millisecond
 )
 
 // Each kind is drawn in proportion to its number of occurrences.
@@ -28,6 +33,8 @@ var (
 type generator struct {
 	random *rand.Rand
 	isS3   bool
+	// largePercent is Config.LargePercent.
+	largePercent uint
 	// knownFiles has what the worker last read in knownDirectory, for conditions and ranges.
 	knownFiles     [record.PathCount]record.File
 	knownDirectory record.Directory
@@ -62,7 +69,27 @@ func (g *generator) drawRequest(directory record.Directory, isWrite bool) *recor
 	} else {
 		g.drawRead(request)
 	}
+	if g.largePercent > 0 && g.isLargeTransfer(request) && g.drawChance(0.2) {
+		request.CancelAfter = time.Duration(g.drawLogUniform(int64(time.Millisecond), int64(maxTransferCancelDelay)))
+	}
 	return request
+}
+
+// isLargeTransfer reports whether request sends a large value, or is expected to receive one.
+func (g *generator) isLargeTransfer(request *record.Request) bool {
+	if request.IsWrite() {
+		return request.Changes[0].Value.Size >= minLargeSize
+	}
+	return (request.Kind == record.KindGet || request.Kind == record.KindGetRange) && g.knownFiles[request.Path].Size >= minLargeSize
+}
+
+func (g *generator) drawLogUniform(minimum, maximum int64) int64 {
+	return int64(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), g.random.Float64()))
+}
+
+// drawIsLarge consumes no random number without largePercent, so the seeds of such runs keep their requests.
+func (g *generator) drawIsLarge() bool {
+	return g.largePercent > 0 && g.random.UintN(100) < g.largePercent
 }
 
 func (g *generator) drawKind(nativeKinds, s3Kinds []record.Kind) record.Kind {
@@ -124,7 +151,7 @@ func (g *generator) drawChange(kind record.Kind, paths []int) record.Change {
 		change.IgnoreMissing = g.isS3 || g.drawChance(0.5)
 	case record.KindMultipart:
 		size := 2*wordSize + g.random.Int64N(8<<10)
-		if g.drawChance(0.005) {
+		if g.drawChance(0.005) || g.drawIsLarge() {
 			size += partSize
 		}
 		change.Kind, change.Value = record.KindPut, makeValue(drawSeed(), size, true)
@@ -134,10 +161,12 @@ func (g *generator) drawChange(kind record.Kind, paths []int) record.Change {
 	return change
 }
 
-// drawValue keeps staged files rare, so that an hour's data fits on one disk.
+// drawValue keeps staged files rare by default, so that an hour's data fits on one disk.
 func (g *generator) drawValue() record.Value {
 	var size int64
 	switch class := g.random.IntN(1000); {
+	case g.drawIsLarge():
+		size = g.drawLogUniform(minLargeSize, maxLargeSize)
 	case class < 1:
 		size = inlineLimit + 1 + g.random.Int64N(maxValueSize-inlineLimit)
 	case class < 5:

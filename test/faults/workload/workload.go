@@ -41,6 +41,8 @@ type Config struct {
 	// Rate limits the operations per second of all clients together.
 	Rate int
 	Seed uint64
+	// LargePercent is the share of puts with a large value. Unless it is 0, a fifth of the large transfers are cancelled.
+	LargePercent uint
 	// StartTime is the record.GetTime of the start of the workload. Later periods are revisited.
 	StartTime int64
 }
@@ -165,8 +167,9 @@ type workloadClient struct {
 
 func (c *workloadClient) runWorker(ctx context.Context, workerIndex int) error {
 	requests := &generator{
-		random: rand.New(rand.NewPCG(c.Seed, uint64(c.index*workerCount+workerIndex))),
-		isS3:   len(c.gateways) > 0 && workerIndex%workersPerLane == workersPerLane-1,
+		random:       rand.New(rand.NewPCG(c.Seed, uint64(c.index*workerCount+workerIndex))),
+		largePercent: c.LargePercent,
+		isS3:         len(c.gateways) > 0 && workerIndex%workersPerLane == workersPerLane-1,
 	}
 	burstInterval := burstLength * workerCount * ClientCount * time.Second / time.Duration(c.Rate)
 	for Sleep(ctx, burstInterval-time.Duration(record.GetTime())%burstInterval) {

@@ -29,7 +29,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.OperationCount, "operations", 0, "minimum number of answered operations")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", defaultRecoveryTimeout, "limit on each wait for a restart, repair or convergence")
 	flags.StringVar(&partitions, "partitions", "auto", "on, off, or auto: on where network namespaces are available")
-	addLoadFlags(command, &config.Rate, &config.Seed)
+	addLoadFlags(command, &config.Rate, &config.Seed, &config.LargePercent)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := errors.Join(validateRate(config.Rate), validateChoices("partitions", []string{partitions}, []string{"on", "off", "auto"}),
 			validateChoices("episodes", config.Episodes, injector.ListEpisodes())); err != nil {

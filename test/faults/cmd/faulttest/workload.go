@@ -19,7 +19,8 @@ const (
 	setupTimeout = time.Minute
 )
 
-func addLoadFlags(command *cobra.Command, rate *int, seed *uint64) {
+func addLoadFlags(command *cobra.Command, rate *int, seed *uint64, largePercent *uint) {
+	command.Flags().UintVar(largePercent, "large-percent", 0, "share of puts of 64 KiB to 16 MiB; unless it is 0, a fifth of the large uploads and downloads are cancelled")
 	command.Flags().IntVar(rate, "rate", 5000, "limit on the operations per second of all clients")
 	command.Flags().Uint64Var(seed, "seed", 1, "seed of the requests and the faults")
 }
@@ -38,7 +39,7 @@ func newWorkloadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "workload", Short: "Load an existing cluster and record the operations", Args: cobra.NoArgs}
 	addConfigFlag(command, &config.ClientConfig)
 	addRecordFlag(command, &config.RecordDirectory)
-	addLoadFlags(command, &config.Rate, &config.Seed)
+	addLoadFlags(command, &config.Rate, &config.Seed, &config.LargePercent)
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "comma-separated `URLs` of the S3 gateways")
 	flags.DurationVar(&duration, "duration", 0, "time to run (default: until SIGINT or SIGTERM)")
