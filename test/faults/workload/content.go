@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/picoleta/ostraka/test/faults/record"
@@ -18,6 +19,8 @@ const (
 	inverseMultiplier = 0xf1de83e19937733d
 	// opaqueFlag marks the ID of a value whose ETag is not its MD5. The rest of that ID is the size.
 	opaqueFlag = 1 << 63
+	// seedAttribute is the key of the user metadata that repeats a value's seed. The AWS SDK omits the prefix.
+	seedAttribute, metadataPrefix = "seed", "x-amz-meta-"
 )
 
 // makeContent returns length bytes from offset of the content of seed.
@@ -74,10 +77,35 @@ func makeDataResponse(request *record.Request, file record.File, data []byte) re
 	response := record.Response{Outcome: record.OutcomeOK, Files: []record.File{file}}
 	if int64(len(data)) != length {
 		response.Corruption = fmt.Sprintf("received %d bytes, expected %d", len(data), length)
-	} else if length >= 2*wordSize && (file.Seed == 0 || !bytes.Equal(data, makeContent(file.Seed, request.Offset, length))) {
+	} else if !isRangeOfOneValue(data, request.Offset) {
 		response.Corruption = "the bytes are not those of one value"
 	}
 	return response
+}
+
+// makeAttributes returns none for an empty value, so that two puts of one still give the same result.
+func makeAttributes(prefix string, value record.Value) map[string]string {
+	if value.Size == 0 {
+		return nil
+	}
+	return map[string]string{prefix + seedAttribute: strconv.FormatUint(value.Seed, 16)}
+}
+
+// addAttributes verifies that attributes and the bytes of response's file come from one seed, and records that seed.
+func addAttributes(response record.Response, prefix string, attributes map[string]string) record.Response {
+	file, text := &response.Files[0], attributes[prefix+seedAttribute]
+	seed, _ := strconv.ParseUint(text, 16, 64) // A malformed seed is 0, which only an empty file may have.
+	if response.Corruption == "" && ((seed == 0) != (file.Size == 0) || file.Seed != 0 && file.Seed != seed) {
+		response.Corruption = fmt.Sprintf("attribute %s is %q, but the content has size %d and seed %x", seedAttribute, text, file.Size, file.Seed)
+	}
+	file.Seed = seed
+	return response
+}
+
+// isRangeOfOneValue reports whether data, which starts at offset, comes from one seed, or is too short to tell.
+func isRangeOfOneValue(data []byte, offset int64) bool {
+	seed := recoverSeed(data, offset)
+	return len(data) < 2*wordSize || seed != 0 && bytes.Equal(data, makeContent(seed, offset, int64(len(data))))
 }
 
 // makePutResponse returns the response of a successful put, and verifies its ETag.

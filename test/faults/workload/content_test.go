@@ -32,6 +32,16 @@ func TestWrongBytesAreCorruption(t *testing.T) {
 	}
 }
 
+func TestAttributesOfAnotherValueAreCorruption(t *testing.T) {
+	value := makeValue(1, 96, false)
+	getCorruption := func(attributes map[string]string) string {
+		return addAttributes(record.Response{Files: []record.File{{Value: value}}}, "", attributes).Corruption
+	}
+	require.Empty(t, getCorruption(makeAttributes("", value)))
+	require.NotEmpty(t, getCorruption(makeAttributes("", makeValue(3, 96, false))))
+	require.NotEmpty(t, getCorruption(nil))
+}
+
 func TestUnexpectedListingEntryIsCorruption(t *testing.T) {
 	for _, name := range []string{"d/0", "d/1", "d/other"} {
 		var response record.Response

@@ -47,8 +47,7 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 	response.Outcome = record.OutcomeOK
 	switch request.Kind {
 	case record.KindPut:
-		options := client.PutOptions{Condition: condition, ComputeMD5: !isOpaque(change.Value.ID)}
-		result, err := allocation.Put(ctx, path, newContentReader(change.Value), options)
+		result, err := putValue(ctx, allocation, path, change.Value, condition)
 		return makePutResponse(change.Value, result.ETag, result.Version), err
 	case record.KindMultipart:
 		result, err := uploadParts(ctx, allocation, path, change.Value, condition)
@@ -69,6 +68,20 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 	return response, err
 }
 
+func makePutOptions(value record.Value, condition client.Condition) client.PutOptions {
+	return client.PutOptions{Condition: condition, ComputeMD5: !isOpaque(value.ID), Attributes: makeAttributes(metadataPrefix, value)}
+}
+
+// putValue uses Put or PutBytes. It then erases the content, which corrupts the file if the client has retained it.
+func putValue(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
+	content := makeContent(value.Seed, 0, value.Size)
+	defer clear(content)
+	if value.Size%2 == 0 {
+		return allocation.PutBytes(ctx, path, content, makePutOptions(value, condition))
+	}
+	return allocation.Put(ctx, path, bytes.NewReader(content), makePutOptions(value, condition))
+}
+
 func newContentReader(value record.Value) *bytes.Reader {
 	return bytes.NewReader(makeContent(value.Seed, 0, value.Size))
 }
@@ -78,7 +91,7 @@ func splitParts(value record.Value) [][]byte {
 }
 
 func uploadParts(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
-	upload, err := allocation.CreateUpload(ctx, path, nil)
+	upload, err := allocation.CreateUpload(ctx, path, makeAttributes(metadataPrefix, value))
 	if err != nil {
 		return client.WriteResult{}, err
 	}
@@ -118,7 +131,7 @@ func commitBatch(ctx context.Context, allocation *client.Allocation, request *re
 	for _, change := range request.Changes {
 		switch path := formatPath(request.Directory, change.Path); change.Kind {
 		case record.KindPut:
-			if err := batch.Put(ctx, path, newContentReader(change.Value), client.PutOptions{ComputeMD5: !isOpaque(change.Value.ID)}); err != nil {
+			if err := batch.Put(ctx, path, newContentReader(change.Value), makePutOptions(change.Value, client.Condition{})); err != nil {
 				return 0, err
 			}
 		case record.KindDelete:
@@ -137,18 +150,21 @@ func executeNativeRead(ctx context.Context, allocation *client.Allocation, reque
 	convertInfo := func(info client.FileInfo) record.File {
 		return makeFile(request.Path, info.ETag, info.Size, info.Version)
 	}
+	// Erasing data corrupts later reads if the client shares it with its cache or a buffer pool.
+	convertData := func(data []byte, info client.FileInfo, err error) (record.Response, error) {
+		defer clear(data)
+		return addAttributes(makeDataResponse(request, convertInfo(info), data), metadataPrefix, info.Attributes), err
+	}
 	response.Outcome = record.OutcomeOK
 	switch request.Kind {
 	case record.KindGet:
-		data, info, err := allocation.Get(ctx, path)
-		return makeDataResponse(request, convertInfo(info), data), err
+		return convertData(allocation.Get(ctx, path))
 	case record.KindGetRange:
-		data, info, err := allocation.GetRange(ctx, path, request.Offset, request.Length)
-		return makeDataResponse(request, convertInfo(info), data), err
+		return convertData(allocation.GetRange(ctx, path, request.Offset, request.Length))
 	case record.KindStat:
 		info, err := allocation.Stat(ctx, path)
 		response.Files = []record.File{convertInfo(info)}
-		return response, err
+		return addAttributes(response, metadataPrefix, info.Attributes), err
 	case record.KindList:
 		page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: request.Name + "/"})
 		for _, entry := range page.Entries {

@@ -70,7 +70,7 @@ func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request)
 			return record.Response{}, err
 		}
 		file := makeFile(request.Path, aws.ToString(output.ETag), aws.ToInt64(output.ContentLength), 0)
-		return record.Response{Outcome: record.OutcomeOK, Files: []record.File{file}}, nil
+		return addAttributes(record.Response{Outcome: record.OutcomeOK, Files: []record.File{file}}, "", output.Metadata), nil
 	default:
 		return f.getObject(ctx, request)
 	}
@@ -101,6 +101,7 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 	}
 	output, err := f.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &request.Allocation, Key: key, Body: newContentReader(change.Value), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+		Metadata: makeAttributes("", change.Value),
 	})
 	if err != nil {
 		return record.Response{}, err
@@ -111,7 +112,7 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 // uploadParts adds the upload's ID and parts to completion, and sends it.
 func (f s3Frontend) uploadParts(ctx context.Context, value record.Value, completion *s3.CompleteMultipartUploadInput) (record.Response, error) {
 	bucket, key := completion.Bucket, completion.Key
-	upload, err := f.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	upload, err := f.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key, Metadata: makeAttributes("", value)})
 	if err != nil {
 		return record.Response{}, err
 	}
@@ -149,7 +150,12 @@ func (f s3Frontend) getObject(ctx context.Context, request *record.Request) (rec
 		size, _ = strconv.ParseInt(total, 10, 64) // A malformed size is 0, which contradicts the body.
 	}
 	data, err := io.ReadAll(output.Body)
-	return makeDataResponse(request, makeFile(request.Path, aws.ToString(output.ETag), size, 0), data), err
+	// A streaming reader has already used the bytes before a failure, so wrong ones are reported as a response.
+	if err != nil && isRangeOfOneValue(data, request.Offset) {
+		return record.Response{}, err
+	}
+	response := makeDataResponse(request, makeFile(request.Path, aws.ToString(output.ETag), size, 0), data)
+	return addAttributes(response, "", output.Metadata), nil
 }
 
 func (f s3Frontend) listObjects(ctx context.Context, request *record.Request) (record.Response, error) {
