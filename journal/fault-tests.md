@@ -90,4 +90,33 @@ quorum by 5.2 to 5.6 s. Each time the quorum was lost under a second after a par
 - The earlier fix dated progress from the latest answered `Prepare`. Six old promises and one new one then counted as a quorum at a time when none existed. It now dates from the first `Prepare`.
 
 Twelve runs with the same seeds and four more (12.9 million operations, 3,523 faults) then had at most 4.7 s. Porcupine left four of their directories undecided; the same records pass the present checker.
-The figures in `docs/guarantees.md` are from a repetition after later changes to repair.
+A repetition after later changes to repair had 11,907,089 operations, 3,535 faults and no violation.
+
+## A second independent check
+
+Raw socket calls, the asynchronous sync, `internal/http1`, recycled transfer buffers and paced batches had seen few faults. A second model that wrote none of the system
+compared the documents' promises with the record. P1 to P7 were covered. These were not, and each is where a recycled buffer would show:
+
+| Gap | Change |
+|---|---|
+| 0.5% of the puts were staged, and the largest upload had 5 MiB, so large transfers rarely overlapped and never filled the read-ahead of 8 stripes. | `--large-percent`, with log-uniform sizes up to 16 MiB. The default mix is unchanged. |
+| Only Go writes were cancelled, within 3 ms. No download or S3 request was. | With that flag, a fifth of the large transfers end after 1 to 100 ms. |
+| The bytes of a failed S3 download were discarded unchecked. | They must come from one value. |
+| No file had attributes, although they pass through the HTTP server's header buffer. | Each non-empty put carries its seed as user metadata, which every get and stat must return. |
+| `PutBytes` was never called, and nobody modified a buffer after a call. | Half of the Go puts use it. Arguments and results are erased after the call. |
+
+**No run found a fault in the system.** `docs/guarantees.md` has the figures. The first five one-machine runs predate these changes, and the first run on several machines has only the first two.
+
+**Does a power loss test the asynchronous sync?** A saturated log uses blocking syncs, so a clean result could have meant that the new path never ran. A mutant submitted its asynchronous
+sync for another file, and left the blocking syncs intact. After two power losses on all nodes, within 25 s and 5,375 operations, 13 files were unreadable, one could not be rebuilt, and all 9 allocations
+were unavailable. The unmodified system passed 18 such losses. These VMs drop unsynced pages whole and keep direct writes, so torn sectors remain the job of `internal/storage/crash_test.go`.
+
+**Availability on several machines** was compared by hand with the fault schedule, in buckets of 2 s. No operation failed with 3 nodes partitioned, with 5% packet loss, with slow disks alone,
+under clock skew, or while a destroyed node was replaced. Two kinds of operation exceeded 5 s, and for both the likely cause lies between the S3 client and its gateway:
+
+- 15.1 to 15.3 s, ending in a reset, if the gateway lost power during the request. That is the interval of the client's TCP keep-alive.
+- Up to 8 s across a partition of 6 s that also cut off the gateway's replies.
+
+A few operations that began on the slow disks and then met a power loss took up to 5.4 s in all.
+
+**Still not in the record:** reads at earlier versions, HTTPS to the gateway, `File.Read` and `ReadAt`, the bytes of a failed Go download, copies between allocations, and drains.
