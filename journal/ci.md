@@ -42,7 +42,33 @@ On those 2 cores, at a load average of about 70, `TestPromisesHoldUnderFaults` w
 of P6 (no answer for about 5 s with a quorum), and no wrong answer. It passed there without `-race`, and with it on 32 cores.
 On four otherwise idle 2-core VMs the instrumented processes left 0 to 12% of the CPU idle, and all four runs missed P6. Two of them were stopped after 200 s,
 before their final reads, and one of those also reported two unreadable files, which were reads that timed out ([review.md](review.md#two-unreadable-files)). The test is unchanged, but below 8 cores the `-race` stage
-omits `test/faults`. It still runs there without `-race`, and with it on larger machines. The time on 2 cores has not been measured since.
+omits `test/faults`. It still runs there without `-race`, and with it on larger machines.
+
+## Second attempt at 15 minutes on 2 cores
+
+| Change | Gain by itself |
+|---|---|
+| Test processes get their binaries from `go run -exec=cp`, which caches the link | A cached binary takes 1.8 s of CPU. A link was about 12% of the samples of a 33 s profile, and CI had about 20. |
+| `-dwarf=false` and `GOGC=400` for compilation, with the installers running beside it | Not measured separately. Together: 147 s, against about 180 s. |
+| The `-race` compilation runs beside the first stage; the simulator, the mutants and the linters beside the second | Not measured separately. The `-race` stage no longer waits for the others. |
+| `GORACE=atexit_sleep_ms=0` for the test processes too | 1 s for each package. |
+
+One run of `taskset -c 0,1 .ci/run` on an otherwise idle machine, with cold caches, was **stopped after 1,110 s, and had two failures. The target is still missed.**
+
+| Step | Ends after, s | Largest parts, s |
+|---|---|---|
+| Downloads and compilation | 147 | |
+| Tests without `-race`, and the `-race` compilation | 613 | `test` 228, `test/faults` 47, `controller` 41 |
+| Tests with `-race` | Stopped in the last package, `test`; the background job had ended, and its result was not printed | `controller` 46, `client` 41, `storage` 31 |
+
+The two cores spent 974 s in user mode, 448 s more at low priority and 545 s in the kernel, and were idle for 303 s. So overlap alone cannot reach 15 minutes: the CPU time must fall.
+The largest part is `test`, with 370 s of CPU without `-race` on a shared machine, half of it in the kernel, mostly for context switches and page faults in a sample. It starts a cluster for nearly every test.
+Sharing clusters there is the next step, and was not tried.
+
+Both failures are open, and neither was traced:
+
+- `TestBusyBucketGetsSlowDownAndStarvesNoOther`, without `-race`: the put that should get `SlowDown` succeeded.
+- `TestS3/authentication`, with `-race`: the SDK got its 403, but could not read the body. The error was on the client's own socket, apparently "use of closed network connection".
 
 ## Review of two changed fault tests
 
