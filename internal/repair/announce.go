@@ -137,7 +137,7 @@ func (r *Repairer) buildAnnouncement(peer cluster.NodeID, pending *peerHints) *A
 
 func (r *Repairer) serveAnnounce(request *Announce) *protocol.StatusReply {
 	for _, id := range request.Groups {
-		r.comparisons.add(id, 0)
+		r.hintedComparisons.add(id, 0)
 	}
 	r.catchUpTo(request.Versions)
 	return &protocol.StatusReply{}

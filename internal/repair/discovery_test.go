@@ -89,6 +89,18 @@ func TestHintsOutlastPartition(t *testing.T) {
 	require.Greater(t, c.RequestCounts[repair.KindAnnounce], announcementCount)
 }
 
+func TestLateAnnouncementLeavesRepairedNodeVerified(t *testing.T) {
+	c, client := startCluster(t)
+	c.KillNodes(4)
+	client.Put("file", "content")
+	c.Clock.Advance(time.Minute)
+	c.RestartNodes(4)
+	c.RequireConverged(time.Second)
+	expected, announcementCount := c.GetStatus(4), c.RequestCounts[repair.KindAnnounce]
+	require.False(t, c.Clock.AdvanceUntil(10*time.Second, func() bool { return c.GetStatus(4) != expected }))
+	require.Greater(t, c.RequestCounts[repair.KindAnnounce], announcementCount)
+}
+
 func TestPausedNodeComparesWhenItResumes(t *testing.T) {
 	c, client := startCluster(t)
 	c.Nodes[4].Pause()

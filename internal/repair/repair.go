@@ -107,6 +107,9 @@ type Repairer struct {
 	admissions     *queue[cluster.AllocationID]
 	audits         *queue[cluster.AllocationID]
 	damageSearches *queue[cluster.AllocationID]
+	// hintedComparisons do not make a group unverified. An announcement may arrive maxBackoff after the
+	// node has caught up, and if the node does lag, its digest shows that.
+	hintedComparisons *queue[cluster.GroupID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex            sync.Mutex
@@ -140,6 +143,7 @@ func New(config Config, replicas Replicas) *Repairer {
 		recoveryWaiters:  map[cluster.AllocationID][]func(error){},
 	}
 	r.comparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
+	r.hintedComparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
 	r.announcements = newQueue(env, announcementConcurrency, maxBackoff, r.runAnnouncement)
 	r.catchUps = newQueue(env, catchUpConcurrency, maxBackoff, r.runBackgroundCatchUp)
 	r.urgentCatchUps = newQueue(env, urgentCatchUpConcurrency, maxBackoff, r.runUrgentCatchUp)
@@ -232,8 +236,8 @@ func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summ
 // IsCaughtUp reports whether no comparison or catch-up is pending, apart from those that wait for unreachable peers.
 func (r *Repairer) IsCaughtUp() bool {
 	// A comparison schedules its catch-ups before it ends, so the order of the tests matters.
-	return r.comparisons.countProgressingTasks() == 0 && r.catchUps.countProgressingTasks() == 0 &&
-		r.urgentCatchUps.countProgressingTasks() == 0 && r.installations.countProgressingTasks() == 0
+	return r.comparisons.countProgressingTasks() == 0 && r.hintedComparisons.countProgressingTasks() == 0 &&
+		r.catchUps.countProgressingTasks() == 0 && r.urgentCatchUps.countProgressingTasks() == 0 && r.installations.countProgressingTasks() == 0
 }
 
 // Serve answers another node's request of this package. Unless it returns an error, it calls reply once, possibly later.

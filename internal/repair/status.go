@@ -27,7 +27,7 @@ type GroupStatus struct {
 	JoiningCount         int
 	TentativeCount       int
 	MissingFragmentCount int
-	// IsUnverified means that a comparison or a catalog listing is pending, so LaggingCount may be too low.
+	// IsUnverified means that a catalog listing, or a comparison that no announcement caused, is pending, so LaggingCount may be too low.
 	IsUnverified bool
 }
 
