@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -83,7 +86,7 @@ func TestCollection(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *clustertest.Cluster){
 			"killed upload": testKilledUploadIsAborted, "stalled upload": testStalledUploadSurvives,
 			"multipart upload": testMultipartUploadExpires, "interrupted deletion": testInterruptedDeletionIsFinished,
-			"home gateway": testPruneUsesTheGatewayBallot,
+			"home gateway": testPruneUsesTheGatewayBallot, "rolled-back writes": testWritesAreRolledBack,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -141,6 +144,27 @@ func testKilledUploadIsAborted(t *testing.T, c *clustertest.Cluster) {
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
 	waitUntilCollectorCommits(t, allocation, history.ChangeAbortBlob)
+}
+
+// testWritesAreRolledBack sends 5 nodes more than maxIdleSegmentBytes each, in fragments of writes that no recovery can complete.
+func testWritesAreRolledBack(t *testing.T, c *clustertest.Cluster) {
+	content := makeContent("rolled back", erasure.InlineLimit)
+	allocations := make([]*client.Allocation, maxIdleSegmentBytes*cluster.DataCount/len(content)+4)
+	for i := range allocations {
+		allocations[i] = createAllocation(t, c, fmt.Sprint("rolled-back-", i))
+		// The crashing client does not retry a member whose map lacks a new group.
+		waitUntilConverged(t, allocations[i], 0)
+		members := getMembers(t, allocations[i])
+		var slots []int
+		for _, node := range slices.Sorted(slices.Values(members))[:cluster.DataCount-1] {
+			slots = append(slots, slices.Index(members, node))
+		}
+		newCrashingClient(t, c, allocations[i].GetName()).putAndCrashAfterAccepts("file", content, slots)
+	}
+	for _, allocation := range allocations {
+		waitUntilConverged(t, allocation, 1)
+		require.Contains(t, c.MustRun("log", allocation.GetName()), "rollback")
+	}
 }
 
 func testStalledUploadSurvives(t *testing.T, c *clustertest.Cluster) {
