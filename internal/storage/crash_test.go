@@ -70,10 +70,14 @@ type crashWorkload struct {
 	// states[i] is the content after i writes.
 	states      []kvtest.Model
 	syncedCount atomic.Int64
+	openStore   storeOpener
 }
 
-func newCrashWorkload(seed uint64, writeCount int) *crashWorkload {
-	workload, generator := &crashWorkload{states: []kvtest.Model{{}}}, kvtest.NewGenerator(seed)
+// storeOpener has the signature of Open.
+type storeOpener func(path string, options Options) (*Store, error)
+
+func newCrashWorkload(seed uint64, writeCount int, openStore storeOpener) *crashWorkload {
+	workload, generator := &crashWorkload{states: []kvtest.Model{{}}, openStore: openStore}, kvtest.NewGenerator(seed)
 	generator.KeyCount, generator.MaxFragmentSize = 20, 6000
 	for index := range writeCount {
 		workload.writes = append(workload.writes, generator.GenerateWrite())
@@ -84,13 +88,13 @@ func newCrashWorkload(seed uint64, writeCount int) *crashWorkload {
 }
 
 func (w *crashWorkload) run(options Options) error {
-	store, err := Open(testPath, options)
+	store, err := w.openStore(testPath, options)
 	for count := 1; err == nil && count <= len(w.writes); count++ {
 		position := store.Write(w.writes[count-1])
 		switch {
 		case count%70 == 0:
 			if err = store.Close(); err == nil {
-				store, err = Open(testPath, options)
+				store, err = w.openStore(testPath, options)
 			}
 		case count%29 == 0:
 			err = store.Compact()
@@ -165,11 +169,13 @@ func collectCrashImages(filesystem *crashableFS, unsyncedPercent int, syncedCoun
 	return images
 }
 
-func TestPowerCutAtEveryOperation(t *testing.T) {
+func TestPowerCutAtEveryOperation(t *testing.T) { checkPowerCutAtEveryOperation(t, Open) }
+
+func checkPowerCutAtEveryOperation(t *testing.T, openStore storeOpener) {
 	for _, unsyncedPercent := range []int{0, 50, 100} {
 		t.Run(fmt.Sprintf("UnsyncedPercent%d", unsyncedPercent), func(t *testing.T) {
 			t.Parallel()
-			workload := newCrashWorkload(uint64(unsyncedPercent), 90)
+			workload := newCrashWorkload(uint64(unsyncedPercent), 90, openStore)
 			images := collectCrashImages(newCrashableFS(), unsyncedPercent, &workload.syncedCount, func(filesystem vfs.FS) {
 				require.NoError(t, workload.run(newTestOptions(filesystem, manualLimits)))
 			})
@@ -184,7 +190,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 // With small limits, checkpoints and compactions run in the background, between the records of a frame.
 func TestPowerCutDuringBackgroundWork(t *testing.T) {
 	t.Parallel()
-	workload := newCrashWorkload(1, 90)
+	workload := newCrashWorkload(1, 90, Open)
 	images := collectCrashImages(newCrashableFS(), 50, &workload.syncedCount, func(filesystem vfs.FS) {
 		require.NoError(t, workload.run(newTestOptions(filesystem, smallLimits)))
 	})
@@ -195,7 +201,7 @@ func TestPowerCutDuringBackgroundWork(t *testing.T) {
 
 func TestPowerCutDuringRecovery(t *testing.T) {
 	t.Parallel()
-	workload := newCrashWorkload(2, 10)
+	workload := newCrashWorkload(2, 10, Open)
 	images := collectCrashImages(newCrashableFS(), 50, &workload.syncedCount, func(filesystem vfs.FS) {
 		require.NoError(t, workload.run(newTestOptions(filesystem, manualLimits)))
 	})
@@ -214,13 +220,15 @@ func TestPowerCutDuringRecovery(t *testing.T) {
 	}
 }
 
+func TestFailureOfEveryOperation(t *testing.T) { checkFailureOfEveryOperation(t, Open) }
+
 // A failed operation may stop the store, but never loses a synced write or counts as lost state.
-func TestFailureOfEveryOperation(t *testing.T) {
+func checkFailureOfEveryOperation(t *testing.T, openStore storeOpener) {
 	t.Parallel()
-	template := newCrashWorkload(3, 30)
+	template := newCrashWorkload(3, 30, openStore)
 	for failedIndex, isReached := int64(1), true; isReached; failedIndex += operationStride {
 		var count atomic.Int64
-		workload := &crashWorkload{writes: template.writes, states: template.states}
+		workload := &crashWorkload{writes: template.writes, states: template.states, openStore: openStore}
 		filesystem, result := newCrashableFS(), make(chan error, 2)
 		options := newTestOptions(interceptWrites(filesystem, func(errorfs.Op) error {
 			if count.Add(1) == failedIndex {
@@ -249,7 +257,9 @@ func TestFailureOfEveryOperation(t *testing.T) {
 	}
 }
 
-func TestFailedSyncIsFatalAndNeverAcknowledged(t *testing.T) {
+func TestFailedSyncIsFatalAndNeverAcknowledged(t *testing.T) { checkFailedSync(t, Open) }
+
+func checkFailedSync(t *testing.T, openStore storeOpener) {
 	var isFailing atomic.Bool
 	fatalErrors := make(chan error)
 	options := newTestOptions(interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
@@ -259,7 +269,7 @@ func TestFailedSyncIsFatalAndNeverAcknowledged(t *testing.T) {
 		return nil
 	}), manualLimits)
 	options.OnFatal = func(err error) { fatalErrors <- err }
-	store, err := Open(testPath, options)
+	store, err := openStore(testPath, options)
 	require.NoError(t, err)
 
 	isFailing.Store(true)
