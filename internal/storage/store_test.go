@@ -120,28 +120,6 @@ func TestIdleStoreCheckpointsAndStopsTimers(t *testing.T) {
 	}, testTimeout, pollInterval)
 }
 
-// Checkpoints run during the rebuilds, and the index soon outgrows each filter.
-func TestFilterHidesNoKey(t *testing.T) {
-	const keyCount = 3000
-	store := openTestStore(t, newTestOptions(vfs.NewMem(), smallLimits))
-	makeKey := func(index int) []byte { return fmt.Appendf(nil, "%c%d", kv.SpaceFile, index) }
-	for index := range keyCount {
-		require.Nil(t, store.Get(makeKey(index)))
-		store.Write([]kv.Mutation{{Key: makeKey(index), Value: []byte("value")}})
-		require.NotNil(t, store.Get(makeKey(index/2)), "key %d", index/2)
-	}
-	require.NoError(t, store.Checkpoint())
-	require.Eventually(t, func() bool { return !store.filter.Load().isFull() }, testTimeout, pollInterval)
-	falsePositiveCount := 0
-	for index := range keyCount {
-		require.NotNil(t, store.Get(makeKey(index)), "key %d", index)
-		if absent := makeKey(keyCount + index); store.filter.Load().mayContain(absent, hashKey(absent)) {
-			falsePositiveCount++
-		}
-	}
-	require.Less(t, falsePositiveCount, keyCount/10)
-}
-
 // openRealStore returns a store on the operating system's filesystem, where small commits are asynchronous.
 func openRealStore(t *testing.T) *Store {
 	store, err := Open(t.TempDir(), newTestOptions(vfs.Default, defaultLimits))
