@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -143,7 +144,7 @@ func TestMemberWithAnotherEpochPermitsNoPrune(t *testing.T) {
 func TestMemberThatReturnsToItsSlotAbortsItsStagedBlobs(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	require.Equal(t, protocol.StatusOK, f.stageFragment(f.client.Environment.IDs.NewID(), 0))
-	f.ReplaceMember(0, 11, kv.NewMemoryStore(kv.SyncManual))
+	f.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
 	f.requireFragmentCount(10*time.Minute, 1)
 	group := *f.Group
 	group.Epoch++

@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 )
 
 // The serial ends in 0xff, so the end of a key prefix carries into the allocation's ID.
@@ -17,7 +18,7 @@ var testAllocation = cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 0x
 // testReplica commits each batch at once.
 type testReplica struct {
 	t       testing.TB
-	store   *kv.MemoryStore
+	store   *memstore.Store
 	machine *Machine
 	state   State
 	ids     *cluster.IDSource
@@ -26,7 +27,7 @@ type testReplica struct {
 }
 
 func newTestReplica(t testing.TB) *testReplica {
-	return &testReplica{t: t, store: kv.NewMemoryStore(kv.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(7)}
+	return &testReplica{t: t, store: memstore.New(memstore.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(7)}
 }
 
 // newOperation returns an operation of a writer that has seen the current version.

@@ -30,6 +30,11 @@ const (
 // ReplicatedSpaces lists, in key order, the spaces that a snapshot transfers.
 var ReplicatedSpaces = []Space{SpaceBlob, SpaceFile, SpaceHistory, SpaceOld, SpaceUpload}
 
+// IsFragmentKey reports whether key is in SpaceFragment.
+func IsFragmentKey(key []byte) bool {
+	return len(key) > 0 && Space(key[0]) == SpaceFragment
+}
+
 // PrefixLength is the length of the key that MakeKey returns.
 const PrefixLength = 1 + cluster.AllocationKeyLength
 

@@ -1,5 +1,5 @@
 // Package kv defines the ordered key-value store that a node's replicas live
-// in, the partition of its key space, and in-memory implementations.
+// in, the partition of its key space, and an overlay of uncommitted writes.
 package kv
 
 import "errors"

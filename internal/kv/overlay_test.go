@@ -1,4 +1,4 @@
-package kv
+package kv_test
 
 import (
 	"maps"
@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 )
 
 func generateOverlayKey(random *rand.Rand) []byte {
@@ -14,7 +17,7 @@ func generateOverlayKey(random *rand.Rand) []byte {
 }
 
 // writeRandomKeys makes the same writes to overlay and to expected.
-func writeRandomKeys(random *rand.Rand, overlay *Overlay, expected map[string]string) {
+func writeRandomKeys(random *rand.Rand, overlay *kv.Overlay, expected map[string]string) {
 	for range random.IntN(12) {
 		if key := generateOverlayKey(random); random.IntN(2) == 0 {
 			overlay.Delete(key)
@@ -27,7 +30,7 @@ func writeRandomKeys(random *rand.Rand, overlay *Overlay, expected map[string]st
 	}
 }
 
-func requireKeys(t *testing.T, random *rand.Rand, reader Reader, expected map[string]string) {
+func requireKeys(t *testing.T, random *rand.Rand, reader kv.Reader, expected map[string]string) {
 	lower, upper := generateOverlayKey(random), generateOverlayKey(random)
 	iterator := reader.NewIterator(lower, upper)
 	defer iterator.Close()
@@ -48,13 +51,13 @@ func requireKeys(t *testing.T, random *rand.Rand, reader Reader, expected map[st
 
 func TestOverlayMatchesMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	store, expected := NewMemoryStore(SyncAutomatic), map[string]string{}
+	store, expected := memstore.New(memstore.SyncAutomatic), map[string]string{}
 	for range 500 {
-		lower := NewOverlay(store)
+		lower := kv.NewOverlay(store)
 		writeRandomKeys(random, lower, expected)
-		upper := NewOverlay(lower)
+		upper := kv.NewOverlay(lower)
 		if random.IntN(2) == 0 {
-			upper.mutations.moveToTree()
+			upper.MoveToTree()
 		}
 		for range 3 {
 			modified, succeeds := maps.Clone(expected), random.IntN(2) == 0
@@ -76,10 +79,10 @@ func TestOverlayMatchesMap(t *testing.T) {
 }
 
 func TestOverlayKeepsMutationsBeyondItsSlice(t *testing.T) {
-	overlay := NewOverlay(NewMemoryStore(SyncAutomatic))
-	var expected []Mutation
-	for index := range byte(2 * maxSliceLength) {
-		mutation := Mutation{Key: []byte{'a', ^index}, Value: []byte{index}}
+	overlay := kv.NewOverlay(memstore.New(memstore.SyncAutomatic))
+	var expected []kv.Mutation
+	for index := range byte(2 * kv.MaxSliceLength) {
+		mutation := kv.Mutation{Key: []byte{'a', ^index}, Value: []byte{index}}
 		overlay.Set(mutation.Key, mutation.Value)
 		expected = slices.Insert(expected, 0, mutation)
 		require.Equal(t, expected, overlay.AppendMutations(nil))

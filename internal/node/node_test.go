@@ -12,7 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -162,7 +162,7 @@ func TestFormerMemberServesOnlyFragments(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
 	blob := client.GetBlob("file")
-	c.ReplaceMember(0, 11, kv.NewMemoryStore(kv.SyncManual))
+	c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
 	for _, request := range append(makeWrites(client.Allocation, 2), &protocol.Read{Allocation: client.Allocation, Query: fileQuery}) {
 		require.Equal(t, protocol.StatusNotMember, requestStatus(t, c, client, request), "%T", request)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 )
 
 // Slot sets are written as digits.
@@ -36,12 +36,12 @@ type scenario struct {
 }
 
 type testMember struct {
-	store      *kv.MemoryStore
+	store      *memstore.Store
 	membership Membership
 	replica    *Replica
 }
 
-func (m *testMember) restart(store *kv.MemoryStore) {
+func (m *testMember) restart(store *memstore.Store) {
 	store.Crash()
 	m.store, m.replica = store, LoadReplica(store, testAllocation, m.membership)
 }
@@ -64,7 +64,7 @@ func parseSlots(digits string) (slots cluster.SlotSet) {
 func (s *scenario) installMember(slot cluster.Slot, node cluster.NodeID) {
 	s.group.Members[slot] = cluster.Member{Node: node, JoinEpoch: s.group.Epoch}
 	s.members[node] = &testMember{membership: Membership{Slot: slot, JoinEpoch: s.group.Epoch}}
-	s.members[node].restart(kv.NewMemoryStore(kv.SyncManual))
+	s.members[node].restart(memstore.New(memstore.SyncManual))
 }
 
 func (s *scenario) getMember(slot cluster.Slot) *testMember {
@@ -94,7 +94,7 @@ func (s *scenario) raiseEpoch() {
 }
 
 // revertFirstMember makes slot 0 lose all its writes, undetected.
-func (s *scenario) revertFirstMember() { s.getMember(0).restart(kv.NewMemoryStore(kv.SyncManual)) }
+func (s *scenario) revertFirstMember() { s.getMember(0).restart(memstore.New(memstore.SyncManual)) }
 
 func (s *scenario) crashMembers(slots string) {
 	for slot := range parseSlots(slots).All() {

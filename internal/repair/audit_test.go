@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -58,7 +58,7 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 		return request.GetKind() == protocol.KindPrepare
 	}
 	c.KillNodes(7, 8, 9, 10)
-	c.ReplaceMember(6, 11, kv.NewMemoryStore(kv.SyncManual))
+	c.ReplaceMember(6, 11, memstore.New(memstore.SyncManual))
 	c.Clock.Advance(5 * time.Second)
 	joining := c.Inspect(11, client.Allocation)
 	require.False(t, joining.Voting)

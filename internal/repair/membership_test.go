@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -30,7 +31,7 @@ func TestIncomingNodeCopiesEachFragmentOnceAndDoesNotVote(t *testing.T) {
 	copying := *c.Group
 	copying.Incoming = cluster.SlotHolder{Node: incoming, Slot: slot}
 	c.Group = &copying
-	c.StartNode(incoming, kv.NewMemoryStore(kv.SyncManual))
+	c.StartNode(incoming, memstore.New(memstore.SyncManual))
 	c.Clock.Advance(3 * time.Second)
 	require.Equal(t, c.GetStatus(source), c.GetStatus(incoming))
 	require.Equal(t, map[cluster.NodeID]int{source: 4}, fetchCounts)

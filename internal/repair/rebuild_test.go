@@ -12,7 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -112,7 +112,7 @@ func TestFormerMemberIsCopiedFrom(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
 	fetchCount := countFetches(c)
-	c.ReplaceMember(3, 11, kv.NewMemoryStore(kv.SyncManual))
+	c.ReplaceMember(3, 11, memstore.New(memstore.SyncManual))
 	c.RequireConverged(3 * time.Second)
 	require.Equal(t, 1, *fetchCount)
 }
@@ -178,7 +178,7 @@ func TestRandomFaultsConvergeDeterministically(t *testing.T) {
 			c.RestartNodes(allNodes[victims[0]], allNodes[victims[1]])
 			c.Nodes[allNodes[victims[2]]].Resume()
 			if random.IntN(3) == 0 {
-				c.ReplaceMember(cluster.Slot(victims[0]), allNodes[victims[0]], kv.NewMemoryStore(kv.SyncManual))
+				c.ReplaceMember(cluster.Slot(victims[0]), allNodes[victims[0]], memstore.New(memstore.SyncManual))
 				c.RequireConverged(time.Minute)
 			}
 			c.Clock.Advance(20 * time.Millisecond)

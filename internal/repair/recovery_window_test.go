@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -25,7 +25,7 @@ func emptyFourDisks(c *nodetest.Cluster, allocationCount int) {
 		c.CreateAllocation()
 	}
 	for slot := range cluster.Slot(4) {
-		c.ReplaceMember(slot, allNodes[slot], kv.NewMemoryStore(kv.SyncManual))
+		c.ReplaceMember(slot, allNodes[slot], memstore.New(memstore.SyncManual))
 	}
 }
 

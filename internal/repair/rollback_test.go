@@ -9,7 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -108,7 +108,7 @@ func TestEmptyDisksAreAdmittedToEveryAllocation(t *testing.T) {
 	}
 	c.Clock.Advance(time.Second)
 	for slot := range cluster.Slot(4) {
-		c.ReplaceMember(slot, allNodes[slot], kv.NewMemoryStore(kv.SyncManual))
+		c.ReplaceMember(slot, allNodes[slot], memstore.New(memstore.SyncManual))
 	}
 	require.False(t, c.Inspect(1, client.Allocation).Voting)
 	require.True(t, c.GetStatus(1).IsUnverified)
@@ -140,7 +140,7 @@ func TestAdmissionsDoNotYieldToTheirOwnCatchUps(t *testing.T) {
 	for range allocationCount {
 		c.CreateAllocation()
 	}
-	c.ReplaceMember(0, 1, kv.NewMemoryStore(kv.SyncManual))
+	c.ReplaceMember(0, 1, memstore.New(memstore.SyncManual))
 	// One admission for each yield of 10 ms would take 10 s.
 	c.RequireConverged(2 * time.Second)
 }

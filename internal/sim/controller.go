@@ -8,7 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/repair"
 )
@@ -30,7 +30,7 @@ type machine struct {
 	process *process
 	disk    *disk
 	// images holds earlier states of the disk, oldest first.
-	images []*kv.MemoryStore
+	images []*memstore.Store
 	// isIsolated fails every connection to and from the machine.
 	isIsolated bool
 }
@@ -58,25 +58,25 @@ func (s *simulation) startCluster() {
 	s.scrubInterval = drawElement(s, 5*time.Second, time.Minute, time.Minute, time.Minute)
 	s.createAllocation()
 	for _, m := range s.machines[1:] {
-		s.startNode(m, kv.NewMemoryStore(kv.SyncManual))
+		s.startNode(m, memstore.New(memstore.SyncManual))
 	}
 	s.clock.Advance(10 * time.Millisecond)
 }
 
 func (s *simulation) addMachine(slot cluster.Slot) *machine {
-	m := &machine{id: cluster.NodeID(len(s.machines)), slot: slot, images: []*kv.MemoryStore{kv.NewMemoryStore(kv.SyncManual)}}
+	m := &machine{id: cluster.NodeID(len(s.machines)), slot: slot, images: []*memstore.Store{memstore.New(memstore.SyncManual)}}
 	s.machines = append(s.machines, m)
 	return m
 }
 
 // startNode starts a process with the present map, as the disk proof at start-up guarantees.
-func (s *simulation) startNode(m *machine, store *kv.MemoryStore) {
+func (s *simulation) startNode(m *machine, store *memstore.Store) {
 	if m.process != nil {
 		m.process.crashProcess()
 	}
 	p := s.newProcess(fmt.Sprintf("node%d", m.id))
 	s.logf("%s starts", p.name)
-	p.machine, m.process, m.disk = m, p, &disk{MemoryStore: store, process: p}
+	p.machine, m.process, m.disk = m, p, &disk{Store: store, process: p}
 	config := repair.Config{Node: m.id, Environment: p.env, Store: m.disk, Catalog: p, Logger: slog.New(slog.DiscardHandler)}
 	config.Options.ScrubInterval = s.scrubInterval
 	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1, Collection: collection.Options{Timeouts: s.timeouts}})
@@ -89,7 +89,7 @@ func (s *simulation) restartNode(m *machine) {
 	keptCount := drawElement(s, 0, s.random.IntN(unsyncedCount+1))
 	s.markIf(keptCount < unsyncedCount, markUnsyncedWritesLost)
 	m.disk.CrashKeeping(keptCount)
-	s.startNode(m, m.disk.MemoryStore)
+	s.startNode(m, m.disk.Store)
 }
 
 // publishGroup makes group the controller's map. Each process learns of it after its own delay.
@@ -117,7 +117,7 @@ func (s *simulation) admitMember(m *machine) {
 }
 
 // restartWithLostState is the start of a member whose disk the controller finds to be empty or old.
-func (s *simulation) restartWithLostState(m *machine, store *kv.MemoryStore) {
+func (s *simulation) restartWithLostState(m *machine, store *memstore.Store) {
 	s.admitMember(m)
 	s.startNode(m, store)
 }
@@ -135,7 +135,7 @@ func (s *simulation) drawSpareMachine(slot cluster.Slot) *machine {
 		}
 	}
 	m := s.addMachine(slot)
-	s.startNode(m, kv.NewMemoryStore(kv.SyncManual))
+	s.startNode(m, memstore.New(memstore.SyncManual))
 	return m
 }
 

@@ -6,12 +6,13 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // disk is a process's store. It syncs after a delay, and shows each write to the checks first.
 type disk struct {
-	*kv.MemoryStore
+	*memstore.Store
 	process *process
 	// headers has the last written header of each allocation, by serial.
 	headers                       [maxAllocationCount + 1]*protocol.ReplicaHeader
@@ -36,7 +37,7 @@ func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 		}
 	}
 	d.scheduleSync(&d.isFlushPending, s.profile.flushDelay)
-	return d.MemoryStore.Write(mutations)
+	return d.Store.Write(mutations)
 }
 
 // AfterSync implements kv.Store.
@@ -44,7 +45,7 @@ func (d *disk) AfterSync(position kv.Position, done func()) {
 	if position > d.GetSyncedPosition() {
 		d.scheduleSync(&d.isSyncPending, d.process.sim.profile.syncDelay)
 	}
-	d.MemoryStore.AfterSync(position, done)
+	d.Store.AfterSync(position, done)
 }
 
 func (d *disk) scheduleSync(isPending *bool, limit time.Duration) {
@@ -66,7 +67,7 @@ func (d *disk) getHeader(model *allocationModel) *protocol.ReplicaHeader {
 }
 
 // makeImage returns a copy of the synced state.
-func (d *disk) makeImage() *kv.MemoryStore {
+func (d *disk) makeImage() *memstore.Store {
 	image := d.Clone()
 	image.Crash()
 	return image

@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 )
 
 // scheduleFaultEnd calls end later, unless the final phase has ended all faults by then.
@@ -98,7 +99,7 @@ func (s *simulation) getAmnesiac() *machine {
 }
 
 // drawImage returns a copy of an earlier state of the machine's disk, most often a recent one.
-func (s *simulation) drawImage(m *machine) *kv.MemoryStore {
+func (s *simulation) drawImage(m *machine) *memstore.Store {
 	age := s.random.IntN(2 + s.random.IntN(2*len(m.images)))
 	return m.images[max(0, len(m.images)-1-age)].Clone()
 }
@@ -122,7 +123,7 @@ func (s *simulation) replaceMembers() {
 		}
 		switch m := s.getMember(slot); s.random.IntN(4) {
 		case 0:
-			s.restartWithLostState(m, kv.NewMemoryStore(kv.SyncManual))
+			s.restartWithLostState(m, memstore.New(memstore.SyncManual))
 		case 1:
 			s.mark(markDetectedOldDisk)
 			s.restartWithLostState(m, s.drawImage(m))

@@ -4,6 +4,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
 )
@@ -16,7 +17,7 @@ const maxTailLength = 8
 type allocationModel struct {
 	sim     *simulation
 	id      cluster.AllocationID
-	store   *kv.MemoryStore
+	store   *memstore.Store
 	machine *history.Machine
 
 	// versions[v] is the state at version v. It includes batches whose quorum has
@@ -55,7 +56,7 @@ type blobModel struct {
 }
 
 func newAllocationModel(s *simulation, id cluster.AllocationID) *allocationModel {
-	store := kv.NewMemoryStore(kv.SyncAutomatic)
+	store := memstore.New(memstore.SyncAutomatic)
 	return &allocationModel{
 		sim: s, id: id, store: store, machine: history.NewMachine(id),
 		versions:   []modelVersion{{view: store.NewSnapshot()}},

@@ -11,7 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
-	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -48,7 +48,7 @@ type Cluster struct {
 type Node struct {
 	*Process
 	Node  *node.Node
-	Store *kv.MemoryStore
+	Store *memstore.Store
 }
 
 // NewCluster returns a cluster whose nodes are ready.
@@ -61,14 +61,14 @@ func NewCluster(t testing.TB, seed uint64) *Cluster {
 		c.Group.Members[slot] = cluster.Member{Node: cluster.NodeID(slot + 1), JoinEpoch: 1}
 	}
 	for _, member := range c.Group.Members {
-		c.StartNode(member.Node, kv.NewMemoryStore(kv.SyncManual))
+		c.StartNode(member.Node, memstore.New(memstore.SyncManual))
 	}
 	c.Clock.Advance(100 * time.Millisecond)
 	return c
 }
 
 // StartNode starts a node on store, and kills its previous run.
-func (c *Cluster) StartNode(id cluster.NodeID, store *kv.MemoryStore) {
+func (c *Cluster) StartNode(id cluster.NodeID, store *memstore.Store) {
 	if previous := c.Nodes[id]; previous != nil {
 		previous.Kill()
 	}
@@ -94,7 +94,7 @@ func (c *Cluster) RestartNodes(ids ...cluster.NodeID) {
 }
 
 // ReplaceMember raises the epoch, and starts node id on store as the joining member of slot. id may be the present member.
-func (c *Cluster) ReplaceMember(slot cluster.Slot, id cluster.NodeID, store *kv.MemoryStore) {
+func (c *Cluster) ReplaceMember(slot cluster.Slot, id cluster.NodeID, store *memstore.Store) {
 	group := *c.Group
 	group.Epoch++
 	if previous := group.Members[slot].Node; previous != id {

@@ -1,4 +1,5 @@
-package kv
+// Package memstore is a kv.Store in memory, with injectable faults, for tests and the simulator.
+package memstore
 
 import (
 	"bytes"
@@ -6,9 +7,11 @@ import (
 	"sync"
 
 	"github.com/google/btree"
+
+	"github.com/picoleta/ostraka/internal/kv"
 )
 
-// SyncMode says when the writes of a MemoryStore become durable.
+// SyncMode says when the writes of a Store become durable.
 type SyncMode uint8
 
 const (
@@ -31,7 +34,7 @@ type memoryEntry struct {
 }
 
 func (e memoryEntry) getVisibleValue() []byte {
-	if e.value != nil && IsFragmentKey(e.key) {
+	if e.value != nil && kv.IsFragmentKey(e.key) {
 		return opaqueFragmentValue
 	}
 	return e.value
@@ -39,46 +42,46 @@ func (e memoryEntry) getVisibleValue() []byte {
 
 // unsyncedWrite holds the entries that one write replaced. A nil value means that the key was absent.
 type unsyncedWrite struct {
-	position Position
+	position kv.Position
 	previous []memoryEntry
 }
 
 type syncWaiter struct {
-	position Position
+	position kv.Position
 	done     func()
 }
 
-// MemoryStore is a deterministic Store for tests and simulation. It starts no
-// goroutine: callbacks run, in order of registration, inside AfterSync, Sync or SyncTo.
-type MemoryStore struct {
+// Store is a deterministic kv.Store. It starts no goroutine:
+// callbacks run, in order of registration, inside AfterSync, Sync or SyncTo.
+type Store struct {
 	memoryReader // its mutex guards every field
 
 	mode       SyncMode
-	written    Position
-	synced     Position
+	written    kv.Position
+	synced     kv.Position
 	unsynced   []unsyncedWrite
 	waiters    []syncWaiter
-	spaceLevel SpaceLevel
+	spaceLevel kv.SpaceLevel
 	onWrite    func()
 	readError  error
 }
 
-var _ Store = (*MemoryStore)(nil)
+var _ kv.Store = (*Store)(nil)
 
-// NewMemoryStore returns an empty store.
-func NewMemoryStore(mode SyncMode) *MemoryStore {
+// New returns an empty store.
+func New(mode SyncMode) *Store {
 	tree := btree.NewG(memoryTreeDegree, func(a, b memoryEntry) bool { return bytes.Compare(a.key, b.key) < 0 })
-	return &MemoryStore{memoryReader: memoryReader{tree: tree}, mode: mode}
+	return &Store{memoryReader: memoryReader{tree: tree}, mode: mode}
 }
 
-// Write implements Store.
-func (s *MemoryStore) Write(mutations []Mutation) Position {
+// Write implements kv.Store.
+func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	s.mutex.Lock()
 	s.written++
 	write := unsyncedWrite{position: s.written}
 	for _, mutation := range mutations {
 		entry := memoryEntry{key: mutation.Key, value: mutation.Value}
-		if IsFragmentKey(entry.key) {
+		if kv.IsFragmentKey(entry.key) {
 			entry.value = bytes.Clone(entry.value)
 		}
 		write.previous = append(write.previous, s.replaceEntry(entry))
@@ -97,7 +100,7 @@ func (s *MemoryStore) Write(mutations []Mutation) Position {
 }
 
 // replaceEntry stores entry, or deletes its key if its value is nil, and returns the entry that undoes this.
-func (s *MemoryStore) replaceEntry(entry memoryEntry) (previous memoryEntry) {
+func (s *Store) replaceEntry(entry memoryEntry) (previous memoryEntry) {
 	if entry.value == nil {
 		previous, _ = s.tree.Delete(entry)
 	} else {
@@ -107,8 +110,8 @@ func (s *MemoryStore) replaceEntry(entry memoryEntry) (previous memoryEntry) {
 	return previous
 }
 
-// AfterSync implements Store.
-func (s *MemoryStore) AfterSync(position Position, done func()) {
+// AfterSync implements kv.Store.
+func (s *Store) AfterSync(position kv.Position, done func()) {
 	s.mutex.Lock()
 	pending := position > s.synced
 	if pending {
@@ -120,78 +123,78 @@ func (s *MemoryStore) AfterSync(position Position, done func()) {
 	}
 }
 
-// ReadFragment implements Store.
-func (s *MemoryStore) ReadFragment(key []byte) ([]byte, error) {
+// ReadFragment implements kv.Store.
+func (s *Store) ReadFragment(key []byte) ([]byte, error) {
 	entry := s.getEntry(key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
 	case entry.value == nil:
-		return nil, ErrFragmentAbsent
+		return nil, kv.ErrFragmentAbsent
 	case s.readError != nil:
 		return nil, s.readError
 	case entry.unreadable:
-		return nil, ErrFragmentDamaged
+		return nil, kv.ErrFragmentDamaged
 	}
 	return bytes.Clone(entry.value), nil
 }
 
-// NewSnapshot implements Store.
-func (s *MemoryStore) NewSnapshot() Snapshot {
+// NewSnapshot implements kv.Store.
+func (s *Store) NewSnapshot() kv.Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return &memorySnapshot{memoryReader{tree: s.tree.Clone()}}
 }
 
-// GetSpaceLevel implements Store.
-func (s *MemoryStore) GetSpaceLevel() SpaceLevel {
+// GetSpaceLevel implements kv.Store.
+func (s *Store) GetSpaceLevel() kv.SpaceLevel {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.spaceLevel
 }
 
 // SetSpaceLevel sets the result of GetSpaceLevel.
-func (s *MemoryStore) SetSpaceLevel(level SpaceLevel) {
+func (s *Store) SetSpaceLevel(level kv.SpaceLevel) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spaceLevel = level
 }
 
 // SetWriteHook makes every later Write call onWrite, which a simulator uses to schedule the sync.
-func (s *MemoryStore) SetWriteHook(onWrite func()) {
+func (s *Store) SetWriteHook(onWrite func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.onWrite = onWrite
 }
 
 // GetWrittenPosition returns the position of the last write.
-func (s *MemoryStore) GetWrittenPosition() Position {
+func (s *Store) GetWrittenPosition() kv.Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.written
 }
 
 // GetSyncedPosition returns the position up to which writes survive a crash.
-func (s *MemoryStore) GetSyncedPosition() Position {
+func (s *Store) GetSyncedPosition() kv.Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.synced
 }
 
 // CountUnsyncedWrites returns the number of writes that Crash would lose.
-func (s *MemoryStore) CountUnsyncedWrites() int {
+func (s *Store) CountUnsyncedWrites() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.unsynced)
 }
 
 // Sync makes all present writes durable. Writes made by the callbacks stay unsynced.
-func (s *MemoryStore) Sync() {
+func (s *Store) Sync() {
 	s.SyncTo(s.GetWrittenPosition())
 }
 
 // SyncTo makes the writes up to position durable and runs the callbacks that wait for them.
-func (s *MemoryStore) SyncTo(position Position) {
+func (s *Store) SyncTo(position kv.Position) {
 	s.mutex.Lock()
 	s.synced = max(s.synced, min(position, s.written))
 	s.unsynced = slices.DeleteFunc(s.unsynced, func(write unsyncedWrite) bool { return write.position <= s.synced })
@@ -209,12 +212,12 @@ func (s *MemoryStore) SyncTo(position Position) {
 }
 
 // Crash loses every unsynced write and every pending callback. The store is then as after a restart.
-func (s *MemoryStore) Crash() {
+func (s *Store) Crash() {
 	s.CrashKeeping(0)
 }
 
 // CrashKeeping is Crash, except that the first writeCount unsynced writes have reached the disk.
-func (s *MemoryStore) CrashKeeping(writeCount int) {
+func (s *Store) CrashKeeping(writeCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, write := range slices.Backward(s.unsynced[min(writeCount, len(s.unsynced)):]) {
@@ -228,10 +231,10 @@ func (s *MemoryStore) CrashKeeping(writeCount int) {
 
 // Clone returns an independent copy that shares memory with s. It has the same
 // unsynced writes, but no callbacks and no write hook; after Crash it is a disk image.
-func (s *MemoryStore) Clone() *MemoryStore {
+func (s *Store) Clone() *Store {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &MemoryStore{
+	return &Store{
 		memoryReader: memoryReader{tree: s.tree.Clone()},
 		mode:         s.mode,
 		written:      s.written,
@@ -243,27 +246,27 @@ func (s *MemoryStore) Clone() *MemoryStore {
 
 // CorruptFragment flips a bit of the fragment at key, so that ReadFragment
 // succeeds and verification fails. It reports whether the fragment exists.
-func (s *MemoryStore) CorruptFragment(key []byte) bool {
+func (s *Store) CorruptFragment(key []byte) bool {
 	return s.updateEntry(key, func(entry *memoryEntry) {
 		entry.value = bytes.Clone(entry.value)
 		entry.value[len(entry.value)/2] ^= 1
 	})
 }
 
-// DamageFragment makes ReadFragment return ErrFragmentDamaged until key is
+// DamageFragment makes ReadFragment return kv.ErrFragmentDamaged until key is
 // written again. It reports whether the fragment exists.
-func (s *MemoryStore) DamageFragment(key []byte) bool {
+func (s *Store) DamageFragment(key []byte) bool {
 	return s.updateEntry(key, func(entry *memoryEntry) { entry.unreadable = true })
 }
 
 // SetReadError makes ReadFragment return err for every fragment that exists, unless err is nil.
-func (s *MemoryStore) SetReadError(err error) {
+func (s *Store) SetReadError(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.readError = err
 }
 
-func (s *MemoryStore) updateEntry(key []byte, update func(*memoryEntry)) bool {
+func (s *Store) updateEntry(key []byte, update func(*memoryEntry)) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry, found := s.tree.Get(memoryEntry{key: key})
@@ -274,23 +277,18 @@ func (s *MemoryStore) updateEntry(key []byte, update func(*memoryEntry)) bool {
 	return found
 }
 
-// IsFragmentKey reports whether key is in SpaceFragment.
-func IsFragmentKey(key []byte) bool {
-	return len(key) > 0 && Space(key[0]) == SpaceFragment
-}
-
 type memoryReader struct {
 	mutex sync.Mutex
 	tree  *btree.BTreeG[memoryEntry]
 }
 
-// Get implements Reader.
+// Get implements kv.Reader.
 func (r *memoryReader) Get(key []byte) []byte {
 	return r.getEntry(key).getVisibleValue()
 }
 
-// NewIterator implements Reader.
-func (r *memoryReader) NewIterator(lower, upper []byte) Iterator {
+// NewIterator implements kv.Reader.
+func (r *memoryReader) NewIterator(lower, upper []byte) kv.Iterator {
 	return &memoryIterator{reader: r, lower: lower, upper: upper}
 }
 

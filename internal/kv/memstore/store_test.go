@@ -1,4 +1,4 @@
-package kv_test
+package memstore_test
 
 import (
 	"maps"
@@ -8,11 +8,12 @@ import (
 
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/kv/kvtest"
+	"github.com/picoleta/ostraka/internal/kv/memstore"
 )
 
-func TestMemoryStoreConformance(t *testing.T) {
+func TestConformance(t *testing.T) {
 	kvtest.Run(t, func(*testing.T) kvtest.Subject {
-		store := kv.NewMemoryStore(kv.SyncAutomatic)
+		store := memstore.New(memstore.SyncAutomatic)
 		return kvtest.Subject{Store: store, Restart: func() kv.Store {
 			store.Crash()
 			return store
@@ -20,8 +21,8 @@ func TestMemoryStoreConformance(t *testing.T) {
 	})
 }
 
-func TestMemoryStoreCrashLosesSuffix(t *testing.T) {
-	store, model, generator := kv.NewMemoryStore(kv.SyncManual), kvtest.Model{}, kvtest.NewGenerator(1)
+func TestCrashLosesSuffix(t *testing.T) {
+	store, model, generator := memstore.New(memstore.SyncManual), kvtest.Model{}, kvtest.NewGenerator(1)
 	synced := kvtest.ApplyWrites(store, model, generator, 100)
 	store.Sync()
 	var prefixes []kvtest.Model
@@ -38,8 +39,8 @@ func TestMemoryStoreCrashLosesSuffix(t *testing.T) {
 	require.Equal(t, model, kvtest.LoadModel(t, store))
 }
 
-func TestMemoryStoreCallsBackOnlyAfterSync(t *testing.T) {
-	store, generator := kv.NewMemoryStore(kv.SyncManual), kvtest.NewGenerator(2)
+func TestCallsBackOnlyAfterSync(t *testing.T) {
+	store, generator := memstore.New(memstore.SyncManual), kvtest.NewGenerator(2)
 	var completed []kv.Position
 	for range 3 {
 		position := store.Write(generator.GenerateWrite())
@@ -54,8 +55,8 @@ func TestMemoryStoreCallsBackOnlyAfterSync(t *testing.T) {
 	require.Equal(t, []kv.Position{1, 2}, completed)
 }
 
-func TestMemoryStoreDamagesOnlyItsOwnFragment(t *testing.T) {
-	store, key := kv.NewMemoryStore(kv.SyncAutomatic), []byte("Fkey")
+func TestDamagesOnlyItsOwnFragment(t *testing.T) {
+	store, key := memstore.New(memstore.SyncAutomatic), []byte("Fkey")
 	store.Write([]kv.Mutation{{Key: key, Value: []byte("fragment")}})
 	image := store.Clone()
 

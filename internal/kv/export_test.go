@@ -1,0 +1,5 @@
+package kv
+
+const MaxSliceLength = maxSliceLength
+
+func (o *Overlay) MoveToTree() { o.mutations.moveToTree() }
