@@ -48,6 +48,9 @@ func ParseAllocationKey(key []byte) AllocationID {
 	}
 }
 
+// HashSerial is a Fibonacci hash, whose upper bits are uniform for serials of any stride. All nodes must agree on it.
+func (a AllocationID) HashSerial() uint64 { return a.Serial * 0x9e3779b97f4a7c15 }
+
 // Compare orders IDs as their keys sort.
 func (a AllocationID) Compare(other AllocationID) int {
 	return cmp.Or(cmp.Compare(a.Group, other.Group), cmp.Compare(a.CreationEpoch, other.CreationEpoch), cmp.Compare(a.Serial, other.Serial))

@@ -112,7 +112,7 @@ func (c *Collector) getPruneDeadline(allocation cluster.AllocationID, t *tracker
 	retention := c.getRetention(allocation.Group, t)
 	delay := min(retention/2, maxPruneDelay)
 	// Allocations that became busy together would otherwise prune together, and requests would queue behind them all.
-	phase := float64(allocation.Serial*0x9e3779b97f4a7c15>>56) / 256
+	phase := float64(allocation.HashSerial()>>56) / 256
 	return t.timeline[0].uptime + retention + max(time.Duration(float64(delay)*(1-phase/2)), timelineResolution)
 }
 

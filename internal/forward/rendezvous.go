@@ -30,7 +30,7 @@ func rankGateways(gateways []cluster.Gateway, self cluster.GatewayID, allocation
 
 // computeScore is the SplitMix64 finalizer. It is a bijection, so the gateways of an allocation have distinct scores.
 func computeScore(allocation cluster.AllocationID, gateway cluster.GatewayID) uint64 {
-	score := allocation.Serial*0x9e3779b97f4a7c15 ^ uint64(gateway)
+	score := allocation.HashSerial() ^ uint64(gateway)
 	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
 	score = (score ^ score>>27) * 0x94d049bb133111eb
 	return score ^ score>>31

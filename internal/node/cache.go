@@ -53,7 +53,7 @@ func newReplicaCache(capacity int) *replicaCache {
 
 // lockEntry returns the allocation's only live entry, locked.
 func (c *replicaCache) lockEntry(allocation cluster.AllocationID) *cacheEntry {
-	shard := &c.shards[allocation.Serial*0x9e3779b97f4a7c15>>(64-shardBits)]
+	shard := &c.shards[allocation.HashSerial()>>(64-shardBits)]
 	for {
 		entry := shard.getEntry(allocation, c.shardCapacity)
 		entry.mutex.Lock()

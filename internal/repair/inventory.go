@@ -76,8 +76,7 @@ func Summarize(header *protocol.ReplicaHeader) Summary {
 }
 
 func getBucket(allocation cluster.AllocationID) int {
-	// Serials of one group may have any stride, so they are mixed first.
-	return int(allocation.Serial * 0x9e3779b97f4a7c15 >> 32 % bucketCount)
+	return int(allocation.HashSerial() >> 32 % bucketCount)
 }
 
 func computeFingerprint(allocation cluster.AllocationID, summary *Summary) uint64 {
