@@ -42,18 +42,3 @@ func (r *fileRange) Code(c *codec.Codec) {
 	}
 	c.SkipRemainder()
 }
-
-// fileSummary decodes a File without its attributes and extents.
-type fileSummary struct{ File }
-
-// decodeFile is a fileDecoder for a value that is present. The result is valid until the next call.
-func (s *fileSummary) decodeFile(data []byte) *File {
-	decodeStored(data, s)
-	return &s.File
-}
-
-// Code implements codec.Value, for decoding only.
-func (s *fileSummary) Code(c *codec.Codec) {
-	s.codeSummary(c)
-	c.SkipRemainder()
-}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
@@ -105,6 +106,21 @@ func (q *queryContext) listFiles() Status {
 	cursor.seekPath(getNextPath(q.query.StartAfter))
 	q.answer.Entries = listByDelimiter(q, cursor, func(prefix string) Entry { return Entry{Path: prefix, IsPrefix: true} })
 	return StatusOK
+}
+
+// fileSummary decodes a File without its attributes and extents.
+type fileSummary struct{ File }
+
+// decodeFile is a fileDecoder for a value that is present. The result is valid until the next call.
+func (s *fileSummary) decodeFile(data []byte) *File {
+	decodeStored(data, s)
+	return &s.File
+}
+
+// Code implements codec.Value, for decoding only.
+func (s *fileSummary) Code(c *codec.Codec) {
+	s.codeSummary(c)
+	c.SkipRemainder()
 }
 
 // uploadCursor is the listCursor of uploads.

@@ -16,24 +16,10 @@ package storage
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
-var (
-	// ErrLostState is wrapped by errors which mean that synced writes are damaged
-	// or missing. The node must start again with an empty directory.
-	ErrLostState = errors.New("stored state is lost")
-	// ErrUnsupportedFormat means that another release wrote the directory.
-	ErrUnsupportedFormat = errors.New("unsupported data directory format")
-
-	errClosed = errors.New("store is closed")
 )
 
 // Options configures a Store. The zero value is valid.
@@ -85,29 +71,4 @@ func (o Options) fillDefaults() Options {
 		o.OnFatal = func(err error) { panic(err) }
 	}
 	return o
-}
-
-func newLostStateError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %w", ErrLostState, fmt.Errorf(format, arguments...))
-}
-
-// classifyReadError wraps ErrLostState around a failure to load synced data, unless the cause is in the environment.
-func classifyReadError(err error) error {
-	if isEnvironmentError(err) {
-		return err
-	}
-	return newLostStateError("%w", err)
-}
-
-// isEnvironmentError reports whether a read failed on something other than the data, such as permissions or descriptors.
-func isEnvironmentError(err error) bool {
-	var errno syscall.Errno
-	var pathError *fs.PathError
-	isUnreadable := errors.As(err, &pathError) && pathError.Op == "read" &&
-		(errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG))
-	return errors.As(err, &errno) && errno != syscall.ENOENT && !isUnreadable
-}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
