@@ -98,11 +98,11 @@ func (r *Repairer) runCatchUp(key catchUpKey, done func(outcome)) {
 	if group, _ := r.findMembership(key.allocation.Group); group != nil {
 		c.peers = r.sortByHealth(r.listPeers(group))
 	}
-	c.advance(0)
+	c.takeStep(0)
 }
 
-// advance takes the next step. peerVersion is what peers[0] is known to have after it has sent a page.
-func (c *catchUp) advance(peerVersion uint64) {
+// takeStep fetches a page, or ends the run. peerVersion is what peers[0] is known to have after it has sent a page.
+func (c *catchUp) takeStep(peerVersion uint64) {
 	r := c.repairer
 	var local Summary
 	isMember := r.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) { local = Summarize(replica.GetHeader()) })
@@ -203,11 +203,11 @@ func (c *catchUp) handlePage(reply *protocol.FetchHistoryReply, err error) {
 	c.hasAnswer = c.hasAnswer || err == nil
 	switch {
 	case err == nil && len(reply.Batches) > 0:
-		c.advance(reply.Committed)
+		c.takeStep(reply.Committed)
 	case err == nil && reply.Pruned:
 		c.awaitSnapshot(c.peers[0].Node)
 	default:
 		c.peers, c.hasFailed = c.peers[1:], c.hasFailed || err != nil
-		c.advance(0)
+		c.takeStep(0)
 	}
 }

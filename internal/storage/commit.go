@@ -138,7 +138,7 @@ func (l *commitLog) advanceSynced(synced address) {
 		}
 		return waiter.position <= synced
 	})
-	signal(l.notifications)
+	sendSignal(l.notifications)
 }
 
 // dispatchCallbacks requires the mutex, and releases it during the calls.

@@ -67,7 +67,7 @@ func (m *mergingIterator) SeekGE(key []byte) bool {
 	}
 	m.store.mutex.RUnlock()
 	m.base.SeekGE(key)
-	return m.settle()
+	return m.selectLowestKey()
 }
 
 func (m *mergingIterator) Next() bool {
@@ -75,11 +75,11 @@ func (m *mergingIterator) Next() bool {
 		return false
 	}
 	m.skipKey()
-	return m.settle()
+	return m.selectLowestKey()
 }
 
-// settle moves to the lowest key, at or after the sources' positions, that is not deleted.
-func (m *mergingIterator) settle() bool {
+// selectLowestKey moves to the lowest key, at or after the sources' positions, that is not deleted.
+func (m *mergingIterator) selectLowestKey() bool {
 	for {
 		m.key, m.value = nil, nil
 		if m.base.Valid() {

@@ -62,7 +62,7 @@ func (s *Store) runCheckpointer() {
 		if s.Checkpoint() != nil {
 			return
 		}
-		signal(s.compactor.wakeup)
+		sendSignal(s.compactor.wakeup)
 		for s.sampleIndexSize().Levels[0].Sublevels > maxLevel0Sublevels && s.sleep(indexStallDelay) == nil {
 		}
 	}

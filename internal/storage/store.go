@@ -165,7 +165,7 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 func (s *Store) lockForWrite() {
 	s.mutex.Lock()
 	for s.memtables[0].exceedsLimits(&s.options.limits, 1) {
-		signal(s.checkpointer.wakeup)
+		sendSignal(s.checkpointer.wakeup)
 		if !s.memtables[0].exceedsLimits(&s.options.limits, stallFactor) || s.isClosing() {
 			break
 		}
@@ -206,8 +206,8 @@ func (s *Store) GetSyncNotifications() <-chan struct{} {
 	return s.log.notifications
 }
 
-// signal sends on a channel of capacity 1 without blocking.
-func signal(channel chan<- struct{}) {
+// sendSignal sends on a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
