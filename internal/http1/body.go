@@ -67,7 +67,8 @@ func (b *body) readDeclared(output []byte) (int, error) {
 
 // readChunks checks the trailer's syntax, and ignores its fields.
 func (b *body) readChunks(output []byte) (int, error) {
-	count, err := b.chunks.Read(output)
+	// Within a chunk, this call returns only when its buffer is full.
+	count, err := b.chunks.Read(output[:min(len(output), maxStepSize)])
 	if !errors.Is(err, io.EOF) {
 		return count, err
 	}

@@ -20,6 +20,8 @@ const (
 	readBufferSize = 18 << 10
 	// deadlineStepCount is how often in each StallTimeout a busy connection moves its deadline, which costs a timer update.
 	deadlineStepCount = 64
+	// maxStepSize is the most that must be transferred within one StallTimeout. It admits a shard, which so takes one system call.
+	maxStepSize = 256 << 10
 	// lingerTimeout is the time for the peer to read a response. Closing a socket with unread data resets the connection.
 	lingerTimeout = 500 * time.Millisecond
 )
@@ -167,10 +169,18 @@ func (c *connection) lingerBeforeClose() {
 }
 
 // sendMessage writes header, which may be empty, and data.
-func (c *connection) sendMessage(header, data []byte) error {
-	c.extendDeadline()
-	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
-		return c.socket.sendEncrypted(secured, header, data)
+func (c *connection) sendMessage(header, data []byte) (err error) {
+	secured, isTLS := c.stream.(*tls.Conn)
+	for err == nil && len(header)+len(data) > 0 {
+		c.extendDeadline()
+		count := min(len(data), maxStepSize)
+		if isTLS {
+			count = min(count, maxGatheredSize)
+			err = c.socket.sendEncrypted(secured, header, data[:count])
+		} else {
+			err = c.socket.WriteWithPrefix(header, data[:count])
+		}
+		header, data = nil, data[count:]
 	}
-	return c.socket.WriteWithPrefix(header, data)
+	return err
 }

@@ -31,7 +31,7 @@ type Config struct {
 	TLS     *tls.Config
 	// MaxConnections is the count beyond which new connections are closed.
 	MaxConnections int
-	// StallTimeout bounds a TLS handshake, a whole request header, and each read or write of a body.
+	// StallTimeout bounds a TLS handshake, a whole request header, and the transfer of each 256 KiB of a body.
 	StallTimeout time.Duration
 	// IdleTimeout bounds the wait for a further request. It is rounded up to a multiple of StallTimeout.
 	IdleTimeout time.Duration

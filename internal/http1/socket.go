@@ -28,25 +28,19 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendEncrypted writes header and data through secured, which is TLS on s.
+// sendEncrypted writes header and data through secured, which is TLS on s, in one system call.
 func (s *socket) sendEncrypted(secured *tls.Conn, header, data []byte) error {
 	s.records = recordPool.Get().(*[]byte)
 	defer func() {
 		recordPool.Put(s.records)
 		s.records = nil
 	}()
-	for len(header)+len(data) > 0 {
-		count := min(len(data), maxGatheredSize)
-		*s.records = (*s.records)[:0]
-		for _, part := range [...][]byte{header, data[:count]} {
-			if _, err := secured.Write(part); err != nil {
-				return err
-			}
-		}
-		if _, err := s.Conn.Write(*s.records); err != nil {
+	*s.records = (*s.records)[:0]
+	for _, part := range [...][]byte{header, data} {
+		if _, err := secured.Write(part); err != nil {
 			return err
 		}
-		header, data = nil, data[count:]
 	}
-	return nil
+	_, err := s.Conn.Write(*s.records)
+	return err
 }
