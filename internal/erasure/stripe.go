@@ -120,14 +120,15 @@ func Decode(output []byte, fragments *Fragments, size int) ([]byte, error) {
 	for slot, shard := range shards[:cluster.DataCount] {
 		copy(getShardRange(data, slot), shard)
 	}
-	if actual := xxh3.Hash(data); actual != stripeChecksum {
-		return output, fmt.Errorf("%w: stripe checksum is %016x, expected %016x", ErrInconsistent, actual, stripeChecksum)
+	if err := compareStripeChecksum(xxh3.Hash(data), stripeChecksum); err != nil {
+		return output, err
 	}
 	return extended, nil
 }
 
 // SliceData returns bytes [start, end) of a stripe of size bytes as parts of its data shards, without
 // a copy, or nil if those shards are not all present and consistent. The caller has verified each fragment.
+// Nothing is reconstructed, so the fragment checksums cover each byte, and the stripe checksum is not recomputed.
 func SliceData(fragments *Fragments, size, start, end int) [][]byte {
 	shardSize := GetShardSize(size)
 	first, parts := fragments[start/shardSize], make([][]byte, 0, cluster.DataCount)
@@ -208,8 +209,12 @@ func checkDataShards(shards *Fragments, size int, stripeChecksum uint64) error {
 		}
 		_, _ = hasher.Write(shard[:dataSize]) // A Hasher never fails.
 	}
-	if actual := hasher.Sum64(); actual != stripeChecksum {
-		return fmt.Errorf("%w: stripe checksum is %016x, expected %016x", ErrInconsistent, actual, stripeChecksum)
+	return compareStripeChecksum(hasher.Sum64(), stripeChecksum)
+}
+
+func compareStripeChecksum(actual, expected uint64) error {
+	if actual != expected {
+		return fmt.Errorf("%w: stripe checksum is %016x, expected %016x", ErrInconsistent, actual, expected)
 	}
 	return nil
 }

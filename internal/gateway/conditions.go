@@ -11,19 +11,20 @@ import (
 
 // parseWriteCondition converts If-Match and If-None-Match, which the members evaluate at the write's position in the history.
 func parseWriteCondition(r *request) (condition client.Condition, err error) {
-	if _, found := r.Header.Find("if-none-match"); found {
-		if r.Header.Get("if-none-match") != "*" {
+	if noneMatch, found := r.Header.Find("if-none-match"); found {
+		if noneMatch != "*" {
 			return condition, newNotImplemented("If-None-Match other than * on a write")
 		}
 		condition.IfAbsent = true
 	}
-	if _, found := r.Header.Find("if-match"); !found {
+	match, found := r.Header.Find("if-match")
+	if !found {
 		return condition, nil
 	}
 	if condition.IfAbsent {
 		return condition, errPreconditionFailed
 	}
-	return parseMatchCondition(r.Header.Get("if-match"))
+	return parseMatchCondition(match)
 }
 
 func parseMatchCondition(value string) (client.Condition, error) {

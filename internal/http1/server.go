@@ -7,7 +7,6 @@ package http1
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,10 +15,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-)
 
-// acceptRetryDelay paces Accept while the process lacks file descriptors or memory.
-const acceptRetryDelay = 50 * time.Millisecond
+	"github.com/picoleta/ostraka/internal/netio"
+)
 
 // Handler serves one request. It must not use request or response after it returns.
 // ctx ends with the connection, not with the request, and a disconnect shows only in a read or a write.
@@ -65,27 +63,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		s.isDraining.Store(true)
 		time.AfterFunc(s.ShutdownDelay, func() { listener.Close() })
 	})
-	err := s.acceptConnections(lifetime, listener)
+	err := netio.AcceptConnections(listener,
+		func(socket net.Conn) { s.startConnection(lifetime, socket) },
+		func(err error) { s.logWarning("cannot accept a connection", "error", err) })
 	if stop() {
 		return fmt.Errorf("accept a connection: %w", err)
 	}
 	s.waitForRequests()
 	return nil
-}
-
-func (s *server) acceptConnections(lifetime context.Context, listener net.Listener) error {
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case err == nil:
-			s.startConnection(lifetime, socket)
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default:
-			s.logWarning("accepting a connection failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
-	}
 }
 
 func (s *server) startConnection(lifetime context.Context, socket net.Conn) {

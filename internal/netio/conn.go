@@ -1,4 +1,4 @@
-// Package netio reads and writes non-blocking sockets without notifying the Go scheduler.
+// Package netio accepts connections, and reads and writes their non-blocking sockets without notifying the Go scheduler.
 //
 // An ordinary system call in an idle process wakes the runtime's monitor thread, which then polls every 20 µs
 // until the process is idle again. For a server that handles one message at a time, that costs more than the

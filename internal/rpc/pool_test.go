@@ -219,7 +219,7 @@ func TestEachCallEndsOnceAndUnsentCallsNeverArrive(t *testing.T) {
 		index := int(payload[1])<<8 | int(payload[2])
 		arrived[index].Store(true)
 		if index%97 == 96 {
-			responder.Disconnect()
+			responder.connection.close()
 		}
 		serveEcho(kind, payload, responder)
 	})

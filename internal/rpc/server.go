@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/netio"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -20,7 +20,6 @@ const (
 	// defaultServerIdleTimeout exceeds that of a pool, so the client normally closes first.
 	defaultServerIdleTimeout = 5 * time.Minute
 	defaultMaxConnections    = 32 << 10
-	acceptRetryDelay         = 100 * time.Millisecond
 	// drainTimeout is what a hung client adds to a shutdown.
 	drainTimeout = time.Second
 )
@@ -78,21 +77,13 @@ func NewServer(config ServerConfig) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	defer context.AfterFunc(s.accepting, func() { _ = listener.Close() })()
-	for {
-		connection, err := listener.Accept()
-		switch {
-		case err == nil:
-			s.startConnection(connection)
-		case s.accepting.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
-		default:
-			// Typically the process is out of file descriptors, which passes.
-			s.config.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
+	err := netio.AcceptConnections(listener, s.startConnection, func(err error) {
+		s.config.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
+	})
+	if s.accepting.Err() != nil {
+		return nil
 	}
+	return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
 }
 
 // Drain refuses new connections, and asks each client to close after its last reply. After drainTimeout, it closes the rest.

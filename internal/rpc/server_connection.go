@@ -49,9 +49,6 @@ func (r Responder) Fail(err error) {
 	}
 }
 
-// Disconnect closes the connection, so that the client has to pass the accept hook again.
-func (r Responder) Disconnect() { r.connection.close() }
-
 type serverConnection struct {
 	stream *stream
 	// cancel ends the context that the accept hook received.
