@@ -71,9 +71,9 @@ func (c *checker) beginWrite(path uint32, isDelete bool, size int64) (*write, de
 	added := &write{isDelete: isDelete, size: size, started: c.advanceClock(), applied: never}
 	floor := state.addWrite(added)
 	if len(c.activeReads) > 0 {
-		state.prune(c.activeReads[0])
+		state.pruneWrites(c.activeReads[0])
 	} else {
-		state.prune(never)
+		state.pruneWrites(never)
 	}
 	return added, descriptor{c.workload.runHash, location{c.allocation, path}, added.sequence, floor, size}
 }

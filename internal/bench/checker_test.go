@@ -33,7 +33,7 @@ func performOperations(t *testing.T, config Config, target *fakeStore, countPerW
 			group.Go(func() {
 				for range countPerWorker {
 					operation := g.workload.drawOperation(w.random)
-					g.recorder.recordUntimed(w.perform(t.Context(), operation, g.workload.drawLocation(w.random, operation), time.Now()))
+					g.recorder.recordUntimed(w.performOperation(t.Context(), operation, g.workload.drawLocation(w.random, operation), time.Now()))
 				}
 			})
 		}

@@ -68,8 +68,8 @@ type content struct {
 	data []byte
 }
 
-// fill writes the bytes at offset to output.
-func (c *content) fill(output []byte, offset int64) {
+// fillBuffer writes the bytes at offset to output.
+func (c *content) fillBuffer(output []byte, offset int64) {
 	if offset < descriptorSize {
 		count := copy(output, c.header[offset:])
 		output, offset = output[count:], offset+int64(count)
@@ -92,7 +92,7 @@ func (c *content) WriteTo(output io.Writer) (int64, error) {
 
 // ReadAt ignores the size, which newReader enforces.
 func (c *content) ReadAt(output []byte, offset int64) (int, error) {
-	c.fill(output, offset)
+	c.fillBuffer(output, offset)
 	return len(output), nil
 }
 
@@ -114,7 +114,7 @@ func (v *verifier) Write(data []byte) (int, error) {
 		if v.length < descriptorSize {
 			count = copy(v.expected.header[v.length:], remaining)
 		} else {
-			v.expected.fill(v.scratch[:count], v.length)
+			v.expected.fillBuffer(v.scratch[:count], v.length)
 			v.hasMismatch = v.hasMismatch || !bytes.Equal(v.scratch[:count], remaining[:count])
 		}
 		remaining, v.length = remaining[count:], v.length+int64(count)

@@ -21,11 +21,11 @@ func (h *Histogram) getCounts() *hdrhistogram.Histogram {
 	return h.counts
 }
 
-func (h *Histogram) record(duration time.Duration) {
+func (h *Histogram) recordDuration(duration time.Duration) {
 	_ = h.getCounts().RecordValue(min(max(duration, 0), maxRecordedDuration).Microseconds()) // in range
 }
 
-func (h *Histogram) merge(other *Histogram) {
+func (h *Histogram) mergeHistogram(other *Histogram) {
 	if other.counts != nil {
 		h.getCounts().Merge(other.counts)
 	}

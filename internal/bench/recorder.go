@@ -52,8 +52,8 @@ func (r *recorder) recordTimed(operation Operation, intendedTime, sendTime time.
 	}
 	statistics.Count++
 	statistics.RetryCount += int64(result.retryCount)
-	statistics.Latency.record(latency)
-	r.report.SendDelay.record(sendTime.Sub(intendedTime))
+	statistics.Latency.recordDuration(latency)
+	r.report.SendDelay.recordDuration(sendTime.Sub(intendedTime))
 }
 
 func (r *recorder) findWindow(instant time.Time) (int, bool) {

@@ -52,10 +52,10 @@ func (r *register) addWrite(added *write) uint32 {
 // markApplied records that applied took effect after every other write that was applied before the tick bound.
 func (r *register) markApplied(applied *write, bound, now tick) {
 	applied.applied = min(applied.applied, now)
-	r.supersede(now, func(w *write) bool { return w != applied && w.applied < max(bound, applied.started) })
+	r.supersedeWrites(now, func(w *write) bool { return w != applied && w.applied < max(bound, applied.started) })
 }
 
-func (r *register) supersede(now tick, isSuperseded func(*write) bool) {
+func (r *register) supersedeWrites(now tick, isSuperseded func(*write) bool) {
 	r.current = slices.DeleteFunc(r.current, func(w *write) bool {
 		if !isSuperseded(w) {
 			return false
@@ -66,8 +66,8 @@ func (r *register) supersede(now tick, isSuperseded func(*write) bool) {
 	})
 }
 
-// prune forgets the writes that were superseded before the oldest read in flight began.
-func (r *register) prune(oldestRead tick) {
+// pruneWrites forgets the writes that were superseded before the oldest read in flight began.
+func (r *register) pruneWrites(oldestRead tick) {
 	count := 0
 	for count < len(r.superseded) && r.superseded[count].superseded < oldestRead {
 		count++
@@ -107,7 +107,7 @@ func (o *observation) matchesMetadata(w *write) bool {
 	return w.size == o.size && (w.etag == "" || w.etag == o.etag)
 }
 
-func (o *observation) matches(w *write) bool {
+func (o *observation) matchesWrite(w *write) bool {
 	switch {
 	case w.isDelete || !o.exists:
 		return w.isDelete && !o.exists
@@ -120,7 +120,7 @@ func (o *observation) matches(w *write) bool {
 
 // checkRead checks a read that began at started, and records what it proves. It returns "" for a right answer.
 func (r *register) checkRead(observed observation, started, now tick) violationKind {
-	source, count := r.findCandidates(started, observed.matches)
+	source, count := r.findCandidates(started, observed.matchesWrite)
 	switch {
 	case count == 0 && !observed.exists:
 		return lostFile
@@ -135,7 +135,7 @@ func (r *register) checkRead(observed observation, started, now tick) violationK
 	case count == 1:
 		r.markApplied(source, started, now)
 	default:
-		r.supersede(now, func(w *write) bool { return w.applied < started && !observed.matches(w) })
+		r.supersedeWrites(now, func(w *write) bool { return w.applied < started && !observed.matchesWrite(w) })
 	}
 	return ""
 }

@@ -79,7 +79,7 @@ func (i *Interval) add(name string, other *Statistics, rateWeight float64) {
 	sum.RetryCount += other.RetryCount
 	sum.ErrorCount += other.ErrorCount
 	sum.WrongAnswerCount += other.WrongAnswerCount
-	sum.Latency.merge(&other.Latency)
+	sum.Latency.mergeHistogram(&other.Latency)
 }
 
 func newReport(config *Config) *Report {
@@ -113,7 +113,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 				merged.addToWindow(index, name, statistics)
 			}
 		}
-		merged.SendDelay.merge(&report.SendDelay)
+		merged.SendDelay.mergeHistogram(&report.SendDelay)
 		merged.WrongAnswerCount += report.WrongAnswerCount
 		for kind, count := range report.WrongAnswersByKind {
 			merged.WrongAnswersByKind[kind] += count

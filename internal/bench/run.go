@@ -90,8 +90,8 @@ func (g *generator) run(ctx context.Context, target backend) (*Report, error) {
 	return g.recorder.finishReport(), nil
 }
 
-// distribute calls task for each index below count, on all workers, until a call fails.
-func (g *generator) distribute(ctx context.Context, count int, task func(w *worker, index int) error) error {
+// distributeTasks calls task for each index below count, on all workers, until a call fails.
+func (g *generator) distributeTasks(ctx context.Context, count int, task func(w *worker, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for _, w := range g.workers {
@@ -114,7 +114,7 @@ func (g *generator) createAllocations(ctx context.Context) error {
 	}
 	count, startTime := g.config.AllocationCount, time.Now()
 	offset := count * g.config.GeneratorIndex / g.config.GeneratorCount
-	err := g.distribute(ctx, count, func(w *worker, index int) error { return w.createAllocation(ctx, uint32((offset+index)%count)) })
+	err := g.distributeTasks(ctx, count, func(w *worker, index int) error { return w.createAllocation(ctx, uint32((offset+index)%count)) })
 	if err == nil {
 		g.config.Logger.Info("allocations exist", "count", count, "duration", time.Since(startTime))
 	}
@@ -123,7 +123,7 @@ func (g *generator) createAllocations(ctx context.Context) error {
 
 // setRetention updates this generator's share of the allocations.
 func (g *generator) setRetention(ctx context.Context, target backend) error {
-	return g.distribute(ctx, g.config.AllocationCount, func(_ *worker, index int) error {
+	return g.distributeTasks(ctx, g.config.AllocationCount, func(_ *worker, index int) error {
 		if g.config.Retention == 0 || !g.workload.isOwned(location{allocation: uint32(index)}) {
 			return nil
 		}
@@ -136,12 +136,12 @@ func (g *generator) preloadFiles(ctx context.Context) error {
 	if g.config.PreloadCount >= 0 {
 		pathCount = min(pathCount, g.config.PreloadCount)
 	}
-	err := g.distribute(ctx, g.config.AllocationCount*pathCount, func(w *worker, index int) error {
+	err := g.distributeTasks(ctx, g.config.AllocationCount*pathCount, func(w *worker, index int) error {
 		target := location{uint32(index / pathCount), uint32(index % pathCount)}
 		if !g.workload.isOwned(target) {
 			return nil
 		}
-		result := w.perform(ctx, Put, target, time.Now())
+		result := w.performOperation(ctx, Put, target, time.Now())
 		if _, isViolation := errors.AsType[*violation](result.err); result.err != nil && !isViolation && !errors.Is(result.err, client.ErrConflict) {
 			return fmt.Errorf("preload: %w", result.err)
 		}
@@ -170,7 +170,7 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	endTime := g.config.StartTime.Add(g.config.WarmUp + g.config.Duration)
 	performNext := func(w *worker, intendedTime, sendTime time.Time) {
 		operation := g.workload.drawOperation(w.random)
-		result := w.perform(ctx, operation, g.workload.drawLocation(w.random, operation), intendedTime)
+		result := w.performOperation(ctx, operation, g.workload.drawLocation(w.random, operation), intendedTime)
 		g.recorder.recordTimed(operation, intendedTime, sendTime, result)
 	}
 	arrivals := make(chan time.Time, len(g.workers))
@@ -222,11 +222,11 @@ func (g *generator) verifyDirectories(ctx context.Context) error {
 		}
 	}
 	var hasTimedOut atomic.Bool
-	return g.distribute(ctx, len(directories), func(w *worker, index int) error {
+	return g.distributeTasks(ctx, len(directories), func(w *worker, index int) error {
 		// After one timeout the store is probably down, and the remaining directories count as errors at once.
 		result := outcome{err: errors.New("final listing skipped after a timeout")}
 		if startTime := time.Now(); !hasTimedOut.Load() {
-			result = w.perform(ctx, List, directories[index], startTime)
+			result = w.performOperation(ctx, List, directories[index], startTime)
 			if time.Since(startTime) >= g.config.Timeout {
 				hasTimedOut.Store(true)
 			}

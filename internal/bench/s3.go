@@ -62,27 +62,27 @@ type s3Call struct {
 }
 
 func (s *s3Store) createAllocation(ctx context.Context, target request) error {
-	_, err := s.execute(ctx, &s3Call{request: target, method: http.MethodPut})
+	_, err := s.executeCall(ctx, &s3Call{request: target, method: http.MethodPut})
 	return err
 }
 
 func (s *s3Store) putFile(ctx context.Context, target request, body *content) (string, error) {
-	header, err := s.execute(ctx, &s3Call{request: target, method: http.MethodPut, body: body})
+	header, err := s.executeCall(ctx, &s3Call{request: target, method: http.MethodPut, body: body})
 	return header.etag, err
 }
 
 func (s *s3Store) getFile(ctx context.Context, target request, output io.Writer) (fileEntry, error) {
-	header, err := s.execute(ctx, &s3Call{request: target, method: http.MethodGet, output: output})
+	header, err := s.executeCall(ctx, &s3Call{request: target, method: http.MethodGet, output: output})
 	return fileEntry{target.path, header.contentLength, header.etag}, err
 }
 
 func (s *s3Store) statFile(ctx context.Context, target request) (fileEntry, error) {
-	header, err := s.execute(ctx, &s3Call{request: target, method: http.MethodHead})
+	header, err := s.executeCall(ctx, &s3Call{request: target, method: http.MethodHead})
 	return fileEntry{target.path, header.contentLength, header.etag}, err
 }
 
 func (s *s3Store) deleteFile(ctx context.Context, target request) error {
-	_, err := s.execute(ctx, &s3Call{request: target, method: http.MethodDelete})
+	_, err := s.executeCall(ctx, &s3Call{request: target, method: http.MethodDelete})
 	return err
 }
 
@@ -90,7 +90,7 @@ func (s *s3Store) listFiles(ctx context.Context, target request, output []fileEn
 	query := []sigv4.Field{{Name: "list-type", Value: "2"}, {Name: "prefix", Value: target.path}, {Name: "continuation-token"}}
 	target.path = ""
 	for call := (s3Call{request: target, method: http.MethodGet, query: query[:2]}); ; call.query = query {
-		if _, err := s.execute(ctx, &call); err != nil {
+		if _, err := s.executeCall(ctx, &call); err != nil {
 			return output, err
 		}
 		if output, query[2].Value = parseListing(s.responseBody.String(), output); query[2].Value == "" {
@@ -111,7 +111,7 @@ func (s *s3Store) failOver() {
 	s.endpointIndex, s.failoverTime = (s.endpointIndex+1)%len(s.endpoints), time.Now()
 }
 
-func (s *s3Store) execute(ctx context.Context, call *s3Call) (header responseHeader, err error) {
+func (s *s3Store) executeCall(ctx context.Context, call *s3Call) (header responseHeader, err error) {
 	if s.endpointIndex != 0 && time.Since(s.failoverTime) > failbackDelay {
 		s.close()
 		s.endpointIndex = 0

@@ -44,7 +44,7 @@ func isFileAbsent(err error) bool {
 // nativeStore uses one Go client for each access key. Workers share the clients.
 type nativeStore []*client.Client
 
-func (s nativeStore) begin(ctx context.Context, target request) (context.Context, *client.Allocation, context.CancelFunc) {
+func (s nativeStore) beginRequest(ctx context.Context, target request) (context.Context, *client.Allocation, context.CancelFunc) {
 	ctx, cancel := context.WithDeadline(ctx, target.deadline)
 	return ctx, s[target.keyIndex].Allocation(target.allocation), cancel
 }
@@ -57,7 +57,7 @@ func (s nativeStore) createAllocation(ctx context.Context, target request) error
 }
 
 func (s nativeStore) putFile(ctx context.Context, target request, body *content) (string, error) {
-	ctx, allocation, cancel := s.begin(ctx, target)
+	ctx, allocation, cancel := s.beginRequest(ctx, target)
 	defer cancel()
 	if body.data != nil {
 		result, err := allocation.PutBytes(ctx, target.path, body.data, client.PutOptions{})
@@ -68,7 +68,7 @@ func (s nativeStore) putFile(ctx context.Context, target request, body *content)
 }
 
 func (s nativeStore) getFile(ctx context.Context, target request, output io.Writer) (fileEntry, error) {
-	ctx, allocation, cancel := s.begin(ctx, target)
+	ctx, allocation, cancel := s.beginRequest(ctx, target)
 	defer cancel()
 	file, err := allocation.Open(ctx, target.path)
 	if err != nil {
@@ -79,21 +79,21 @@ func (s nativeStore) getFile(ctx context.Context, target request, output io.Writ
 }
 
 func (s nativeStore) statFile(ctx context.Context, target request) (fileEntry, error) {
-	ctx, allocation, cancel := s.begin(ctx, target)
+	ctx, allocation, cancel := s.beginRequest(ctx, target)
 	defer cancel()
 	info, err := allocation.Stat(ctx, target.path)
 	return convertFileInfo(info), err
 }
 
 func (s nativeStore) deleteFile(ctx context.Context, target request) error {
-	ctx, allocation, cancel := s.begin(ctx, target)
+	ctx, allocation, cancel := s.beginRequest(ctx, target)
 	defer cancel()
 	_, err := allocation.Delete(ctx, target.path, client.DeleteOptions{IgnoreMissing: true})
 	return err
 }
 
 func (s nativeStore) listFiles(ctx context.Context, target request, output []fileEntry) ([]fileEntry, error) {
-	ctx, allocation, cancel := s.begin(ctx, target)
+	ctx, allocation, cancel := s.beginRequest(ctx, target)
 	defer cancel()
 	for entry, err := range allocation.List(ctx, client.ListOptions{Prefix: target.path}) {
 		if err != nil {

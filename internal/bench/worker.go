@@ -73,8 +73,8 @@ func (w *worker) createAllocation(ctx context.Context, allocation uint32) error 
 	return nil
 }
 
-// perform runs operation on target. Its timeout counts from intendedTime.
-func (w *worker) perform(ctx context.Context, operation Operation, target location, intendedTime time.Time) outcome {
+// performOperation runs operation on target. Its timeout counts from intendedTime.
+func (w *worker) performOperation(ctx context.Context, operation Operation, target location, intendedTime time.Time) outcome {
 	call := request{
 		allocation: w.workload.allocationNames[target.allocation],
 		keyIndex:   w.workload.drawKeyIndex(w.random, target.allocation),
@@ -112,7 +112,7 @@ func (w *worker) attemptPut(ctx context.Context, call request, target location, 
 	// Only a small file's ETag is its MD5 through every interface. A large file must keep the ETag that its put returned.
 	if size <= erasure.InlineLimit {
 		w.putBuffer = slices.Grow(w.putBuffer[:0], int(size))[:size]
-		body.fill(w.putBuffer, 0)
+		body.fillBuffer(w.putBuffer, 0)
 		body.data = w.putBuffer
 		sum := md5.Sum(body.data)
 		checker.setETag(put, hex.EncodeToString(sum[:]))

@@ -24,7 +24,7 @@ type identity struct {
 	payloadHash string
 }
 
-func (h *handler) authenticate(r *request) error {
+func (h *handler) authenticateRequest(r *request) error {
 	header := r.Header.Get("authorization")
 	if header == "" {
 		return h.authenticatePresigned(r)
@@ -55,7 +55,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		return err
 	}
 	var isCached bool
-	if r.signingKey, isCached = h.signingKeys.find(r.accessKey.ID, authorization.Scope); !isCached {
+	if r.signingKey, isCached = h.signingKeys.findKey(r.accessKey.ID, authorization.Scope); !isCached {
 		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
 	}
 	r.signature = r.signingKey.SignRequest(&sigv4.Request{
@@ -65,7 +65,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		return errSignatureMismatch
 	}
 	if !isCached {
-		h.signingKeys.store(r.accessKey.ID, r.signingKey)
+		h.signingKeys.storeKey(r.accessKey.ID, r.signingKey)
 	}
 	return nil
 }
@@ -124,10 +124,10 @@ func getSignedHeader(r *request, name string) string {
 // and the cache is consulted only for keys that are not revoked.
 type signingKeyCache struct{ keys sync.Map }
 
-func (c *signingKeyCache) find(accessKey, scope string) (*sigv4.Key, bool) {
+func (c *signingKeyCache) findKey(accessKey, scope string) (*sigv4.Key, bool) {
 	stored, _ := c.keys.Load(accessKey)
 	key, found := stored.(*sigv4.Key)
 	return key, found && key.GetScope() == scope
 }
 
-func (c *signingKeyCache) store(accessKey string, key *sigv4.Key) { c.keys.Store(accessKey, key) }
+func (c *signingKeyCache) storeKey(accessKey string, key *sigv4.Key) { c.keys.Store(accessKey, key) }

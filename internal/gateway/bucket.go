@@ -18,7 +18,7 @@ func (h *handler) createBucket(r *request) error {
 	}
 	if !r.accessKey.Admin {
 		// rclone creates the bucket before it writes, and accepts only this answer for a bucket that it may use.
-		err := h.authorize(r, control.AccessRead)
+		err := h.authorizeBucket(r, control.AccessRead)
 		if err == nil {
 			return client.ErrAllocationExists
 		}

@@ -42,7 +42,7 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
 	response.AddHeader("Server", "Ostraka")
 	defer h.metrics.recordDuration(r)
-	if err := h.serve(r); err != nil {
+	if err := h.serveRequest(r); err != nil {
 		failure := convertError(err)
 		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
 			h.logFailure(r, err)
@@ -52,11 +52,11 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	}
 }
 
-func (h *handler) serve(r *request) error {
+func (h *handler) serveRequest(r *request) error {
 	if err := r.parseTarget(h.domains); err != nil {
 		return err
 	}
-	if err := h.authenticate(r); err != nil {
+	if err := h.authenticateRequest(r); err != nil {
 		return err
 	}
 	route, err := findRoute(r)
@@ -65,9 +65,9 @@ func (h *handler) serve(r *request) error {
 	}
 	switch route.permission {
 	case readBucket:
-		err = h.authorize(r, control.AccessRead)
+		err = h.authorizeBucket(r, control.AccessRead)
 	case writeBucket:
-		err = h.authorize(r, control.AccessWrite)
+		err = h.authorizeBucket(r, control.AccessWrite)
 	case administer:
 		if !r.accessKey.Admin {
 			err = errAdminRequired
@@ -79,8 +79,8 @@ func (h *handler) serve(r *request) error {
 	return h.serveWithinLimit(r, route.serve)
 }
 
-// authorize sets r.allocation.
-func (h *handler) authorize(r *request, access control.Access) (err error) {
+// authorizeBucket sets r.allocation.
+func (h *handler) authorizeBucket(r *request, access control.Access) (err error) {
 	r.allocation, err = h.openBucket(r, r.bucket, access)
 	return err
 }

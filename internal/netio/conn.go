@@ -51,7 +51,7 @@ func (c *Conn) Read(output []byte) (int, error) {
 	if c.raw == nil || len(output) == 0 {
 		return c.Conn.Read(output)
 	}
-	c.reader.begin(output, true)
+	c.reader.beginCall(output, true)
 	count, err := c.endTransfer(&c.reader, "read", c.raw.Read(c.reader.attempt))
 	if count == 0 && err == nil {
 		return 0, io.EOF
@@ -86,12 +86,12 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 }
 
 func (c *Conn) writeRaw(prefix, data []byte, mayWait bool) (int, error) {
-	c.writer.begin(data, mayWait)
+	c.writer.beginCall(data, mayWait)
 	c.writer.prefix = prefix
 	return c.endTransfer(&c.writer, "write", c.raw.Write(c.writer.attempt))
 }
 
-func (t *transfer) begin(buffer []byte, mayWait bool) {
+func (t *transfer) beginCall(buffer []byte, mayWait bool) {
 	t.mutex.Lock()
 	t.buffer, t.count, t.errno, t.mayWait = buffer, 0, 0, mayWait
 }

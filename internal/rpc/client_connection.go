@@ -193,7 +193,7 @@ func (c *clientConnection) run() {
 	c.mutex.Unlock()
 	s, err := c.peer.dial(c.ctx, c.class)
 	if err == nil {
-		c.establish(s)
+		c.adoptStream(s)
 	}
 	for err == nil {
 		err = c.receiveFrame(s)
@@ -201,7 +201,7 @@ func (c *clientConnection) run() {
 	c.fail(err)
 }
 
-func (c *clientConnection) establish(s *stream) {
+func (c *clientConnection) adoptStream(s *stream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed {
@@ -281,7 +281,7 @@ func (c *clientConnection) checkIdle() {
 // drain closes the connection after its last reply. The answer to the final
 // ping shows that the server has also read the requests that have no reply.
 func (c *clientConnection) drain() {
-	c.peer.detach(c, nil)
+	c.peer.detachConnection(c, nil)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.draining {
@@ -305,7 +305,7 @@ func (c *clientConnection) shutDown() {
 // fail closes the connection, and marks the peer down unless the connection was already detached.
 func (c *clientConnection) fail(cause error) {
 	cause = c.peer.wrapError(cause)
-	c.peer.detach(c, cause)
+	c.peer.detachConnection(c, cause)
 	c.close(cause)
 }
 

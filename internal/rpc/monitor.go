@@ -18,7 +18,7 @@ type monitor struct {
 	isRunning bool
 }
 
-func (m *monitor) add(connection *clientConnection) {
+func (m *monitor) addConnection(connection *clientConnection) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.added = append(m.added, connection)
@@ -53,7 +53,7 @@ func (c *clientConnection) startMonitoring() {
 	if !c.monitored {
 		c.monitored = true
 		c.health.hasProgress = true // The monitor's present interval began earlier.
-		c.monitor.add(c)
+		c.monitor.addConnection(c)
 	}
 }
 

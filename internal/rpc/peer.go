@@ -121,8 +121,8 @@ func (p *peer) startDial(slot *atomic.Pointer[clientConnection], class protocol.
 	return connection
 }
 
-// detach stops handing out connection. If it was in use until now, a non-nil cause marks the peer down.
-func (p *peer) detach(connection *clientConnection, cause error) {
+// detachConnection stops handing out connection. If it was in use until now, a non-nil cause marks the peer down.
+func (p *peer) detachConnection(connection *clientConnection, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if connection.slot.Load() != connection {

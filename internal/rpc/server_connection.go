@@ -86,7 +86,7 @@ func (c *serverConnection) setClass(class protocol.TrafficClass) {
 
 // serveRequests is the reader goroutine. It returns the reason for which the connection ended.
 func (c *serverConnection) serveRequests(handler Handler, idleTimeout time.Duration) error {
-	c.stream.socket.beforeRead = c.flush
+	c.stream.socket.beforeRead = c.flushReplies
 	c.mutex.Lock()
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { c.checkIdle(idleTimeout) })
 	c.mutex.Unlock()
@@ -119,7 +119,7 @@ func (c *serverConnection) serveRequest(handler Handler) error {
 	}
 	if c.queue.class == protocol.ClassBulk {
 		// A fragment in the reply is still in this core's cache. The client gets parallelism from further connections.
-		c.flush()
+		c.flushReplies()
 	}
 	return c.waitForCapacity()
 }
@@ -194,12 +194,12 @@ func (c *serverConnection) sendNow(h header, value codec.Value) {
 	c.mutex.Lock()
 	_ = c.queue.push(h, value) // A control frame is never too large.
 	c.mutex.Unlock()
-	c.flush()
+	c.flushReplies()
 }
 
-// flush writes the queue on the reader goroutine, unless a writer runs. If the client
+// flushReplies writes the queue on the reader goroutine, unless a writer runs. If the client
 // does not read, this blocks the reader, which is the intended backpressure.
-func (c *serverConnection) flush() {
+func (c *serverConnection) flushReplies() {
 	c.mutex.Lock()
 	claimed := c.queue.claimWriter()
 	c.mutex.Unlock()

@@ -67,21 +67,21 @@ func (k *Key) GetScope() string { return k.scope }
 // SignRequest returns the signature of request.
 func (k *Key) SignRequest(request *Request) Signature {
 	hash := sha256.Sum256(request.appendCanonicalForm(make([]byte, 0, 1024)))
-	return k.sign(Algorithm, request.Timestamp, nil, hash)
+	return k.computeSignature(Algorithm, request.Timestamp, nil, hash)
 }
 
 // SignChunk returns the signature of an aws-chunked chunk. The first chunk follows the request's signature.
 func (k *Key) SignChunk(timestamp string, previous Signature, dataHash [sha256.Size]byte) Signature {
 	lines := append(make([]byte, 0, 2*(len(previous)+1)), previous[:]...)
-	return k.sign(Algorithm+"-PAYLOAD", timestamp, append(lines, "\n"+EmptyPayloadHash+"\n"...), dataHash)
+	return k.computeSignature(Algorithm+"-PAYLOAD", timestamp, append(lines, "\n"+EmptyPayloadHash+"\n"...), dataHash)
 }
 
 // SignTrailer returns the signature of the trailer, whose lines have the form "name:value\n".
 func (k *Key) SignTrailer(timestamp string, previous Signature, trailer []byte) Signature {
-	return k.sign(Algorithm+"-TRAILER", timestamp, append(previous[:], '\n'), sha256.Sum256(trailer))
+	return k.computeSignature(Algorithm+"-TRAILER", timestamp, append(previous[:], '\n'), sha256.Sum256(trailer))
 }
 
-func (k *Key) sign(algorithm, timestamp string, extraLines []byte, hash [sha256.Size]byte) (signature Signature) {
+func (k *Key) computeSignature(algorithm, timestamp string, extraLines []byte, hash [sha256.Size]byte) (signature Signature) {
 	text := appendLines(make([]byte, 0, 320), algorithm, timestamp, k.scope)
 	text = hex.AppendEncode(append(text, extraLines...), hash[:])
 	sum := computeHMAC(k.secret[:], text)
