@@ -23,6 +23,9 @@ const (
 	maxBulkConnections = 4
 	// busyCallCount keeps a transfer of a few stripes on one connection, which spares it further handshakes.
 	busyCallCount = 4
+	// readAheadCallCount replaces busyCallCount for the later stripes of a download, and equals its window. Over several
+	// connections, its reads would reach the node's disk out of order and shrink the kernel's read-ahead: journal/large-files.md.
+	readAheadCallCount = 8
 )
 
 func getElapsed() time.Duration { return realtime.Clock{}.GetElapsed() }
@@ -52,7 +55,7 @@ type peer struct {
 // send queues a request. Its error wraps protocol.ErrNotSent, and means that call.done will not run.
 func (p *peer) send(class protocol.TrafficClass, request protocol.Request, call pendingCall) error {
 	for {
-		connection, err := p.getConnection(class)
+		connection, err := p.getConnection(p.chooseSlot(class, request), class)
 		if err != nil {
 			return err
 		}
@@ -64,8 +67,7 @@ func (p *peer) send(class protocol.TrafficClass, request protocol.Request, call 
 }
 
 // getConnection returns a connection on which requests may queue, and dials if the redial delay allows.
-func (p *peer) getConnection(class protocol.TrafficClass) (*clientConnection, error) {
-	slot := p.chooseSlot(class)
+func (p *peer) getConnection(slot *atomic.Pointer[clientConnection], class protocol.TrafficClass) (*clientConnection, error) {
 	connection, failure := slot.Load(), p.failure.Load()
 	if connection == nil && (failure == nil || getElapsed() >= failure.occurredAt+failure.redialDelay) {
 		if connection = p.startDial(slot, class, failure); connection == nil {
@@ -78,15 +80,21 @@ func (p *peer) getConnection(class protocol.TrafficClass) (*clientConnection, er
 	return connection, nil
 }
 
-// chooseSlot returns the slot of the connection for a request of class. A further
-// bulk connection is used only while each earlier one has busyCallCount calls pending.
-func (p *peer) chooseSlot(class protocol.TrafficClass) *atomic.Pointer[clientConnection] {
+func (p *peer) getForegroundConnection() (*clientConnection, error) {
+	return p.getConnection(&p.connections[protocol.ClassForeground], protocol.ClassForeground)
+}
+
+// chooseSlot returns the slot of the connection for request. A further bulk connection is used only while each earlier one is busy.
+func (p *peer) chooseSlot(class protocol.TrafficClass, request protocol.Request) *atomic.Pointer[clientConnection] {
 	best := &p.connections[class]
 	if class != protocol.ClassBulk || p.failure.Load() != nil {
 		return best
 	}
-	bestCount := countPendingCalls(best.Load())
-	for index := classCount; index < len(p.connections) && bestCount >= busyCallCount; index++ {
+	bestCount, busyCount := countPendingCalls(best.Load()), busyCallCount
+	if fetch, isFetch := request.(*protocol.FetchFragments); isFetch && len(fetch.Addresses) > 0 && fetch.Addresses[0].Stripe > 0 {
+		busyCount = readAheadCallCount
+	}
+	for index := classCount; index < len(p.connections) && bestCount >= busyCount; index++ {
 		if count := countPendingCalls(p.connections[index].Load()); count < bestCount {
 			best, bestCount = &p.connections[index], count
 		}
@@ -160,7 +168,7 @@ func (p *peer) getHealth() protocol.Health {
 
 // probe redials or pings the foreground connection, within the rate limits.
 func (p *peer) probe() {
-	connection, err := p.getConnection(protocol.ClassForeground)
+	connection, err := p.getForegroundConnection()
 	if err != nil {
 		return
 	}

@@ -109,7 +109,7 @@ func (p *Pool[K]) GetHedgeDelay() time.Duration { return p.latency.getHedgeDelay
 func (p *Pool[K]) ShouldSendSpares() bool { return p.latency.shouldSendSpares() }
 
 // Connect dials the foreground connection of a peer that has none, so that the first call does not wait for a handshake.
-func (p *Pool[K]) Connect(key K) { _, _ = p.getPeer(key).getConnection(protocol.ClassForeground) }
+func (p *Pool[K]) Connect(key K) { _, _ = p.getPeer(key).getForegroundConnection() }
 
 // Close waits briefly until the peers that are up have read all requests and answered all calls,
 // so that a short-lived client delivers its last Commit. The remaining calls fail with ErrClosed.

@@ -258,3 +258,17 @@ func TestBulkCallsOpenFurtherConnectionsOnlyWhileBusy(t *testing.T) {
 		require.Equal(t, 2*busyCallCount, callCount)
 	}
 }
+
+func TestReadAheadOfOneDownloadUsesOneConnection(t *testing.T) {
+	responders := make(chan Responder, 1)
+	f := startFixture(t, func(_ protocol.Kind, _ []byte, responder Responder) { responders <- responder })
+	connections := map[*serverConnection]bool{}
+	for stripe := range uint32(readAheadCallCount + 1) {
+		request := &protocol.FetchFragments{Addresses: []protocol.FragmentAddress{{Stripe: stripe}}}
+		f.pool.Call("server", protocol.ClassBulk, request, &testMessage{}, func(error) {})
+		responder := receiveValue(t, responders)
+		defer responder.Reply(&testMessage{})
+		connections[responder.connection] = true
+		require.Len(t, connections, 1+int(stripe)/readAheadCallCount)
+	}
+}
