@@ -1,4 +1,4 @@
-# Design review of the control plane, the command and the client
+# Design review
 
 A reader who wrote none of the code read the Go files of `cmd/ostraka`, `client`, `test` (without `test/faults`), and of these packages: `controller`, `control`, `security`,
 `placement`, `cluster`, `codec`, `dashboard`, `devcluster`, `monitoring`, `latency`, `admission`, `nodeserver`, `forward`, `sim` and `virtualtime`.
@@ -29,4 +29,28 @@ The search for repeated lines found 187 pairs. One was real; the others were imp
 - The simulator has its own `admitMember`: it models the controller, and does not import it.
 - `security.ClientConfig` repeats four fields of `client.Config`, because `security` writes the first `client.toml` and is in a lower layer.
 - Some end-to-end tests sleep, to show that nothing happens or to make two writes overlap. Without a hook in the product, they have no event to wait for.
-- `kv.MemoryStore` and `rpc.Responder.Disconnect` have callers only in tests and the simulator.
+- `kv.MemoryStore` has callers only in tests and the simulator.
+
+## The data path
+
+A second reader covered `http1`, `netio`, `rpc`, `transfer`, `erasure` and `blobcache`, the recent changes to `gateway`, `protocol`, `bench` and `gctuner`, and `experiments/`.
+The rest of those four packages, `sigv4` and `coordinators` had the mechanical checks only: the race detector, repeated lines, unused functions, function length and names.
+
+| Finding | Change |
+|---|---|
+| **Bug.** One deadline covered a whole read within an HTTP chunk, and a whole write. With a buffer of one stripe, a connection below 26 KB/s was closed as stalled although data kept moving. | The deadline moves after each 256 KiB. `TestSlowSenderIsNotAStall` and `TestSlowReceiverIsNotAStall` failed first. |
+| The CLI's first download had become slower. | One download stays on one connection: [large-files.md](large-files.md). |
+| `experiments/pebblestore` no longer built, because `go vet` does not see its overlay. | It has the store's new method. Every patch applies, and the journal names every directory. |
+| Written twice: the accept loop, and the comparison of a stripe checksum. | `netio.AcceptConnections` and `compareStripeChecksum`. |
+| `rpc.Responder.Disconnect` had one caller, a test. About 20 methods had a verb without its object. | Removed, and renamed. |
+
+No reference to a recycled buffer was found. Besides reading, a build with the race detector zeroed each pooled fragment, stripe, send chunk and buffered request body at its release.
+It served the studio mix and files of up to 8 MiB through two gateways, for 11 s without faults, with no race report and no wrong answer.
+
+Left as it is:
+
+- The cache's update after a save cannot give a wrong byte: each blob ID is assigned to one payload, and a read uses an entry only if the quorum returns its ID.
+- A stripe that needs no reconstruction is not hashed again. The fragment checksums cover each byte from the encoder on. A writer that encodes inconsistent parity is now noticed only by a reconstruction.
+- `http1` and `rpc` each gather TLS records below `crypto/tls`. Only `rpc` must never block, and so keeps a backlog; one type for both would be longer than the two.
+- `erasure.Rebuild` and `RebuildFragment` overlap. The second spares repair the other slots' parity.
+- `bench` has its own HTTP client, because the generator must measure other stores too, and `http1` is only a server.

@@ -22,7 +22,7 @@ The builds before and after, alternately, with the same generator. The later bui
 | S3, later downloads | 1,856 to 2,222 | 1,341 to 2,259 |
 
 Both targets are missed: GET is below the peers' 7,200 to 7,400, and PUT reaches 82 to 91% of the disk's 2,030 MiB/s. The CLI's first download was slower than before in every series;
-the cause was not found, and reordered reads that defeat the kernel's read-ahead are only a guess.
+"The first download" below has the cause and the fix.
 
 ## Downloads
 
@@ -46,6 +46,25 @@ Each byte was copied ten times between the page cache and the HTTP socket, two b
 - **Wrong guess:** the read-ahead should shrink whenever the next stripe is ready. It then shrinks until the stream stalls: one `curl` got 1,450 to 1,600 MiB/s, against 2,280 to 2,460 with a fixed window.
   Shrinking when all stripes are ready fixed that, but left first downloads at 1,190. Now only a receiver that takes 50 ms for a stripe gets the small window, and all downloads share 64 stripes.
 - Assembling the stripe, for one write of 1.5 MiB instead of six, gave one `curl` 2,410 to 2,690 MiB/s, which is within the noise.
+
+## The first download
+
+One download has 8 fetches pending at each node, and a further connection opened at 4. Two readers then read the same segment out of order, and the disk got more and smaller requests.
+Each run is one `get` of 1 GiB to standard output, after the segments were dropped from the page cache. The variants of a series alternated.
+
+| Series | Variant | MiB/s | Disk requests |
+|---|---|---|---|
+| 1 | A further connection at 4 pending calls | 1,555; 1,539; 1,508 | 1,066 to 1,284 |
+| 1 | Four connections at once | 1,697; 1,659; 1,428 | 1,234 to 1,353 |
+| 1 | One connection | 1,759; 1,725; 1,784 | 859 to 981 |
+| 1 | A window of 16: up to four connections; one | 1,718; 1,560; 1,306 and 1,856; 1,881; 1,887 | 1,569 to 1,689; 848 to 1,006 |
+| 2 | At 4 | 1,509; 1,410; 1,573 | 1,129 to 1,215 |
+| 2 | At 8, for every request | 1,657; 1,626; 1,670 | 772 to 837 |
+| 3 | At 4 | 1,341; 1,328; 1,326; 1,482 | 1,423 to 1,486 |
+| 3 | **Kept:** at 8 for a fetch after a blob's first stripe, else at 4 | 1,558; 1,701; 1,696; 1,693 | 1,026 to 1,116 |
+
+A limit of 8 for every request left GET 64 MiB unchanged (114 to 115 op/s against 109 to 115), but 16 clients of GET 1 MiB then used two connections instead of four: 4,743, 4,916 and 5,034 op/s
+against 5,081, 5,183 and 5,812. The kept rule does not apply to a file of one stripe. The second download is not slower: 2,917 to 3,196 MiB/s against 2,412 to 2,898.
 
 ## Uploads
 
