@@ -33,7 +33,7 @@ signal_process() { kill "-$1" "$(<"$DATA_DIRECTORY/$2.pid")"; }
 start_node() {
   local port=$((7100 + $1 % nodes_per_host))
   start_process "node-$1" node --listen "0.0.0.0:$port" --advertise "$HOST:$port" --failure-domain "$HOST" \
-    --controllers "$controllers" --join-token-file "$CREDENTIALS/join-token"
+    --metrics-listen "127.0.0.1:$((port + 100))" --controllers "$controllers" --join-token-file "$CREDENTIALS/join-token"
 }
 
 start_gateway() {
@@ -58,6 +58,21 @@ throttle_node() {
   done
 }
 
+# report_repair_time prints the seconds until the node has had no known backlog in three samples, a second apart.
+report_repair_time() {
+  local start=$EPOCHSECONDS clean_count=0
+  while ((clean_count < 3 && EPOCHSECONDS - start < 300)); do
+    sleep 1
+    if curl --silent --max-time 1 "127.0.0.1:$((7200 + $2 % nodes_per_host))/metrics" |
+      awk '/^ostraka_node_(lagging_allocations|joining_allocations|missing_fragments) 0$/ { count++ } END { exit count != 3 }'; then
+      clean_count=$((clean_count + 1))
+    else
+      clean_count=0
+    fi
+  done
+  echo "$(date +%s.%3N) $1 repaired node-$2 $((EPOCHSECONDS - start - 2))"
+}
+
 # set_fault KIND NODE on|off
 set_fault() {
   is_local_node "$2" || return 0
@@ -71,6 +86,7 @@ set_fault() {
     slow-on) touch "$DATA_DIRECTORY/node-$2.slow" && { throttle_node "$2" & } ;;
     slow-off) rm "$DATA_DIRECTORY/node-$2.slow" ;;
   esac
+  if [[ $3 == off ]]; then report_repair_time "$1" "$2" & fi
 }
 
 # draw_node sets drawn_node to one that has no fault. The last machine is reserved for the loss of a machine.
