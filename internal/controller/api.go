@@ -37,6 +37,8 @@ type consistency uint8
 const (
 	// linearizable requires a mirror with every committed write.
 	linearizable consistency = iota
+	// scan is linearizable, and subject to the scanLimiter.
+	scan
 	// leaderOnly requires the leader, which has the writer and the soft state.
 	leaderOnly
 )
@@ -54,12 +56,12 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.HeartbeatEndpoint, nodes|gateways, leaderOnly, c.handleHeartbeat)
 	addRoute(c, mux, control.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
 	addRoute(c, mux, control.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
-	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
+	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, scan, c.listAllocations)
 	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
 	addRoute(c, mux, control.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
 	addRoute(c, mux, control.GetKeyEndpoint, authenticated, linearizable, c.getKey)
 	addRoute(c, mux, control.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
-	addRoute(c, mux, control.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
+	addRoute(c, mux, control.ListKeysEndpoint, admins|gateways, scan, c.listKeys)
 	addRoute(c, mux, control.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
 	addRoute(c, mux, control.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)
 	addRoute(c, mux, control.ListNodesEndpoint, admins, linearizable, c.listNodes)
@@ -95,13 +97,27 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint co
 			writeError(w, control.NewError(control.ErrInvalidArgument, "decode request: %v", err))
 			return
 		}
-		reply, err := handle(r.Context(), from, &request)
+		// The reply is encoded within the limit and sent after it, so a paused gateway holds no slot.
+		var body []byte
+		serve := func() { body, err = encodeReply(handle(r.Context(), from, &request)) }
+		if level != scan {
+			serve()
+		} else if limitErr := c.scans.runPage(r.Context(), from, serve); limitErr != nil {
+			err = limitErr
+		}
 		if err != nil {
 			writeError(w, err)
 			return
 		}
-		writeJSON(w, http.StatusOK, reply)
+		writeBody(w, http.StatusOK, body)
 	})
+}
+
+func encodeReply[Reply any](reply *Reply, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(reply)
 }
 
 func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
@@ -113,7 +129,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		return caller{}, err
 	}
 	// An access key is checked against the latest state, so that its creation and revocation take effect at once.
-	if level == linearizable || peer.Role == security.RoleAccessKey {
+	if level != leaderOnly || peer.Role == security.RoleAccessKey {
 		if err := c.mirror.synchronize(r.Context()); err != nil {
 			return caller{}, err
 		}
@@ -161,8 +177,13 @@ func writeError(w http.ResponseWriter, err error) {
 	writeJSON(w, statusCodes[refusal.Code], refusal)
 }
 
-func writeJSON(w http.ResponseWriter, statusCode int, body any) {
+func writeJSON(w http.ResponseWriter, statusCode int, value any) {
+	body, _ := json.Marshal(value) // The callers' values have only strings, integers and booleans.
+	writeBody(w, statusCode, body)
+}
+
+func writeBody(w http.ResponseWriter, statusCode int, body []byte) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(statusCode)
-	_ = json.NewEncoder(w).Encode(body) // The client retries after a broken response.
+	_, _ = w.Write(body) // The client retries after a broken response.
 }

@@ -90,6 +90,7 @@ type controller struct {
 	writer      *writer
 	liveness    *liveness
 	reports     *reportCollector
+	scans       scanLimiter
 	// replaceAfter and acceptsLostChanges are those of Config.
 	acceptsLostChanges bool
 	replaceAfter       time.Duration
@@ -145,7 +146,7 @@ func Run(ctx context.Context, config Config) error {
 	mirror := newMirror(member)
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
-		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(),
+		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(), scans: newScanLimiter(),
 		replaceAfter: config.ReplaceAfter, acceptsLostChanges: config.AcceptsLostChanges,
 	}
 	config.Monitor.SetSource(c)
