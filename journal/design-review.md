@@ -33,7 +33,7 @@ The search for repeated lines found 187 pairs. One was real; the others were imp
 
 ## The data path
 
-A second reader covered `http1`, `netio`, `rpc`, `transfer`, `erasure` and `blobcache`, the recent changes to `gateway`, `protocol`, `bench` and `gctuner`, and `experiments/`.
+A reader covered `http1`, `netio`, `rpc`, `transfer`, `erasure` and `blobcache`, the recent changes to `gateway`, `protocol`, `bench` and `gctuner`, and `experiments/`.
 The rest of those four packages, `sigv4` and `coordinators` had the mechanical checks only: the race detector, repeated lines, unused functions, function length and names.
 
 | Finding | Change |
@@ -54,3 +54,34 @@ Left as it is:
 - `http1` and `rpc` each gather TLS records below `crypto/tls`. Only `rpc` must never block, and so keeps a backlog; one type for both would be longer than the two.
 - `erasure.Rebuild` and `RebuildFragment` overlap. The second spares repair the other slots' parity.
 - `bench` has its own HTTP client, because the generator must measure other stores too, and `http1` is only a server.
+
+## The node
+
+A reader who wrote none of the code read `storage` and `kv`, most of `node`, and the recent changes to `history`, `collection` and `repair` with the code around them.
+It found no wrong answer and no loss of data. The packages pass with the race detector. So did a temporary stress test on ext4, with up to six writers, snapshots, callbacks that write, compactions and restarts.
+
+| Suspicion | Why the code is right |
+|---|---|
+| The Bloom filter hides a key. | A checkpoint adds its keys to the current filter and to the one being rebuilt before readers stop consulting its memtable. A reopened store has no filter until a scan ends. |
+| A value outlives its arena. | Arenas are never reused. A snapshot hides later values by their references, which only increase. |
+| An asynchronous completion is lost. | A receiver polls before it first waits, and a sync is never addressed to the receiver that runs callbacks. |
+| A raw read or write is short. | Anything but the full length is repeated through `vfs.File`. |
+| A peer rebuilds a wrong fragment. | The peer checks the stripe's checksum, and the receiver the fragment's. Whatever is missing goes through the usual rounds. |
+| A reloaded replica replies before an earlier write is synced. | Each successful request writes the header again. |
+
+### Changed
+
+| Finding | Change |
+|---|---|
+| The crash tests never took the asynchronous commit, the usual one on Linux, because a memory filesystem has no descriptors. | Log segments get a `memfd` as their page cache, so the same tests run on the real AIO. They fail for an early seal, an early acknowledgement and an ignored error. |
+| No test failed when checkpoints skipped the filter that was being rebuilt, although one claimed to cover that. | `TestRebuiltFilterHasKeysOfConcurrentCheckpoints` fails without that line. |
+| Half of `kv` was a test double, whose file also held `IsFragmentKey`. | It is `kv/memstore`, in the test support layer. |
+| Four packages hashed an allocation's serial themselves. | `AllocationID.HashSerial`. |
+| Files with two jobs: start-up with locking in `node`, options with errors in `storage`, and a listing's decoder in `file_range.go`. | Declarations moved. |
+| `settle`, `signal` and `advance` did not say what they do. | Renamed. |
+
+### Left as it is
+
+- After a forced deletion without a quorum, the members keep the allocation's fragments, because only a committed batch releases data. Joining members retry their admission to it, and each failure resets the group's recovery window to 1.
+- An admission occupies a slot of the recovery window while its catch-up is throttled or paused, so it can delay that member's rollbacks. The voting members then run them.
+- `pollDigests`, `round` and `callPeers` each wait for several calls, but differ in timeout, early exit and result.
