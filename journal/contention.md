@@ -102,3 +102,11 @@ Goodput was level past saturation without it too, and refusals cost up to 16%. W
 - A node never declines. Behind a member that is cut off from the others but not from the client, one write waits up to 4 s, and the client then coordinates for itself.
 - Nodes limit each connection and the forwarded writes, but share nothing else among allocations.
 - A write that a substitute hands back gets its base version again, so it does not conflict with a write that ended meanwhile.
+
+## A cascade of declines
+
+Found on 600 nodes with 40 gateways, when 4,608 connections preloaded files in a closed loop. The first gateways declined for slowness, their writes moved to the others, and those became slower than their peers in turn.
+Within 13 s all 40 had declined once. Each move is a takeover, and the few remaining homes were saturated: 2,503 writes ended after 4.6 s without a quorum, and the rate fell to 6,500 a second for a minute.
+It ended only with the load. **Wrong guess:** that comparing with peers keeps a general overload from moving anything. The moves themselves make the load uneven, and a late gateway also fails its own check for a quorum.
+
+A gateway now counts the declines that it has heard of, and does not decline for slowness beyond an eighth of the gateways. One that is cut off but not late is not limited.

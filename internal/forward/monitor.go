@@ -23,6 +23,11 @@ const (
 	minSlowDelay = 10 * time.Millisecond
 	slowFactor   = 4
 
+	// Slowness makes at most one gateway in declinerDivisor decline, or minDeclinerLimit. Each decline
+	// adds load to the others, so without a limit an overload would move all writes to the last few.
+	declinerDivisor  = 8
+	minDeclinerLimit = 2
+
 	// The decline period doubles while the cause returns within maxDeclinePeriod, as it does if the load of a home is the cause.
 	minDeclinePeriod = 4 * time.Second
 	maxDeclinePeriod = 64 * time.Second
@@ -139,15 +144,33 @@ func (m *monitor) startComparison(stalled *cluster.AllocationID, isDelayed bool)
 			stalled = m.unreachable
 		}
 		m.unreachable = nil
+		isOverloadLikely := m.hasReachedDeclinerLimit()
 		switch {
+		case isOverloadLikely && time.Duration(m.delay.Load()) >= minSlowDelay:
+			// A gateway that is this late also misses the deadline of a check for a quorum.
 		case stalled != nil && m.router.isCutOff(*stalled):
 			m.unreachable = stalled
 			m.extendDecline("it cannot reach a quorum that another gateway can")
-		case m.isSlowerThanPeers(isDeclining):
+		case !isOverloadLikely && m.isSlowerThanPeers(isDeclining):
 			m.extendDecline("its scheduling delay is far above that of other gateways")
 		}
 	}()
 	return true
+}
+
+// hasReachedDeclinerLimit counts the declines that other gateways have announced in their replies.
+func (m *monitor) hasReachedDeclinerLimit() bool {
+	upCount, declinerCount, now := 0, 0, m.router.getElapsed()
+	for _, gateway := range m.router.config.GetMap().Gateways {
+		if !gateway.Up {
+			continue
+		}
+		upCount++
+		if m.router.getLiveness(home{gateway: gateway.ID}).getRemainingDecline(now) > 0 {
+			declinerCount++
+		}
+	}
+	return declinerCount >= max(minDeclinerLimit, upCount/declinerDivisor)
 }
 
 func (m *monitor) isSlowerThanPeers(isDeclining bool) bool {

@@ -76,6 +76,16 @@ func TestGatewayThatIsNotFarSlowerThanItsPeersRemainsAHome(t *testing.T) {
 	}
 }
 
+func TestDeclinesDoNotCascade(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		for _, gateway := range b.order[:minDeclinerLimit] {
+			b.router.getLiveness(home{gateway: gateway}).recordReply(b.router.getElapsed(), homeState{remainingDecline: 30 * time.Second})
+		}
+		b.injectDelay(20*time.Millisecond, time.Millisecond)
+		require.InDelta(b.t, 30*time.Second, b.runUntilDeclining(true), float64(time.Second), "the decline waits for the end of another")
+	})
+}
+
 func TestSinglePauseCausesNoDecline(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		delay := b.injectDelay(3*time.Second, time.Millisecond)
