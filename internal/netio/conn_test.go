@@ -72,3 +72,19 @@ func TestErrorsAreThoseOfPackageNet(t *testing.T) {
 	_, err = local.Write([]byte{0})
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+// A datagram socket preserves the boundaries of system calls.
+func TestPrefixAndDataShareOneSystemCall(t *testing.T) {
+	receiver, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer receiver.Close()
+	sender, err := net.Dial("udp", receiver.LocalAddr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	require.NoError(t, Wrap(sender).WriteWithPrefix([]byte("header,"), []byte("body")))
+
+	datagram := make([]byte, 64)
+	count, _, err := receiver.ReadFrom(datagram)
+	require.NoError(t, err)
+	require.Equal(t, "header,body", string(datagram[:count]))
+}

@@ -4,6 +4,7 @@ package netio
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 )
 
@@ -13,9 +14,14 @@ func readDescriptor(descriptor uintptr, output []byte) (int, syscall.Errno) {
 	return convertResult(syscall.Read(int(descriptor), output))
 }
 
+// maxJoinedSize bounds the data that is copied to share a system call with its prefix.
+const maxJoinedSize = 16 << 10
+
+// writeDescriptor joins prefix and data, because the AWS SDK for Go can close its connection between
+// the header and the body of a fast response, and then loses the error code (journal/ci.md).
 func writeDescriptor(descriptor uintptr, prefix, data []byte) (int, syscall.Errno) {
 	if len(prefix) > 0 {
-		data = prefix
+		data = slices.Concat(prefix, data[:min(len(data), maxJoinedSize)])
 	}
 	return convertResult(syscall.Write(int(descriptor), data))
 }
