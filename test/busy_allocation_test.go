@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"testing"
@@ -102,16 +103,19 @@ func TestSlowGatewayDeclinesWithoutAFailedWrite(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
-// startBlockedUpload returns once the gateway asks for the body, which is sent after release is closed.
+// startBlockedUpload returns once the gateway has admitted the upload and sent "100 Continue". The body is sent after release is closed.
 func startBlockedUpload(t *testing.T, sdk *s3.Client, bucket, key string, release <-chan struct{}) <-chan error {
 	t.Helper()
 	isAdmitted, result := make(chan struct{}), make(chan error, 1)
 	transport := &http.Transport{ExpectContinueTimeout: clustertest.ConvergenceTimeout}
 	t.Cleanup(transport.CloseIdleConnections)
+	trace := &httptrace.ClientTrace{Got100Continue: func() { close(isAdmitted) }}
 	sendRequest := smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+		// The SDK leaves the version at 0.0, for which the transport does not wait for "100 Continue".
+		request.ProtoMajor, request.ProtoMinor = 1, 1
 		request.Header.Set("Expect", "100-continue")
-		request.Body = io.NopCloser(io.MultiReader(eofHook(func() { close(isAdmitted); <-release }), request.Body))
-		return transport.RoundTrip(request)
+		request.Body = io.NopCloser(io.MultiReader(eofHook(func() { <-release }), request.Body))
+		return transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	})
 	go func() {
 		input := &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader(key)}
