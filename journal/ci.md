@@ -65,10 +65,24 @@ The two cores spent 974 s in user mode, 448 s more at low priority and 545 s in 
 The largest part is `test`, with 370 s of CPU without `-race` on a shared machine, half of it in the kernel, mostly for context switches and page faults in a sample. It starts a cluster for nearly every test.
 Sharing clusters there is the next step, and was not tried.
 
-Both failures are open, and neither was traced:
+### The two failures of that run
 
-- `TestBusyBucketGetsSlowDownAndStarvesNoOther`, without `-race`: the put that should get `SlowDown` succeeded.
-- `TestS3/authentication`, with `-race`: the SDK got its 403, but could not read the body. The error was on the client's own socket, apparently "use of closed network connection".
+**`TestS3/authentication` with `-race`: the SDK got its 403, but its read of the body failed with "use of closed network connection".**
+The first guess was a reset after an early response. It was wrong: the server discards a body of 10 bytes and keeps the connection, and the client closed it.
+
+1. The AWS SDK for Go closes the request body as soon as the response header arrives. That body's `WriteTo` then returns `io.EOF` as an error (smithy-go 1.28.10).
+2. If the writer goroutine of `net/http` has not yet checked the body for excess bytes, it gets that error and closes the connection.
+3. That is harmless if the response body arrived with its header. But the portable path of `netio`, which `-race` and platforms other than Linux on amd64 and arm64 use, wrote them in two system calls.
+
+That path now joins them. Refused puts with `-race` on 2 cores lost their error code in 5 of 16,884 cases before, and in 0 of 56,384 after.
+With TLS, where header and body are two records in one system call, it was 0 of 50,118. `TestPrefixAndDataShareOneSystemCall` fails without the change, with `-race`.
+A response that exceeds the client's first read can still meet this race of the SDK, with any server.
+
+**`TestBusyBucketGetsSlowDownAndStarvesNoOther`: the put that should get `SlowDown` succeeded, in 1 of 19 runs as 6 processes on 2 cores.**
+The test was wrong, and the sharded limiter was right: the gateway's log shows that it refused the fourth blocked upload instead, which had arrived fifth.
+The test took the transport's first read of the body as proof of admission. But the SDK leaves the request's HTTP version at 0.0, for which `net/http`
+does not wait for `100 Continue`, so that read could precede the admission. The test now sets the version, and waits for the interim response itself.
+Its limits and assertions are unchanged. It passed 112 of 112 runs, as 2 processes on each pair of cores.
 
 ## Review of two changed fault tests
 
