@@ -6,6 +6,7 @@
 package gctuner
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -20,8 +21,8 @@ const (
 	targetInterval = time.Second
 	// minHeapSize is the heap goal below which the runtime does not go at defaultPercent. It scales with the percentage.
 	minHeapSize = 4 << 20
-	// idleTimeout is the time without a collection after which the headroom is reconsidered.
-	idleTimeout = 5 * time.Second
+	// minIdleTimeout is the least time without a collection after which the headroom is reconsidered.
+	minIdleTimeout = 5 * time.Second
 	// A process that allocates less than idleBytesPerSecond returns its free memory to the operating system.
 	// A busier one would pay a page fault for each page again.
 	idleBytesPerSecond = 256 << 10
@@ -29,6 +30,8 @@ const (
 
 type tuner struct {
 	maxHeadroom uint64
+	// idleTimeout is random, so that the processes of one machine do not all release their memory together.
+	idleTimeout time.Duration
 
 	mutex sync.Mutex
 	// samples are the live heap and the total of all allocations, in bytes.
@@ -45,11 +48,11 @@ func Start(maxHeadroom uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	t := &tuner{maxHeadroom: maxHeadroom, sampledAt: time.Now(), percent: defaultPercent}
+	t := &tuner{maxHeadroom: maxHeadroom, idleTimeout: minIdleTimeout + rand.N(minIdleTimeout), sampledAt: time.Now(), percent: defaultPercent}
 	t.samples[0].Name, t.samples[1].Name = "/gc/heap/live:bytes", "/gc/heap/allocs:bytes"
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.idleTimer = time.AfterFunc(idleTimeout, t.handleIdleTimeout)
+	t.idleTimer = time.AfterFunc(t.idleTimeout, t.handleIdleTimeout)
 	t.watchNextCycle()
 }
 
@@ -64,7 +67,7 @@ func (t *tuner) handleCycle() {
 	t.adjustPercent()
 	t.allocatedBytes, t.sampledAt = t.samples[1].Value.Uint64(), time.Now()
 	if t.percent > defaultPercent {
-		t.idleTimer.Reset(idleTimeout)
+		t.idleTimer.Reset(t.idleTimeout)
 	}
 	t.watchNextCycle()
 }
@@ -79,7 +82,7 @@ func (t *tuner) handleIdleTimeout() {
 		return
 	}
 	t.allocatedBytes, t.sampledAt = t.samples[1].Value.Uint64(), time.Now()
-	t.idleTimer.Reset(idleTimeout)
+	t.idleTimer.Reset(t.idleTimeout)
 }
 
 // adjustPercent follows the allocation rate since sampledAt, which it returns. It requires the mutex.

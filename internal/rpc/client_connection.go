@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -209,7 +210,8 @@ func (c *clientConnection) adoptStream(s *stream) {
 	}
 	c.stream = s
 	c.health.recordHandshake(getElapsed())
-	c.idleTimer = time.AfterFunc(c.peer.pool.idleTimeout, c.checkIdle)
+	// The first interval is random, so that connections that were opened together do not all close together.
+	c.wasUsed, c.idleTimer = true, time.AfterFunc(rand.N(c.peer.pool.idleTimeout), c.checkIdle)
 	c.isProbe.Store(false)
 	c.peer.markUp()
 	c.startWriter()
