@@ -16,18 +16,55 @@ A survey costs about 0.8 s of CPU, and all 600 nodes spent it at the same instan
 
 `status` then takes 0.3 s instead of 0.15 s.
 
-## What remains: the first second
+## The first second
 
-Over 10 s, p99 is still 1.6 to 2.4 times the healthy one for puts, and 2.0 to 2.8 times for gets ([docs/performance.md](../docs/performance.md)). A profile of the whole machine
-shows 324 TLS handshakes within 200 ms, and then the six nodes on 2 to 2.7 cores for a second. In 100 ms windows the median rises too, so the delay is not confined to their
-allocations: it comes from the shared machine.
+Over 10 s, p99 was still 1.6 to 2.4 times the healthy one for puts, and 2.0 to 2.8 times for gets. A profile of the whole machine shows 324 TLS handshakes
+within 200 ms, and then the six nodes on 2 to 2.7 cores for a second. In 100 ms windows the median rises too, so the delay comes from the shared machine.
 
-[experiments/paced-return](../experiments/paced-return/paced-return.patch) throttles the comparisons and so the handshakes, raises a lightly loaded node's share by 5% instead of 20%, and polls the status less often.
+[Pacing](../experiments/paced-return/paced-return.patch) throttles the comparisons and so the handshakes, raises a lightly loaded node's share by 5% instead of 20%, and polls the status less often.
+Its first runs showed no gain: the put p99 was 25 to 62 ms during the repair, and 26 to 68 ms after it.
 
-| Put p99, ms: before / during / after | Run 1 | Run 2 | Run 3 | Repair time, s |
+**Wrong guess:** that those runs showed a regression of their base commit. Latency follows the CPU time that the hypervisor withholds (`st` in `vmstat`).
+It was not recorded in those runs, so it is their probable cause only. These are 1 s windows of five later runs, without the first 3 s of each return:
+
+| Steal time | Windows | Median of the put p50, ms | Of the put p99 | Of the get p99 |
 |---|---|---|---|---|
-| Paced | 22 / 54 / 26 | 15 / 44 / 54 | 19 / 62 / 28 | 8.3, 5.3, 7.1 |
-| Paced, and no status in any window | 72 / 39 / 68 | 15 / 25 / 40 | 16 / 47 / 61 | below 20 |
+| 0-4% | 148 | 3.1 | 9.0 | 4.0 |
+| 5-9% | 15 | 4.4 | 13 | 6.8 |
+| 10-19% | 18 | 6-7 | 19-23 | 8-11 |
+| 20-28% | 16 | 15 | 44 | 27 |
 
-It shows no gain, and is not in the product. The runs prove little, though: the windows after the repair were as bad as those during it, which they were not in the unpaced runs.
-These had a later base commit, and allocations that had not been written. One run of 48 s on that base, without a fault, stayed at 8 to 15 ms after its first 2 s, so the disturbance is not periodic. Finding it comes first.
+Even below 5%, about one window in ten has a put p99 of 17 to 70 ms. Their cause is not known.
+
+The comparison was repeated with at most 6% of steal time. 24 nodes were killed, at most 2 of each group, and a file was written to each of their allocations
+(26,000 to 30,000). Under one load of 1,500 op/s, six returned every 13 s, each time as another variant, in varying order. Other nodes were still down, so the status was polled
+for a fixed time: 2.5 s, 3 s with the slower polling, and 7 s with pacing. † marks the first return of a run, which is noisier. One further run, with up to 28% of steal time, appears only above.
+
+| p99 of put / get in the 10 s from the return, ms | Run 1 | Run 2 | Run 3 | Put p99 of the first second |
+|---|---|---|---|---|
+| **Not paced** | 15 / 7.7 | 22 / 11 | 15 / 8.2; in a fourth run 12 / 6.8 | 24-35 |
+| Slower polling only | 26 / 9.1† | 14 / 6.8 | 15 / 8.4 | 22-36 |
+| Paced, with slower polling | 20 / 11† | 11 / 5.8 | 10 / 5.6 | 14-36 |
+| Not paced, no polling | 12 / 5.3 | 9.9 / 4.4 | 11 / 4.6† | 12-31 |
+| Paced, no polling | 8.6 / 3.9 | 11 / 5.3† | 11 / 3.9 | 12-29 |
+
+Without the polling, both meet the target and the difference is within the noise. With it, only pacing does, because surveys and an unpaced repair add up.
+Pacing lengthens the repair from 2.2-2.9 s to 5.3-9.4 s (four earlier runs), of the 60 s allowed. It does not slow the return of 1 of 10 nodes at 25,000 op/s: 8.3 s in one run.
+
+It is not in the product, because it breaks the order of rebuilds: `TestRepairBeginsWithTheFewestSurvivors` failed in 5 of 7 runs with it, and in none of 6 without.
+The probable cause is that a delayed comparison queues catch-ups late, and a rebuild waits for its allocation's catch-up. The slower increase without the throttled comparisons is untried.
+
+## Work that all nodes did at once
+
+The nodes' CPU time for each second after a start showed two bursts on an otherwise idle cluster, and a profile named them. Both timeouts now have a random part. One run each:
+
+| Burst | Before | After |
+|---|---|---|
+| Idle peer connections close, 30 s after the start | up to 11 cores for 3 s | |
+| The GC tuner releases memory | 6 cores for 1 s | |
+| Both | | at most 4 cores, over 15 s; about a fifth more CPU time in all |
+
+## Degraded just after healthy
+
+One of 27 surveys after a repair found "a member that has not verified its replicas yet". A peer retries its announcement with a backoff of up to 8 s, and
+the comparison that it caused counted as pending verification. Such comparisons now have their own queue, which the status ignores: a real lag shows in the digests. None of 58 surveys was degraded after that.
