@@ -82,7 +82,9 @@ A response that exceeds the client's first read can still meet this race of the 
 The test was wrong, and the sharded limiter was right: the gateway's log shows that it refused the fourth blocked upload instead, which had arrived fifth.
 The test took the transport's first read of the body as proof of admission. But the SDK leaves the request's HTTP version at 0.0, for which `net/http`
 does not wait for `100 Continue`, so that read could precede the admission. The test now sets the version, and waits for the interim response itself.
-Its limits and assertions are unchanged. It passed 112 of 112 runs, as 2 processes on each pair of cores.
+Its limits and assertions are unchanged. It passed 112 of 112 runs, as 8 processes on 5 pairs of cores.
+
+With both changes, `.ci/run` passed in a fresh clone of 9129449, in 444 s on 32 shared cores. It was not repeated on 2 cores.
 
 ## Review of two changed fault tests
 
