@@ -13,4 +13,4 @@ trap '"$SERVER" dev down --dir "$directory" >/dev/null 2>&1; rm -rf "$directory"
 read_manifest() { jq --raw-output "$1" "$directory/cluster.json"; }
 OSTRAKA=$OSTRAKA S3_ENDPOINTS=$(read_manifest '.s3_endpoints | join(",")') \
   AWS_ACCESS_KEY_ID=$(read_manifest .access_key) AWS_SECRET_ACCESS_KEY=$(read_manifest .secret_key) \
-  "$(dirname "$0")/bench-workloads.sh" "$@"
+  PAUSED_PID=$(read_manifest '.processes[] | select(.name == "node-3") | .pid') "$(dirname "$0")/bench-workloads.sh" "$@"

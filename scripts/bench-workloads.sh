@@ -5,6 +5,7 @@
 #
 # usage: S3_ENDPOINTS=URL,... AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... bench-workloads.sh WORKLOAD...
 # OSTRAKA is the binary of the load generator. DURATION and WARM_UP are in seconds. Needs jq.
+# A workload named *-paused is an open loop: DURATION seconds healthy, then as long with SIGSTOP sent to the node process PAUSED_PID.
 set -euo pipefail
 : "${OSTRAKA:=ostraka}" "${DURATION:=10}" "${WARM_UP:=2}"
 
@@ -13,6 +14,7 @@ get_workload_flags() { # WORKLOAD
   local large="--min-size 64MiB --max-size 64MiB --concurrency 16 --allocations 16 --paths 2 --zipf 0 --unsigned-payload"
   # Saves go to many paths, so that few of them overlap on one path and conflict.
   local save="--mix put=1 --paths 10000 --preload 0 --directory-size 1000" open="--mix get=1 --paths 10"
+  local two_windows="--duration $((2 * DURATION))s --window ${DURATION}s --concurrency 2048"
   case $1 in
     studio) ;;
     studio-512) echo "--concurrency 512" ;;
@@ -28,6 +30,8 @@ get_workload_flags() { # WORKLOAD
     list) echo "--mix list=1 $small" ;;
     create-buckets) echo "--allocations 1000 --allocation-prefix b$RANDOM- --preload 0 --duration 1ms --warm-up 0s" ;;
     busy-bucket) echo "$save $small --allocations 1 --paths 100000 --zipf 0 --concurrency 500" ;;
+    put-paused) echo "$save $small $two_windows --rate 200" ;;
+    studio-paused) echo "$two_windows --rate 25000" ;;
     *) echo "unknown workload $1" >&2 && return 1 ;;
   esac
 }
@@ -52,6 +56,22 @@ print_creation_rate() {
     awk '{ printf "create-buckets op/s=%d\n", $1 / $2 * ($3 == "ms" ? 1000 : 1) }'
 }
 
+# Reads the generator's log, and stops PAUSED_PID from the second window until the generator exits.
+pause_node() (
+  grep --quiet "preload finished" || return 0
+  sleep $((WARM_UP + DURATION))
+  trap 'kill -CONT "$PAUSED_PID"' EXIT
+  kill -STOP "$PAUSED_PID"
+  cat >&2
+)
+
+# Prints the PUT latency in ms of the report's two windows, as healthy/paused.
+print_paused_latency() { # WORKLOAD
+  jq --raw-output --arg workload "$1" '[.windows[:2][].operations.put.latency] as [$healthy, $paused] |
+    "\($workload) p50=\($healthy.p50_ms)/\($paused.p50_ms) p99=\($healthy.p99_ms)/\($paused.p99_ms) p99.9=\($healthy.p99_9_ms)/\($paused.p99_9_ms)" +
+    " wrong=\(.wrong_answer_count) errors=\(.error_count)"' "$report"
+}
+
 run_generator() { # WORKLOAD
   local flags thread_count
   read -ra flags <<<"$(get_workload_flags "$1")"
@@ -68,6 +88,12 @@ for workload; do
   get_workload_flags "$workload" >/dev/null
   if [[ $workload == create-buckets ]]; then
     run_generator "$workload" | print_creation_rate || echo "$workload: the generator failed"
+    continue
+  fi
+  if [[ $workload == *-paused ]]; then
+    : "${PAUSED_PID:?expected the process ID of one storage node}"
+    run_generator "$workload" | pause_node || true
+    if [[ -s $report ]]; then print_paused_latency "$workload"; else echo "$workload: the generator failed"; fi
     continue
   fi
   # The generator fails after a wrong answer, which its report shows.

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Prints the rate at which the disk of TMPDIR takes direct writes of random data to 10 new files at once, each synced at its end.
+#
+# usage: bench-disk.sh
+# FILE_MIB is the size of each file.
+set -euo pipefail
+: "${FILE_MIB:=1024}"
+
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+head --bytes "${FILE_MIB}M" /dev/urandom >"$directory/source"
+sync "$directory/source"
+
+start=$EPOCHREALTIME
+seq 10 | xargs --max-procs 10 -I INDEX dd if="$directory/source" of="$directory/INDEX" bs=4M oflag=direct conv=fsync status=none
+awk -v mib=$((10 * FILE_MIB)) -v start="$start" -v end="$EPOCHREALTIME" 'BEGIN { printf "direct-write MiB/s=%d\n", mib / (end - start) }'
