@@ -112,3 +112,40 @@ In order of time. The hypervisor withheld 7 to 16% during most small-file worklo
 | GET 64 MiB, MiB/s | 1,301; 3,691; 3,755 | 3,755; 3,861; 3,840 | 7,168; 7,275; 6,784 | 3,776; 3,563; 3,712 | 7,424; 7,531; 7,125 | 3,008; 3,243; 2,816 |
 | Buckets created per second | 6,882; 6,710; 6,709 | 6,760; 6,093; 6,903 | 356; 364; 361 | 427; 522; 462 | 6,141; 5,310; 5,576 |  |
 | One bucket, 500 writers, PUT/s | 24,494; 23,953; 24,330 | 17,208; 16,690; 18,227 | 1,518; 1,423; 1,519 | 1,318; 1,327; 1,349 | 734; 684; 728 |  |
+
+### Second series
+
+At commit 3711387, with its generator for every system, in runs of 5 s (10 s for PUT 64 MiB; 2 s for Garage's small files). The order in each round was the baseline, SeaweedFS, Ceph, Ostraka, MinIO and Garage.
+Ostraka and the baseline had a new cluster for PUT 64 MiB, and the peers did not. The hypervisor withheld at most 2% during Ostraka's runs; up to 9, 7 and 0% during the baseline's three;
+up to 6, 8 and 17% during Ceph's; up to 11% during SeaweedFS's third; up to 5% during MinIO's first; and 25% during Garage's second GET 64 KiB.
+
+| Measure | Ostraka | Baseline | MinIO | Ceph | SeaweedFS | Garage |
+|---|---|---|---|---|---|---|
+| Studio mix, op/s | 32,934; 31,411; 29,469 | 20,230; 20,365; 21,881 | 1,491; 1,711; 1,738 | 3,053; 2,976; 2,404 | 6,263; 6,871; 5,828 | 887 |
+| PUT 4 KiB, op/s | 18,984; 18,274; 16,892 | 10,628; 11,390; 11,270 | 976; 995; 995 | 1,403; 1,277; 1,091 | 1,353; 1,490; 1,233 | 215; 220; 246 |
+| GET 4 KiB, op/s | 94,014; 96,230; 97,814 | 46,979; 53,202; 55,131 | 5,223; 5,270; 5,187 | 7,406; 6,133; 6,422 | 21,493; 23,450; 19,386 | 2,515; 2,477; 2,532 |
+| PUT 64 KiB, op/s | 10,121; 9,177; 9,111 | 4,893; 5,757; 6,677 | 727; 783; 769 | 1,355; 1,231; 1,141 | 1,201; 1,213; 1,104 | 186; 166; 227 |
+| GET 64 KiB, op/s | 78,222; 77,561; 74,521 | 40,226; 43,708; 48,715 | 4,535; 4,642; 4,302 | 6,576; 5,876; 5,877 | 18,982; 20,173; 17,825 | 6,818; 5,122; 7,020 |
+| One connection, PUT, p50 ms | 1.95; 2.06; 1.43 | 1.86; 1.83; 1.71 | 6.04; 6.36; 6.30 | 7.67; 8.25; 9.98 | 7.93; 6.46; 8.03 | 52.2; 52.5; 48.6 |
+| One connection, GET, p50 ms | 0.49; 0.53; 0.49 | 0.56; 0.69; 0.66 | 2.68; 2.75; 2.65 | 2.07; 2.36; 2.94 | 1.51; 1.23; 1.59 | 44.0; 44.0; 44.0 |
+| PUT 64 MiB, MiB/s | 826; 819; 813 | 755; 1,024; 909 | 915; 717; 717 | 512; 717; 512 | 275; 429; 435 | 358 |
+| GET 64 MiB, MiB/s | 6,067; 6,029; 5,811 | 3,456; 3,738; 3,776 | 7,066; 7,334; 7,091 | 3,648; 3,546; 3,226 | 7,501; 7,104; 6,042 | 2,918 |
+| Buckets created per second | 7,002; 7,004; 6,639 | 6,730; 6,972; 7,404 | 414; 412; 401 | 402; 402; 339 | 5,552; 5,058; 5,405 |  |
+| One bucket, 500 writers, PUT/s | 33,414; 32,925; 31,823 | 17,113; 16,524; 18,138 | 1,422; 1,404; 1,438 | 1,234; 911; 1,035 | 706; 637; 653 |  |
+| Studio mix, CPU µs | 509; 530; 533 | 837; 842; 840 | 13,305; 12,373; 12,691 | 7,356; 7,428; 8,158 | 2,640; 2,543; 2,709 | 4,525 |
+| PUT 4 KiB, CPU µs | 857; 862; 888 | 1,556; 1,494; 1,562 | 19,279; 19,232; 19,672 | 16,105; 16,611; 16,757 | 8,510; 8,380; 9,095 | 15,442; 17,016; 15,642 |
+| GET 4 KiB, CPU µs | 163; 168; 171 | 330; 327; 334 | 5,391; 5,361; 5,595 | 3,153; 3,385; 3,275 | 1,084; 1,041; 1,120 | 954; 1,044; 926 |
+| Studio mix, wrong answers | 0; 0; 0 | 0; 0; 0 | 6; 3; 11 | 0; 16; 0 | 0; 0; 0 | 40 |
+| GET 4 KiB without the cache, op/s | 84,904; 81,031; 83,554 | | | | | |
+| Studio mix, 512 connections, op/s | 54,899; 51,663; 48,302 | | | | | |
+| PUT 4 KiB, 512 connections, op/s | 30,293; 29,125; 26,464 | | | | | |
+| One connection, PUT, p99 ms | 5.95; 9.59; 2.83 | 3.90; 3.34; 3.05 | | | | |
+| PUT p99 at 200 op/s, healthy / one node paused, ms | 34 / 5.7; 25 / 5.5; 33 / 5.9 | | 46 / 22,675 | 51 / 25,690 | | |
+| The same in the studio mix at 25,000 op/s | 15.9 / 19.6; 17.7 / 20.2; 15.4 / 25.9 | | | | | |
+
+The disk took 2,212, 1,802 and 1,574 MiB/s of direct writes. Three results were not traced:
+
+- PUT 64 MiB is no faster than the baseline in runs of 10 s, although runs of 3 s in the first series had 1.42x. It stayed at 813 to 826 MiB/s while the disk's limit varied by 40%.
+- One connection's PUT is no faster than the baseline either. In its two slower runs the machine used 10 and 18 ms of CPU for each operation, against 4.8 ms in the third,
+  which suggests background work left by the preceding workloads.
+- At 200 op/s on a new cluster, the healthy p99 is four to six times the paused one that follows it.
