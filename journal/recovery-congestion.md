@@ -32,3 +32,10 @@ Rejected without a trial: a timeout that doubles with each failed ballot, becaus
 and one window for the node, because a group without a quorum would throttle all others.
 
 Limits that remain while the latency lasts: at 2.5 s no recovery fits its timeout, and from 1 s no comparison does, so the group stays unverified.
+
+## What deferring exposed
+
+The next run of a million schedules failed at seed 21128: no write for 30 s with seven members reachable. Twenty clients had preempted each other until the members held 64 undone batches, and so refused new fragments until a commit.
+Every client's recovery carried its own write with fragments, so none could commit. Before, a member's recovery, which is empty, had ended that. Now members defer to each new ballot, and the clients never stopped making them.
+
+Deferring less would bring the collapse back. Instead a member reports the limit in its reply to `Prepare`, and the coordinator then begins with an empty batch, so a writer no longer depends on a member for this.

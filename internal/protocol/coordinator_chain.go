@@ -117,7 +117,7 @@ func (c *Coordinator) isBatchDue(t *term) bool {
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
 func (c *Coordinator) appendBatch(t *term) bool {
 	writes, recoveries := c.dequeueSubmissions(t)
-	if len(writes)+len(recoveries) == 0 {
+	if len(writes)+len(recoveries) == 0 && (len(c.queue) == 0 || !t.needsEmptyBatch()) {
 		return false
 	}
 	batch := history.Batch{
@@ -153,7 +153,7 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 	takenCount, byteCount := 0, 0
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
-		if (s.isRecovery || needsSpace) && s.firstTerm > t.number ||
+		if (s.isRecovery || needsSpace) && s.firstTerm > t.number || !s.isRecovery && t.needsEmptyBatch() ||
 			len(writes) == history.MaxBatchOperations || len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes {
 			break
 		}

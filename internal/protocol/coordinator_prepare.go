@@ -152,6 +152,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	if reply.LowSpace {
 		t.lowSpace.Add(slot)
 	}
+	t.isBacklogged = t.isBacklogged || reply.IsBacklogged
 	c.observeHeadVersion(t, slot, reply)
 	switch reply.Status {
 	case StatusOK:

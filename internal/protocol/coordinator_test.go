@@ -87,12 +87,25 @@ func TestMembersAtTheUndoneLimitResumeAfterACommit(t *testing.T) {
 	for range 3 * maxUndoneBatches {
 		s.startWrite("01234", "x", "X")
 	}
-	require.Len(t, s.getMember(0).replica.header.undone, maxUndoneBatches)
+	// The member retains the fragments of one batch more than the limit. Empty batches have displaced that one from the tail.
+	replica := s.getMember(0).replica
+	require.Len(t, replica.header.undone, maxUndoneBatches+1)
+	require.Len(t, replica.tail, 1)
+	require.Empty(t, replica.tail[0].batch.InlineBlobs)
 	client := s.newClient()
 	client.Recover(func(err error) { require.NoError(t, err) })
 	client.run(allMembers)
 	require.Empty(t, s.getMember(0).replica.header.undone)
 	s.completeWrite(firstSeven)
+}
+
+func TestWriterGetsPastTheUndoneLimitWithoutAMembersRecovery(t *testing.T) {
+	s := newScenario(t)
+	for range 3 * maxUndoneBatches {
+		s.startWrite("01234", "x", "X")
+	}
+	s.completeWrite(firstSeven)
+	require.Empty(t, s.getMember(0).replica.header.undone)
 }
 
 func TestMemberInAnotherSlotAnswersOldAcceptWithItsEpoch(t *testing.T) {

@@ -55,7 +55,9 @@ func (r *Replica) exceedsTailLimit(batches []*history.SealedBatch, decided histo
 	return batchCount > maxTailBatches || byteCount > maxTailBytes
 }
 
+func (r *Replica) isBacklogged() bool { return len(r.header.undone) >= maxUndoneBatches }
+
 // exceedsUndoneLimit reports whether the member retains too many undone batches to store the fragments of request.
 func (r *Replica) exceedsUndoneLimit(request *Accept) bool {
-	return len(r.header.undone) >= 2*maxUndoneBatches || len(r.header.undone) >= maxUndoneBatches && !request.Recovery
+	return len(r.header.undone) >= 2*maxUndoneBatches || r.isBacklogged() && !request.Recovery
 }

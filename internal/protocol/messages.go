@@ -130,6 +130,8 @@ type PrepareReply struct {
 	Status   Status
 	Promised cluster.Ballot
 	LowSpace bool
+	// IsBacklogged means that the member takes no new fragments until a batch is committed.
+	IsBacklogged bool
 	// HeadVersion is that of the member's last batch, committed or not. A voting member sets it also with StatusPreempted.
 	HeadVersion *uint64
 	Committed   history.Head
@@ -142,6 +144,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
+	c.Bool(&r.IsBacklogged)
 	codec.Optional(c, &r.HeadVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 	r.Committed.Code(c)
 	r.Certificate.Code(c)

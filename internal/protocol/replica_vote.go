@@ -11,7 +11,7 @@ import (
 
 // Prepare raises the promise, and returns what a recovery needs.
 func (r *Replica) Prepare(request *Prepare) *PrepareReply {
-	reply := &PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace()}
+	reply := &PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace(), IsBacklogged: r.isBacklogged()}
 	reply.Promised = r.header.Promised
 	if reply.Status != StatusNotReady && r.IsVoting() {
 		reply.HeadVersion = new(r.GetHead().Version)

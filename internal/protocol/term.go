@@ -22,6 +22,8 @@ type term struct {
 	// fenced members have promised a higher ballot.
 	fenced   cluster.SlotSet
 	lowSpace cluster.SlotSet
+	// isBacklogged is set if any reply to Prepare was.
+	isBacklogged bool
 
 	// chain holds the undecided batches, after those decided ones that a member may still need.
 	chain []*chainEntry
@@ -69,6 +71,9 @@ type memberProgress struct {
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
+
+// needsEmptyBatch reports whether the next batch must have no write, because only its commit makes a member take fragments again.
+func (t *term) needsEmptyBatch() bool { return t.isBacklogged && t.head.Version < t.recoveryVersion }
 
 // recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.
 func (t *term) recordDecisionTime(sample time.Duration) {
