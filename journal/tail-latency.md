@@ -131,3 +131,34 @@ second, so nothing is shared. The remaining lever is fewer packets for each oper
 
 In the second run, four of the twelve faulty nodes fell into the same groups once, and 187 allocations
 refused writes for up to 13 s. Bounding a node's peers to about 54 makes that rarer, but not impossible.
+
+## 600 nodes again
+
+After [wake-ups.md](wake-ups.md) and [node-wake-ups.md](node-wake-ups.md), on 4-core VMs. The earlier run, on larger VMs, had 137 cores and a healthy p99 of 72 (save) and 41 (open) with the 8 worst gateways left out,
+or 114 and 95 with them, and 122 and 81 in its worst window. The two versions were not run on the same VMs.
+
+- **The first attempt never started.** With 2-core controllers, 40 gateways began to scan the new catalog while the generators created keys, and calls timed out. That the scans were the cause follows from the timing and the code; it was
+  not profiled. A controller now serves one gateway's page at a time for each 4 cores. The next attempt also had 8-core controllers, so the gain of the limit alone is unknown.
+- **A preload collapsed**, because the gateways' declines cascaded ([contention.md](contention.md)). After that fix the same preload took 17 s instead of 62, with 9 declines instead of about 150. That run also lacked the worst gateway VM.
+- **Wrong guess:** that half the CPU time would shorten the tail. The processes went from 137 to 70 cores, and p50 from 29 and 11 to 21 and 9, but p99 follows the worst VM. One gateway has 2.5% of the requests,
+  and at any time one to three had lost 1.3 to 1.9 of their 4 cores to the host. Leaving one out did not help, because others took its place. Without the worst seven, p99 was 73 to 83 and 41 to 48. A decline
+  moves a starved gateway's coordination, but not its own clients; a load balancer that prefers the fewest outstanding requests would, and was not tried.
+- For each operation, the gateways' VMs send 21 packets and the storage VMs 13. The tunnels and the kernel's work outside the processes took 126 cores.
+
+| Offered op/s | Served | Open | Save | One echo, p99 | Cores of the processes | Other busy cores |
+|---|---|---|---|---|---|---|
+| 6,250, during repair | 6,237 | 6.0 / 40 | 15 / 51 | 21 | 50 | 69 |
+| 12,500 | 12,457 | 6.2 / 92 | 15 / 105 | 48 | 50 | 89 |
+| 25,000 | 24,778 | 9.0 / 80 | 21 / 101 | 36 | 70 | 126 |
+| 37,500 | 36,715 | 20 / 126 | 57 / 174 | 64 | 93 | 146 |
+| 50,000 | 48,452 | 42 / 420 | 112 / 532 | 71 | 115 | 146 |
+| 75,000 | 54,436 | 3,867 / 7,569 | 3,965 / 7,635 | 79 | 115 | 153 |
+
+"Served" leaves out conflicts. **Why it breaks:** the storage VMs are then 74% busy on average, over half of it outside the store, and each round trip waits in a tunnel. The generators' 4,224 connections at 78 ms each give
+the 54,000; the seconds at 75,000 are their backlog. No operation failed. Larger VMs for 100,000 op/s were not tried.
+
+On the first attempt's cluster, beside a failing preload, the busy allocation took 3,497 saves a second at a p99 of 95, and 9,962 opens at 35. Beside 25,000 op/s its saves fell behind. The cause was not traced; its home
+gateway's VM sends all of its fragments through one tunnel.
+
+In the second run's six minutes, 91 of 2.2 million writes ended as "members no longer have the result of an earlier attempt", and the generator repeated them; so did 132 in its preload. That takes a bypassed home and a
+short retention ([review.md](review.md)). The window with a p99.9 of 1.3 s contains the second kill of a gateway; the other four kills stayed below 340. It was not traced.

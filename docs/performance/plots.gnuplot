@@ -9,14 +9,17 @@ set ylabel "p99, ms"
 set output "load.svg"
 set xlabel "offered operations per second"
 set xrange [0:52000]
-plot "load.csv" skip 1 using 1:3 with linespoints linewidth 2 title "save", "" skip 1 using 1:2 with linespoints linewidth 2 title "open"
+plot "load.csv" skip 1 using 1:3 with linespoints linewidth 2 title "save", "" skip 1 using 1:2 with linespoints linewidth 2 title "open", \
+  "" skip 1 using 1:4 with linespoints dashtype 2 title "one plain TCP round trip"
 
 set output "faults.svg"
 set xlabel "seconds into the fault schedule, in windows of 10 s"
 set xrange [-60:300]
-set yrange [0:160]
+set yrange [0:320]
+set key top right
 do for [event in "0 100 200"] { set arrow from event+0, graph 0 to event+0, graph 1 nohead dashtype 2 }
-set label "faults begin" at 3, 150
-set label "a machine is lost" at 103, 150
-set label "an empty node returns" at 203, 150
-plot "faults.csv" skip 1 using ($1+5):3 with linespoints linewidth 2 title "save", "" skip 1 using ($1+5):2 with linespoints linewidth 2 title "open"
+set label "faults begin" at 3, 14
+set label "a machine is lost" at 103, 14
+set label "a disk is emptied" at 203, 14
+plot "faults.csv" skip 1 using ($1+5):3 with linespoints linewidth 2 title "save", "" skip 1 using ($1+5):2 with linespoints linewidth 2 title "open", \
+  "" skip 1 using ($1+5):7 with lines linecolor 1 dashtype 3 title "save, first run", "" skip 1 using ($1+5):6 with lines linecolor 2 dashtype 3 title "open, first run"
