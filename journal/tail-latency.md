@@ -161,4 +161,5 @@ On the first attempt's cluster, beside a failing preload, the busy allocation to
 gateway's VM sends all of its fragments through one tunnel.
 
 In the second run's six minutes, 91 of 2.2 million writes ended as "members no longer have the result of an earlier attempt", and the generator repeated them; so did 132 in its preload. That takes a bypassed home and a
-short retention ([review.md](review.md)). The window with a p99.9 of 1.3 s contains the second kill of a gateway; the other four kills stayed below 340. It was not traced.
+short retention ([review.md](review.md)). The window with a p99.9 of 1.3 s contains the second kill of a gateway; the other four kills stayed below 340. The worst windows of the first run follow the same kill. The generator then moved all of a
+dead gateway's connections to the next one in its list, which in the first run was the starved VM, so that is the probable cause. It now spreads them; the runs were not repeated with that.

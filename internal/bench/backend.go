@@ -46,8 +46,17 @@ func (b *clusterBackend) newStore(workerIndex int) store {
 	if len(b.endpoints) == 0 {
 		return nativeStore(b.clients)
 	}
-	first := (b.config.GeneratorIndex*b.config.Concurrency + workerIndex) % len(b.endpoints)
-	return &s3Store{config: b.config, credentials: b.credentials, endpoints: slices.Concat(b.endpoints[first:], b.endpoints[:first])}
+	endpoints := orderEndpoints(b.endpoints, b.config.GeneratorIndex*b.config.Concurrency+workerIndex)
+	return &s3Store{config: b.config, credentials: b.credentials, endpoints: endpoints}
+}
+
+// orderEndpoints returns a worker's own endpoint and then the others. The workers of one endpoint have
+// different successors, so that its failure spreads them, as a load balancer would, instead of doubling one server's load.
+func orderEndpoints(endpoints []endpoint, workerIndex int) []endpoint {
+	first := workerIndex % len(endpoints)
+	others := slices.Concat(endpoints[first+1:], endpoints[:first])
+	second := workerIndex / len(endpoints) % max(len(others), 1)
+	return slices.Concat(endpoints[first:first+1], others[second:], others[:second])
 }
 
 // forEachKey calls task for each created key's index, in parallel, until a call fails.
