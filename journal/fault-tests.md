@@ -105,7 +105,13 @@ compared the documents' promises with the record. P1 to P7 were covered. These w
 | No file had attributes, although they pass through the HTTP server's header buffer. | Each non-empty put carries its seed as user metadata, which every get and stat must return. |
 | `PutBytes` was never called, and nobody modified a buffer after a call. | Half of the Go puts use it. Arguments and results are erased after the call. |
 
-**No run found a fault in the system.** `docs/guarantees.md` has the figures. The first five one-machine runs predate these changes, and the first run on several machines has only the first two.
+**No run found a fault in the system.** The first five one-machine runs predate these changes, and the first run on several machines has only the first two.
+
+| Run | Commits | Result |
+|---|---|---|
+| `run --partitions on`, 15 times for 2.5 to 4 minutes, each on its own 8-core VM: seeds 217 to 221, 317 to 321 and 417 to 421. Seven had `--large-percent` 1 to 30, and two the race detector. | 4bf5a7f, 0c18f04, c873c37 | 3,769,189 operations and 2,013 faults. The longest write without a quorum took 4.7 s. Of 7,530 directories, 7 needed the fallback search. |
+| Twice 170 s on 17 and 16 VMs (12 and 11 nodes, 3 with a controller and a gateway, 2 clients, one with `--large-percent 20`): power loss on one node, on all nodes and on all servers; partitions, also one-way; 5% packet loss; disks limited to 100 operations a second; clocks off by up to 2 hours; one machine destroyed and removed | e1fedfb, 0c18f04 | 897,915 operations. `check` does not cover P6. In the second run, operations failed only during the loss of a quorum or a gateway, and for up to 3 s after it. |
+| 75 s on those VMs, with 10 power losses on all 10 nodes | c873c37 | 84,653 operations |
 
 **Does a power loss test the asynchronous sync?** A saturated log uses blocking syncs, so a clean result could have meant that the new path never ran. A mutant submitted its asynchronous
 sync for another file, and left the blocking syncs intact. After two power losses on all nodes, within 25 s and 5,375 operations, 13 files were unreadable, one could not be rebuilt, and all 9 allocations
@@ -120,3 +126,11 @@ under clock skew, or while a destroyed node was replaced. Two kinds of operation
 A few operations that began on the slow disks and then met a power loss took up to 5.4 s in all.
 
 **Still not in the record:** reads at earlier versions, HTTPS to the gateway, `File.Read` and `ReadAt`, the bytes of a failed Go download, copies between allocations, and drains.
+
+## A third independent check
+
+Changes to recovery, to the gateways' declines and to the controllers followed those runs. A third model that wrote none of the system repeated the check on 4ba9bf6, once, with the same schedule
+on several machines and seeds 417 to 421 on one. The one-machine runs took 5 minutes, so those with large files had `--rate 300`, to fit the disk.
+
+**No run had a violation**, in 2,095,596 operations. `docs/guarantees.md` has the figures. On several machines, no server logged an error, and the operations above 5 s came at the same three faults as before.
+Their causes remain unconfirmed. The two runs at `--rate 6000` reached only about 3,000 and 1,700 operations a second, faults included.
