@@ -66,3 +66,20 @@ although cores were idle; the gateway's for 4.6 against 17.0 s.
 
 A node's profile under PUT is flat: applying the batch 23% (the lookup of an absent path in Pebble is 8%), the memtable 9%, the log 15%, the checkpoint 8%, the socket and TLS reads 8%.
 Allocation, spread over these, is 12%. No single change gains much more than a tenth.
+
+## After the work on wake-ups, the HTTP server and large files
+
+The sections above are the first measurements. CPU time is the whole machine's, from single runs on a VM with at most 2% of steal time.
+
+| Operation | Floor, CPU µs | Then | Now | Largest remaining cost |
+|---|---|---|---|---|
+| Save, 4 KiB | 300 | 1,053 | 775 to 916; 592 with 512 connections | Applying one batch ten times. With 128 connections, few saves share a batch |
+| Open, 4 KiB | 110 | 227 | 145 to 152 | System calls, 30% of the gateway's time and 21% of the nodes' |
+| Upload, 1 MiB | 3,500 | 10,500 to 12,400 | 7,700 | [large-files.md](large-files.md) |
+| Download, 1 MiB | 1,500 | 5,100 to 5,400 | 3,300 | The same |
+| Studio mix on 600 nodes, where no message shares a system call | 900 to 1,700 | 5,500 | 2,800 | Wake-ups and the kernel's network path: [wake-ups.md](wake-ups.md) |
+
+The last floor is 13 unbatched round trips at 67 to 130 µs each, without the 2.4 syncs.
+
+A rebuild reads 6 fragments from as many peers for each one that it writes, with requests and syncs shared by up to 256 stripes. A small fragment costs the node 50 µs, where six
+verifications, the decoding and one log record would take about 20 (an estimate). Large fragments are limited by the sources' disk: 6 bytes at 1.6 GB/s give 250 MiB/s, which is what was measured.
