@@ -39,3 +39,7 @@ The next run of a million schedules failed at seed 21128: no write for 30 s with
 Every client's recovery carried its own write with fragments, so none could commit. Before, a member's recovery, which is empty, had ended that. Now members defer to each new ballot, and the clients never stopped making them.
 
 Deferring less would bring the collapse back. Instead a member reports the limit in its reply to `Prepare`, and the coordinator then begins with an empty batch, so a writer no longer depends on a member for this.
+
+The run after that fix failed at seeds 392103 and 612757, for another reason. A lagging member had begun a snapshot at version 36 when its source and the two others that had committed 36 were cut off. The six remaining members
+held 36 as tentative. The installing member refused their snapshots of 35, and they needed it as the seventh to decide 36. It knows that 36 is committed, so it now relays that `Commit`. A member that has discarded
+a diverged state does not, because its head may be tentative. A unit test covers that distinction; only the simulator covers the relay.

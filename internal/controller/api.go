@@ -100,7 +100,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint co
 		// The reply is encoded within the limit and sent after it, so a paused gateway holds no slot.
 		var body []byte
 		serve := func() { body, err = encodeReply(handle(r.Context(), from, &request)) }
-		if level != scan {
+		if level != scan || isForOneKey(&request) {
 			serve()
 		} else if limitErr := c.scans.runPage(r.Context(), from, serve); limitErr != nil {
 			err = limitErr

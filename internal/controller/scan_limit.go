@@ -17,6 +17,12 @@ func newScanLimiter() scanLimiter {
 	return make(scanLimiter, max(1, runtime.GOMAXPROCS(0)/coresPerScan))
 }
 
+// isForOneKey reports whether request is an S3 user's listing of buckets, which must not wait behind the scans.
+func isForOneKey(request any) bool {
+	query, isQuery := request.(*control.AllocationQuery)
+	return isQuery && query.VisibleTo != ""
+}
+
 // runPage calls serve, for a gateway only once a slot is free.
 func (l scanLimiter) runPage(ctx context.Context, from caller, serve func()) error {
 	if from.kind == gateways {

@@ -99,6 +99,23 @@ func TestMembersAtTheUndoneLimitResumeAfterACommit(t *testing.T) {
 	s.completeWrite(firstSeven)
 }
 
+func TestMemberAtTheUndoneLimitRefusesFragments(t *testing.T) {
+	s := newScenario(t)
+	replica := s.getMember(0).replica
+	// These coordinators have no reply from the member, so their batches keep their fragments.
+	sendWrite := func() Status {
+		client := s.newClient()
+		client.put("x", "X")
+		client.prepare(lastSeven)
+		return replica.Accept(decodeRequest[Accept](t, client.takeMessages(KindAccept, "0")[0])).Status
+	}
+	for range maxUndoneBatches + 1 {
+		require.Equal(t, StatusOK, sendWrite())
+	}
+	require.Equal(t, StatusBacklogged, sendWrite())
+	require.Len(t, replica.header.undone, maxUndoneBatches)
+}
+
 func TestWriterGetsPastTheUndoneLimitWithoutAMembersRecovery(t *testing.T) {
 	s := newScenario(t)
 	for range 3 * maxUndoneBatches {
@@ -437,4 +454,22 @@ func TestQuorumOfOldPromisesDoesNotRestartTheStallTimeout(t *testing.T) {
 	}
 	client.advanceClock(stallTimeout - client.now)
 	require.ErrorIs(t, write.err, ErrOutcomeUnknown)
+}
+
+func TestOnlyTheHeadOfASnapshotIsKnownToBeDecided(t *testing.T) {
+	s := newScenario(t)
+	s.completeWrite(firstSeven)
+	source, straggler := s.getMember(0).replica, s.getMember(9).replica
+	_, isDecided := straggler.GetSnapshotHead()
+	require.False(t, isDecided)
+
+	require.True(t, straggler.BeginSnapshot(source.GetHeader().State))
+	head, isDecided := straggler.GetSnapshotHead()
+	require.True(t, isDecided)
+	require.Equal(t, source.GetCommitted(), head)
+
+	s.startWrite("0", "y", "Y")
+	source.DiscardState()
+	_, isDecided = source.GetSnapshotHead()
+	require.False(t, isDecided, "the head is tentative")
 }

@@ -83,6 +83,12 @@ func (r *Replica) beginInstallation(state history.State) {
 	}
 }
 
+// GetSnapshotHead returns the committed head of the snapshot that is being installed. It returns false
+// otherwise, and after DiscardState, which records no digest and whose head may be tentative.
+func (r *Replica) GetSnapshotHead() (history.Head, bool) {
+	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
+}
+
 // InstallSnapshotPage stores a page that Snapshot.ReadPage returned.
 func (r *Replica) InstallSnapshotPage(page []kv.Mutation) error {
 	if !r.header.Installing {

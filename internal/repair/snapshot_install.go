@@ -172,6 +172,20 @@ func (s *installation) finish(isInstalled bool) {
 		// The replica discarded a tail whose versions no peer has decided. Each recovery decides at least one more.
 		r.runRecovery(s.allocation, func(error) { s.done(outcomeFailed) })
 	default:
+		s.relayCommit()
 		s.done(outcomeFailed)
+	}
+}
+
+// relayCommit tells the peers that the interrupted snapshot's version is decided. If all that know it
+// are gone, the others have only older snapshots, and may need this member to decide the version again.
+func (s *installation) relayCommit() {
+	r, commit, isDecided := s.repairer, &protocol.Commit{Allocation: s.allocation}, false
+	r.replicas.WithReplica(s.allocation, func(replica *protocol.Replica) { commit.Decided, isDecided = replica.GetSnapshotHead() })
+	if !isDecided || s.refusedCount == 0 {
+		return
+	}
+	for _, peer := range r.listPeers(s.group) {
+		r.Environment.Transport.Send(peer.Node, protocol.ClassRepair, commit)
 	}
 }
