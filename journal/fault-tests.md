@@ -132,5 +132,31 @@ A few operations that began on the slow disks and then met a power loss took up 
 Changes to recovery, to the gateways' declines and to the controllers followed those runs. A third model that wrote none of the system repeated the check on 4ba9bf6, once, with the same schedule
 on several machines and seeds 417 to 421 on one. The one-machine runs took 5 minutes, so those with large files had `--rate 300`, to fit the disk.
 
-**No run had a violation**, in 2,095,596 operations. `docs/guarantees.md` has the figures. On several machines, no server logged an error, and the operations above 5 s came at the same three faults as before.
+**No run had a violation**, in 2,095,596 operations. On several machines, no server logged an error, and the operations above 5 s came at the same three faults as before.
 Their causes remain unconfirmed. The two runs at `--rate 6000` reached only about 3,000 and 1,700 operations a second, faults included.
+
+| Run | Operations | Result |
+|---|---|---|
+| One machine, `--rate 300 --large-percent 30`, seeds 417 to 419 | 221,307 | 711 faults. The longest write without a quorum took 4.7 s. |
+| One machine, `--rate 6000`, seeds 420 and 421 | 1,409,006 | 423 faults. The longest write without a quorum took 4.7 s. |
+| 170 s on 17 VMs | 465,283 | The final reads had 4 members down in 7 allocations, and 3 in the other 2. Operations failed only during the loss of a quorum or a gateway, and for up to 3 s after it. |
+
+On one machine, P6 required 39,146 writes to succeed on exactly 7 nodes, and 659 to fail. Of 3,852 directories, 2 needed the fallback search.
+On several, operations took up to 15.3 s if their gateway lost power, 7.9 s across the partition of 6 s, and 5.6 s at the power loss with the limited disks.
+
+## A fourth independent check
+
+The relay of an interrupted snapshot's `Commit` changed the protocol again. A fourth model that wrote none of the system repeated the check on 952817c, once, with the same schedule and seeds.
+The one-machine runs took 150 s, and those with large files had `--rate 500`.
+
+**No run had a violation**, in 1,354,914 operations. `docs/guarantees.md` has the figures. On several machines, no server logged an error. One group was still moving after the node's removal
+when the final reads were about to begin. The record does not show whether any run reached the relay.
+
+This time the 26 operations above 5 s were attributed from the record:
+
+| Operations | Duration | Circumstances |
+|---|---|---|
+| 5 S3 writes | 15.0 to 15.3 s | Their gateway lost power. |
+| 19 S3 requests | 5.4 to 7.7 s | All used the gateway whose replies the partition dropped for 6 s. |
+| A multipart upload of 5 MiB | 5.12 s | Its allocation acknowledged a write that began 0.3 s later, so it failed within 4.9 s of losing the quorum. |
+| A batch of 7 MiB from the Go client | 5.04 s | It began on the limited disks, just before the power loss on all nodes. Another allocation acknowledged a write that began 0.2 s later. The record does not show when its own lost the quorum. |
