@@ -54,6 +54,22 @@ func damageFiles(t *testing.T, directory, pattern string) {
 	require.Positive(t, damagedCount, "files that match %q in %s", pattern, directory)
 }
 
+// damageLog makes a part of the log unreadable that the node's start needs. After a checkpoint, whose time
+// varies, damage to the first bytes affects only fragments, so the log must then end before the checkpoint.
+func damageLog(t *testing.T, store string) {
+	damageFiles(t, store, "/segments/")
+	tables, err := filepath.Glob(filepath.Join(store, "index", "*.sst"))
+	require.NoError(t, err)
+	if len(tables) == 0 {
+		return
+	}
+	segments, err := filepath.Glob(filepath.Join(store, "segments", "*.log"))
+	require.NoError(t, err)
+	for _, segment := range segments {
+		require.NoError(t, os.Truncate(segment, 0))
+	}
+}
+
 func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
 	t.Parallel()
 	c, foreign := startMembershipCluster(t, 10, time.Hour), startMembershipCluster(t, 10, time.Hour)
@@ -71,7 +87,7 @@ func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
 	for _, faults := range []map[string]func(name string){{
 		"node-0": func(name string) { c.Wipe(name) },
 		"node-1": func(name string) { restoreDataDirectory(t, c, name, oldImage) },
-		"node-2": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/segments/") },
+		"node-2": func(name string) { c.Kill(name); damageLog(t, getStore(name)) },
 	}, {
 		"node-3": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/index/") },
 		"node-4": func(name string) { restoreDataDirectory(t, c, name, copyDataDirectory(t, c, "node-9")) },
