@@ -110,3 +110,10 @@ no error allowed, and CI always runs it. The instrumented run only looks for dat
 | No `-race` on `test/faults` below 8 cores | Stays. P6 cannot hold on a saturated machine, and a lower rate would change the workload. |
 
 `TestRestartedServerIsUsedAtItsNewAddress` passed 2,400 of 2,400 runs, as 24 processes on 2 cores. The drain frame in the first table explains its failure.
+
+## Two failures before the release
+
+- **`TestStaleSurvivorIsRefusedAndReusesNoID`: a product bug**, in 12 of 40 processes that each ran it 4 times under load. If the survivor had never witnessed another controller's position, as in a cluster's first second, that controller
+  started as a founding member after its disk was emptied. The restoration removed its ID, and its etcd stopped at each start. A sole survivor now counts every other controller as witnessed. 120 of 120 runs passed after that.
+- **`TestNodesWithLostStateRejoinAndRebuild`: the test assumed that no checkpoint had happened.** Checkpoints now have a random time. After one, damage to the log's first bytes affects only fragments, which the node
+  correctly rebuilt without rejoining. If there is a checkpoint, the test now also cuts the log short of it. Without one, it is unchanged.

@@ -66,13 +66,15 @@ func startEtcd(etcdConfig *embed.Config, logger *slog.Logger, positions *positio
 	return member, nil
 }
 
+func getEtcdDirectory(config *Config) string { return filepath.Join(config.DataDirectory, "etcd") }
+
 func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Config, error) {
 	var peers []string
 	for name, address := range config.Peers {
 		peers = append(peers, name+"=https://"+address)
 	}
 	c := embed.NewConfig()
-	c.Name, c.Dir = config.Name, filepath.Join(config.DataDirectory, "etcd")
+	c.Name, c.Dir = config.Name, getEtcdDirectory(&config)
 	c.InitialCluster, c.InitialClusterToken = strings.Join(peers, ","), credentials.GetClusterID()
 	c.ListenPeerUrls = nil // peerPort serves them.
 	// The check delays each step of a rejoin by 5 s. A rejoin removes only a member that is not running, and adds only a learner.

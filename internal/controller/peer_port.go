@@ -42,6 +42,9 @@ type peerPort struct {
 }
 
 func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *positionFile) (*peerPort, error) {
+	if err := witnessFormerMembers(config, positions); err != nil {
+		return nil, err
+	}
 	roundTripper, err := rafthttp.NewRoundTripper(tlsInfo, positionsTimeout)
 	if err != nil {
 		return nil, err

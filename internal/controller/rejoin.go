@@ -54,6 +54,25 @@ func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*
 	}
 }
 
+// witnessFormerMembers makes the others rejoin a sole survivor even if it has never seen their positions. An
+// empty one would otherwise start as a founding member, under an ID that the restoration removes.
+func witnessFormerMembers(config *Config, file *positionFile) error {
+	if !config.IsSoleSurvivor || !hasEtcdLog(config) {
+		return nil
+	}
+	return file.update(func(own *positions) {
+		for name := range config.Peers {
+			if name != config.Name {
+				own.Witnessed[name] = max(own.Witnessed[name], 1)
+			}
+		}
+	})
+}
+
+func hasEtcdLog(config *Config) bool {
+	return wal.Exist(filepath.Join(getEtcdDirectory(config), "member", "wal"))
+}
+
 // finishRestoration precedes the rejoin of the other controllers.
 func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) error {
 	if !p.positions.load().IsRestoring {
@@ -74,7 +93,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 			emptyCount++
 		}
 	}
-	isEmpty := !wal.Exist(filepath.Join(etcdConfig.Dir, "member", "wal"))
+	isEmpty := !hasEtcdLog(p.config)
 	if cause := p.findLostState(own, witnessed, isEmpty); cause != nil {
 		return p.rejoin(ctx, etcdConfig, witnessed, cause)
 	}
