@@ -117,3 +117,10 @@ no error allowed, and CI always runs it. The instrumented run only looks for dat
   started as a founding member after its disk was emptied. The restoration removed its ID, and its etcd stopped at each start. A sole survivor now counts every other controller as witnessed. 120 of 120 runs passed after that.
 - **`TestNodesWithLostStateRejoinAndRebuild`: the test assumed that no checkpoint had happened.** Checkpoints now have a random time. After one, damage to the log's first bytes affects only fragments, which the node
   correctly rebuilt without rejoining. If there is a checkpoint, the test now also cuts the log short of it. Without one, it is unchanged.
+
+`.ci/run` passed on 2 cores (`taskset`) at 5579074, in 1,348 s.
+
+## Open: a drain that did not end
+
+In one run on 32 cores with `-race`, `TestSlowNodeIsNamedAndRetired` waited in `nodes drain --wait` for over 4 minutes, and was then stopped. Nothing else failed, and no server logged a warning. The test had passed in the runs before.
+The drained node runs for a tenth of the time, and the writes never pause. The cause is not known. A guess: the incoming node prefers to copy from the drained one, and so never gets ahead of the writes.
