@@ -1,8 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/storage"
 )
 
 // positionReportDelay exceeds the time within which a process's position is recorded by others.
@@ -54,20 +58,41 @@ func damageFiles(t *testing.T, directory, pattern string) {
 	require.Positive(t, damagedCount, "files that match %q in %s", pattern, directory)
 }
 
-// damageLog makes a part of the log unreadable that the node's start needs. After a checkpoint, whose time
-// varies, damage to the first bytes affects only fragments, so the log must then end before the checkpoint.
-func damageLog(t *testing.T, store string) {
-	damageFiles(t, store, "/segments/")
-	tables, err := filepath.Glob(filepath.Join(store, "index", "*.sst"))
+// appendFrames writes frameCount synced frames to the store in directory, and closes it with a checkpoint.
+func appendFrames(t *testing.T, directory string, frameCount int, value []byte) {
+	store, err := storage.Open(directory, storage.Options{OnFatal: func(err error) { panic(err) }, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	if len(tables) == 0 {
-		return
+	for range frameCount {
+		synced := make(chan struct{})
+		store.AfterSync(store.Write([]kv.Mutation{{Key: []byte{byte(kv.SpaceNode)}, Value: value}}), func() { close(synced) })
+		<-synced
 	}
-	segments, err := filepath.Glob(filepath.Join(store, "segments", "*.log"))
+	require.NoError(t, store.Close())
+}
+
+// damageLog inverts one byte of a synced frame that follows the last checkpoint, and precedes an intact frame.
+// It writes these frames itself, because a node checkpoints at random times. The log before them
+// reaches the position that the controllers recorded, so only the store can detect the damage.
+func damageLog(t *testing.T, directory string) {
+	index, indexImage, value := filepath.Join(directory, "index"), t.TempDir(), makeContent("damaged frame", 64)
+	appendFrames(t, directory, 0, nil)
+	require.NoError(t, os.CopyFS(indexImage, os.DirFS(index)))
+	appendFrames(t, directory, 2, value)
+	require.NoError(t, os.RemoveAll(index))
+	require.NoError(t, os.CopyFS(index, os.DirFS(indexImage)))
+
+	segments, err := filepath.Glob(filepath.Join(directory, "segments", "*.log"))
 	require.NoError(t, err)
 	for _, segment := range segments {
-		require.NoError(t, os.Truncate(segment, 0))
+		content, err := os.ReadFile(segment)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, value); offset >= 0 {
+			content[offset] ^= 0xff
+			require.NoError(t, os.WriteFile(segment, content, 0o600))
+			return
+		}
 	}
+	require.Fail(t, "no segment has the appended frames", directory)
 }
 
 func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
@@ -103,6 +128,7 @@ func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
 			require.Equal(t, 1, countLogMatches(t, c, name, "the node rejoins its groups"), name)
 		}
 	}
+	require.Equal(t, 1, countLogMatches(t, c, "node-2", "proves that it was synced"))
 
 	// Only the six rebuilt nodes remain.
 	c.Kill("node-5", "node-7", "node-8", "node-9")
