@@ -94,7 +94,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 		}
 	}
 	isEmpty := !hasEtcdLog(p.config)
-	if cause := p.findLostState(own, witnessed, isEmpty); cause != nil {
+	if cause := p.findLostState(own, witnessed, isEmpty, len(answers) > emptyCount); cause != nil {
 		return p.rejoin(ctx, etcdConfig, witnessed, cause)
 	}
 	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
@@ -118,12 +118,15 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 }
 
 // findLostState returns nil unless the data directory is known not to be current.
-func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty bool) error {
+func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty, hasPeerWithState bool) error {
 	switch {
 	case own.IsLost:
 		return errors.New("data directory is old, or belongs to another controller")
 	case isEmpty && max(witnessed, own.Position) > 0:
 		return errors.New("data directory is empty")
+	case own.IsRestoring && hasPeerWithState:
+		// etcd may have removed the other members already, and would then run as a second cluster.
+		return errors.New("a start as the sole survivor was interrupted, and another controller has state now")
 	case own.Position < witnessed:
 		return fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
 	default:

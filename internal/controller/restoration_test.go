@@ -2,6 +2,8 @@ package controller
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +61,83 @@ func TestStaleSurvivorIsRefusedAndReusesNoID(t *testing.T) {
 	c.startAllControllers()
 	require.NoError(t, c.startNode(t.Context(), stopped))
 	require.NotNil(t, stopped.GetGroup(kept.ID.Group))
+}
+
+// updatePositions changes the positions file of a stopped controller.
+func (c *testCluster) updatePositions(index int, change func(*positions)) {
+	file := &positionFile{path: filepath.Join(c.configs[index].DataDirectory, positionsFileName)}
+	var err error
+	file.durable, err = os.ReadFile(file.path)
+	require.NoError(c.t, err)
+	require.NoError(c.t, file.update(change))
+}
+
+// startRestorableCluster returns three stopped controllers. The first has every change, including the allocation "kept".
+func startRestorableCluster(t *testing.T) *testCluster {
+	c := startCluster(t, 3)
+	for _, node := range c.startNodes(10) {
+		node.Close()
+	}
+	c.createAllocation("kept")
+	// A later change makes the survivor's commit index durable.
+	c.createKey(control.KeyOptions{})
+	c.connectKey(c.secrets.AdminKey, c.addresses[0])
+	waitUntil(t, func() bool {
+		return !slices.ContainsFunc(c.configs, func(config Config) bool {
+			content, _ := os.ReadFile(filepath.Join(config.DataDirectory, positionsFileName)) // An error counts as position 0.
+			return (&positionFile{durable: content}).load().Position == 0
+		})
+	})
+	c.stopAllControllers()
+	return c
+}
+
+// interruptRestoration leaves the first controller as a crash does once etcd has removed the other members.
+func (c *testCluster) interruptRestoration() {
+	config := c.configs[0]
+	config.applyDefaults()
+	config.IsSoleSurvivor = true
+	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
+	require.NoError(c.t, err)
+	etcdConfig, err := newEtcdConfig(config, credentials)
+	require.NoError(c.t, err)
+	file, err := openPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)
+	require.NoError(c.t, err)
+	port, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, file)
+	require.NoError(c.t, err)
+	defer port.close()
+	etcdConfig.ForceNewCluster = true
+	member, err := port.startVoter(*etcdConfig)
+	require.NoError(c.t, err)
+	<-member.etcd.Server.ReadyNotify()
+	member.close()
+}
+
+func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
+	t.Parallel()
+	c := startRestorableCluster(t)
+	c.updatePositions(0, func(own *positions) { clear(own.Witnessed) })
+	for _, config := range c.configs[1:] {
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+	}
+	c.interruptRestoration()
+
+	c.startAllControllers()
+	for _, address := range c.addresses {
+		require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, address).ResolveAllocation(t.Context(), "kept")))
+	}
+	require.Greater(t, c.createAllocation("new").ID.Serial, uint64(restoredSerialGap))
+}
+
+func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {
+	t.Parallel()
+	c := startRestorableCluster(t)
+	c.interruptRestoration()
+	c.startController(1)
+	c.startController(2)
+	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[1:]...).CreateAllocation(t.Context(), "later")))
+
+	// The first controller's etcd is a cluster of one, without that allocation.
+	c.startController(0)
+	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[0]).ResolveAllocation(t.Context(), "later")))
 }
