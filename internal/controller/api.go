@@ -37,8 +37,6 @@ type consistency uint8
 const (
 	// linearizable requires a mirror with every committed write.
 	linearizable consistency = iota
-	// scan is linearizable, and subject to the scanLimiter.
-	scan
 	// leaderOnly requires the leader, which has the writer and the soft state.
 	leaderOnly
 )
@@ -56,12 +54,12 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.HeartbeatEndpoint, nodes|gateways, leaderOnly, c.handleHeartbeat)
 	addRoute(c, mux, control.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
 	addRoute(c, mux, control.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
-	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, scan, c.listAllocations)
+	addRoute(c, mux, control.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
 	addRoute(c, mux, control.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
 	addRoute(c, mux, control.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
 	addRoute(c, mux, control.GetKeyEndpoint, authenticated, linearizable, c.getKey)
 	addRoute(c, mux, control.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
-	addRoute(c, mux, control.ListKeysEndpoint, admins|gateways, scan, c.listKeys)
+	addRoute(c, mux, control.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
 	addRoute(c, mux, control.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
 	addRoute(c, mux, control.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)
 	addRoute(c, mux, control.ListNodesEndpoint, admins, linearizable, c.listNodes)
@@ -100,9 +98,9 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint co
 		// The reply is encoded within the limit and sent after it, so a paused gateway holds no slot.
 		var body []byte
 		serve := func() { body, err = encodeReply(handle(r.Context(), from, &request)) }
-		if level != scan || isForOneKey(&request) {
+		if !isGatewayScan(from, &request) {
 			serve()
-		} else if limitErr := c.scans.runPage(r.Context(), from, serve); limitErr != nil {
+		} else if limitErr := c.scans.runPage(r.Context(), serve); limitErr != nil {
 			err = limitErr
 		}
 		if err != nil {

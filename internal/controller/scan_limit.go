@@ -17,21 +17,26 @@ func newScanLimiter() scanLimiter {
 	return make(scanLimiter, max(1, runtime.GOMAXPROCS(0)/coresPerScan))
 }
 
-// isForOneKey reports whether request is an S3 user's listing of buckets, which must not wait behind the scans.
-func isForOneKey(request any) bool {
-	query, isQuery := request.(*control.AllocationQuery)
-	return isQuery && query.VisibleTo != ""
+// isGatewayScan reports whether request must wait for the scanLimiter.
+// An S3 user's listing of buckets has VisibleTo, and must not wait behind the scans.
+func isGatewayScan(from caller, request any) bool {
+	switch request := request.(type) {
+	case *control.AllocationQuery:
+		return from.kind == gateways && request.VisibleTo == ""
+	case *control.KeyQuery:
+		return from.kind == gateways
+	default:
+		return false
+	}
 }
 
-// runPage calls serve, for a gateway only once a slot is free.
-func (l scanLimiter) runPage(ctx context.Context, from caller, serve func()) error {
-	if from.kind == gateways {
-		select {
-		case l <- struct{}{}:
-			defer func() { <-l }()
-		case <-ctx.Done():
-			return control.NewError(control.ErrUnavailable, "controller is busy with the scans of other gateways")
-		}
+// runPage calls serve once a slot is free.
+func (l scanLimiter) runPage(ctx context.Context, serve func()) error {
+	select {
+	case l <- struct{}{}:
+		defer func() { <-l }()
+	case <-ctx.Done():
+		return control.NewError(control.ErrUnavailable, "controller is busy with the scans of other gateways")
 	}
 	serve()
 	return nil

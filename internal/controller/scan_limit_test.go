@@ -10,14 +10,23 @@ import (
 )
 
 func TestOnlyGatewaysWaitForAScanSlot(t *testing.T) {
-	limiter, gateway := make(scanLimiter, 1), caller{kind: gateways}
+	gateway, admin := caller{kind: gateways}, caller{kind: admins}
+	for _, request := range []any{&control.AllocationQuery{}, &control.KeyQuery{}} {
+		require.True(t, isGatewayScan(gateway, request), "%T", request)
+		require.False(t, isGatewayScan(admin, request), "%T", request)
+	}
+	require.False(t, isGatewayScan(gateway, &control.AllocationQuery{VisibleTo: "key"}))
+	require.False(t, isGatewayScan(gateway, &control.MapRequest{}))
+}
+
+func TestPageWaitsForAFreeScanSlot(t *testing.T) {
+	limiter := make(scanLimiter, 1)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
 	var served []string
-	require.NoError(t, limiter.runPage(t.Context(), gateway, func() {
-		require.ErrorIs(t, limiter.runPage(expired, gateway, func() { served = append(served, "second gateway") }), control.ErrUnavailable)
-		require.NoError(t, limiter.runPage(expired, caller{kind: admins}, func() { served = append(served, "admin") }))
+	require.NoError(t, limiter.runPage(t.Context(), func() {
+		require.ErrorIs(t, limiter.runPage(expired, func() { served = append(served, "concurrent page") }), control.ErrUnavailable)
 	}))
-	require.NoError(t, limiter.runPage(t.Context(), gateway, func() { served = append(served, "later gateway") }))
-	require.Equal(t, []string{"admin", "later gateway"}, served)
+	require.NoError(t, limiter.runPage(t.Context(), func() { served = append(served, "later page") }))
+	require.Equal(t, []string{"later page"}, served)
 }
