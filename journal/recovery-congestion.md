@@ -42,4 +42,4 @@ Deferring less would bring the collapse back. Instead a member reports the limit
 
 The run after that fix failed at seeds 392103 and 612757, for another reason. A lagging member had begun a snapshot at version 36 when its source and the two others that had committed 36 were cut off. The six remaining members
 held 36 as tentative. The installing member refused their snapshots of 35, and they needed it as the seventh to decide 36. It knows that 36 is committed, so it now relays that `Commit`. A member that has discarded
-a diverged state does not, because its head may be tentative. A unit test covers that distinction; only the simulator covers the relay.
+a diverged state does not, because its head may be tentative. A unit test covers that distinction, and `TestCommitOfInterruptedSnapshotIsRelayed` the relay.

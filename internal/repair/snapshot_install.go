@@ -171,8 +171,10 @@ func (s *installation) finish(isInstalled bool) {
 	case s.refusedCount >= cluster.WriteQuorum:
 		// The replica discarded a tail whose versions no peer has decided. Each recovery decides at least one more.
 		r.runRecovery(s.allocation, func(error) { s.done(outcomeFailed) })
-	default:
+	case s.refusedCount > 0:
 		s.relayCommit()
+		s.done(outcomeFailed)
+	default:
 		s.done(outcomeFailed)
 	}
 }
@@ -182,7 +184,7 @@ func (s *installation) finish(isInstalled bool) {
 func (s *installation) relayCommit() {
 	r, commit, isDecided := s.repairer, &protocol.Commit{Allocation: s.allocation}, false
 	r.replicas.WithReplica(s.allocation, func(replica *protocol.Replica) { commit.Decided, isDecided = replica.GetSnapshotHead() })
-	if !isDecided || s.refusedCount == 0 {
+	if !isDecided {
 		return
 	}
 	for _, peer := range r.listPeers(s.group) {
