@@ -91,7 +91,7 @@ func (c *clientConnection) sendRequest(request protocol.Request, call pendingCal
 	}
 	err := c.queueRequest(h, request, call)
 	if err == nil && isAlone && !c.peer.pool.latency.isBusy() && c.stream != nil && c.queue.claimWriter() {
-		c.writeOnce()
+		c.writeAndUnlock()
 		return nil
 	}
 	c.startWriter()
@@ -146,8 +146,8 @@ func (c *clientConnection) startWriter() {
 	}
 }
 
-// writeOnce writes without waiting for the peer, and passes on the responsibility for what remains. It requires c.mutex, which it releases.
-func (c *clientConnection) writeOnce() {
+// writeAndUnlock writes without waiting for the peer, and passes on the responsibility for what remains. It requires c.mutex, which it releases.
+func (c *clientConnection) writeAndUnlock() {
 	var err error
 	if !c.queue.needsOwnWriter() {
 		err = c.writeQueued(false)

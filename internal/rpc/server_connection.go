@@ -177,7 +177,7 @@ func (c *serverConnection) finishRequest(r Responder, h header, value codec.Valu
 	}
 	// With few replies to share a system call with, the caller writes, which wakes no thread.
 	if c.activeCount < minSharedReplies && !c.queue.needsOwnWriter() && c.queue.claimWriter() {
-		c.writeOnce(false)
+		c.writeOrDiscard(false)
 		c.queue.hasWriter = false
 	}
 	c.startWriter()
@@ -212,12 +212,13 @@ func (c *serverConnection) writeQueued() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !c.queue.isEmpty() {
-		c.writeOnce(true)
+		c.writeOrDiscard(true)
 	}
 	c.queue.hasWriter = false
 }
 
-func (c *serverConnection) writeOnce(mayWait bool) {
+// writeOrDiscard requires c.mutex, which it releases only during the write.
+func (c *serverConnection) writeOrDiscard(mayWait bool) {
 	if err := c.queue.writeAll(c.stream, &c.mutex, mayWait); err != nil {
 		// The reader still serves what a departed client has sent, and then ends the connection.
 		c.queue.byteCount = 0

@@ -57,6 +57,6 @@ func (p *writerPool) runWriter() {
 	runtime.Gosched()
 	for connection := p.takeConnection(); connection != nil; connection = p.takeConnection() {
 		connection.mutex.Lock()
-		connection.writeOnce()
+		connection.writeAndUnlock()
 	}
 }
