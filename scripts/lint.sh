@@ -31,5 +31,7 @@ ruff format --quiet --check
 scripts/install-browser-tools.sh
 npm run --silent lint
 go vet ./...
+# go vet checks this experiment's package, but not the overlay that puts it into a node.
+experiments/pebblestore/build.sh /dev/null
 # A shared cache returns findings with the paths of other clones. If those are deleted, their nolint comments are ignored.
 GOLANGCI_LINT_CACHE=$PWD/.tools/golangci-lint-cache "$golangci_lint_prefix/bin/golangci-lint" run --allow-parallel-runners ./...
