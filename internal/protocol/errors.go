@@ -17,6 +17,8 @@ var (
 	ErrNoSpace        = errors.New("no space left")
 	// ErrOverloaded refuses a write because the coordinator's queue is full.
 	ErrOverloaded = fmt.Errorf("%w: too many writes are queued", ErrUnavailable)
+	// ErrUndecidable means that WriteQuorum members have answered Prepare, the others are unreachable, and the replies allow no verdict.
+	ErrUndecidable = fmt.Errorf("%w: the reachable members cannot decide", ErrUnavailable)
 	// ErrContended ends a submission that reached its PreemptionLimit. The
 	// caller checks Submission.MayBeApplied and continues elsewhere.
 	ErrContended = errors.New("another coordinator keeps preempting this one")

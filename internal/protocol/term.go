@@ -124,7 +124,11 @@ func (t *term) describeStall() error {
 		return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, answered)
 	}
 	if p := t.prepare; p.planError != nil && p.getAnswered().Count() >= cluster.WriteQuorum {
-		return fmt.Errorf("%w: %w (%d voting and %d joining nodes)", ErrUnavailable, p.planError, len(p.votes), p.joining.Count())
+		cause := ErrUnavailable
+		if p.getAnswered()|t.errors.getUnreachable() == cluster.AllSlots {
+			cause = ErrUndecidable
+		}
+		return fmt.Errorf("%w: %w (%d voting and %d joining nodes)", cause, p.planError, len(p.votes), p.joining.Count())
 	}
 	return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered())
 }

@@ -54,6 +54,8 @@ func (w *recoveryWindows) runTask(group cluster.GroupID, done func(outcome), run
 func (w *recoveryWindows) observeRecovery(group cluster.GroupID, startedAt time.Duration, err error) {
 	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) {
 		switch {
+		case errors.Is(err, protocol.ErrUndecidable):
+			// No reply was late, so the group is not congested. A lost allocation fails in this way until it is deleted.
 		case err != nil && !errors.Is(err, protocol.ErrContended):
 			window.limit, window.expiresAt = 1, now+congestionExpiry
 		case now-startedAt >= slowRecoveryTime:

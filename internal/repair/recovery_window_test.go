@@ -60,3 +60,20 @@ func TestManyTailsAreResolvedSoonAfterTheQuorumReturns(t *testing.T) {
 	c.RestartNodes(7)
 	c.RequireConverged(10 * time.Second)
 }
+
+func TestLostAllocationDoesNotLimitOtherRecoveries(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	c.CreateAllocation()
+	c.KillNodes(10)
+	emptyFourDisks(c, 0)
+	c.Clock.Advance(time.Minute)
+	require.Equal(t, 1, c.GetStatus(1).JoiningCount)
+
+	// All members vote on these later allocations. Only the joining ones hold the tails.
+	for range 200 {
+		crashDuringWrite(c, c.NewClient(c.CreateAllocation()), 4)
+	}
+	c.ExtraLatency = 100 * time.Millisecond
+	c.Clock.Advance(7 * time.Second)
+	require.Zero(t, c.GetStatus(1).TentativeCount)
+}
