@@ -116,7 +116,7 @@ no error allowed, and CI always runs it. The instrumented run only looks for dat
 - **`TestStaleSurvivorIsRefusedAndReusesNoID`: a product bug**, in 12 of 40 processes that each ran it 4 times under load. If the survivor had never witnessed another controller's position, as in a cluster's first second, that controller
   started as a founding member after its disk was emptied. The restoration removed its ID, and its etcd stopped at each start. A sole survivor now counts every other controller as witnessed. 120 of 120 runs passed after that.
 - **`TestNodesWithLostStateRejoinAndRebuild`: the test assumed that no checkpoint had happened.** Checkpoints now have a random time. After one, damage to the log's first bytes affects only fragments, which the node
-  correctly rebuilt without rejoining. If there is a checkpoint, the test now also cuts the log short of it. Without one, it is unchanged.
+  correctly rebuilt without rejoining. The first change cut the log short of the checkpoint; [review.md](review.md#second-reading-of-two-late-changes) has its replacement.
 
 `.ci/run` passed on 2 cores (`taskset`) at 5579074, in 1,348 s.
 

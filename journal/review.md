@@ -77,6 +77,18 @@ That cluster had not become healthy 45 s after the busy loops ended. Recoveries 
 | The log's asynchronous sync and raw reads | Read only | The layouts of `iocb` and `io_event` are right, a failed sync reaches the result, and a descriptor stays locked during a raw read. |
 | fsync and rename | Read only | Each rename that must last is followed by a sync of its directory. `WritePrivateFile` does not sync the parents of a directory that it creates; such a loss looks like an empty disk, which is handled. |
 
+## Second reading of two late changes
+
+**`damageLog` was less strict.** After a checkpoint it emptied every segment, which a size check detects, so those runs never tested a damaged frame. It now appends two synced frames after the last checkpoint,
+and inverts one byte of the first. That is independent of the node's timing, and stricter than the original: the intact part reaches the position that the controllers know, so only the store can detect the damage. The test requires that cause in the log.
+
+**`witnessFormerMembers` is correct, also across a crash.** Its write is durable before the peer port opens, and so before etcd removes a member, and a later start needs no flag to keep it.
+`TestInterruptedRestorationResumesWithoutWitnessedPositions` now covers that without a race. If the flag has no effect, the write only makes a controller at position 0 rejoin.
+It cannot help before the survivor restarts with the flag: until then, only etcd's own check refuses an empty member, if the survivor answers and knows that member's address.
+
+**The restoration around it was not.** After a crash between etcd's removal of the others and the record of the restoration, a start cleared `IsRestoring` if another controller had state again, such as a disk that had failed to mount.
+The survivor then ran alone on its stale state, skipped no ID, and made the other two stop. It now rejoins them. `TestInterruptedRestorationYieldsToControllersWithState` failed first.
+
 ## Known, and not fixed
 
 - **A write key can forge the author and destroy its allocation's earlier versions.** It is trusted with that allocation, so this is documented and no fault. Checks would only look like a defense:
