@@ -113,6 +113,33 @@ Eight files of 64 MiB took 1.709 times their size, or 1.670 without the 2 MiB re
 
 Both level off. The sawtooth is probably the checkpoint cycle, since a segment is removed only after a checkpoint.
 
+## Allocations that are deleted without a quorum
+
+With five members joining or removed, `allocation delete --force` removes only the catalog entry. The other five kept their fragments forever, and the joining ones retried their admission forever.
+
+| Option | Verdict |
+|---|---|
+| Commit the final batch with the five voters and the joining members | A recovery needs six votes. That rule is model-checked, and stays. |
+| A member erases a replica that the catalog lacks | A member would release data without a committed batch. One that merely missed an ordinary deletion would become an empty voter, and peers would copy the history back to each other. Preventing both needs a stored mark. |
+| Give all members other slots of the same group | A new slot erases a replica, but a member would again copy it from one with an older map. |
+| Only end the admission once the catalog lacks the allocation | Frees nothing. The group then looks usable and gets new allocations, which stay `degraded` because of fragments that nobody can rebuild. |
+| Delete the group with its last allocation | The next group could get the same ID, because no counter is stored. A node that was down would keep its replicas. |
+| **Chosen: also create a group with the same members and the next ID, in that transaction** | Nodes already erase a group that they have left, also at a start, and its tasks end. No node changes, and no record has a new encoding. |
+
+It applies only to a group with five non-voting members, because elsewhere the members must go on answering "deleted".
+`TestDeletionWithoutQuorumFreesTheSpace` runs it on real processes, with one holder down and a restart of the controller.
+
+While such a group has other allocations, the retries continue. Each failed one used to set the group's recovery window to 1. A recovery now tells the case in which every reachable member has answered, and that is not congestion.
+Virtual seconds to roll back 200 tails in that group at 100 ms of latency, three seeds:
+
+| Lost allocations | 0 | 1 | 20 |
+|---|---|---|---|
+| Before | 5.0 | 10.2 to 11.4 | 13.3 to 14.3 |
+| After | 5.0 | 4.9 to 5.0 | 5.0 |
+
+What remains: joining members that restart after the deletion no longer list the lost allocation, and report that they vote. If the group still has an allocation then, it is never deleted.
+The manual therefore deletes the lost allocations last.
+
 ## Known weaknesses
 
 - While a member is down nothing is pruned in its groups, even on a full disk. The protocol requires that.

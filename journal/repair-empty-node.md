@@ -75,4 +75,4 @@ at that step in 3 of 5 runs, after 10 or 15 s. By the code, a prune waits for al
 must first reconnect. That is intended. The present test lets the straggler lack only the earlier version, and passes. The test of the order throttles the node to 4 files at a time.
 
 Trying `nodes remove --force` on a fifth empty disk showed that the lost allocation could not be deleted, so the status stayed `unavailable` forever. `allocation delete --force` now removes
-the catalog entry if five members are joining or removed. The replicas on the other members are not collected.
+the catalog entry if five members are joining or removed. [collection.md](collection.md#allocations-that-are-deleted-without-a-quorum) has the collection of its replicas.

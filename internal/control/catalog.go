@@ -56,7 +56,7 @@ func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {
 }
 
 // DeleteAllocation removes the catalog entry with this ID, if there is one. The
-// caller first commits the allocation's final batch. It needs an admin key, a gateway or a member.
+// caller first commits the allocation's final batch, unless its quorum is lost for good. It needs an admin key, a gateway or a member.
 func (c *Client) DeleteAllocation(ctx context.Context, allocation Allocation) error {
 	_, err := call(ctx, c.transport, DeleteAllocationEndpoint, &allocation.ID)
 	c.allocations.invalidate(allocation.Name)

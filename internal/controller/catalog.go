@@ -49,15 +49,22 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 		if from.kind == nodes && t.base.groupsByNode[cluster.NodeID(from.ID)][id.Group] == nil {
 			return control.NewError(control.ErrPermission, "%s is not in group %d", from.Peer, id.Group)
 		}
-		// An earlier operation of this batch may have deleted the name, and another created it again.
-		if stored := t.base.getAllocationByID(*id); stored != nil && t.allocations.get(stored.Name) == stored {
-			t.allocations.remove(stored.Name)
-			if t.planner != nil {
-				t.planner.RemoveAllocation(id.Group)
-			}
-		}
+		t.deleteAllocation(*id)
 		return nil
 	})
+}
+
+func (t *transaction) deleteAllocation(id cluster.AllocationID) {
+	// An earlier operation of this batch may have deleted the name, and another created it again.
+	stored := t.base.getAllocationByID(id)
+	if stored == nil || t.allocations.get(stored.Name) != stored {
+		return
+	}
+	t.allocations.remove(stored.Name)
+	if t.planner != nil {
+		t.planner.RemoveAllocation(id.Group)
+	}
+	t.replaceGroupIfLost(id.Group)
 }
 
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*control.Allocation, error) {

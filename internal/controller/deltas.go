@@ -61,6 +61,10 @@ func (s *state) buildDelta(from caller, request *control.MapRequest) *control.Ma
 			delta.Maintenance = new(s.header.Maintenance)
 		}
 		s.addChangesForNode(delta, from, changes)
+	} else if slices.ContainsFunc(changes, func(entry change) bool { return entry.group != 0 && s.groups[entry.group] == nil }) {
+		// Only a full map can drop a group.
+		s.addFullMap(delta, from)
+		return delta
 	}
 	for _, entry := range changes {
 		switch {

@@ -100,12 +100,7 @@ func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupP
 // A group with more non-voting members is one whose loss an operator has accepted.
 func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
 	for group := range t.groups.scan(t.base.groupsByNode[node.ID]) {
-		nonVoting := group.Joining
-		for slot, member := range group.Members {
-			if t.isRemoved(member.Node) {
-				nonVoting.Add(cluster.Slot(slot))
-			}
-		}
+		nonVoting := t.getNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
 		if isMember && !nonVoting.Has(slot) && nonVoting.Count() == maxReplacedCount && t.base.countAllocations(group.ID) > 0 {
 			return control.NewError(control.ErrUnavailable,

@@ -151,7 +151,7 @@ func (s *state) getPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
 	return peers
 }
 
-// applyRecord applies one etcd key. An empty value is a deletion, which only allocations have.
+// applyRecord applies one etcd key. An empty value is a deletion, which only allocations and groups have.
 func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	s.revision = max(s.revision, revision)
 	switch table, name, _ := strings.Cut(key, "/"); table {
@@ -170,7 +170,7 @@ func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	case gatewayTable:
 		return decodeRecord(value, s.applyGateway)
 	case groupTable:
-		return decodeRecord(value, s.applyGroup)
+		return s.applyGroupRecord(name, value)
 	case allocationTable:
 		if s.removeAllocation(name); len(value) == 0 {
 			return nil
@@ -227,19 +227,36 @@ func (s *state) applyGateway(gateway *cluster.Gateway) {
 	s.changes.append(change{revision: s.revision, gateway: gateway.ID})
 }
 
+func (s *state) applyGroupRecord(name string, value []byte) error {
+	if len(value) > 0 {
+		return decodeRecord(value, s.applyGroup)
+	}
+	id, err := strconv.ParseUint(name, 10, 32)
+	if err == nil {
+		s.changes.append(change{revision: s.revision, group: cluster.GroupID(id), groupNodes: s.removeGroup(cluster.GroupID(id))})
+	}
+	return err
+}
+
 func (s *state) applyGroup(group *cluster.Group) {
-	var previousNodes []cluster.NodeID
-	if previous := s.groups[group.ID]; previous != nil {
-		previousNodes = previous.GetNodes()
-	}
-	for _, id := range previousNodes {
-		delete(s.groupsByNode[id], group.ID)
-	}
+	previousNodes := s.removeGroup(group.ID)
 	for _, id := range group.GetNodes() {
 		s.groupsByNode.insert(id, group.ID, group)
 	}
 	s.groups[group.ID] = group
 	s.changes.append(change{revision: s.revision, group: group.ID, groupNodes: append(previousNodes, group.GetNodes()...)})
+}
+
+// removeGroup returns the nodes that the group had, if it existed.
+func (s *state) removeGroup(id cluster.GroupID) (groupNodes []cluster.NodeID) {
+	if group := s.groups[id]; group != nil {
+		groupNodes = group.GetNodes()
+	}
+	for _, node := range groupNodes {
+		delete(s.groupsByNode[node], id)
+	}
+	delete(s.groups, id)
+	return groupNodes
 }
 
 func (s *state) insertAllocation(record *allocationRecord) {

@@ -1,0 +1,38 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 10, replaceAfter)
+	lost := createAllocation(t, c, "lost")
+	waitUntilConverged(t, lost, putFile(t, lost, "file", makeContent("lost", largeFileSize)).Version)
+	members := getMembers(t, lost)
+	emptied, removed, holders, absent := members[:4], members[4], members[5:], members[9]
+	for _, name := range holders {
+		require.Greater(t, measureSegments(c, name), int64(maxIdleSegmentBytes), name)
+	}
+	c.Wipe(members[:5]...)
+	c.Start(emptied...)
+	waitUntilTrue(t, "four nodes have rejoined", func() bool { return len(getClusterStatus(c).DownNodes) == 1 })
+	c.MustRun("nodes", "remove", "--force", removed)
+	c.Start(removed)
+
+	c.Kill(absent)
+	c.MustRun("allocation", "delete", "--force", "lost")
+	_, _, err := lost.Get(t.Context(), "file")
+	require.ErrorIs(t, err, client.ErrAllocationNotFound)
+	c.Kill("controller-0")
+	c.Start("controller-0")
+	c.Start(absent)
+	waitUntilSegmentsBelow(t, c, holders, maxIdleSegmentBytes)
+
+	// The status covers only groups with allocations, so their count exceeds that of the groups.
+	fillAllocations(t, c, 40).requireReadable(t, c)
+}
