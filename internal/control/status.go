@@ -65,6 +65,8 @@ type NodeReport struct {
 	Scrub              ScrubReport         `json:"scrub,omitzero"`
 	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
 	UsedBytes          int64               `json:"used_bytes"`
+	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
+	TimerDelay time.Duration `json:"timer_delay,omitempty"`
 }
 
 // Health summarizes a cluster.
@@ -108,7 +110,7 @@ type Status struct {
 	WorstDomain DomainCost `json:"worst_domain,omitzero"`
 	// DownNodes did not report.
 	DownNodes []string `json:"down_nodes,omitempty"`
-	// SlowNodes reported far later than the others. One that is connected and did not report is in both lists.
+	// SlowNodes reported, or run their timers, far later than the others. One that is connected and did not report is in both lists.
 	SlowNodes []string `json:"slow_nodes,omitempty"`
 	// MovingGroups counts the groups with a slot that is being copied to another node, or whose former member still has it.
 	MovingGroups int `json:"moving_groups"`

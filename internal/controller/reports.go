@@ -145,13 +145,13 @@ func (c *controller) recordReport(ctx context.Context, from caller, submission *
 	return &control.Empty{}, nil
 }
 
-func (r *round) getMedianLatency() time.Duration {
-	latencies := []time.Duration{0}
+func (r *round) getMedian(getValue func(timedReport) time.Duration) time.Duration {
+	values := []time.Duration{0}
 	for _, report := range r.reports {
-		latencies = append(latencies, report.latency)
+		values = append(values, getValue(report))
 	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 func (r *round) findReport(node cluster.NodeID, id cluster.GroupID) *control.GroupReport {

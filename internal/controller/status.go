@@ -12,10 +12,12 @@ import (
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// A report includes a sync. It is slow above both minSlowLatency and slowFactor times the median.
+// A node is slow if the latency of its report, which includes a sync, or the delay
+// of its timers exceeds both the minimum and slowFactor times the median of all nodes.
 const (
-	minSlowLatency = 250 * time.Millisecond
-	slowFactor     = 3
+	minSlowLatency    = 250 * time.Millisecond
+	minSlowTimerDelay = 50 * time.Millisecond
+	slowFactor        = 3
 )
 
 // findings are the causes of a Status that have no field in it.
@@ -49,7 +51,8 @@ func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.
 }
 
 func (t *topology) summarizeNodes(status *control.Status, first *round, isConnected func(cluster.NodeID) bool) {
-	slowLatency := max(minSlowLatency, slowFactor*first.getMedianLatency())
+	slowLatency := max(minSlowLatency, slowFactor*first.getMedian(func(report timedReport) time.Duration { return report.latency }))
+	slowTimerDelay := max(minSlowTimerDelay, slowFactor*first.getMedian(func(report timedReport) time.Duration { return report.TimerDelay }))
 	for id, node := range t.nodes {
 		if node.State == cluster.NodeRemoved {
 			continue
@@ -57,12 +60,15 @@ func (t *topology) summarizeNodes(status *control.Status, first *round, isConnec
 		status.NodesTotal++
 		status.CapacityBytes += node.CapacityBytes
 		report := first.reports[id]
-		if report.latency > slowLatency || report.NodeReport == nil && isConnected(id) {
-			status.SlowNodes = append(status.SlowNodes, node.Name)
-		}
 		if report.NodeReport == nil {
 			status.DownNodes = append(status.DownNodes, node.Name)
+			if isConnected(id) {
+				status.SlowNodes = append(status.SlowNodes, node.Name)
+			}
 			continue
+		}
+		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay {
+			status.SlowNodes = append(status.SlowNodes, node.Name)
 		}
 		status.NodesUp++
 		status.UsedBytes += report.UsedBytes

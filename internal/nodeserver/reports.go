@@ -17,7 +17,7 @@ const (
 	verificationInterval = 5 * time.Millisecond
 )
 
-// positionSampleInterval keeps a busy node from waking a goroutine for each sync.
+// positionSampleInterval is a mean. It keeps a busy node from waking a goroutine for each sync.
 const positionSampleInterval = 200 * time.Millisecond
 
 // reportPositions passes the synced position to the controllers, which thereby recognize an old copy of the disk.
@@ -28,7 +28,7 @@ func (s *server) reportPositions(ctx context.Context) {
 			return
 		case <-s.disk.store.GetSyncNotifications():
 			s.control.NotifyPosition(s.disk.GetSyncedPosition())
-			time.Sleep(positionSampleInterval)
+			s.timerDelays.sleepAndSample(positionSampleInterval)
 		}
 	}
 }
@@ -40,6 +40,7 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 		if request.BaselineRound == 0 {
 			report.Groups = s.takeBaseline(request)
 			s.addRepairReport(&report)
+			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}

@@ -41,6 +41,7 @@ type server struct {
 
 	requestCounts requestCounts
 	writeLatency  latency.Histogram
+	timerDelays   timerDelays
 }
 
 // Run serves until ctx ends or the node fails. It returns nil after a clean
