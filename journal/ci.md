@@ -120,7 +120,10 @@ no error allowed, and CI always runs it. The instrumented run only looks for dat
 
 `.ci/run` passed on 2 cores (`taskset`) at 5579074, in 1,348 s.
 
-## Open: a drain that did not end
+## A drain that did not end
 
-In one run on 32 cores with `-race`, `TestSlowNodeIsNamedAndRetired` waited in `nodes drain --wait` for over 4 minutes, and was then stopped. Nothing else failed, and no server logged a warning. The test had passed in the runs before.
-The drained node runs for a tenth of the time, and the writes never pause. The cause is not known. A guess: the incoming node prefers to copy from the drained one, and so never gets ahead of the writes.
+With `-race` on 32 cores, `TestSlowNodeIsNamedAndRetired` once waited in `nodes drain --wait` for over 4 minutes, and the next run of CI reached the package's timeout of 25 minutes.
+Three product faults combined, and the test is unchanged: [slow-node-drain.md](slow-node-drain.md).
+
+rpc's `TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder` timed out in 1 of 18 runs with `-race`. The test was wrong: it could reply before the handler had returned. The reader then writes
+the reply, and a full socket blocks it, which is the intended backpressure. The test now waits for that return, so that every reply takes the path under test.

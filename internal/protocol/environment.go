@@ -70,6 +70,9 @@ type Transport interface {
 	// GetHealth is cheap enough to call for each message. Asking about a node
 	// that is down or slow prompts a rate-limited probe, so the estimate recovers.
 	GetHealth(node cluster.NodeID) Health
+	// HasRepairStalled reports whether the node's ClassRepair connection had a long silence in the last seconds.
+	// Unlike GetHealth it outlasts the silence, because repair chooses its next source just after a reply.
+	HasRepairStalled(node cluster.NodeID) bool
 	// GetHedgeDelay returns how long a foreground read may take before further members are asked.
 	GetHedgeDelay() time.Duration
 	// ShouldSendSpares reports whether requests beyond a quorum are worth their cost:

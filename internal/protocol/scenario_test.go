@@ -183,6 +183,7 @@ func (s *scenario) newClient() *testClient {
 func (c *testClient) GetGroup(cluster.GroupID) *cluster.Group { return c.group }
 func (c *testClient) RequestRefresh()                         {}
 func (c *testClient) GetElapsed() time.Duration               { return c.now }
+func (c *testClient) HasRepairStalled(cluster.NodeID) bool    { return false }
 func (c *testClient) ShouldSendSpares() bool                  { return c.sendsSpares }
 func (c *testClient) GetHedgeDelay() time.Duration            { return time.Millisecond }
 

@@ -106,6 +106,10 @@ func (c *catchUp) takeStep(peerVersion uint64) {
 	r := c.repairer
 	var local Summary
 	isMember := r.replicas.WithReplica(c.allocation, func(replica *protocol.Replica) { local = Summarize(replica.GetHeader()) })
+	if c.version > 0 && r.isIncoming(c.allocation.Group) {
+		// A member must reach the head to accept again. A copy must end, also if the writes are faster.
+		peerVersion = min(peerVersion, c.version)
+	}
 	switch {
 	case !isMember:
 		c.finish()

@@ -32,6 +32,16 @@ func (r *Repairer) prepareIncomingSlot(id cluster.GroupID) {
 	r.comparisons.add(id, 0)
 }
 
+// isCopying reports whether the node is incoming in the group, and still lacks fragments that it knows of.
+// Periodic comparisons wait meanwhile, or a copy that is slower than the writes would never end.
+// Once the node has the slot, it receives new writes directly, so the rest of its backlog is finite.
+func (r *Repairer) isCopying(id cluster.GroupID) (isCopying bool) {
+	if r.isIncoming(id) {
+		r.inventory.getGroup(id).visitEntries(func(entry *inventoryEntry) { isCopying = isCopying || entry.missingFragments > 0 })
+	}
+	return isCopying
+}
+
 // forgetOtherGroups makes a later membership in a group that is not in groups start afresh.
 func (r *Repairer) forgetOtherGroups(groups []*cluster.Group) {
 	r.mutex.Lock()

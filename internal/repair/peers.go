@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // After these timeouts, which are far below the transport's, another peer is asked.
@@ -43,11 +44,18 @@ func (r *Repairer) listPeers(group *cluster.Group) []cluster.SlotHolder {
 
 // sortByHealth moves slow and unreachable peers to the end, and keeps the order otherwise.
 func (r *Repairer) sortByHealth(peers []cluster.SlotHolder) []cluster.SlotHolder {
-	transport := r.Environment.Transport
 	slices.SortStableFunc(peers, func(a, b cluster.SlotHolder) int {
-		return cmp.Compare(transport.GetHealth(a.Node), transport.GetHealth(b.Node))
+		return cmp.Compare(r.getSourceHealth(a.Node), r.getSourceHealth(b.Node))
 	})
 	return peers
+}
+
+func (r *Repairer) getSourceHealth(node cluster.NodeID) protocol.Health {
+	health := r.Environment.Transport.GetHealth(node)
+	if health == protocol.HealthUp && r.Environment.Transport.HasRepairStalled(node) {
+		return protocol.HealthSlow
+	}
+	return health
 }
 
 // addTimeout returns a function that passes its error to done, unless timeout has

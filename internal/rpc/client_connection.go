@@ -65,13 +65,12 @@ func newClientConnection(p *peer, class protocol.TrafficClass) *clientConnection
 		peer:        p,
 		class:       class,
 		callTimeout: p.pool.callTimeout,
-		monitor:     &p.pool.foregroundMonitor,
+		monitor:     &p.pool.monitors[class],
 		queue:       sendQueue{class: class},
 		pending:     map[uint64]pendingCall{},
 	}
 	if class != protocol.ClassForeground {
 		c.callTimeout *= backgroundTimeoutFactor
-		c.monitor = &p.pool.backgroundMonitor
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

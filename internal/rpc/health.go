@@ -10,6 +10,10 @@ const (
 	stallIntervalCount = 2
 	// A dial takes three round trips and public-key operations.
 	dialStallIntervalCount = 4
+	// repairInterval is the monitor interval of ClassRepair, whose stalls thus exceed a wait for a core.
+	repairInterval = 50 * time.Millisecond
+	// stallLifetime is how long HasRepairStalled reports a stall.
+	stallLifetime = 5 * time.Second
 
 	// A connection lags once all replies of one category have been late for lagDuration, and at least lagReplyCount times.
 	lagDuration   = 100 * time.Millisecond
@@ -30,6 +34,7 @@ type lateRun struct {
 type connectionHealth struct {
 	isStalled    atomic.Bool
 	laggingUntil atomic.Int64 // 0 if the connection does not lag
+	stallExpiry  atomic.Int64
 
 	hasProgress         bool // since the last interval
 	silence             time.Duration
@@ -70,6 +75,7 @@ func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool
 	h.silentIntervalCount++
 	if h.silentIntervalCount >= dialStallIntervalCount || h.silentIntervalCount >= stallIntervalCount && !isDialing {
 		h.isStalled.Store(true)
+		h.stallExpiry.Store(int64(getElapsed() + stallLifetime))
 	}
 	return h.silentIntervalCount == 1 && !isDialing
 }

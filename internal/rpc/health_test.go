@@ -70,6 +70,19 @@ func TestPausedServerIsSlowUntilItResumes(t *testing.T) {
 	f.waitForHealth(protocol.HealthUp)
 }
 
+func TestStallOfRepairIsRememberedAndLeavesTheHealthUp(t *testing.T) {
+	handler, resume := newBlockingHandler(t)
+	f := startFixture(t, handler)
+	require.False(t, f.pool.HasRepairStalled("server"))
+	result := make(chan error, 1)
+	f.pool.Call("server", protocol.ClassRepair, &testMessage{kind: 1}, &testMessage{}, func(err error) { result <- err })
+	waitUntil(t, func() bool { return f.pool.HasRepairStalled("server") })
+	resume()
+	require.NoError(t, receiveValue(t, result))
+	require.True(t, f.pool.HasRepairStalled("server"))
+	require.Equal(t, protocol.HealthUp, f.pool.GetHealth("server"))
+}
+
 func TestSilentServerBecomesDown(t *testing.T) {
 	handler, _ := newBlockingHandler(t)
 	f := startConfiguredFixture(t, handler, ServerConfig{}, PoolConfig[string]{CallTimeout: 2 * time.Second})

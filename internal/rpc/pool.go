@@ -62,9 +62,8 @@ type poolState struct {
 	closed         atomic.Bool
 	latency        latencyStatistics
 	writers        writerPool
-	// foregroundMonitor also detects stalls, so it runs far more often than backgroundMonitor.
-	foregroundMonitor monitor
-	backgroundMonitor monitor
+	// monitors has one for each class. Those that detect stalls run far more often.
+	monitors [classCount]monitor
 }
 
 // NewPool returns a pool without connections.
@@ -74,8 +73,9 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
 	p.maxQueuedBytes = cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes)
 	p.logger = cmp.Or(config.Logger, slog.Default())
-	p.foregroundMonitor.getInterval = func() time.Duration { return min(p.latency.getStallInterval(), p.callTimeout/10) }
-	p.backgroundMonitor.getInterval = func() time.Duration { return p.callTimeout / 10 }
+	p.monitors[protocol.ClassForeground].getInterval = func() time.Duration { return min(p.latency.getStallInterval(), p.callTimeout/10) }
+	p.monitors[protocol.ClassRepair].getInterval = func() time.Duration { return min(repairInterval, p.callTimeout/10) }
+	p.monitors[protocol.ClassBulk].getInterval = func() time.Duration { return p.callTimeout / 10 }
 	p.peers.Store(&map[K]*peer{})
 	return p
 }
@@ -100,6 +100,16 @@ func (p *Pool[K]) GetHealth(key K) protocol.Health {
 		return peer.getHealth()
 	}
 	return protocol.HealthUp
+}
+
+// HasRepairStalled reports whether a peer's ClassRepair connection has stalled within the last stallLifetime.
+func (p *Pool[K]) HasRepairStalled(key K) bool {
+	peer := (*p.peers.Load())[key]
+	if peer == nil {
+		return false
+	}
+	connection := peer.connections[protocol.ClassRepair].Load()
+	return connection != nil && int64(getElapsed()) < connection.health.stallExpiry.Load()
 }
 
 // GetHedgeDelay returns how long a foreground read may take before further members are asked.

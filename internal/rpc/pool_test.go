@@ -203,7 +203,7 @@ func TestIdleConnectionClosesWithoutMarkingThePeerDown(t *testing.T) {
 func TestMonitorStopsWhenNoCallIsPending(t *testing.T) {
 	f := startFixture(t, serveEcho)
 	require.NoError(t, f.callServer(nil))
-	monitor := &f.pool.foregroundMonitor
+	monitor := &f.pool.monitors[protocol.ClassForeground]
 	waitUntil(t, func() bool {
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()

@@ -36,6 +36,12 @@ func TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder(t *testing.T)
 		require.Less(t, sentCount, uint64(replyCount), "the kernel's buffers never filled")
 		writeFrame(t, s, header{frameType: frameRequest, code: 1, callID: sentCount}, &testMessage{})
 		responder := receiveValue(t, responders)
+		// Until the handler has returned, the reader writes the reply, and a full socket blocks it on purpose.
+		waitUntil(t, func() bool {
+			responder.connection.mutex.Lock()
+			defer responder.connection.mutex.Unlock()
+			return responder.connection.inlineCallID == 0
+		})
 		responder.Reply(makeReply(sentCount))
 		responder.connection.mutex.Lock()
 		hasBacklog = responder.connection.queue.byteCount > 4*chunkSize

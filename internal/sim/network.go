@@ -78,6 +78,11 @@ func (p *process) GetHealth(to cluster.NodeID) protocol.Health {
 	}
 }
 
+// HasRepairStalled implements protocol.Transport. It names other nodes in each second, because no choice may affect safety.
+func (p *process) HasRepairStalled(to cluster.NodeID) bool {
+	return p.sim.profile.detectsFailures && (int(to)+int(p.GetElapsed().Seconds()))%4 == 0
+}
+
 // GetHedgeDelay implements protocol.Transport.
 func (p *process) GetHedgeDelay() time.Duration { return hedgeDelay }
 

@@ -74,6 +74,7 @@ func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 func (g *fakeGroup) GetElapsed() time.Duration                                  { return time.Since(g.start) }
 func (*fakeGroup) Send(cluster.NodeID, protocol.TrafficClass, protocol.Request) {}
 func (*fakeGroup) GetHealth(cluster.NodeID) protocol.Health                     { return protocol.HealthUp }
+func (*fakeGroup) HasRepairStalled(cluster.NodeID) bool                         { return false }
 func (*fakeGroup) ShouldSendSpares() bool                                       { return false }
 func (*fakeGroup) GetHedgeDelay() time.Duration                                 { return 5 * time.Millisecond }
 func (*fakeGroup) RequestRefresh()                                              {}

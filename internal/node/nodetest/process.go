@@ -115,6 +115,9 @@ func (p *Process) GetHealth(to cluster.NodeID) protocol.Health {
 	return protocol.HealthUp
 }
 
+// HasRepairStalled implements protocol.Transport.
+func (p *Process) HasRepairStalled(to cluster.NodeID) bool { return to == p.cluster.StalledNode }
+
 // GetHedgeDelay implements protocol.Transport.
 func (p *Process) GetHedgeDelay() time.Duration { return 2 * time.Millisecond }
 
