@@ -14,7 +14,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
-const healthPollInterval = 200 * time.Millisecond
+const reconnectInterval = 200 * time.Millisecond
 
 func newStatusCommand() *cobra.Command {
 	var mustBeHealthy bool
@@ -55,22 +55,22 @@ func fetchStatus(command *cobra.Command) (status *client.Status, err error) {
 func waitUntilHealthy(command *cobra.Command) (last *client.Status, _ error) {
 	ctx := command.Context()
 	for {
-		status, err := fetchStatus(command)
+		err := useClient(command, func(connection *client.Client) (err error) {
+			last, err = connection.WaitUntilHealthy(ctx)
+			return err
+		})
 		switch {
-		case err == nil && status.Health == client.HealthHealthy:
-			return status, nil
 		case err == nil:
-			last = status
-		case ctx.Err() == nil && !errors.Is(err, client.ErrUnavailable):
+			return last, nil
+		case ctx.Err() != nil && last != nil:
+			return last, fmt.Errorf("the cluster is still %s after --timeout %s", last.Health, command.Flag("timeout").Value)
+		case !errors.Is(err, client.ErrUnavailable):
 			return nil, err
 		}
 		select {
-		case <-time.After(healthPollInterval):
+		case <-time.After(reconnectInterval):
 		case <-ctx.Done():
-			if last == nil {
-				return nil, err
-			}
-			return last, fmt.Errorf("the cluster is still %s after --timeout %s", last.Health, command.Flag("timeout").Value)
+			return nil, err
 		}
 	}
 }

@@ -9,9 +9,10 @@ import (
 
 // The calls about background work.
 var (
-	RepairStatusEndpoint = Endpoint[Empty, RepairStatus]{Path: "/v1/repair/status", Wait: 3 * time.Second}
-	PauseRepairEndpoint  = Endpoint[bool, Empty]{Path: "/v1/repair/pause", IsWrite: true}
-	StartScrubEndpoint   = Endpoint[Empty, Empty]{Path: "/v1/scrub/start", IsWrite: true}
+	WaitForRepairEndpoint = Endpoint[Empty, Empty]{Path: "/v1/repair/wait", Wait: 5 * time.Second}
+	RepairStatusEndpoint  = Endpoint[Empty, RepairStatus]{Path: "/v1/repair/status", Wait: 3 * time.Second}
+	PauseRepairEndpoint   = Endpoint[bool, Empty]{Path: "/v1/repair/pause", IsWrite: true}
+	StartScrubEndpoint    = Endpoint[Empty, Empty]{Path: "/v1/scrub/start", IsWrite: true}
 )
 
 // RepairBacklog is pending repair work. An allocation counts once for each member that has to work on it.

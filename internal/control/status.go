@@ -135,11 +135,22 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return call(ctx, c.transport, StatusEndpoint, &Empty{})
 }
 
+// waitForRepair postpones a survey that could not be healthy yet. It leaves half of the time until the deadline of ctx for that survey.
+func (c *Client) waitForRepair(ctx context.Context) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	_, _ = call(ctx, c.transport, WaitForRepairEndpoint, &Empty{}) // GetStatus reports any lasting error.
+}
+
 // WaitUntilHealthy polls GetStatus. When ctx ends first, it returns the last
 // status, or nil if there is none, and an error that wraps ctx.Err().
 func (c *Client) WaitUntilHealthy(ctx context.Context) (*Status, error) {
 	var last *Status
 	for {
+		c.waitForRepair(ctx)
 		status, err := c.GetStatus(ctx)
 		switch {
 		case err == nil && status.Health == HealthHealthy:

@@ -71,6 +71,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
 	addRoute(c, mux, control.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
+	addRoute(c, mux, control.WaitForRepairEndpoint, admins, leaderOnly, c.waitForRepair)
 	addRoute(c, mux, control.OverviewEndpoint, admins, leaderOnly, c.getOverview)
 	return mux
 }

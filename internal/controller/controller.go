@@ -90,6 +90,7 @@ type controller struct {
 	writer      *writer
 	liveness    *liveness
 	reports     *reportCollector
+	repairing   repairingNodes
 	scans       scanLimiter
 	// replaceAfter and acceptsLostChanges are those of Config.
 	acceptsLostChanges bool

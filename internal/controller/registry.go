@@ -47,6 +47,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *con
 		lostState, err := t.startIncarnation(node, request.Proof)
 		if err == nil {
 			c.liveness.recordHeartbeat(getProcess(from))
+			c.repairing.addNode(node.ID)
 		}
 		return control.RegistrationReply{LostState: lostState}, err
 	})

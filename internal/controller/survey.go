@@ -209,5 +209,9 @@ func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey
 	for id := range view.nodes {
 		requests[id] = &control.ReportRequest{}
 	}
-	return c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
+	result, err := c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
+	if err == nil {
+		c.repairing.observeRound(result.first)
+	}
+	return result, err
 }

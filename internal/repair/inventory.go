@@ -179,6 +179,12 @@ func (g *groupInventory) visitEntries(visit func(*inventoryEntry)) {
 	}
 }
 
+func (g *groupInventory) copyEntries() []inventoryEntry {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Concat(g.buckets[:]...)
+}
+
 // listDifferences returns the versions in the buckets from firstBucket on whose
 // digests differ. It ends with the bucket that reaches limit, and returns the next one.
 func (g *groupInventory) listDifferences(digests *[bucketCount]uint64, firstBucket uint16, limit int) (versions []AllocationVersion, nextBucket uint16) {

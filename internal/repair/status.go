@@ -89,7 +89,7 @@ func (r *Repairer) findLaggingAllocations() map[cluster.AllocationID]bool {
 }
 
 func (r *Repairer) copyInventory(baseline *Baseline) {
-	r.inventory.getGroup(baseline.Group).visitEntries(func(entry *inventoryEntry) { baseline.entries = append(baseline.entries, *entry) })
+	baseline.entries = r.inventory.getGroup(baseline.Group).copyEntries()
 	activeSince := r.Environment.Clock.GetElapsed() - activePeriod
 	for _, entry := range baseline.entries {
 		isActive := entry.hasTail || entry.missingFragments > 0 || entry.progressTime > activeSince
