@@ -22,6 +22,9 @@ const (
 	increaseFactor     = 1.2
 	decreaseFactor     = 0.5
 	adjustmentInterval = 100 * time.Millisecond
+	// increaseDelay keeps the share from rising at first, so that the backlog of a short outage causes no burst.
+	// A node with few clients has too few samples to see the delay that it causes on a shared machine.
+	increaseDelay = 3 * time.Second
 	// shareLifetime is the time without limited work after which the share says nothing about the present load.
 	shareLifetime = 2 * time.Second
 
@@ -71,6 +74,8 @@ type throttle struct {
 	mutex      sync.Mutex
 	share      float64
 	adjustedAt time.Duration
+	// resetAt is when share was last set to initialShare.
+	resetAt time.Duration
 	// Work of each role may start while its balance is not negative.
 	balances   [roleCount]time.Duration
 	refilledAt time.Duration
@@ -108,7 +113,7 @@ func (s *latencySignal) takeVerdict(percent int64) bool {
 // newThrottle presumes load, because clients find a node that has just started only after a while.
 func newThrottle(clock protocol.Clock, fixedShare float64) *throttle {
 	now := clock.GetElapsed()
-	t := &throttle{clock: clock, fixedShare: fixedShare, share: initialShare, adjustedAt: now, refilledAt: now, balances: [roleCount]time.Duration{burstCost, burstCost}}
+	t := &throttle{clock: clock, fixedShare: fixedShare, share: initialShare, adjustedAt: now, resetAt: now, refilledAt: now, balances: [roleCount]time.Duration{burstCost, burstCost}}
 	if fixedShare > 0 {
 		t.share = fixedShare
 	}
@@ -213,10 +218,10 @@ func (t *throttle) adjustShare(now time.Duration) {
 	areWritesLate, areWakeUpsLate := t.writes.takeVerdict(maxLateWritePercent), t.wakeUps.takeVerdict(maxLateWakeUpPercent)
 	switch {
 	case now-t.adjustedAt > shareLifetime:
-		t.share = initialShare
+		t.share, t.resetAt = initialShare, now
 	case areWritesLate || areWakeUpsLate:
 		t.share *= decreaseFactor
-	default:
+	case now-t.resetAt >= increaseDelay:
 		t.share = min(t.share*increaseFactor, maxShare)
 	}
 	t.share, t.adjustedAt = max(t.share, floor), now

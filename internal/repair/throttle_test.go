@@ -26,6 +26,7 @@ func runGreedyWorker(clock *virtualtime.Clock, limiter *throttle, duration, writ
 func TestThrottleFollowsLatencyBetweenFloorAndCeiling(t *testing.T) {
 	clock := virtualtime.NewClock()
 	limiter := newThrottle(clock, 0)
+	require.InEpsilon(t, initialShare, runGreedyWorker(clock, limiter, increaseDelay, time.Millisecond), 0.1)
 	runGreedyWorker(clock, limiter, 3*time.Second, time.Millisecond)
 	require.InEpsilon(t, maxShare, runGreedyWorker(clock, limiter, time.Second, time.Millisecond), 0.1)
 
