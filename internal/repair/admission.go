@@ -46,16 +46,17 @@ func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
 	})
 }
 
+// runAdmission makes this joining member a voting one: it copies the history, and then runs a recovery.
+// The catch-up holds no slot of the recovery window, because a throttled or paused one would delay rollbacks.
 func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outcome)) {
 	if !r.isJoining(allocation) {
 		done(outcomeFinished)
 		return
 	}
-	r.windows.runTask(allocation.Group, done, func(done func(outcome)) { r.admitMember(allocation, done) })
-}
-
-// admitMember makes this joining member a voting one: it copies the history, and then runs a recovery.
-func (r *Repairer) admitMember(allocation cluster.AllocationID, done func(outcome)) {
+	if !r.windows.hasRoom(allocation.Group) {
+		done(outcomeFailed)
+		return
+	}
 	r.throttle.charge(roleTarget, recoveryCost)
 	r.admissionCatchUpCount.Add(1)
 	r.requestCatchUp(catchUpKey{allocation, false}, catchUpRequest{waiters: []func(){func() {
@@ -65,21 +66,25 @@ func (r *Repairer) admitMember(allocation cluster.AllocationID, done func(outcom
 			done(outcomeFinished)
 			return
 		}
-		r.runRecovery(allocation, func(err error) {
-			switch {
-			case err != nil:
-				r.Logger.Debug("recovery for admission failed", "allocation", allocation, "error", err)
-				done(outcomeFailed)
-			case r.isJoining(allocation):
-				// The quorum did not need this node. Checking again must not wait behind the whole backlog.
-				r.Environment.Clock.AfterFunc(admissionDelay, func() { r.admissions.add(allocation, urgent) })
-				done(repeatAfter(admissionDelay))
-			default:
-				r.progress.addItems(1)
-				done(outcomeFinished)
-			}
-		})
+		r.windows.runTask(allocation.Group, done, func(done func(outcome)) { r.recoverForAdmission(allocation, done) })
 	}}})
+}
+
+func (r *Repairer) recoverForAdmission(allocation cluster.AllocationID, done func(outcome)) {
+	r.runRecovery(allocation, func(err error) {
+		switch {
+		case err != nil:
+			r.Logger.Debug("recovery for admission failed", "allocation", allocation, "error", err)
+			done(outcomeFailed)
+		case r.isJoining(allocation):
+			// The quorum did not need this node. Checking again must not wait behind the whole backlog.
+			r.Environment.Clock.AfterFunc(admissionDelay, func() { r.admissions.add(allocation, urgent) })
+			done(repeatAfter(admissionDelay))
+		default:
+			r.progress.addItems(1)
+			done(outcomeFinished)
+		}
+	})
 }
 
 // mustAdmissionYield ignores the catch-ups that admissions have requested, or each admission would delay the next.

@@ -32,11 +32,20 @@ type recoveryWindow struct {
 	expiresAt time.Duration
 }
 
+func (w *recoveryWindow) hasRoom(now time.Duration) bool {
+	return now >= w.expiresAt || w.runningCount < w.limit
+}
+
+func (w *recoveryWindows) hasRoom(group cluster.GroupID) (hasRoom bool) {
+	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) { hasRoom = window.hasRoom(now) })
+	return hasRoom
+}
+
 // runTask calls run if the group's window has room, and otherwise makes the task back off.
 func (w *recoveryWindows) runTask(group cluster.GroupID, done func(outcome), run func(done func(outcome))) {
 	hasRoom := false
 	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) {
-		if hasRoom = now >= window.expiresAt || window.runningCount < window.limit; hasRoom {
+		if hasRoom = window.hasRoom(now); hasRoom {
 			window.runningCount++
 		}
 	})

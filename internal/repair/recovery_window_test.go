@@ -77,3 +77,23 @@ func TestLostAllocationDoesNotLimitOtherRecoveries(t *testing.T) {
 	c.Clock.Advance(7 * time.Second)
 	require.Zero(t, c.GetStatus(1).TentativeCount)
 }
+
+func TestPausedAdmissionDoesNotDelayARollback(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	for range 20 {
+		c.CreateAllocation()
+	}
+	// Failed recoveries limit the window of node 1 to one task.
+	dropKinds(c, protocol.KindPrepare)
+	c.ReplaceMember(0, 1, memstore.New(memstore.SyncManual))
+	c.Clock.Advance(10 * time.Second)
+	repairer := getRepairer(c, 1)
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetBacklog().LaggingCount > 0 }), "an admission requests its catch-up")
+	repairer.SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+	c.DropRequest = nil
+
+	// Only node 1 has this tail.
+	crashDuringWrite(c, c.NewClient(c.CreateAllocation()), 1)
+	require.Equal(t, 1, c.GetStatus(1).TentativeCount)
+	require.True(t, c.Clock.AdvanceUntil(10*time.Second, func() bool { return c.GetStatus(1).TentativeCount == 0 }))
+}
