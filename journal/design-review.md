@@ -83,5 +83,4 @@ It found no wrong answer and no loss of data. The packages pass with the race de
 ### Left as it is
 
 - After a forced deletion without a quorum, the members keep the allocation's fragments, because only a committed batch releases data. Joining members retry their admission to it, and each failure resets the group's recovery window to 1. [collection.md](collection.md#allocations-that-are-deleted-without-a-quorum) has the later fix.
-- An admission occupies a slot of the recovery window while its catch-up is throttled or paused, so it can delay that member's rollbacks. The voting members then run them.
 - `pollDigests`, `round` and `callPeers` each wait for several calls, but differ in timeout, early exit and result.

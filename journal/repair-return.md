@@ -21,7 +21,7 @@ A survey costs about 0.8 s of CPU, and all 600 nodes spent it at the same instan
 Over 10 s, p99 was still 1.6 to 2.4 times the healthy one for puts, and 2.0 to 2.8 times for gets. A profile of the whole machine shows 324 TLS handshakes
 within 200 ms, and then the six nodes on 2 to 2.7 cores for a second. In 100 ms windows the median rises too, so the delay comes from the shared machine.
 
-[Pacing](../experiments/paced-return/paced-return.patch) throttles the comparisons and so the handshakes, raises a lightly loaded node's share by 5% instead of 20%, and polls the status less often.
+Pacing (commit 1068b01 has it as `experiments/paced-return`) throttles the comparisons and so the handshakes, raises a lightly loaded node's share by 5% instead of 20%, and polls the status less often.
 Its first runs showed no gain: the put p99 was 25 to 62 ms during the repair, and 26 to 68 ms after it.
 
 **Wrong guess:** that those runs showed a regression of their base commit. Latency follows the CPU time that the hypervisor withholds (`st` in `vmstat`).
