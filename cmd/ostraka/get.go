@@ -67,6 +67,7 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	}
 	defer io.Closer(file).Close()
 	if local == standardStream {
+		enlargePipe(command.OutOrStdout())
 		_, err := file.WriteTo(command.OutOrStdout())
 		return err
 	}

@@ -113,5 +113,6 @@ func writeDevice(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
+	enlargePipe(device)
 	return errors.Join(write(device), device.Close())
 }

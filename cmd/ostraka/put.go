@@ -71,6 +71,7 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 	progress := startProgress(command)
 	var err error
 	if local == standardStream {
+		enlargePipe(command.InOrStdin())
 		err = put(progress.wrapReader(command.InOrStdin()), options)
 	} else {
 		if info, err := os.Stat(local); err == nil {
@@ -100,6 +101,8 @@ func uploadFile(local string, options client.PutOptions, progress *progressBar, 
 	if info.Mode().IsRegular() {
 		// With Size, the client refuses a file that grows or shrinks during the upload.
 		options.Size, options.Attributes = info.Size(), makeMetadata(info).encodeAttributes()
+	} else {
+		enlargePipe(file)
 	}
 	return put(progress.wrapReader(file), options)
 }
