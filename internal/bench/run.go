@@ -17,7 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/netio"
 )
+
+// otherDescriptorCount is a margin for the descriptors besides the workers' connections.
+const otherDescriptorCount = 1024
 
 // Run prepares the allocations, applies the load and returns its report. Failed operations and wrong answers are in
 // the report, not in the error. The files that the run wrote are left in place.
@@ -25,6 +29,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	netio.ReserveDescriptors(config.Concurrency + otherDescriptorCount)
 	generator := newGenerator(config)
 	target, err := openBackend(ctx, &generator.config)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/http1"
+	"github.com/picoleta/ostraka/internal/netio"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -74,6 +75,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) (err error
 			return err
 		}
 	}
+	netio.ReserveDescriptors(maxConnections)
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for S3: %w", err)
