@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 
 	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/history"
@@ -19,4 +20,16 @@ func PruneHistory(ctx context.Context, allocation *Allocation, version uint64) e
 func (a *Allocation) GetCachedData(ctx context.Context, path string) []byte {
 	id, _ := a.resolveID(ctx, AccessRead)
 	return a.client.cache.Get(blobcache.Key{Allocation: id, Path: path}).Data
+}
+
+// ForwardAllWrites makes the client use the allocation's home, as it does under contention.
+func (a *Allocation) ForwardAllWrites(ctx context.Context) {
+	id, _ := a.resolveID(ctx, AccessWrite)
+	a.client.coordinators.GetEntry(id).ForwardUntil.Store(math.MaxInt64)
+}
+
+// IsStaged reports whether the content of path was staged before its commit.
+func (a *Allocation) IsStaged(ctx context.Context, path string) (bool, error) {
+	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path})
+	return err == nil && !answer.File.Extents[0].Blob.ID.IsInline(), err
 }

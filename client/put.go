@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/transfer"
 )
@@ -59,11 +60,21 @@ func (a *Allocation) Put(ctx context.Context, path string, body io.Reader, optio
 
 // PutBytes is Put without a copy of data, which it does not retain.
 func (a *Allocation) PutBytes(ctx context.Context, path string, data []byte, options PutOptions) (WriteResult, error) {
-	if len(data) > erasure.InlineLimit {
+	if !a.shouldSendInline(ctx, len(data)) {
 		return a.Put(ctx, path, bytes.NewReader(data), options)
 	}
 	result, err := a.putInline(ctx, path, data, &options)
 	return result, a.wrapError("put", path, err)
+}
+
+// shouldSendInline reports whether content of size travels with its batch. Otherwise it is staged first.
+func (a *Allocation) shouldSendInline(ctx context.Context, size int) bool {
+	if size < forward.MinCongestedStagingBytes || size > erasure.InlineLimit {
+		return size <= erasure.InlineLimit
+	}
+	// The commit reports an error.
+	id, err := a.resolveID(ctx, AccessWrite)
+	return err != nil || !a.client.router.IsHomeCongested(id)
 }
 
 func (a *Allocation) putInline(ctx context.Context, path string, data []byte, options *PutOptions) (WriteResult, error) {
@@ -96,7 +107,7 @@ func (a *Allocation) receiveBody(ctx context.Context, path string, body io.Reade
 	}
 	tracker := a.startBaseTracker(ctx, path)
 	defer tracker.timer.Stop()
-	prepared, err := a.prepareBody(ctx, body, options, tracker, func(int) bool { return true })
+	prepared, err := a.prepareBody(ctx, body, options, tracker, func(size int) bool { return a.shouldSendInline(ctx, size) })
 	if err != nil {
 		return preparedBody{}, baseVersion{}, err
 	}

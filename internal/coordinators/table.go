@@ -19,7 +19,7 @@ const DefaultCapacity = 128 << 10
 type Entry struct {
 	*protocol.Coordinator
 	// These elapsed times, each 0 until it is first set, are the routing state of package forward.
-	WrittenAt, PreemptedAt, ForwardUntil, SubstituteAfter atomic.Int64
+	WrittenAt, PreemptedAt, ForwardUntil, SubstituteAfter, CongestedUntil atomic.Int64
 
 	isRecentlyUsed atomic.Bool
 }

@@ -143,11 +143,14 @@ type writeReply struct {
 	homeState
 	// knownVersion is the highest version that the gateway knows to be decided.
 	knownVersion uint64
+	// isCongested means that at least congestedBytes of the allocation's writes were still pending.
+	isCongested bool
 }
 
 func (r *writeReply) Code(c *codec.Codec) {
 	r.homeState.Code(c)
 	codec.Uint(c, &r.knownVersion)
+	c.Bool(&r.isCongested)
 	c.Bool(&r.hasUnresolvedCopy)
 	codec.Uint(c, &r.baseVersion)
 	c.Bool(&r.isBaseVersionFixed)

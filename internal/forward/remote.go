@@ -60,6 +60,9 @@ func (w *routedWrite) forwardWrite(ctx context.Context, target home, isSubstitut
 		}
 		reply := w.router.callHome(ctx, target, request)
 		w.entry.ObserveVersion(reply.knownVersion)
+		if reply.isCongested {
+			w.entry.CongestedUntil.Store(int64(w.router.getElapsed() + congestionPeriod))
+		}
 		if !request.MayRefuseVersion || !errors.Is(reply.err, errVersionBehind) {
 			return reply.attempt
 		}

@@ -163,6 +163,9 @@ func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder)
 	entry.Submit(submission, func(result history.Result, err error) {
 		c.router.backlog.Release(request.Allocation, cost)
 		c.router.recordSubmissionError(entry, startedAt, err)
-		responder.Reply(&writeReply{attempt: makeAttempt(submission, result, err), homeState: c.router.getHomeState(), knownVersion: entry.GetKnownVersion()})
+		responder.Reply(&writeReply{
+			attempt: makeAttempt(submission, result, err), homeState: c.router.getHomeState(),
+			knownVersion: entry.GetKnownVersion(), isCongested: err == nil && entry.GetPendingBytes() >= congestedBytes,
+		})
 	})
 }

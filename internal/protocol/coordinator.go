@@ -104,6 +104,13 @@ func (c *Coordinator) GetProgressTime() time.Duration {
 	return c.progressAt
 }
 
+// GetPendingBytes returns the size of the submissions that have not ended.
+func (c *Coordinator) GetPendingBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pendingBytes
+}
+
 // IsIdle reports whether the coordinator has no write to finish, and no fragment to deliver.
 func (c *Coordinator) IsIdle() bool {
 	c.mutex.Lock()

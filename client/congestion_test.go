@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/forward"
+)
+
+func (f *fixture) isStaged(path string) bool {
+	f.t.Helper()
+	isStaged, err := f.IsStaged(f.t.Context(), path)
+	require.NoError(f.t, err)
+	return isStaged
+}
+
+// congestHome sends one burst of the largest inline files.
+func (f *fixture) congestHome() {
+	var group errgroup.Group
+	content := makeContent("burst", erasure.InlineLimit)
+	for index := range 32 {
+		group.Go(func() error {
+			_, err := f.PutBytes(f.t.Context(), fmt.Sprint("burst-", index), content, client.PutOptions{})
+			return err
+		})
+	}
+	require.NoError(f.t, group.Wait())
+}
+
+func testCongestedHome(t *testing.T, f *fixture) {
+	f.ForwardAllWrites(t.Context())
+	content := makeContent("content", forward.MinCongestedStagingBytes)
+	f.putFile("bytes", content)
+	require.False(t, f.isStaged("bytes"))
+
+	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); !f.isStaged("bytes") || !f.isStaged("stream"); {
+		require.True(t, time.Now().Before(deadline), "no burst made the client stage a file")
+		f.congestHome()
+		f.putFile("small", content[1:])
+		f.putFile("bytes", content)
+		_, err := f.Put(t.Context(), "stream", bytes.NewReader(content), client.PutOptions{})
+		require.NoError(t, err)
+	}
+	require.False(t, f.isStaged("small"))
+	_, err := f.PutBytes(t.Context(), "bytes", makeContent("other", len(content)), client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	for _, path := range []string{"bytes", "stream"} {
+		require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), f.requireFile(path, content).ETag)
+	}
+}
