@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -140,22 +141,23 @@ func (m *monitor) startComparison(stalled *cluster.AllocationID, isDelayed bool)
 	}
 	go func() {
 		defer m.isComparing.Store(false)
-		if stalled == nil {
-			stalled = m.unreachable
-		}
-		m.unreachable = nil
-		isOverloadLikely := m.hasReachedDeclinerLimit()
-		switch {
-		case isOverloadLikely && time.Duration(m.delay.Load()) >= minSlowDelay:
-			// A gateway that is this late also misses the deadline of a check for a quorum.
-		case stalled != nil && m.router.isCutOff(*stalled):
-			m.unreachable = stalled
-			m.extendDecline("it cannot reach a quorum that another gateway can")
-		case !isOverloadLikely && m.isSlowerThanPeers(isDeclining):
-			m.extendDecline("its scheduling delay is far above that of other gateways")
-		}
+		m.compareWithPeers(cmp.Or(stalled, m.unreachable), isDeclining)
 	}()
 	return true
+}
+
+func (m *monitor) compareWithPeers(stalled *cluster.AllocationID, isDeclining bool) {
+	m.unreachable = nil
+	mayDeclineForDelay := !m.hasReachedDeclinerLimit()
+	// A late gateway also misses the deadline of a check for a quorum, so that check would bypass the limit.
+	mayCheckQuorum := mayDeclineForDelay || time.Duration(m.delay.Load()) < minSlowDelay
+	switch {
+	case mayCheckQuorum && stalled != nil && m.router.isCutOff(*stalled):
+		m.unreachable = stalled
+		m.extendDecline("it cannot reach a quorum that another gateway can")
+	case mayDeclineForDelay && m.isSlowerThanPeers(isDeclining):
+		m.extendDecline("its scheduling delay is far above that of other gateways")
+	}
 }
 
 // hasReachedDeclinerLimit counts the declines that other gateways have announced in their replies.

@@ -76,11 +76,16 @@ func TestGatewayThatIsNotFarSlowerThanItsPeersRemainsAHome(t *testing.T) {
 	}
 }
 
+// reachDeclinerLimit makes the first gateways decline for duration.
+func (b *testbed) reachDeclinerLimit(duration time.Duration) {
+	for _, gateway := range b.order[:minDeclinerLimit] {
+		b.router.getLiveness(home{gateway: gateway}).recordReply(b.router.getElapsed(), homeState{remainingDecline: duration})
+	}
+}
+
 func TestDeclinesDoNotCascade(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
-		for _, gateway := range b.order[:minDeclinerLimit] {
-			b.router.getLiveness(home{gateway: gateway}).recordReply(b.router.getElapsed(), homeState{remainingDecline: 30 * time.Second})
-		}
+		b.reachDeclinerLimit(30 * time.Second)
 		b.injectDelay(20*time.Millisecond, time.Millisecond)
 		require.InDelta(b.t, 30*time.Second, b.runUntilDeclining(true), float64(time.Second), "the decline waits for the end of another")
 	})
@@ -116,12 +121,36 @@ func (m *fakeMembers) Call(node cluster.NodeID, _ protocol.TrafficClass, _ proto
 	}
 }
 
+// removeQuorum leaves the gateway one member short of a quorum.
+func (b *testbed) removeQuorum() *fakeMembers {
+	members, env := new(fakeMembers), b.router.config.Environment
+	members.reachableCount.Store(cluster.WriteQuorum - 1)
+	env.Transport, env.Directory = members, members
+	return members
+}
+
+func TestDeclinerLimitAppliesToAGatewayWithoutAQuorumOnlyIfItIsLate(t *testing.T) {
+	for _, test := range []struct {
+		delay                        time.Duration
+		isAtLimit, isDeclineExpected bool
+	}{{minSlowDelay, true, false}, {minSlowDelay - 1, true, true}, {minSlowDelay, false, true}} {
+		runTestbed(t, func(b *testbed) {
+			b.removeQuorum()
+			b.gateways[2].report.hasQuorum = true
+			if test.isAtLimit {
+				b.reachDeclinerLimit(time.Minute)
+			}
+			b.router.monitor.delay.Store(int64(test.delay))
+			b.router.monitor.compareWithPeers(&testAllocation, false)
+			require.Equal(b.t, test.isDeclineExpected, b.router.monitor.getRemainingDecline() > 0, "%+v", test)
+		})
+	}
+}
+
 func TestGatewayWithoutAQuorumDeclinesOnlyIfAPeerHasOne(t *testing.T) {
 	for _, hasPeerQuorum := range []bool{true, false} {
 		runTestbed(t, func(b *testbed) {
-			members, env := new(fakeMembers), b.router.config.Environment
-			members.reachableCount.Store(cluster.WriteQuorum - 1)
-			env.Transport, env.Directory = members, members
+			members := b.removeQuorum()
 			b.gateways[2].report.hasQuorum = hasPeerQuorum
 			b.router.monitor.recordLocalWrite(testAllocation, b.router.config.Coordinators.GetEntry(testAllocation))
 			if !hasPeerQuorum {
