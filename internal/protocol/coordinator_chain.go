@@ -27,6 +27,9 @@ const (
 	maxRetainedBatches = 256
 	maxRetainedBytes   = 8 << 20
 	maxRetainedAge     = time.Second
+	// maxSlowRetainedAge applies if only slow members lack the batch. One paused node would otherwise
+	// grow the heap by a second of all writes, which raises the p99 meanwhile: journal/paused-node.md.
+	maxSlowRetainedAge = 100 * time.Millisecond
 )
 
 // groupHealth is the transport's estimate for each member.
@@ -232,9 +235,11 @@ func (c *Coordinator) releaseDecided(t *term, health groupHealth) {
 	}
 	releasedCount := 0
 	for _, entry := range decided {
-		isNeeded := t.getAcceptors(entry.batch.Version)|health.down|t.fenced != cluster.AllSlots
-		if isNeeded && len(decided)-releasedCount <= maxRetainedBatches && byteCount <= maxRetainedBytes &&
-			!c.hasReached(entry.createdAt+maxRetainedAge) {
+		lacking, maxAge := cluster.AllSlots&^(t.getAcceptors(entry.batch.Version)|health.down|t.fenced), maxRetainedAge
+		if lacking&^health.slow == 0 {
+			maxAge = maxSlowRetainedAge
+		}
+		if lacking != 0 && len(decided)-releasedCount <= maxRetainedBatches && byteCount <= maxRetainedBytes && !c.hasReached(entry.createdAt+maxAge) {
 			break
 		}
 		releasedCount++

@@ -153,6 +153,22 @@ func TestCertifiedPathStartsAtOnceForSlowMember(t *testing.T) {
 	write.requireApplied()
 }
 
+func TestDecidedBatchIsRetainedOnlyBrieflyForSlowMembers(t *testing.T) {
+	for health, expectedAge := range map[Health]time.Duration{HealthUp: maxRetainedAge, HealthSlow: maxSlowRetainedAge} {
+		client := newScenario(t).decideWrite(allMembers, "x", "X")
+		client.health[8], client.health[9] = HealthSlow, health
+		write := client.put("y", "Y")
+		client.deliver(KindAccept, "01234567")
+		client.deliver(KindCertify, firstSeven)
+		write.requireApplied()
+
+		client.advanceClock(expectedAge - 1)
+		require.False(t, client.IsIdle(), "health %d", health)
+		client.advanceClock(1)
+		require.True(t, client.IsIdle(), "health %d", health)
+	}
+}
+
 func TestConcurrentWritesShareBatches(t *testing.T) {
 	s := newScenario(t)
 	client := s.decideWrite(allMembers, "x", "X")
