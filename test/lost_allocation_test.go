@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,8 +27,12 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 
 	c.Kill(absent)
 	c.MustRun("allocation", "delete", "--force", "lost")
-	_, _, err := lost.Get(t.Context(), "file")
-	require.ErrorIs(t, err, client.ErrAllocationNotFound)
+	// No member answers "deleted", so a client with the cached ID learns it from the controllers.
+	waitUntilTrue(t, "the client's cache is invalidated", func() bool {
+		_, _, err := lost.Get(t.Context(), "file")
+		require.Error(t, err)
+		return errors.Is(err, client.ErrAllocationNotFound)
+	})
 	c.Kill("controller-0")
 	c.Start("controller-0")
 	c.Start(absent)
