@@ -110,3 +110,56 @@ Within 13 s all 40 had declined once. Each move is a takeover, and the few remai
 It ended only with the load. **Wrong guess:** that comparing with peers keeps a general overload from moving anything. The moves themselves make the load uneven, and a late gateway also fails its own check for a quorum.
 
 A gateway now counts the declines that it has heard of, and does not decline for slowness beyond an eighth of the gateways. One that is cut off but not late is not limited.
+
+## A home that fills its link
+
+On 600 nodes, one busy allocation reached 3,404 of 3,500 saves a second, with a p99 of 1.8 s. The report's two windows have 3,610 and 2,993 a second while the generators were behind, so it was a limit on the
+rate and not a stall. The logs have one decline, in the warm-up, and the generators made no retry. The files have a median of 4 KiB but a **mean of 12 KiB**, so the home receives 43 MB/s and sends 71 MB/s of fragments, from a VM
+that sends about 100 MB/s at best. That this link was the limit there is inferred from the reproduction below; the many-machine run was not repeated.
+
+**Method.** 10 nodes, and 8 gateways with `GOMAXPROCS=4`, each in a network namespace behind a veth pair with an MTU of 60,000 and `tc qdisc add dev eth0 root tbf rate 75mbps burst 256k limit 16m`. The load is that of the
+many-machine run on the busy allocation alone: 3,500 saves/s on 500 connections and 10,000 opens/s, for 4 s after 1 s. The kernel has no netem, so the runs with delay used `wirefilter -d 1.5+1` on each gateway's link, at an MTU of 1,500.
+
+| Each gateway's link | Before: saves/s; p99, ms; the home's MB/s | With staging under congestion |
+|---|---|---|
+| 1,000 MB/s | 3,478, 3,519, 3,526; 9.9, 10.2, 8.8; 88 to 91 | 3,547, 3,443, 3,473; 10.2, 10.8, 9.2; 87 to 88, so nothing was staged |
+| 85 MB/s | 3,517, 3,496, 3,523; 55, 55, 56; 84 to 85 | 3,505, 3,482, 3,485; 38, 81, 28; 50 to 69 |
+| 75 MB/s | 3,355, 3,382, 3,313; 342, 249, 317, and rising; 76 | 3,473, 3,558, 3,520; 12, 15, 15; 50 to 52 |
+| wirefilter, which carries 48 MB/s | 1,725, 1,639; 4,915, 5,210 (3 s each) | 3,632, 3,480; 586, 367. The link is still full |
+
+The runs at 85 MB/s contain the start of the congestion, which sets their p99. Those at 75 followed them on the same cluster, and so probably began with staging on. No run had an error or a wrong answer.
+
+**Wrong guesses:** the pipeline's depth, the batch size, declines and competing ballots. Behind wirefilter, with files of at most 4 KiB, the unchanged code took 3,518 saves a second at a p99 of 70 ms. No run had a decline.
+
+| Option | Verdict |
+|---|---|
+| Deeper pipelines or larger batches | Not built. They send the same bytes |
+| Smaller metadata | Not built. It is under a tenth of the bytes |
+| Fragments for 7 members only | Not built. It changes a protocol rule, and each rebuilt fragment costs six |
+| A decline when the link is full | Not built. The next home has the same link |
+| Always stage the larger inline files at their origin | From 16 KiB, on a fast link: p50 6.2 against 5.5 ms, p99 15.0 against 12.4. Between machines it adds two round trips |
+| **Stage them while the home reports congestion** | Chosen. It uses the path of large files, and a small staged file is still read in one round |
+
+The signal is the size of the allocation's pending writes, which is their rate times their latency: neither a fast link nor a slow, quiet allocation reaches it. One run of 3 s for each setting:
+
+| Link, MB/s | Pending KiB; files from KiB; period | The home's MB/s | p50 / p99, ms |
+|---|---|---|---|
+| 75 | 1,024; 16; 1 s | 55 | 6.1 / 45 |
+| 75 | 1,024; 32; 1 s | 64 | 6.6 / 48 |
+| 75 | 512; 32; 4 s | 63 | 5.5 / 20 |
+| 50 | 1,024; 16; 1 s | 44 | 5.8 / 79 |
+
+The link fills again at the end of each period, so the period became 10 s. 512 KiB was rejected because a healthy allocation between VMs has about that much pending.
+
+**What it costs** where the link is no limit: a closed loop on loopback, one bucket and 3 gateways, one run of 1.5 s each with staging from 16 KiB, at 9% of steal time.
+
+| File size, writers | Puts/s without | With |
+|---|---|---|
+| 16 KiB, 500 | 19,657 | 15,485 |
+| 32 KiB, 500 | 13,083 | 12,889 |
+| 64 KiB, 500 | 6,454 | 8,705 |
+| 64 KiB, 64 | 4,768 | 4,377 |
+| 200 KiB, 16 | 1,193 | 1,069 |
+
+So the size became 24 KiB. A few writers of large inline files may lose a tenth. The short fault test also passed in a build that reports congestion in every reply and stages from 2 KiB.
+Files below 24 KiB still pass through the home, so its link bounds one allocation at about 11,000 files of 4 KiB a second for each 100 MB/s.

@@ -157,8 +157,8 @@ or 114 and 95 with them, and 122 and 81 in its worst window. The two versions we
 "Served" leaves out conflicts. **Why it breaks:** the storage VMs are then 74% busy on average, over half of it outside the store, and each round trip waits in a tunnel. The generators' 4,224 connections at 78 ms each give
 the 54,000; the seconds at 75,000 are their backlog. No operation failed. Larger VMs for 100,000 op/s were not tried.
 
-On the first attempt's cluster, beside a failing preload, the busy allocation took 3,497 saves a second at a p99 of 95, and 9,962 opens at 35. Beside 25,000 op/s its saves fell behind. The cause was not traced; its home
-gateway's VM sends all of its fragments through one tunnel.
+On the first attempt's cluster, beside a failing preload, the busy allocation took 3,497 saves a second at a p99 of 95, and 9,962 opens at 35. Beside 25,000 op/s its saves fell behind. Its home
+gateway's VM sends all of its fragments through one tunnel: see [contention.md](contention.md#a-home-that-fills-its-link).
 
 In the second run's six minutes, 91 of 2.2 million writes ended as "members no longer have the result of an earlier attempt", and the generator repeated them; so did 132 in its preload. That takes a bypassed home and a
 short retention ([review.md](review.md)). The window with a p99.9 of 1.3 s contains the second kill of a gateway; the other four kills stayed below 340. The worst windows of the first run follow the same kill. The generator then moved all of a
