@@ -31,6 +31,9 @@ Seconds until every allocation is decided on all members, for two seeds, and bal
 Rejected without a trial: a timeout that doubles with each failed ballot, because it also grows while the quorum is lost, and then delays the rollback after its return;
 and one window for the node, because a group without a quorum would throttle all others.
 
+An admission first held its slot during its catch-up too. With repair paused, it kept the only slot until the limit expired, and a tail that only this member had outlasted its 10 s
+(`TestPausedAdmissionDoesNotDelayARollback`). It now takes the slot only for the recovery, and skips the catch-up while the window is full.
+
 Limits that remain while the latency lasts: at 2.5 s no recovery fits its timeout, and from 1 s no comparison does, so the group stays unverified.
 
 ## What deferring exposed

@@ -54,6 +54,44 @@ Pacing lengthens the repair from 2.2-2.9 s to 5.3-9.4 s (four earlier runs), of 
 It is not in the product, because it breaks the order of rebuilds: `TestRepairBeginsWithTheFewestSurvivors` failed in 5 of 7 runs with it, and in none of 6 without.
 The probable cause is that a delayed comparison queues catch-ups late, and a rebuild waits for its allocation's catch-up. The slower increase without the throttled comparisons is untried.
 
+## Fewer surveys, and a share that waits
+
+A profile of ten surveys at 1,500 op/s gave about 2.2 s of CPU for each (with the profiler running): three quarters in HTTP/2, JSON and their system calls, because a round costs each node a
+heartbeat and a report, and a quarter in gathering the reports. Half of that quarter was the growth of the baseline's slice. The rate of disk flushes did not rise (2,800 and 3,000 a second).
+
+| Change | Effect |
+|---|---|
+| `--wait-healthy` first lets the leader poll only the nodes that registered or reported a backlog | Normally one survey for a return, at its end, instead of one every 0.6 s. The verdict still comes only from a full survey. |
+| The baseline is allocated once | Not timed alone. |
+| The share stays at 10% for its first 3 s | The repair takes 4.4 to 4.9 s instead of 2.4 s, of the 60 s allowed. |
+
+Each run below killed 6 nodes, wrote to their 6,900 to 8,000 allocations, and started them under one continuous load, three times, with `status --wait-healthy` running.
+The reference is the 10 s that begin 6 s after the return. The percentiles merge the histograms of 1 s windows.
+
+| p99 of put / get, ms | In the 10 s from the return | Reference | First second | Steal time |
+|---|---|---|---|---|
+| Full surveys | 26 / 16 | 17 / 6.6 | 36 / 30 | 2-6% |
+| Polling only the repairing nodes | 38 / 17; 17 / 9.1 | 20 / 7.0; 12 / 5.7 | 69 / 59; 23 / 17 | 0-4% |
+| **The same, and the share waits** | 14.0 / 8.0; 15.1 / 7.6; 10.4 / 4.9 | 12.7 / 5.2; 9.6 / 4.4; 10.0 / 4.1 | 46 / 53; 41 / 68; 16 / 10 | 0-3% |
+
+**Wrong guess:** that the surveys were the cause. Without them the first two seconds were as bad: the share reached half a core within a second, and the six nodes and their sources then took 4 cores.
+The last row is from another run than the first two, with less steal time, so the table does not isolate the gain of the delay. What shows it is that the second and third seconds
+fell from 12-39 ms to 7-14 ms for puts. The first second remains: six process starts and 324 TLS handshakes. Limiting concurrent dials is the next thing to try.
+
+`ostraka status` every 2 s, without a repair, moved the median p99 from 10.0 to 12.4 ms for puts, and from 5.6 to 7.6 ms for gets. It was not measured during a repair.
+
+Rejected by reasoning:
+
+- A rise of 5% instead of 20%. The share then holds only while fewer than 7% of the intervals are late, instead of 21%, and noisy VMs already need up to 67 s for a repair. The delay costs at most 3 s.
+- Throttled comparisons. The first catch-ups dial every peer anyway.
+- Sending the report with the next heartbeat. It would halve the requests, but liveness would then wait for a sync.
+
+## Allocations under the fault schedule
+
+`scripts/bench-repair.sh faults` bounds the unrepaired allocations from each returned node's gauges; [docs/performance.md](../docs/performance.md) has the method. In its one run, the empty node had 1,332 of the 2,460
+allocations. It was admitted to them from 3 s to 9 s, and rebuilt most of its 4,200 fragments only after that. The bound is useless before the end (0% at 5 s), because it counts each missing fragment as an allocation.
+The 22 nodes that return together at the end, with their 22 samplers, raised that window's p99 to 57 / 43 ms; the other windows had 8-13 / 3-7 ms.
+
 ## Work that all nodes did at once
 
 The nodes' CPU time for each second after a start showed two bursts on an otherwise idle cluster, and a profile named them. Both timeouts now have a random part. One run each:

@@ -67,6 +67,32 @@ probably because the urgent catch-ups of the busiest allocations, which no setti
 **3 s is out of reach without halving the cost.** With no throttle the node uses 15 to 17 s of CPU, its clients included, on 3 cores. History takes about 4 s, at about 65 µs for each batch
 in a flat profile (evaluation 18% of the node, the store's writes 13%, lookups of absent keys 10%), and fragments the rest. Not tried: delegating small fragments as well as large ones.
 
+### Where the 9 s go
+
+The node's gauges, sampled twice a second, and a profile of its first 7 s:
+
+| From the start | What happens |
+|---|---|
+| 0 to 1.2 s | The node knows of 7,400 lagging allocations, but has few writes yet, so its share is 10%. |
+| To 4.6 s | History. The missing fragments rise to 60,000. |
+| To the end | Fragments, at 10,000 to 11,000 a second. |
+| The last 0.4 s or less | The survey. Extrapolated, the gauge reached 0 within 0.1 s of `healthy`, so the measurement is not the cause. |
+
+`CopyCommitted` has 25% of the samples, clients' requests 19%, the log's syncs 7%, the scheduler 7%, checkpoints 6% and reports 4%. A peer uses about 1 core meanwhile, so of the node's
+16 s about 7 s are repair. **The limit on its two spare cores is 3.5 s.** It reaches only 1.8 to 2.0 of its 3 cores: in a trace without the throttle, goroutines waited 1 to 3 s in each second for
+the store's write lock, and the log's sync was in a system call for 0.6 s of each. None of these options was kept:
+
+| Option | Repair time, s | Verdict |
+|---|---|---|
+| Default, alternating with the next | 9.5, 9.1, 8.8 | |
+| A credit of 200 µs for each write | 9.3, 8.8, 7.8 | 3% by medians; the median 1 s window of the repair had a put p99 of 57, 64 and 37 ms instead of 33, 51 and 29 |
+| The same, and twice the limits under load (bytes in flight, step, page, concurrency) | 9.0, against 10.1 | One run |
+| 300 µs, and four times the limits | 9.9, 8.9, against 10.1 | **Wrong guess:** that the 2 MiB in flight limit the fragments. Their rate rose only to about 13,000 a second |
+| The key filter also covers missing blobs, and is built at the start | | Lookups in the index fell from 8.2% to 7.7% of the samples |
+| No throttle | 8.3 | One run, while tracing |
+
+Not tried: one store write for a page of copied batches instead of one for each batch, which would cut the lock's traffic, but changes the replica's commit path.
+
 ## Order
 
 A rebuild's priority is the number of members that hold its allocation completely. While more than 32 allocations wait, the node asks each peer every 5 s
