@@ -21,7 +21,7 @@ The builds before and after, alternately, with the same generator. The later bui
 | S3 upload (bound by MD5); first download | 542; 1,608 | 626; 1,639 |
 | S3, later downloads | 1,856 to 2,222 | 1,341 to 2,259 |
 
-Both targets are missed: GET is below the peers' 7,200 to 7,400, and PUT reaches 82 to 91% of the disk's 2,030 MiB/s. The CLI's first download was slower than before in every series;
+In this series both targets are missed (`throughput.md` has a later one): GET is below the peers' 7,200 to 7,400, and PUT reaches 82 to 91% of the disk's 2,030 MiB/s. The CLI's first download was slower than before in every series;
 "The first download" below has the cause and the fix.
 
 ## Downloads
@@ -46,6 +46,42 @@ Each byte was copied ten times between the page cache and the HTTP socket, two b
 - **Wrong guess:** the read-ahead should shrink whenever the next stripe is ready. It then shrinks until the stream stalls: one `curl` got 1,450 to 1,600 MiB/s, against 2,280 to 2,460 with a fixed window.
   Shrinking when all stripes are ready fixed that, but left first downloads at 1,190. Now only a receiver that takes 50 ms for a stripe gets the small window, and all downloads share 64 stripes.
 - Assembling the stripe, for one write of 1.5 MiB instead of six, gave one `curl` 2,410 to 2,690 MiB/s, which is within the noise.
+
+## A second attempt at downloads
+
+No change was kept. A profile of GET 64 MiB at 7,347 MiB/s, as shares of each process's time:
+
+| Process | Cores | Largest costs |
+|---|---|---|
+| Gateway | 9.5 of its 10 | `sendto` 38% (the copy 10, wake-ups and softirqs 9), AES-GCM 27%, `recvfrom` 12%, the copy out of TLS 8%, the checksum 2.4%, the copy into TLS 2% |
+| Nodes | 10.0 | AES-GCM 29%, `sendto` 29%, `pread` 17%, two copies in TLS 5%, the copy into the reply 2.8%, the checksum 1.6% |
+
+The two copies that our own code could avoid are under 3% each. Separate runs of 2 s could not resolve that much, so a temporary build switched its variant every 0.4 s under one continuous load.
+Each cell is the median of 5 (series 1, with 3 to 5% withheld) or 6 (series 2, at most 1%) interleaved slices, in MiB/s from the loopback interface's counter. The gateway's CPU is in parentheses.
+
+| Variant | Series 1 | Series 2 |
+|---|---|---|
+| Unchanged | 6,447 (1.40) | 6,956 (1.36) |
+| Large writes as ordinary system calls, so that the runtime can reassign the processor | 6,228 (1.44) | |
+| Large reads too | 6,022 (1.47) | |
+| Large writes after `runtime.entersyscallblock` | 5,045 (1.62) | |
+| `TCP_NOTSENT_LOWAT` of 128 KiB | 6,040 (1.45) | |
+| `MSG_MORE` for each full shard | 5,748 (1.46) | |
+| Writes of 64 KiB | | 6,683 (1.43) |
+| Socket reads of 96 KiB instead of 320 | 6,219 (1.43) | |
+| 32; 128 stripes of shared read-ahead instead of 64 | 6,245 (1.44); 6,315 (1.44) | |
+| One bulk connection to each node | 6,049 (1.52) | |
+| CUBIC instead of this machine's default, BBR | | 7,577 (1.27) |
+| 12; 14; 16 threads in the gateway | 7,165 (1.44) with 14 | 7,687; 7,927; 8,344 (1.38 to 1.41) |
+
+- **Wrong guess:** half of the gateway's time is in raw system calls that hold a processor, so releasing it would act like more threads. All three ways were slower.
+- CUBIC was faster in all 6 rounds, probably because BBR paces with timers. The store does not select it: congestion control is the operator's setting, and the peers ran with BBR too.
+- More threads cost the small workloads. With 12, 14 and 16, the loopback rate of GET 4 KiB fell by 2, 6 and 13%, and that of the studio mix by 1, 3 and 5% (4 slices each). `dev up` keeps 10;
+  a gateway on its own machine has all cores anyway. Two gateways of 8 threads gave 8,141, 7,962 and 8,384 MiB/s, alternating with 7,040, 6,694 and 6,771 from one.
+- The benchmark's cache is not warm. It reads its 2 GiB from the disk during about 1.7 s, of which the warm-up covers 1 s, and the kernel's read-ahead (8 MiB here) makes that 2.7 GiB.
+  `POSIX_FADV_RANDOM` on the segments cut it to 2.04 GiB, and the first 3 s had 4,501 and 4,821 MiB/s against 4,523 and 3,883, with 6 to 8% withheld.
+  That is within the noise, and a single download depends on the read-ahead (next section), so it was not kept.
+- Not built: AES-GCM with VAES, the only large cost outside the kernel. It would need a TLS record layer of our own.
 
 ## The first download
 
@@ -93,6 +129,30 @@ MD5 is now 35% of the gateway's time. `minio/md5-simd` 1.1.2, with writes of 1.5
 
 A window of 16 or 24 stripes instead of 8 gave one CLI upload 826 to 865 MiB/s against 740 to 855, which does not pay for the memory.
 Not built: reading the body straight into the fragments, queueing a fragment without a copy, and building frames in the direct buffer. The profiles bound each at 5% of the CPU time, and the disk is the limit.
+
+**`scripts/bench-disk.sh` was no limit.** Its `dd` used pages of 4 KiB, and reported 1,215 to 1,390 MiB/s in four runs while uploads wrote 1,700. With huge pages and writes of 16 MiB it reported 1,711, and then
+1,774, 1,750 and 1,988 alternately with uploads of 4 s, which wrote 1,777, 1,843 and 1,907.
+
+Larger frames gain nothing that could be measured. In runs of 3 s, the p50 of PUT 64 MiB was 946 and 909 ms with 2 MiB of fragments in a frame, 836 and 934 with 4 MiB, and 954 with 7 MiB.
+
+## Pipes
+
+On an idle machine, `get -` of 10 GiB took 21.3 s against the Go client's 4.3, and `put -` 18.6 s against 12.4. A pipe holds 64 KiB, so the two processes woke each other for every 64 KiB.
+The CLI now asks for 1 MiB (`F_SETPIPE_SZ`), and takes 11.8 and 11.5 s. One cached file of 512 MiB, alternately, in MiB/s with the start of the process:
+
+| Command | 64 KiB | 1 MiB |
+|---|---|---|
+| `get` into `cat` | 466; 462; 477 | 1,042; 1,137; 1,036 |
+| `get` into `dd bs=32k` | 522; 498; 533 | 1,009; 953; 1,010 |
+| `put` from `cat` | 427; 403; 489 | 763; 659; 703 |
+| No pipe: `get` to `/dev/null` | 2,407; 2,452; 2,423 | 2,567; 2,379; 2,403 |
+| No pipe: `get` to a file | 1,795; 1,783; 1,725 | 1,739; 1,956; 1,679 |
+| No pipe: `put` from a file | 661; 759; 732 | 783; 662; 712 |
+
+`vmsplice` would avoid the writer's copy, but the pipe would then refer to buffers that the download reuses, so it was not tried.
+
+The other gaps between interfaces stay. An S3 listing takes 9 times as long as the Go client's, mostly in the SDK. Small S3 gets take 4 times as long, at 14,000 to 18,000 a second; that was not profiled.
+A CLI listing takes 50 ms more. **Wrong guess:** that is a timer. A trace on a busy machine showed none: half is the start of the process, mostly the package initializers of etcd and Prometheus, and the rest is connecting.
 
 ## Small operations beside large transfers
 

@@ -143,9 +143,29 @@ up to 6, 8 and 17% during Ceph's; up to 11% during SeaweedFS's third; up to 5% d
 | PUT p99 at 200 op/s, healthy / one node paused, ms | 34 / 5.7; 25 / 5.5; 33 / 5.9 | | 46 / 22,675 | 51 / 25,690 | | |
 | The same in the studio mix at 25,000 op/s | 15.9 / 19.6; 17.7 / 20.2; 15.4 / 25.9 | | | | | |
 
-The disk took 2,212, 1,802 and 1,574 MiB/s of direct writes. Three results were not traced:
+The disk took 2,212, 1,802 and 1,574 MiB/s of direct writes. Three results were not traced in this series; the next one repeats the first two:
 
 - PUT 64 MiB is no faster than the baseline in runs of 10 s, although runs of 3 s in the first series had 1.42x. It stayed at 813 to 826 MiB/s while the disk's limit varied by 40%.
 - One connection's PUT is no faster than the baseline either. In its two slower runs the machine used 10 and 18 ms of CPU for each operation, against 4.8 ms in the third,
   which suggests background work left by the preceding workloads.
 - At 200 op/s on a new cluster, the healthy p99 is four to six times the paused one that follows it.
+
+### Third series: the two regressions
+
+Neither result appeared again, and no change of the code explains that. The builds alternated, each run had a new cluster, and the hypervisor withheld at most 1%.
+
+| Measure | Ostraka | Baseline |
+|---|---|---|
+| PUT 64 MiB for 8 s, MiB/s | 1,040; 1,064; 1,064 | 768; 768; 752 |
+| Its CPU, ms for each file | 576; 559; 571 | 900; 924; 932 |
+| The same in an earlier pair, with 4% withheld, MiB/s | 1,024 | 888 |
+| One connection, PUT, p50 ms | 1.28; 1.42; 1.46 | 1.80; 1.89; 1.81 |
+| Its p99, ms | 2.5; 3.0; 2.8 | 4.4; 5.0; 5.1 |
+| Its CPU, ms | 4.0; 4.7; 4.6 | 8.3; 8.9; 7.9 |
+| GET 64 MiB, MiB/s | 7,040; 6,694; 6,771 | 4,851; 4,826; 4,698 |
+
+- **Wrong guess:** the preceding workloads leave background work that slows one connection. After the same four workloads, four runs of 2 s had 1.40, 1.33, 1.42 and 1.62 ms.
+- **Wrong guess:** a later commit removed the cause, such as the one that keeps nodes from releasing their memory together. Commit 3711387 itself, after those workloads, had 1.32, 1.31 and 1.30 ms in its first three runs on one cluster.
+- **Wrong guess:** uploads slow down after some seconds, so that only short runs beat the baseline. Ostraka wrote 1,640 to 1,870 MiB/s to the disk in each full second. It is the baseline that falls, from 1,500 to 1,150 after 3 s.
+- The 16 uploads finish together, so a run of 10 s tends to a multiple of 102 MiB/s: 819 is 8 rounds, and the baseline's 909 nearly 9. The baseline's own runs ranged from 755 to 1,024.
+- What slowed the second series remains unknown. Ostraka ran directly after Ceph in each round, and the filesystem is mounted with `discard`, so the host may still have been freeing Ceph's blocks. That was not tested.
