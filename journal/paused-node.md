@@ -52,3 +52,5 @@ Its gain alone is weakly shown: it won each of the three noisy rounds, by 2 to 8
 |---|---|---|---|
 | Before | 92, 42 | 22.3, 23.6 | 19.3, 19.7 |
 | After | 26, 76 | 17.7, 21.1 | 16.8, 19.3 |
+
+On the first VM, the final code had 14.9 and 14.1, 16.0 and 20.1, and 18.9 and 17.8. Earlier that day the starting code had 15.9 and 19.6, 17.7 and 20.2, and 15.4 and 25.9; those runs did not alternate.
