@@ -149,8 +149,16 @@ On several, operations took up to 15.3 s if their gateway lost power, 7.9 s acro
 The relay of an interrupted snapshot's `Commit` changed the protocol again. A fourth model that wrote none of the system repeated the check on 952817c, once, with the same schedule and seeds.
 The one-machine runs took 150 s, and those with large files had `--rate 500`.
 
-**No run had a violation**, in 1,354,914 operations. `docs/guarantees.md` has the figures. On several machines, no server logged an error. One group was still moving after the node's removal
+**No run had a violation**, in 1,354,914 operations. On several machines, no server logged an error. One group was still moving after the node's removal
 when the final reads were about to begin. The record does not show whether any run reached the relay.
+
+| Run | Operations | Result |
+|---|---|---|
+| One 8-core VM each, `--rate 500 --large-percent 30`, seeds 417 to 419 | 186,696 | 253 faults. The longest write without a quorum took 4.60 s. |
+| One 8-core VM each, `--rate 6000`, seeds 420 and 421 | 695,213 | 234 faults. The longest write without a quorum took 4.64 s. |
+| 170 s on 17 VMs | 473,005 | The final reads had 4 members down in 5 allocations, and 3 in the other 4. Operations failed only during the loss of a quorum or a gateway, and for up to 3 s after it. |
+
+On one machine, P6 required 18,073 writes to succeed on exactly 7 nodes, and 246 to fail. Of 1,959 directories, 1 needed the fallback search.
 
 This time the 26 operations above 5 s were attributed from the record:
 
@@ -160,3 +168,29 @@ This time the 26 operations above 5 s were attributed from the record:
 | 19 S3 requests | 5.4 to 7.7 s | All used the gateway whose replies the partition dropped for 6 s. |
 | A multipart upload of 5 MiB | 5.12 s | Its allocation acknowledged a write that began 0.3 s later, so it failed within 4.9 s of losing the quorum. |
 | A batch of 7 MiB from the Go client | 5.04 s | It began on the limited disks, just before the power loss on all nodes. Another allocation acknowledged a write that began 0.2 s later. The record does not show when its own lost the quorum. |
+
+## A fifth independent check
+
+The deletion of lost groups, the interrupted restoration, the drain's fixed target and staging under congestion followed. A fifth model that wrote none of the system read the changes since 1068b01,
+and repeated the check on 12f2f4d, once. The schedule on several machines was the same, but the clients had 6 cores instead of 8. The one-machine runs had new seeds, and shared one machine.
+
+**No run had a violation**, in 1,472,772 operations, and 51,053 more on a modified build. `docs/guarantees.md` has the figures. On several machines, no server logged an error, and the cluster was healthy before the final reads.
+No run deletes an allocation, restores a controller or drains a running node, so those three changes rest on their own tests and on the reading, which found no broken promise.
+
+**The options do not reach congestion.** With `--large-percent 30`, the clients had at most 712 KB of inline content in flight to one allocation, and a home reports congestion from 1 MiB.
+A fifth run (`--rate 600 --large-percent 50`, seed 521) was therefore built with `go build -overlay`: `congestedBytes` 256 KiB, `congestionPeriod` 1 s, large puts of 24 to 256 KiB, no further large multipart uploads,
+and a log line for each decision to stage. The 4 clients logged 2,656 and the 3 gateways 572; `PutBytes` decides twice for a file. The longest write without a quorum took 4.61 s.
+
+**An alarm without a loss.** With seed 520, a node logged `files cannot be rebuilt` for one file, 0.9 s after the end of a partition of 2 s. No other node did. The run converged without a missing fragment,
+and all final reads were right with 4 nodes stopped. The likely cause, not confirmed: the node had copied a part of a multipart upload, but not yet the abort that released the part on its peers.
+That allocation had 9 conflicting Go uploads, which are aborted, in those 3 s. `recordFailures` requests a catch-up for this case, but logs in the same call if the preceding pass failed for any reason, such as the partition.
+
+**A message changed without a new wire version.** e43fd04 added a field to the reply to a forwarded write, and kept the ALPN names. No release precedes it, but builds from before and after it must not share a cluster.
+
+Three tests had been changed after they failed or were found weak:
+
+| Test | Verdict |
+|---|---|
+| `damageLog` (c3ee8ae) | Stricter. Every run now damages a synced frame after the checkpoint, and requires the store's own diagnosis in the log. The emptied segment that it no longer produces is covered by `TestMissingOrDamagedFileIsLostState`. |
+| `TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder` (b259387) | As strict. No assertion changed, and the wait makes every reply take the path that the test names. A mutant whose lone reply waits for the socket still hangs it. |
+| `TestDeletionWithoutQuorumFreesTheSpace` (c844734) | As strict about data, since no read may succeed, and "not found" must follow. Weaker in two respects: that error may come late, which is right because no member can report the deletion, and any error passes until then. Requiring `ErrUnavailable` there would close the second. |
