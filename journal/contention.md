@@ -163,3 +163,25 @@ The link fills again at the end of each period, so the period became 10 s. 512 K
 
 So the size became 24 KiB. A few writers of large inline files may lose a tenth. The short fault test also passed in a build that reports congestion in every reply and stages from 2 KiB.
 Files below 24 KiB still pass through the home, so its link bounds one allocation at about 11,000 files of 4 KiB a second for each 100 MB/s.
+
+## Former and new homes that duel
+
+In a run on 600 nodes, one window had a save p99 of 1,253 ms, and five writes to the busiest allocation ended as "no coordinator reached a quorum within 4.6s". The gateway with the highest CPU time had begun
+a decline of 4 s about 3.6 s before those writes, and a second gateway began one 0.1 s before them. A killed gateway returned in the same second. The logs do not name an allocation's home, so the cause is inferred.
+
+A gateway that declines is not suspected, so its successor is a home, not a substitute. Both then have the short backoff, and neither had a limit on lost ballots. The former home also keeps the writes that their origins have sent elsewhere.
+Each takeover sends the whole queue again, so it takes longer as the queues grow, while the backoff stays at four round trips.
+
+`experiments/dueling-homes` models that in virtual time: 500 writes of 12 KB a second, 4 ms of latency, links of 100 MB/s, one member down, and **only 100 ms** in which the writes go to several homes. A returned write goes to the last home after 20 ms.
+The slowest write of each of 30 runs, in ms:
+
+| Lost ballots before a write returns to its origin | Two homes: median, worst | Three homes |
+|---|---|---|
+| No limit | 140, 1,019 | 264, 3,003 |
+| 4 | 136, 246 | 207, 251 |
+| **3** | 131, 194 | 171, 215 |
+| 2 | 132, 190 | 154, 188 |
+
+3 is chosen, because a returning home can lose two ballots without any competitor: one is its old ballot, and one a guess from a clock that is behind.
+A backoff that grows with the age of the oldest write was tried first, and was worse: the former home then lost nearly every ballot to the busy one, and 29 of 40 runs with a member down had a write of over 1 s, against 1.
+The fix has not been measured on many machines.

@@ -38,7 +38,7 @@ type writeRequest struct {
 	Submission *protocol.Submission
 	// MayRefuseVersion lets the gateway answer errVersionBehind.
 	MayRefuseVersion bool
-	// IsSubstitute means that the origin has bypassed a gateway that it suspects, and lets this one answer protocol.ErrContended.
+	// IsSubstitute means that the origin has bypassed a gateway that it suspects, so this one yields sooner.
 	IsSubstitute bool
 }
 

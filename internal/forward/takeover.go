@@ -15,10 +15,14 @@ const (
 	substituteInterval   = 200 * time.Millisecond
 )
 
+// homePreemptionLimit returns a write to its origin, which may know of another home by then. While a home changes, two gateways
+// have its short backoff, and would otherwise preempt each other for seconds as their queues grow: journal/contention.md.
+const homePreemptionLimit = 3
+
 // admitSubmission sets how s competes for the ballot on a home or its substitute. If it returns
 // false, the write goes back to its origin with protocol.ErrContended. Otherwise the caller submits it.
 func (r *Router) admitSubmission(entry *coordinators.Entry, s *protocol.Submission, isSubstitute bool) bool {
-	s.HasShortBackoff, s.PreemptionLimit = true, 0
+	s.HasShortBackoff, s.PreemptionLimit = true, homePreemptionLimit
 	if !isSubstitute {
 		return true
 	}

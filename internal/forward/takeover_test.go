@@ -22,6 +22,19 @@ func TestPreemptedSubstituteReturnsTheWriteToTheHome(t *testing.T) {
 	})
 }
 
+func TestFormerHomeThatKeepsLosingReturnsTheWriteToTheNextHome(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].replies = []writeReply{
+			{attempt: attempt{err: protocol.ErrContended, hasUnresolvedCopy: true}},
+			{attempt: attempt{err: errDeclined}},
+		}
+		b.requireCommit()
+		b.requireRequestCounts(2, 1, 0)
+		require.False(b.t, b.gateways[1].requests[0].IsSubstitute)
+		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(1, 0))
+	})
+}
+
 func TestSubstituteThatKeepsLosingLimitsItsTakeovers(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		entry, submission, takeoverCount := b.router.config.Coordinators.GetEntry(testAllocation), new(protocol.Submission), 0
@@ -34,6 +47,6 @@ func TestSubstituteThatKeepsLosingLimitsItsTakeovers(t *testing.T) {
 		}
 		require.Equal(b.t, 6, takeoverCount)
 		require.True(b.t, b.router.admitSubmission(entry, submission, false), "a home never refuses")
-		require.Zero(b.t, submission.PreemptionLimit)
+		require.Equal(b.t, homePreemptionLimit, submission.PreemptionLimit)
 	})
 }
