@@ -163,3 +163,20 @@ gateway's VM sends all of its fragments through one tunnel: see [contention.md](
 In the second run's six minutes, 91 of 2.2 million writes ended as "members no longer have the result of an earlier attempt", and the generator repeated them; so did 132 in its preload. That takes a bypassed home and a
 short retention ([review.md](review.md)). The window with a p99.9 of 1.3 s contains the second kill of a gateway; the other four kills stayed below 340. The worst windows of the first run follow the same kill. The generator then moved all of a
 dead gateway's connections to the next one in its list, which in the first run was the starved VM, so that is the probable cause. It now spreads them; the runs were not repeated with that.
+
+## 600 nodes on the release candidate
+
+One run of 0bcf2aa, with 35 gateways and 9 generators, and a new store. No VM was left out. The hosts withheld 6 to 12 of the 404 cores of the servers' VMs, and at most 1.05 from one VM. No echo was measured.
+
+| p99 | Save | Open |
+|---|---|---|
+| The two runs above, healthy | 85; 101 | 63; 80 |
+| Their worst windows | 258; 200 | 234; 135 |
+| This run, healthy | 59 | 36 |
+| Its median window under faults | 69 | 40 |
+| The first window of the faults, which is the second worst | 102 | 59 |
+| Its worst window | 1,253 | 317 |
+
+The windows that contain the five kills of a gateway had 53 to 92 for saves, so spreading the generator's connections probably removed that spike. The worst window is a new one:
+[contention.md](contention.md#former-and-new-homes-that-duel). 7 of 2.0 million writes ended as "members no longer have the result of an earlier attempt", and were repeated.
+Nodes were repaired within 1 s after a slow period, 1 to 19 s after a pause, and 2 to 46 s after a kill.

@@ -14,12 +14,12 @@ plot "load.csv" skip 1 using 1:3 with linespoints linewidth 2 title "save", "" s
 
 set output "faults.svg"
 set xlabel "seconds into the fault schedule, in windows of 10 s"
-set xrange [-60:300]
-set yrange [0:320]
+set xrange [-40:300]
+set logscale y
+set yrange [10:2000]
 set key top right
 do for [event in "0 100 200"] { set arrow from event+0, graph 0 to event+0, graph 1 nohead dashtype 2 }
-set label "faults begin" at 3, 14
-set label "a machine is lost" at 103, 14
-set label "a disk is emptied" at 203, 14
-plot "faults.csv" skip 1 using ($1+5):3 with linespoints linewidth 2 title "save", "" skip 1 using ($1+5):2 with linespoints linewidth 2 title "open", \
-  "" skip 1 using ($1+5):7 with lines linecolor 1 dashtype 3 title "save, first run", "" skip 1 using ($1+5):6 with lines linecolor 2 dashtype 3 title "open, first run"
+set label "faults begin" at 3, 13
+set label "a machine is lost" at 103, 13
+set label "a disk is emptied" at 203, 13
+plot "faults.csv" skip 1 using ($1+5):3 with linespoints linewidth 2 title "save", "" skip 1 using ($1+5):2 with linespoints linewidth 2 title "open"
