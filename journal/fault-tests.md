@@ -184,6 +184,7 @@ and a log line for each decision to stage. The 4 clients logged 2,656 and the 3 
 **An alarm without a loss.** With seed 520, a node logged `files cannot be rebuilt` for one file, 0.9 s after the end of a partition of 2 s. No other node did. The run converged without a missing fragment,
 and all final reads were right with 4 nodes stopped. The likely cause, not confirmed: the node had copied a part of a multipart upload, but not yet the abort that released the part on its peers.
 That allocation had 9 conflicting Go uploads, which are aborted, in those 3 s. `recordFailures` requests a catch-up for this case, but logs in the same call if the preceding pass failed for any reason, such as the partition.
+The count of failures now starts again at the first lost blob, so a catch-up and a further pass precede the alarm. `TestOnlyProvablyLostFilesAreNamed` failed without that.
 
 **A message changed without a new wire version.** e43fd04 added a field to the reply to a forwarded write, and kept the ALPN names. No release precedes it, but builds from before and after it must not share a cluster.
 

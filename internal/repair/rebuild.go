@@ -35,6 +35,8 @@ type rebuildState struct {
 	failedVersion uint64
 	failureCount  int
 	retryAt       time.Duration
+	// hasSeenLoss means that one of the failed passes has found a lost blob.
+	hasSeenLoss bool
 	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
 	hasNewWork bool
 }
@@ -127,6 +129,10 @@ func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bo
 func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState, version uint64, now time.Duration) time.Duration {
 	pass, isComplete := state.pass, state.pass.minVersion == 0
 	state.pass = nil
+	if isComplete && len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
+		// Earlier failures had other causes. A file is named only if a further pass fails, after a catch-up.
+		state.failureCount, state.hasSeenLoss = 0, true
+	}
 	switch {
 	case pass.hasFailed && isComplete:
 		state.failedVersion, state.retryAt = pass.maxVersion, now+drawBackoff(r.Environment, state.failureCount, maxBackoff)
@@ -134,7 +140,7 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 	case pass.hasFailed:
 		state.failedVersion = pass.maxVersion
 	case isComplete:
-		state.failedVersion, state.failureCount, state.retryAt = 0, 0, 0
+		state.failedVersion, state.failureCount, state.retryAt, state.hasSeenLoss = 0, 0, 0, false
 	}
 	if isComplete {
 		r.recordFailures(allocation, pass.lostBlobs, state.failureCount)

@@ -105,8 +105,16 @@ func TestOnlyProvablyLostFilesAreNamed(t *testing.T) {
 	runScrub(t, c, 1, 1)
 	require.Empty(t, getRepairer(c, 1).GetUnrebuildableFiles())
 
+	// Peers also lack a blob that a later batch has released, so a catch-up must precede the name.
+	hasCaughtUp := false
+	c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
+		batch, isBatch := request.(*repair.FetchBatch)
+		hasCaughtUp = hasCaughtUp || isBatch && from.ID == 1 && len(batch.Histories) > 0
+		return false
+	}
 	corruptFragment(t, c, client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: 4})
-	c.Clock.Advance(20 * time.Second)
+	require.True(t, c.Clock.AdvanceUntil(20*time.Second, func() bool { return len(getRepairer(c, 1).GetUnrebuildableFiles()) > 0 }))
+	require.True(t, hasCaughtUp)
 	require.Equal(t, []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}, getRepairer(c, 1).GetUnrebuildableFiles())
 
 	client.Put("lost", "again")
