@@ -174,12 +174,21 @@ This time the 26 operations above 5 s were attributed from the record:
 The deletion of lost groups, the interrupted restoration, the drain's fixed target and staging under congestion followed. A fifth model that wrote none of the system read the changes since 1068b01,
 and repeated the check on 12f2f4d, once. The schedule on several machines was the same, but the clients had 6 cores instead of 8. The one-machine runs had new seeds, and shared one machine.
 
-**No run had a violation**, in 1,472,772 operations, and 51,053 more on a modified build. `docs/guarantees.md` has the figures. On several machines, no server logged an error, and the cluster was healthy before the final reads.
+**No run had a violation**, in 1,472,772 operations, and 51,053 more on a modified build. On several machines, no server logged an error, and the cluster was healthy before the final reads.
 No run deletes an allocation, restores a controller or drains a running node, so those three changes rest on their own tests and on the reading, which found no broken promise.
+
+| Run | Operations | Result |
+|---|---|---|
+| One 32-core VM for all runs, 120 s, `--rate 500 --large-percent 30`, seeds 517 and 518 | 105,530 | 155 faults. The longest write without a quorum took 4.60 s. |
+| The same VM, at a load average of up to 73, `--rate 6000`, seeds 519 and 520 | 842,539 | 202 faults. The longest write without a quorum took 4.60 s. |
+| 170 s on 17 VMs | 524,703 | The final reads had 4 members down in 6 allocations, and 3 in the other 3. Each of the 1,835 failures overlapped the loss of a quorum or a gateway. |
+
+On one machine, P6 required 17,394 writes to succeed on exactly 7 nodes, and 231 to fail. Of 1,320 directories, 3 needed the fallback search.
+On several, 34 operations exceeded 5 s: 30 S3 requests whose gateway lost power (up to 15.2 s) or was cut off (up to 7.8 s), and 4 writes that began on the limited disks (up to 5.3 s, at most 4.6 s after the power loss).
 
 **The options do not reach congestion.** With `--large-percent 30`, the clients had at most 712 KB of inline content in flight to one allocation, and a home reports congestion from 1 MiB.
 A fifth run (`--rate 600 --large-percent 50`, seed 521) was therefore built with `go build -overlay`: `congestedBytes` 256 KiB, `congestionPeriod` 1 s, large puts of 24 to 256 KiB, no further large multipart uploads,
-and a log line for each decision to stage. The 4 clients logged 2,656 and the 3 gateways 572; `PutBytes` decides twice for a file. The longest write without a quorum took 4.61 s.
+and a log line for each decision to stage. The 4 clients logged 2,656 and the 3 gateways 572; `PutBytes` decides twice for a file. It had 117 faults, and the longest write without a quorum took 4.61 s.
 
 **An alarm without a loss.** With seed 520, a node logged `files cannot be rebuilt` for one file, 0.9 s after the end of a partition of 2 s. No other node did. The run converged without a missing fragment,
 and all final reads were right with 4 nodes stopped. The likely cause, not confirmed: the node had copied a part of a multipart upload, but not yet the abort that released the part on its peers.
@@ -195,3 +204,33 @@ Three tests had been changed after they failed or were found weak:
 | `damageLog` (c3ee8ae) | Stricter. Every run now damages a synced frame after the checkpoint, and requires the store's own diagnosis in the log. The emptied segment that it no longer produces is covered by `TestMissingOrDamagedFileIsLostState`. |
 | `TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder` (b259387) | As strict. No assertion changed, and the wait makes every reply take the path that the test names. A mutant whose lone reply waits for the socket still hangs it. |
 | `TestDeletionWithoutQuorumFreesTheSpace` (c844734) | As strict about data, since no read may succeed, and "not found" must follow. Weaker in two respects: that error may come late, which is right because no member can report the deletion, and any error passes until then. Requiring `ErrUnavailable` there would close the second. |
+
+## A sixth independent check
+
+Two changes followed: a home returns a write to its origin after three lost ballots, and the count of failed rebuilds starts again at the first lost blob. A sixth model that wrote none of the system
+read both, and repeated the check on 3b2c2c6, once, with the same schedule on several machines and new seeds on one.
+
+**No run had a violation**, in 1,318,314 operations. `docs/guarantees.md` has the figures. No server logged an error, so no node named a lost file. One group was still moving after the node's removal
+when the final reads were about to begin. The record does not show whether any home reached its third lost ballot. The run with a lower congestion threshold was not repeated.
+
+On several machines, 117 failures came after their fault: 115 connections that the restarting gateways refused, for up to 1.2 s, and 2 that were reset. One allocation kept acknowledging writes during the partition of 5 nodes;
+the gateway on their side reached only 3 of its members.
+
+**The reading found no broken promise about data.** A home's `ErrContended` takes the path that a substitute's already took:
+
+| Risk | Why it does not arise |
+|---|---|
+| A write applied twice | The reply reports an unresolved copy, so the operation keeps its ID and known version, and members answer the repetition with the recorded result. |
+| A missed conflict | The reply carries a base version that a quorum confirmed, and later attempts keep it. |
+| A wrong "not applied" | `routeWrite` never returns `ErrContended`, and `qualifyError` makes any later error an unknown outcome if a copy is unresolved. |
+| A refusal after 5 s | The repetitions share the write's deadline of 4.6 s. |
+
+Two limits remain, neither of which showed in a run:
+
+- That deadline now also covers a write that a home has returned, and a remote home's progress does not postpone it. A write that keeps losing ballots for 4.6 s therefore fails although a quorum is reachable.
+  26 operations on one machine ended as "no coordinator reached a quorum", none of them while P6 required success.
+- A catch-up is requested before a file is named, but the next pass waits at most 5 s for it, and the count starts again only once until a pass succeeds. A false alarm remains possible. It changes no data.
+
+One assertion changed in `TestSubstituteThatKeepsLosingLimitsItsTakeovers`: a home's `PreemptionLimit` is `homePreemptionLimit` instead of 0. That is justified, because 0 was the behavior that the change removes.
+The comparison is still exact, and the assertions on the 6 takeovers and on a home that never refuses are unchanged. It compares with the constant, however, and the new
+`TestFormerHomeThatKeepsLosingReturnsTheWriteToTheNextHome` scripts the home's replies. By reading, both would also pass if the constant were 0.
