@@ -169,3 +169,22 @@ Neither result appeared again, and no change of the code explains that. The buil
 - **Wrong guess:** uploads slow down after some seconds, so that only short runs beat the baseline. Ostraka wrote 1,640 to 1,870 MiB/s to the disk in each full second. It is the baseline that falls, from 1,500 to 1,150 after 3 s.
 - The 16 uploads finish together, so a run of 10 s tends to a multiple of 102 MiB/s: 819 is 8 rounds, and the baseline's 909 nearly 9. The baseline's own runs ranged from 755 to 1,024.
 - What slowed the second series remains unknown. Ostraka ran directly after Ceph in each round, and the filesystem is mounted with `discard`, so the host may still have been freeing Ceph's blocks. That was not tested.
+
+## The release candidate beside the peers
+
+Three rounds, in each of which the five systems ran in turn. Garage was left out.
+
+| Workload | 0bcf2aa | Baseline | MinIO | Ceph | SeaweedFS |
+|---|---|---|---|---|---|
+| Studio mix, op/s | 34,055; 35,837; 39,004 | 24,096; 24,598; 21,405 | 1,657; 1,648; 1,964 | 2,883; 3,287; 3,293 | 6,399; 6,491; 6,383 |
+| PUT 4 KiB, op/s | 19,231; 20,678; 21,213 | 12,563; 12,617; 11,498 | 997; 1,061; 1,144 | 1,406; 1,511; 1,468 | 1,558; 1,766; 1,997 |
+| GET 4 KiB, op/s | 101,383; 126,835; 118,429 | 62,161; 62,643; 58,862 | 5,924; 5,846; 6,704 | 7,731; 7,169; 8,326 | 19,264; 24,089; 22,414 |
+| PUT 64 KiB, op/s | 8,304; 9,105; 10,400 | 7,745; 7,077; 7,809 | 848; 871; 787 | 1,280; 1,333; 1,426 | 1,391; 1,682; 1,604 |
+| GET 64 KiB, op/s | 79,236; 93,197; 96,552 | 57,150; 58,224; 55,385 | 5,041; 5,609; 5,712 | 6,696; 6,386; 7,813 | 17,215; 20,934; 19,608 |
+| One connection, PUT, p50 ms | 1.45; 2.13; 1.23 | 1.46; 1.44; 1.40 | 6.59; 5.76; 6.27 | 9.79; 9.73; 8.19 | 11.1; 8.16; 10.1 |
+| One connection, GET, p50 ms | 0.59; 0.55; 0.44 | 0.48; 0.48; 0.41 | 2.22; 2.19; 2.42 | 3.47; 3.50; 2.93 | 1.52; 1.25; 1.73 |
+| PUT 64 MiB, MiB/s | 976; 1,136; 992 | 1,016; 1,016; 1,016 | 1,024; 1,016; 1,152 | 896; 1,024; 896 | 504; 520; 528 |
+| GET 64 MiB, MiB/s | 7,373; 7,245; 7,053 | 4,275; 4,429; 4,902 | 10,394; 10,880; 10,624 | 4,467; 4,698; 5,248 | 9,997; 10,944; 10,995 |
+
+Comparing across series had suggested that PUT 64 MiB led MinIO by 1.48x, and that GET 64 MiB reached 0.95x. In one series they have 0.97x and 0.66x, because the peers were also faster this time.
+The one-connection GET is 14% slower than the baseline's here, and was 26% faster in the earlier series. Neither difference was traced.
