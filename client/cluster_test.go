@@ -65,7 +65,6 @@ func TestCluster(t *testing.T) {
 		"FileSystem":              testFileSystem,
 		"WriteAfterIdlePeriod":    testWriteAfterIdlePeriod,
 		"ContendingClients":       testContendingClients,
-		"CongestedHome":           testCongestedHome,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, c, strings.ToLower(name))) })
 	}

@@ -23,20 +23,28 @@ func (f *fixture) isStaged(path string) bool {
 	return isStaged
 }
 
-// congestHome sends one burst of the largest inline files.
+// congestHome sends one burst of the largest inline files while the home briefly has no quorum. The writes
+// then accumulate as behind a full link. On loopback, the nodes can otherwise be as fast as the home.
 func (f *fixture) congestHome() {
+	const pauseDuration = 250 * time.Millisecond
+	nodes := []string{"node-0", "node-1", "node-2", "node-3"}
 	var group errgroup.Group
 	content := makeContent("burst", erasure.InlineLimit)
+	f.cluster.Pause(nodes...)
 	for index := range 32 {
 		group.Go(func() error {
 			_, err := f.PutBytes(f.t.Context(), fmt.Sprint("burst-", index), content, client.PutOptions{})
 			return err
 		})
 	}
+	time.Sleep(pauseDuration)
+	f.cluster.Resume(nodes...)
 	require.NoError(f.t, group.Wait())
 }
 
-func testCongestedHome(t *testing.T, f *fixture) {
+func TestCongestedHomeMakesTheClientStageFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.ForwardAllWrites(t.Context())
 	content := makeContent("content", forward.MinCongestedStagingBytes)
 	f.putFile("bytes", content)

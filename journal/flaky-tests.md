@@ -19,3 +19,20 @@ Not run: `TestSlowNodeIsNamedAndRetired`, the 30-node benchmark, and the package
 | Four clusters failed to start at once with "address already in use", on ports 21503 to 21803. | By the ports, a 600-node cluster with `--port-base 21000` that was started by hand; the overlap in time was not verified. `ReservePorts` excludes only other tests from ports 20000 to 31999. | None: CI starts no such cluster. All four passed later. |
 | `TestRollingRestartFailsNoRequest` was cut off after 61 s on 2 cores. | It needs 73 to 74 s there, in three further runs. It was no hang. | None. |
 | By reading: `TestDeletionWithoutQuorumFreesTheSpace` required "not found" from a client with a cached ID immediately. | No member can answer "deleted" for a lost allocation, so the client learns it from the controllers, slightly later. | The test waits for that error, and requires that no read succeeds meanwhile. |
+
+## A burst that did not congest its home
+
+The test of staging under congestion sent bursts of 32 files of 256 KiB, until the home reported 1 MiB of pending writes. With `-race` it passed in one CI run and failed in the next.
+Alone on an idle machine, it failed four times in four, each after 2 minutes.
+
+**Wrong guess:** the limit on a home's lost ballots, which came between the two CI runs. The commit before it failed too, three times in three. A temporary trace counted the home's replies by the bytes still pending:
+
+| Commit | Below 512 KiB | 512 KiB to 1 MiB | From 1 MiB |
+|---|---|---|---|
+| 12f2f4d | 4,294 | 7 | 0 |
+| 3b2c2c6 | 4,320 | 9 | 15 |
+
+So the test's premise was wrong: the nodes decided the writes as fast as the instrumented home submitted them, and no link was full. The 15 replies probably answered writes that had already bypassed the home.
+A trace of the client in other runs showed such bypasses and no report of congestion. A probe shares its connection with the inline writes, so a home that reads a burst slowly can appear silent. That costs time only.
+
+The test now pauses four nodes for 250 ms during each burst, on its own cluster, so that writes do accumulate. Its assertions are unchanged.

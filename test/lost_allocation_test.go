@@ -30,8 +30,11 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 	// No member answers "deleted", so a client with the cached ID learns it from the controllers.
 	waitUntilTrue(t, "the client's cache is invalidated", func() bool {
 		_, _, err := lost.Get(t.Context(), "file")
-		require.Error(t, err)
-		return errors.Is(err, client.ErrAllocationNotFound)
+		if errors.Is(err, client.ErrAllocationNotFound) {
+			return true
+		}
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		return false
 	})
 	c.Kill("controller-0")
 	c.Start("controller-0")

@@ -48,5 +48,6 @@ func TestSubstituteThatKeepsLosingLimitsItsTakeovers(t *testing.T) {
 		require.Equal(b.t, 6, takeoverCount)
 		require.True(b.t, b.router.admitSubmission(entry, submission, false), "a home never refuses")
 		require.Equal(b.t, homePreemptionLimit, submission.PreemptionLimit)
+		require.Greater(b.t, submission.PreemptionLimit, preemptionLimit, "a home has a limit, which exceeds that of a substitute")
 	})
 }
