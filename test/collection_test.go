@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -25,20 +26,21 @@ import (
 const (
 	// largeFileSize gives each node 4 MiB, which is well above maxIdleSegmentBytes.
 	largeFileSize = 24 << 20
-	// maxIdleSegmentBytes covers the dead bytes that a store does not compact.
+	// maxIdleSegmentBytes covers the dead bytes that a store does not compact: 1 MiB in its active segment, and 1 MiB in the others.
 	maxIdleSegmentBytes = 2 << 20
 	collectionTimeout   = 2 * time.Second
 )
 
+// measureSegments omits the zeros with which a store preallocates its log.
 func measureSegments(c *clustertest.Cluster, node string) (byteCount int64) {
 	directory := filepath.Join(c.GetProcess(node).DataDirectory, "store", "segments")
 	// A segment may be removed during the walk.
-	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
-		if info, err := entry.Info(); err == nil {
-			byteCount += info.Size()
+		if content, err := os.ReadFile(path); err == nil {
+			byteCount += int64(len(bytes.TrimRight(content, "\x00")))
 		}
 		return nil
 	})
@@ -173,6 +175,9 @@ func testStalledUploadSurvives(t *testing.T, c *clustertest.Cluster) {
 	require.NoError(t, err)
 	requireFiles(t, c, "stalled", map[string][]byte{"file": content})
 	require.Empty(t, listCollectorChanges(t, allocation))
+	// maxIdleSegmentBytes leaves no room for a live file.
+	require.NoError(t, allocation.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	c.MustRun("rm", "stalled/file")
 }
 
 func testMultipartUploadExpires(t *testing.T, c *clustertest.Cluster) {
