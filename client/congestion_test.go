@@ -47,8 +47,11 @@ func TestCongestedHomeMakesTheClientStageFiles(t *testing.T) {
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.ForwardAllWrites(t.Context())
 	content := makeContent("content", forward.MinCongestedStagingBytes)
-	f.putFile("bytes", content)
-	require.False(t, f.isStaged("bytes"))
+	// The second write follows a reply of the idle home.
+	for range 2 {
+		f.putFile("bytes", content)
+		require.False(t, f.isStaged("bytes"))
+	}
 
 	for deadline := time.Now().Add(clustertest.ConvergenceTimeout); !f.isStaged("bytes") || !f.isStaged("stream"); {
 		require.True(t, time.Now().Before(deadline), "no burst made the client stage a file")

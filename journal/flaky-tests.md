@@ -33,6 +33,17 @@ Alone on an idle machine, it failed four times in four, each after 2 minutes.
 | 3b2c2c6 | 4,320 | 9 | 15 |
 
 So the test's premise was wrong: the nodes decided the writes as fast as the instrumented home submitted them, and no link was full. The 15 replies probably answered writes that had already bypassed the home.
-A trace of the client in other runs showed such bypasses and no report of congestion. A probe shares its connection with the inline writes, so a home that reads a burst slowly can appear silent. That costs time only.
+A trace of the client in other runs showed such bypasses and no report of congestion. A probe shares its connection with the inline writes, so a home that reads a burst slowly can appear silent. That seemed to cost only time, but it was a [defect](forwarding.md#a-burst-that-made-a-live-home-appear-hung) that could fail writes.
 
-The test now pauses four nodes for 250 ms during each burst, on its own cluster, so that writes do accumulate. Its assertions are unchanged.
+The test now pauses four nodes for 250 ms during each burst, on its own cluster, so that writes do accumulate. A second model confirmed with four mutants that it is as strict.
+Neither version caught a home that always reports congestion, so a second write to the idle home was added.
+
+## A limit on garbage that counted other bytes
+
+`TestCollection` failed once in CI: a node kept 2,118,480 bytes of segments, against a limit of 2 MiB. That node's files were gone, so a trace recorded the final state of 560 nodes in 56 further runs.
+None had a leaked fragment: the live bytes were those of the current files, at most 526,629. The largest total was 1,807,054 bytes, of which 517,853 were the zeros that preallocate the log.
+
+The store leaves up to 1 MiB of dead records in its active segment, and 1 MiB in the others. The test's limit is their sum, but it also counted the zeros, up to 512 KiB, and the stalled upload's live file.
+It now omits the zeros and deletes that file. The limit is unchanged, and each kind of garbage still exceeds it.
+
+Those runs had 14 instrumented clusters at once. In some, an upload outlasted the test's staging or upload timeout of 2 s, and was refused. CI runs this test without parallel tests of its package.

@@ -65,3 +65,40 @@ while a staged file's timeout counts from its last progress.
 - A home gateway does not make that read, which would slow the first write to every idle allocation. If Go clients alone have advanced an
   allocation past the duplicate window or a prune, the next write through the gateways can get one unknown outcome.
 - A client that keeps several writes in flight cannot tell its own batches from those of others, and keeps forwarding until it pauses for 10 s.
+
+## A burst that made a live home appear hung
+
+A second model, which checked a [changed test](flaky-tests.md#a-burst-that-did-not-congest-its-home), found that a burst of large inline files could fail as "outcome unknown" although every process was alive.
+The probe waits behind the burst, and the home is busy with encoding it: with the bypass disabled, it was silent for up to 23 checks. The origin then sent the whole burst to a substitute, which became silent in the same way, and the coordinators preempted each other.
+
+Each run is `TestCongestedHomeMakesTheClientStageFiles` with a trace, and a whole cluster on 2 cores; 16 ran at once on separate cores of one VM, the variants of a series side by side.
+Four nodes pause for the first 250 ms. The burst has 32 files of 256 KiB with `-race`, and 256 without. Times are the burst's median and worst, in ms.
+
+| Series | Variant | `-race`: runs, with a bypass, failed | Time | Plain: runs, with a bypass | Time |
+|---|---|---|---|---|---|
+| 1 | Unchanged | 48, 47, 17 | 3,473; 6,319 | 16, 15 | 1,353; 2,222 |
+| 1 | A: a further probe after each 256 KiB | 48, 34, 11 | 2,030; 5,998 | 16, 10 | 1,129; 1,805 |
+| 1 | B: any reply to a suspicion raises the timeout, not only the probe's | 48, 45, 8 | 3,042; 4,766 | 16, 14 | 1,352; 2,249 |
+| 1 | A and B | 48, 36, 3 | 1,933; 4,668 | 16, 9 | 1,026; 1,843 |
+| 1 | C: a further check for each 512 KiB unanswered, up to 16 | 48, 5, 2 | 875; 4,766 | 16, 0 | 903; 1,053 |
+| 1 | A and C | 48, 3, 1 | 821; 4,653 | 16, 0 | 901; 1,007 |
+| 1 | A, B and C | 48, 4, 0 | 918; 1,869 | 16, 0 | 956; 1,327 |
+| 1 | D: a further check for each 256 KiB, up to 28 | 48, 0, 0 | 806; 1,159 | 16, 0 | 952; 1,105 |
+| 2 | D | 96, 0, 0 | 793; 1,059 | 32, 0 | 919; 1,399 |
+| 2 | D, for only the bytes ahead of the probe | 96, 48, 13 | 1,303; 6,020 | 32, 1 | 934; 2,474 |
+| 2 | The same, and B | 96, 65, 11 | 2,504; 4,725 | 32, 2 | 934; 2,315 |
+| 2 | E: D, without the first 768 KiB | 96, 0, 0 | 843; 1,266 | 32, 1 | 958; 1,728 |
+| 3 | **F: E, and without what the home has recently answered** | 192, 10, 0 | 787; 1,688 | 48, 0 | 948; 1,218 |
+
+No plain run failed. **Wrong guess:** that the probe's position in the queue was the whole cause. With A, the home was still silent for up to 11 checks. `experiments/progress-probes` has A and B.
+
+**E has a cost that F avoids.** A steady load also accumulates behind a hung home, and extends E's timeout faster than it elapses. Here one of 3 gateways pauses for 3 s of 10, and the load uses the other two,
+with 100 allocations and 512 connections. Old and new builds alternated. The figures are the slowest save of each run, in ms; the paused gateway's share of the busy allocations differs between runs.
+
+| Load | Unchanged | E | Unchanged | F |
+|---|---|---|---|---|
+| Studio mix, 20,000 op/s | 71, 90, 59 | 73, 93, 72 | 80, 74, 72 | 79, 74, 57 |
+| Saves of 64 KiB: 1,500/s for E, 2,500/s for F | 81, 78, 73 | 72, 578, 57 | 75, 74, 57 | 59, 71, 60 |
+| Saves of 256 KiB: 800/s for E, 1,000/s for F | 65, 113, 74 | 88, 569, 510 | 63, 61, 65 | 58, 79, 75 |
+
+What remains: a burst that meets a home that really hangs waits up to 496 ms, and a bypass still moves all waiting writes at once.

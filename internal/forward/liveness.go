@@ -34,6 +34,7 @@ const (
 type liveness struct {
 	replyCount  atomic.Uint64
 	isSuspected atomic.Bool
+	burst       burstMeter
 	// declinedUntil is the announced end of the gateway's last decline, or 0.
 	declinedUntil atomic.Int64
 
@@ -90,10 +91,11 @@ func (l *liveness) getPeakLatency(now time.Duration) time.Duration {
 
 // getSilenceLimit returns the number of consecutive checks after a probe that may pass without a reply.
 func (l *liveness) getSilenceLimit(now time.Duration) int {
+	burstChecks := l.burst.countExtraChecks(now)
 	if l.replyCount.Load() == 0 {
-		return firstSilentChecks
+		return firstSilentChecks + burstChecks
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(minSilentChecks, int(3*l.getPeakLatency(now)/checkInterval))
+	return max(minSilentChecks+burstChecks, int(3*l.getPeakLatency(now)/checkInterval))
 }

@@ -72,11 +72,12 @@ func (w *routedWrite) forwardWrite(ctx context.Context, target home, isSubstitut
 
 func (r *Router) callHome(ctx context.Context, target home, request *writeRequest) writeReply {
 	// A large write must not delay the probes.
-	class := protocol.ClassForeground
-	if countPayloadBytes(request.Submission) > erasure.InlineLimit {
+	class, payloadBytes := protocol.ClassForeground, countPayloadBytes(request.Submission)
+	if payloadBytes > erasure.InlineLimit {
 		class = protocol.ClassBulk
 	}
 	state, reply, done := r.getLiveness(target), new(writeReply), make(chan error, 1)
+	state.burst.beginWrite(payloadBytes)
 	r.sendRequest(target, class, request, reply, func(err error) {
 		if err == nil {
 			state.recordReply(r.getElapsed(), reply.homeState)
@@ -84,6 +85,7 @@ func (r *Router) callHome(ctx context.Context, target home, request *writeReques
 		done <- err
 	})
 	err := r.awaitReply(ctx, target, state, done)
+	state.burst.endWrite(r.getElapsed(), payloadBytes, err == nil)
 	if err == nil {
 		return *reply
 	}

@@ -106,9 +106,11 @@ func (b *testbed) Call(id cluster.GatewayID, _ protocol.TrafficClass, request pr
 	})
 }
 
-func makeTestWrite() Write {
-	change := history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: 4}}
-	submission := protocol.Submission{Operation: history.Operation{Changes: []history.Change{change}}, Payloads: [][]byte{[]byte("data")}}
+func makeTestWrite() Write { return makeWrite([]byte("data")) }
+
+func makeWrite(content []byte) Write {
+	change := history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: int64(len(content))}}
+	submission := protocol.Submission{Operation: history.Operation{Changes: []history.Change{change}}, Payloads: [][]byte{content}}
 	return Write{Allocation: testAllocation, Submission: submission}
 }
 
