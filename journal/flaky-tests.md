@@ -45,5 +45,6 @@ None had a leaked fragment: the live bytes were those of the current files, at m
 
 The store leaves up to 1 MiB of dead records in its active segment, and 1 MiB in the others. The test's limit is their sum, but it also counted the zeros, up to 512 KiB, and the stalled upload's live file.
 It now omits the zeros and deletes that file. The limit is unchanged, and each kind of garbage still exceeds it.
+A second model confirmed that with five leaking mutants. A leak of half the rolled-back fragments, however, failed only the old test, with the help of those other bytes. The test now rolls back twice as many writes.
 
 Those runs had 14 instrumented clusters at once. In some, an upload outlasted the test's staging or upload timeout of 2 s, and was refused. CI runs this test without parallel tests of its package.

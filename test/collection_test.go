@@ -148,10 +148,10 @@ func testKilledUploadIsAborted(t *testing.T, c *clustertest.Cluster) {
 	waitUntilCollectorCommits(t, allocation, history.ChangeAbortBlob)
 }
 
-// testWritesAreRolledBack sends 5 nodes more than maxIdleSegmentBytes each, in fragments of writes that no recovery can complete.
+// testWritesAreRolledBack sends 5 nodes more than twice maxIdleSegmentBytes each, in fragments of writes that no recovery can complete.
 func testWritesAreRolledBack(t *testing.T, c *clustertest.Cluster) {
 	content := makeContent("rolled back", erasure.InlineLimit)
-	allocations := make([]*client.Allocation, maxIdleSegmentBytes*cluster.DataCount/len(content)+4)
+	allocations := make([]*client.Allocation, 2*maxIdleSegmentBytes*cluster.DataCount/len(content)+4)
 	for i := range allocations {
 		allocations[i] = createAllocation(t, c, fmt.Sprint("rolled-back-", i))
 		// The crashing client does not retry a member whose map lacks a new group.
