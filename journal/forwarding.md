@@ -101,4 +101,11 @@ with 100 allocations and 512 connections. Old and new builds alternated. The fig
 | Saves of 64 KiB: 1,500/s for E, 2,500/s for F | 81, 78, 73 | 72, 578, 57 | 75, 74, 57 | 59, 71, 60 |
 | Saves of 256 KiB: 800/s for E, 1,000/s for F | 65, 113, 74 | 88, 569, 510 | 63, 61, 65 | 58, 79, 75 |
 
+**F at first broke two promises,** which a third model found by reading, and reproduced:
+
+| Case | Result | Fix |
+|---|---|---|
+| A burst meets 8 paused gateways in a row | Each took 704 ms, so the writes failed after 4.6 s with all nodes up. By calculation, the code before F failed in the same way from 18 gateways | A write that is still bypassing homes 1 s after the first tries its local coordinator. The allowances for a burst and for a first contact no longer add up |
+| A home without a quorum hangs 4.4 s after a burst began | The refusal came after 5.4 s, in virtual time | The allowance ends when a further attempt would no longer fit into the write's 4.6 s |
+
 What remains: a burst that meets a home that really hangs waits up to 496 ms, and a bypass still moves all waiting writes at once.

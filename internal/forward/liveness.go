@@ -90,12 +90,15 @@ func (l *liveness) getPeakLatency(now time.Duration) time.Duration {
 }
 
 // getSilenceLimit returns the number of consecutive checks after a probe that may pass without a reply.
-func (l *liveness) getSilenceLimit(now time.Duration) int {
-	burstChecks := l.burst.countExtraChecks(now)
+func (l *liveness) getSilenceLimit(now time.Duration, allowsBurst bool) int {
+	limit := minSilentChecks
+	if allowsBurst {
+		limit += l.burst.countExtraChecks(now)
+	}
 	if l.replyCount.Load() == 0 {
-		return firstSilentChecks + burstChecks
+		return max(limit, firstSilentChecks)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(minSilentChecks+burstChecks, int(3*l.getPeakLatency(now)/checkInterval))
+	return max(limit, int(3*l.getPeakLatency(now)/checkInterval))
 }

@@ -18,6 +18,8 @@ const (
 	promptAttemptPeriod = 200 * time.Millisecond
 	// minRetryTimeout applies if an earlier attempt was longer, because it made progress or this process was paused.
 	minRetryTimeout = 500 * time.Millisecond
+	// homeSearchTimeout after its first bypass, a write tries the local coordinator. Many hung homes would otherwise use up refusalTimeout.
+	homeSearchTimeout = time.Second
 )
 
 var errNoCoordinator = fmt.Errorf("%w: no coordinator reached a quorum within %v", protocol.ErrUnavailable, refusalTimeout)
@@ -30,6 +32,19 @@ type refusalLimit struct {
 	isExpired bool
 	// cause is the last coordinator's refusal, which names the nodes.
 	cause error
+	// searchDeadline is 0 until the write bypasses a home.
+	searchDeadline time.Duration
+}
+
+// hasTimeForRetry reports whether an attempt that starts now would end within refusalTimeout.
+func (l *refusalLimit) hasTimeForRetry(now time.Duration) bool {
+	return now+minRetryTimeout < l.startedAt+refusalTimeout
+}
+
+// recordBypass reports whether the write has time to try the next home.
+func (l *refusalLimit) recordBypass(now time.Duration) bool {
+	l.searchDeadline = cmp.Or(l.searchDeadline, now+homeSearchTimeout)
+	return now < l.searchDeadline
 }
 
 // runWithinLimit ends a late attempt at the write's deadline, which only the local coordinator's progress postpones.

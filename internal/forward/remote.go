@@ -58,7 +58,7 @@ func (w *routedWrite) forwardWrite(ctx context.Context, target home, isSubstitut
 		if !w.hasUnresolvedCopy {
 			w.Submission.Operation.KnownVersion, w.Submission.KnownVersionFixed = w.entry.GetKnownVersion(), true
 		}
-		reply := w.router.callHome(ctx, target, request)
+		reply := w.router.callHome(ctx, target, request, &w.limit)
 		w.entry.ObserveVersion(reply.knownVersion)
 		if reply.isCongested {
 			w.entry.CongestedUntil.Store(int64(w.router.getElapsed() + congestionPeriod))
@@ -70,7 +70,7 @@ func (w *routedWrite) forwardWrite(ctx context.Context, target home, isSubstitut
 	}
 }
 
-func (r *Router) callHome(ctx context.Context, target home, request *writeRequest) writeReply {
+func (r *Router) callHome(ctx context.Context, target home, request *writeRequest, limit *refusalLimit) writeReply {
 	// A large write must not delay the probes.
 	class, payloadBytes := protocol.ClassForeground, countPayloadBytes(request.Submission)
 	if payloadBytes > erasure.InlineLimit {
@@ -84,7 +84,7 @@ func (r *Router) callHome(ctx context.Context, target home, request *writeReques
 		}
 		done <- err
 	})
-	err := r.awaitReply(ctx, target, state, done)
+	err := r.awaitReply(ctx, target, state, limit, done)
 	state.burst.endWrite(r.getElapsed(), payloadBytes, err == nil)
 	if err == nil {
 		return *reply
@@ -103,7 +103,7 @@ func (r *Router) callHome(ctx context.Context, target home, request *writeReques
 
 // awaitReply returns the call's error, ctx.Err() or errBypassed. Silence is counted
 // in checks, not read from the clock, so a pause of this process is not blamed on the home.
-func (r *Router) awaitReply(ctx context.Context, target home, state *liveness, done <-chan error) error {
+func (r *Router) awaitReply(ctx context.Context, target home, state *liveness, limit *refusalLimit, done <-chan error) error {
 	timer := time.NewTimer(checkInterval)
 	defer timer.Stop()
 	replyCount, silentCheckCount := state.replyCount.Load(), 0
@@ -125,7 +125,8 @@ func (r *Router) awaitReply(ctx context.Context, target home, state *liveness, d
 		}
 		r.probeHome(target, state)
 		silentCheckCount++
-		if silentCheckCount > state.getSilenceLimit(r.getElapsed()) && (!r.config.IsBackground || silentCheckCount > backgroundSilentChecks) {
+		now := r.getElapsed()
+		if silentCheckCount > state.getSilenceLimit(now, limit.hasTimeForRetry(now)) && (!r.config.IsBackground || silentCheckCount > backgroundSilentChecks) {
 			state.isSuspected.Store(true)
 		}
 		if state.isSuspected.Load() {

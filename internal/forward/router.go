@@ -213,6 +213,9 @@ func (w *routedWrite) tryRendezvousOrder(ctx context.Context) (history.Result, e
 			continue
 		}
 		if errors.Is(err, errBypassed) {
+			if !w.router.config.IsBackground && !w.limit.recordBypass(w.router.getElapsed()) {
+				break
+			}
 			// The gateway is now suspected or known to decline, so the next pass skips it.
 			return w.tryRendezvousOrder(ctx)
 		}

@@ -47,7 +47,7 @@ type testbed struct {
 	router   *Router
 	mutex    sync.Mutex
 	order    []cluster.GatewayID
-	gateways [3]fakeGateway
+	gateways []fakeGateway
 	calls    sync.WaitGroup
 	// hasLocalAttempt is set when the local coordinator asks for the missing group.
 	hasLocalAttempt atomic.Bool
@@ -57,15 +57,22 @@ var testAllocation = cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 7}
 
 const hungLatency = 10 * time.Second
 
+var hungGateway = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+
 // runTestbed runs test in virtual time, so that it can check timeouts exactly.
-func runTestbed(t *testing.T, test func(*testbed)) {
+func runTestbed(t *testing.T, test func(*testbed)) { runTestbedWithGateways(t, 3, test) }
+
+func runTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID, test func(*testbed)) {
 	synctest.Test(t, func(t *testing.T) {
-		clusterMap := &cluster.Map{Gateways: []cluster.Gateway{{ID: 1, Up: true}, {ID: 2, Up: true}, {ID: 3, Up: true}}}
-		b := &testbed{t: t, order: slices.Collect(rankGateways(clusterMap.Gateways, 0, testAllocation))}
+		clusterMap := new(cluster.Map)
+		for id := range gatewayCount {
+			clusterMap.Gateways = append(clusterMap.Gateways, cluster.Gateway{ID: id + 1, Up: true})
+		}
+		b := &testbed{t: t, order: slices.Collect(rankGateways(clusterMap.Gateways, 0, testAllocation)), gateways: make([]fakeGateway, gatewayCount)}
 		env := realtime.NewEnvironment(nil, b)
 		env.Clock = bubbleClock{start: time.Now()}
 		b.router = NewRouter(RouterConfig{
-			Environment: env, Coordinators: coordinators.NewTable(env, 1), Gateways: b, Self: 4,
+			Environment: env, Coordinators: coordinators.NewTable(env, 1), Gateways: b, Self: gatewayCount + 1,
 			GetMap: func() *cluster.Map { return clusterMap },
 		})
 		test(b)
@@ -128,6 +135,14 @@ func (b *testbed) requireCommit() time.Duration {
 	return duration
 }
 
+func (b *testbed) hangHomeAfter(delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.gateways[0].probeLatency = hungLatency
+	})
+}
+
 func (b *testbed) getOperation(rank, index int) history.Operation {
 	return b.gateways[rank].requests[index].Submission.Operation
 }
@@ -146,7 +161,7 @@ func makeStaleReply() writeReply {
 func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		b.requireCommit()
-		b.gateways[0] = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+		b.gateways[0] = hungGateway
 		require.Equal(b.t, 48*time.Millisecond, b.requireCommit())
 		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(1, 0))
 		require.False(b.t, b.gateways[1].requests[0].MayRefuseVersion)
@@ -161,7 +176,7 @@ func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T)
 
 func TestFirstContactAllowsTimeForTheHandshake(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
-		b.gateways[0] = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+		b.gateways[0] = hungGateway
 		require.Equal(b.t, 256*time.Millisecond, b.requireCommit())
 	})
 }
@@ -229,11 +244,7 @@ func TestHomeWithoutAQuorumLeadsToALocalAttemptWithinFiveSeconds(t *testing.T) {
 func TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeFails(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		b.gateways[0].writeLatency = hungLatency
-		time.AfterFunc(3*time.Second, func() {
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			b.gateways[0].probeLatency = hungLatency
-		})
+		b.hangHomeAfter(3 * time.Second)
 		b.gateways[1] = fakeGateway{writeLatency: 4 * time.Second, replies: []writeReply{{attempt: attempt{err: protocol.ErrUnavailable}}}}
 		duration, err := b.commitWrite()
 		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
