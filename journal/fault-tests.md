@@ -210,7 +210,7 @@ Three tests had been changed after they failed or were found weak:
 Two changes followed: a home returns a write to its origin after three lost ballots, and the count of failed rebuilds starts again at the first lost blob. A sixth model that wrote none of the system
 read both, and repeated the check on 3b2c2c6, once, with the same schedule on several machines and new seeds on one.
 
-**No run had a violation**, in 1,318,314 operations. `docs/guarantees.md` has the figures. No server logged an error, so no node named a lost file. One group was still moving after the node's removal
+**No run had a violation**, in 1,318,314 operations: 849,610 with 375 faults on one machine (seeds 617 to 620, at most 4.68 s without a quorum), and 468,704 on 17 VMs. No server logged an error, so no node named a lost file. One group was still moving after the node's removal
 when the final reads were about to begin. The record does not show whether any home reached its third lost ballot. The run with a lower congestion threshold was not repeated.
 
 On several machines, 117 failures came after their fault: 115 connections that the restarting gateways refused, for up to 1.2 s, and 2 that were reset. One allocation kept acknowledging writes during the partition of 5 nodes;
@@ -234,3 +234,39 @@ Two limits remain, neither of which showed in a run:
 One assertion changed in `TestSubstituteThatKeepsLosingLimitsItsTakeovers`: a home's `PreemptionLimit` is `homePreemptionLimit` instead of 0. That is justified, because 0 was the behavior that the change removes.
 The comparison is still exact, and the assertions on the 6 takeovers and on a home that never refuses are unchanged. It compares with the constant, however, and the new
 `TestFormerHomeThatKeepsLosingReturnsTheWriteToTheNextHome` scripts the home's replies. By reading, both would also pass if the constant were 0.
+
+## A seventh independent check
+
+The [allowance for a burst](forwarding.md#a-burst-that-made-a-live-home-appear-hung) and the fallback to the local coordinator followed. A seventh model that wrote none of the system read both, found no promise that they break,
+and repeated the check on 6edea6b, once, with new seeds and the same kinds of fault on several machines.
+
+**No run had a violation**, in 1,164,117 operations and two more runs on modified builds. `docs/guarantees.md` has the figures. No server logged an error. One group was still moving before the final reads.
+Two allocations acknowledged writes during the partition of 5 nodes; each had only 3 members among them.
+
+**A staged put misses the 5 s of P6.** With seed 721, a staged put was refused after 4.91 s. `prepareBody` first waits for a read, which needs 6 members, and only then starts the stripe's `stallTimeout` of 4 s.
+The router's deadline covers neither. A test on the unmodified product paused 5 members, began a put, and resumed one of them, so there never was a write quorum. Each case ran once through the Go client and once through S3, with the same result:
+
+| Commit | The sixth member resumes after | 1 KiB fails after | 1 MiB fails after |
+|---|---|---|---|
+| 6edea6b | 2 s | 4.0 s | **6.0 s** |
+| 6edea6b | 3.7 s | 4.0 s | **7.7 s** |
+| 3b2c2c6 | 2 s | 4.0 s | **6.0 s** |
+
+So the defect precedes these changes. The error is right, only late. The checker has a rule for it, but no run delayed the read for long enough.
+
+**The modified builds** had the fifth check's overlay, and these values. The first seldom reached the new paths, so the second was added:
+
+| Seed | `minBurstBytes` | `burstBytesPerCheck` | `answeredHalfLife` | `homeSearchTimeout` | Extended waits; those that ended in a bypass | Fallbacks |
+|---|---|---|---|---|---|---|
+| 721 | 24 KiB | 8 KiB | unchanged | 100 ms | 12; 12 | 0 |
+| 724 | 0 | 1 KiB | 4 ms | 1 ms | 67; 56 | 9 |
+
+In neither did `hasTimeForRetry` end an allowance, so that rests on its unit test.
+
+| Changed test | Verdict |
+|---|---|
+| `internal/forward` | Stricter: no assertion was weakened, and one was added. The tests fail for 12 of 14 mutants, among them the removal of either fix. They pass with a `homeSearchTimeout` of 1 ms, and if background writes also fall back. |
+| `TestCollection` | By reading, as strict about leaked fragments, whose content is random and so is still counted. It no longer limits the zeros at the end of a segment. |
+
+**A false alarm in a rehearsal.** Two `workload` commands with separate records on one machine gave 3,393 and 2,874 violations. Directory names come from the machine's clock ID, so each had overwritten the other's files.
+The same two records, checked as one, had none in 31,745 operations.
