@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // Allocation is a handle to the allocation that has a given name at the time of each call.
@@ -93,6 +95,7 @@ func (a *Allocation) readSnapshot(ctx context.Context, access Access, options pr
 }
 
 func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, options protocol.ReadOptions) (snapshot, error) {
+	defer quorumwait.RecordRead(ctx, time.Now())
 	key := blobcache.Key{Allocation: id, Path: options.Query.Path}
 	var cached blobcache.Blob
 	if options.WithData {

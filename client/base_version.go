@@ -7,6 +7,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // baseReadDelay is how long a write may take to reach its coordinator before it needs a base version
@@ -57,6 +58,8 @@ func (t *baseTracker) readBase() {
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
 func (t *baseTracker) requireBase(ctx context.Context) (baseVersion, error) {
+	// The read of a batch has another context.
+	defer quorumwait.RecordRead(ctx, time.Now())
 	if t.timer.Stop() {
 		go t.readBase()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 	"github.com/picoleta/ostraka/internal/transfer"
 )
 
@@ -36,6 +37,7 @@ func (a *Allocation) NewBatch() *Batch {
 
 // Put reads body now, and uploads it unless it is small. If it fails, so does Commit.
 func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options PutOptions) error {
+	ctx = quorumwait.NewContext(ctx)
 	if err := b.beginPut(); err != nil {
 		return b.allocation.wrapError("put", path, err)
 	}
@@ -117,6 +119,7 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 // version, so that Condition.IfVersion cannot match the other write; it then matches none of the files.
 // A batch without a change, or with a Put in progress, is ErrInvalid.
 func (b *Batch) Commit(ctx context.Context) (uint64, error) {
+	ctx = quorumwait.NewContext(ctx)
 	m, err := b.endBatch()
 	if err == nil {
 		m.base, err = b.tracker.finishBase(ctx)

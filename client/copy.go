@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // CopyOptions are the optional parameters of a copy.
@@ -37,6 +38,7 @@ func (a *Allocation) Copy(ctx context.Context, source, target string, options Co
 // CopyFrom is Copy with a source in any allocation. From another allocation, it streams one version of the
 // source through this process in bounded memory, and options.Source applies when it opens that version.
 func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions) (CopyResult, error) {
+	ctx = quorumwait.NewContext(ctx)
 	if a.isSameAllocation(sourceAllocation) {
 		return a.Copy(ctx, source, target, options)
 	}

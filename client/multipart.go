@@ -9,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // The limits of a multipart upload.
@@ -106,6 +107,7 @@ func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader, option
 }
 
 func (u *Upload) putPart(ctx context.Context, number int, body io.Reader, options *PutOptions) (PartInfo, error) {
+	ctx = quorumwait.NewContext(ctx)
 	if options.Condition != (Condition{}) {
 		return PartInfo{}, makeInvalidError("a part has no condition; pass it to Complete")
 	}
@@ -141,6 +143,7 @@ func (u *Upload) CopyPart(ctx context.Context, number int, sourceAllocation *All
 }
 
 func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
+	ctx = quorumwait.NewContext(ctx)
 	if err := validatePartNumber(number); err != nil {
 		return PartInfo{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/forward"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 	"github.com/picoleta/ostraka/internal/transfer"
 )
 
@@ -90,6 +91,7 @@ func (a *Allocation) putInline(ctx context.Context, path string, data []byte, op
 }
 
 func (a *Allocation) putStream(ctx context.Context, path string, body io.Reader, options *PutOptions) (WriteResult, error) {
+	ctx = quorumwait.NewContext(ctx)
 	if err := a.checkQuota(ctx, path, options.Size); err != nil {
 		return WriteResult{}, err
 	}

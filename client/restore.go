@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // parallelRebuildCount is the number of files whose fragments a restore rebuilds at a time.
@@ -28,6 +29,7 @@ func (a *Allocation) RestorePrefix(ctx context.Context, prefix string, version u
 }
 
 func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (result ChangeResult, err error) {
+	ctx = quorumwait.NewContext(ctx)
 	if err = a.rebuildRestoredFiles(ctx, &change); err == nil {
 		result, err = a.commitChange(ctx, new(mutation), change)
 	}
@@ -65,6 +67,7 @@ func (c *Client) hasCompleteQuorum(ctx context.Context, id cluster.AllocationID,
 	if group == nil {
 		return false
 	}
+	defer quorumwait.RecordRead(ctx, time.Now())
 	replies, timeout, completeCount := c.askMembers(group, id), time.After(inspectTimeout), 0
 	for range cluster.MemberCount {
 		select {

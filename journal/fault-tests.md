@@ -270,3 +270,15 @@ In neither did `hasTimeForRetry` end an allowance, so that rests on its unit tes
 
 **A false alarm in a rehearsal.** Two `workload` commands with separate records on one machine gave 3,393 and 2,874 violations. Directory names come from the machine's clock ID, so each had overwritten the other's files.
 The same two records, checked as one, had none in 31,745 operations.
+
+## One timeout for a call's reads and its write
+
+The late refusal was one case of a class. A quota check, a base version, the lookup of a multipart upload, the source of a copy and the survey before a restore all wait before a write whose timeout then started afresh.
+
+| Option | Verdict |
+|---|---|
+| One deadline for the whole call | Not built. A large upload takes longer |
+| A record of stalled reads for each allocation | Not built. It needs no change at the entry points, but one slow read would shorten the timeouts of unrelated writes |
+| **A record in the call's context** (`internal/quorumwait`) | Chosen. A read of 0.6 s or more counts towards the stripe or commit that directly follows it, which keeps at least 0.5 s |
+
+The cost is that a call whose read stalled has less time for its write, even if the quorum has just returned.

@@ -21,6 +21,7 @@ import (
 	"github.com/picoleta/ostraka/internal/coordinators"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 const (
@@ -101,7 +102,7 @@ type routedWrite struct {
 // StatusBatchFull. After any error but protocol.ErrOutcomeUnknown, the operation was not applied and never will be.
 func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error) {
 	w := &routedWrite{Write: write, router: r, entry: r.config.Coordinators.GetEntry(write.Allocation)}
-	w.limit.startedAt = r.getElapsed()
+	w.limit.startedAt = r.getElapsed() - quorumwait.GetDuration(ctx)
 	w.assignID()
 	r.monitor.recordActivity()
 	if r.isGoClient() {

@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/internal/coordinators"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 	"github.com/picoleta/ostraka/internal/realtime"
 )
 
@@ -250,6 +251,18 @@ func TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeFails(t *testing.T) 
 		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
 		require.Less(b.t, duration, 5*time.Second)
 		b.requireRequestCounts(1, 1, 0)
+	})
+}
+
+func TestStalledReadOfTheSameCallCountsTowardsTheRefusalTimeout(t *testing.T) {
+	runTestbed(t, func(b *testbed) {
+		b.gateways[0].writeLatency = hungLatency
+		ctx, start := quorumwait.NewContext(b.t.Context()), time.Now()
+		time.Sleep(3 * time.Second)
+		quorumwait.RecordRead(ctx, start)
+		_, err := b.router.Commit(ctx, makeTestWrite())
+		require.ErrorIs(b.t, err, protocol.ErrOutcomeUnknown)
+		require.Equal(b.t, refusalTimeout, time.Since(start))
 	})
 }
 

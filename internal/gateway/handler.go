@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/admission"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/http1"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 // handler serves S3 with the gateway's own identity, which may access every allocation. It enforces the grants itself.
@@ -39,6 +40,9 @@ func newHandler(controlClient *control.Client, store *client.Client, config *Con
 }
 
 func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+	if httpRequest.Method != http.MethodGet && httpRequest.Method != http.MethodHead {
+		ctx = quorumwait.NewContext(ctx)
+	}
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
 	response.AddHeader("Server", "Ostraka")
 	defer h.metrics.recordDuration(r)

@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	refusalDelay = time.Second
 	// stallTimeout ends a stripe whose quorum acknowledges nothing, within the promised 5 s.
 	stallTimeout = 4 * time.Second
+	// minStallTimeout remains after a stalled read, because the write quorum may have returned with that of the read.
+	minStallTimeout = 600 * time.Millisecond
 
 	toleratedFailures = cluster.MemberCount - cluster.WriteQuorum
 )
@@ -45,9 +48,11 @@ type stripeWrite struct {
 	stripe    uint32
 	group     *cluster.Group
 	startedAt time.Duration
-	receipt   *stripeReceipt
-	pending   cluster.SlotSet
-	failures  [cluster.MemberCount]error
+	// timeout is stallTimeout, less the time for which the call has already waited for a quorum.
+	timeout  time.Duration
+	receipt  *stripeReceipt
+	pending  cluster.SlotSet
+	failures [cluster.MemberCount]error
 	// hasQuorum is closed by the acknowledgement that completes the quorum.
 	hasQuorum chan struct{}
 }
@@ -58,13 +63,13 @@ func (b *StagedBlob) stageStripe(ctx context.Context, stripe uint32, fragments *
 	env := b.uploader.env
 	b.uploader.stripeCount.Add(1)
 	defer b.uploader.stripeCount.Add(-1)
-	startedAt := env.Clock.GetElapsed()
+	startedAt, timeout := env.Clock.GetElapsed(), max(minStallTimeout, stallTimeout-quorumwait.GetDuration(ctx))
 	for {
 		group, err := b.getGroup()
 		if err != nil {
 			return nil, err
 		}
-		w := &stripeWrite{blob: b, stripe: stripe, group: group, startedAt: startedAt, receipt: &stripeReceipt{epoch: group.Epoch}, hasQuorum: make(chan struct{})}
+		w := &stripeWrite{blob: b, stripe: stripe, group: group, startedAt: startedAt, timeout: timeout, receipt: &stripeReceipt{epoch: group.Epoch}, hasQuorum: make(chan struct{})}
 		if err := w.reachQuorum(ctx, fragments); !errors.Is(err, errMapChanged) {
 			return w.receipt, err
 		}
@@ -78,6 +83,7 @@ func (w *stripeWrite) reachQuorum(ctx context.Context, fragments *erasure.Fragme
 		w.sendFragments(fragments)
 		select {
 		case <-w.hasQuorum:
+			quorumwait.RecordWriteQuorum(ctx)
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -161,7 +167,7 @@ func (w *stripeWrite) checkProgress() error {
 	case w.countFailures(protocol.ErrNoSpace) > toleratedFailures:
 		return w.makeQuorumError(protocol.ErrNoSpace)
 	case elapsed >= refusalDelay && w.countFailures(protocol.ErrNotSent) > toleratedFailures,
-		elapsed >= stallTimeout && progressing.Count() < cluster.WriteQuorum:
+		elapsed >= w.timeout && progressing.Count() < cluster.WriteQuorum:
 		return w.makeQuorumError(protocol.ErrUnavailable)
 	default:
 		return nil
