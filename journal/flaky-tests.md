@@ -48,3 +48,9 @@ It now omits the zeros and deletes that file. The limit is unchanged, and each k
 A second model confirmed that with five leaking mutants. A leak of half the rolled-back fragments, however, failed only the old test, with the help of those other bytes. The test now rolls back twice as many writes.
 
 Those runs had 14 instrumented clusters at once. In some, an upload outlasted the test's staging or upload timeout of 2 s, and was refused. CI runs this test without parallel tests of its package.
+
+## A wait for health while repair was paused
+
+`TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot` failed once in CI, and once in the first 56 further runs with `-race`. There, the straggler had every batch but the prune.
+A write needs only seven members, and the test had paused the repair that copies a missed batch, so the cluster was rightly degraded. After further writes it was healthy, still under the pause.
+The test now sends such writes, and requires under the pause that the straggler lacks no fragment. It waits for full health after the resumption.

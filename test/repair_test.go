@@ -199,9 +199,15 @@ func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot(t *testing.T) {
 	}
 	c.MustRun("allocation", "set", "film", "--retention", "0s")
 	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
-	c.WaitHealthy()
+	// Any member may miss a write, even the prune, and the pause stops its background catch-up.
+	waitUntilTrue(t, "the straggler has applied the prune", func() bool {
+		copyHistoryTo(t, allocation, straggler)
+		return countRebuilt(t, []*client.Allocation{allocation}, straggler) == 1
+	})
+	waitForMissingFragments(t, c, straggler, 0)
 
 	c.MustRun("repair", "resume")
+	c.WaitHealthy()
 	waitUntilTrue(t, "the first record is pruned", func() bool { return !hasLogRecord(t, allocation, 1) })
 	contents := map[string][]byte{"file": makeContent("current", stagedSize)}
 	putFile(t, allocation, "file", contents["file"])
