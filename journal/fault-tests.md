@@ -282,3 +282,28 @@ The late refusal was one case of a class. A quota check, a base version, the loo
 | **A record in the call's context** (`internal/quorumwait`) | Chosen. A read of 0.6 s or more counts towards the stripe or commit that directly follows it, which keeps at least 0.5 s |
 
 The cost is that a call whose read stalled has less time for its write, even if the quorum has just returned.
+
+## An eighth independent check
+
+An eighth model that wrote none of the system read bf5dc99, and repeated the check on it, once, with new seeds. The change only shortens timeouts, and `qualifyError` still classifies their errors, so the reading found no risk to data.
+
+**No checked record had a violation**, in 692,566 operations. `docs/guarantees.md` has the figures. **The record of the busier client on several machines was lost**: its copy was refused for its size,
+and the model released the VMs before it had read that result. That client's `workload`, `converge` and `read-back` exited with 0, but `check` never ran. The run was not repeated.
+
+**The fix holds for uploads, but not for every restore.** Four members stayed paused, and a fifth resumed late. Each case ran once. The table has the seconds until the refusal, before the fix and with it:
+
+| Call | No fifth member paused | It resumes after 0.5 s | After 2 s | After 3.7 s |
+|---|---|---|---|---|
+| Put of 1 MiB, Go and S3 (before: the seventh check) | | | 6.0, 4.01 | 7.7, 4.31 |
+| Put of 64 MiB, with its quota check | 4.02, 4.04 | 4.51, 4.51 | 6.01, 4.02 | 7.70, 4.30 |
+| Put of 1 KiB whose body takes 0.5 s | 4.50, 4.50 | 4.51, 4.50 | 5.62, 4.62 | 5.61, 4.60 |
+| S3 part of 1 KiB | 4.04, 4.02 | 4.51, 4.04 | 6.00, 4.60 | 7.70, 4.60 |
+| S3 part of 1 MiB | 4.02, 4.02 | 4.52, 4.51 | 6.01, 4.06 | 7.71, 4.31 |
+| `Restore`, `RestorePrefix` | 6.02, 4.03 | 6.52, 4.02 | 8.01, 4.62 | 6.61, **6.26** |
+
+`hasCompleteQuorum` records its own wait, but a stalled read does not shorten its `inspectTimeout` of 2 s, and the stripe then has its minimum of 0.6 s. By that sum, a restore is late once its read stalls for over 2.4 s.
+
+`TestUploadSharesItsTimeoutWithAStalledRead` fails without the fix, at 6.0 s in all three cases. When the sixth and seventh members resumed together after 3.7 s, puts of 1 KiB and 32 MiB still succeeded.
+No test had a quorum that is slow for both the read and the write, which is where the shorter timeout would fail a write.
+
+**The false alarm that the sixth check thought possible occurred once.** With seed 820, a node logged "files cannot be rebuilt" for one file, 0.5 s after its partition of 5 s ended. That run converged without a missing fragment, and its final reads passed.
