@@ -54,3 +54,5 @@ Those runs had 14 instrumented clusters at once. In some, an upload outlasted th
 `TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot` failed once in CI, and once in the first 56 further runs with `-race`. There, the straggler had every batch but the prune.
 A write needs only seven members, and the test had paused the repair that copies a missed batch, so the cluster was rightly degraded. After further writes it was healthy, still under the pause.
 The test now sends such writes, and requires under the pause that the straggler lacks no fragment. It waits for full health after the resumption.
+A second model confirmed it with two mutants, and showed that a missed change of the retention would block the prune in the same way. The writes now cover that wait too.
+By its reading, the fixture test also expected ten converged members under a pause, so that test now resumes repair before its new writes.

@@ -179,6 +179,8 @@ func requireFixtureKeys(t *testing.T, c *clustertest.Cluster) {
 }
 
 func requireFixtureAcceptsWrites(t *testing.T, c *clustertest.Cluster) {
+	// A write may miss three members, which then need repair to converge.
+	c.MustRun("repair", "resume")
 	ctx, documents := t.Context(), c.NewClient().Allocation("documents")
 	page, err := documents.ListUploads(ctx, client.ListUploadsOptions{})
 	require.NoError(t, err)

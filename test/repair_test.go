@@ -198,8 +198,11 @@ func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot(t *testing.T) {
 		putFile(t, allocation, "file", nil)
 	}
 	c.MustRun("allocation", "set", "film", "--retention", "0s")
-	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
-	// Any member may miss a write, even the prune, and the pause stops its background catch-up.
+	// Any member may miss the settings or the prune. Under the pause, only a further write makes it catch up.
+	waitUntilTrue(t, "the collector has committed a prune", func() bool {
+		putFile(t, allocation, "empty", nil)
+		return slices.Contains(listCollectorChanges(t, allocation), history.ChangePrune.String())
+	})
 	waitUntilTrue(t, "the straggler has applied the prune", func() bool {
 		copyHistoryTo(t, allocation, straggler)
 		return countRebuilt(t, []*client.Allocation{allocation}, straggler) == 1
