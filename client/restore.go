@@ -67,8 +67,10 @@ func (c *Client) hasCompleteQuorum(ctx context.Context, id cluster.AllocationID,
 	if group == nil {
 		return false
 	}
-	defer quorumwait.RecordRead(ctx, time.Now())
-	replies, timeout, completeCount := c.askMembers(group, id), time.After(inspectTimeout), 0
+	// The survey shares its timeout with a stalled read before it. Without an answer, the restore only takes the slower path.
+	start := time.Now().Add(-quorumwait.GetDuration(ctx))
+	defer quorumwait.RecordRead(ctx, start)
+	replies, timeout, completeCount := c.askMembers(group, id), time.After(inspectTimeout-time.Since(start)), 0
 	for range cluster.MemberCount {
 		select {
 		case <-ctx.Done():

@@ -307,3 +307,5 @@ and the model released the VMs before it had read that result. That client's `wo
 No test had a quorum that is slow for both the read and the write, which is where the shorter timeout would fail a write.
 
 **The false alarm that the sixth check thought possible occurred once.** With seed 820, a node logged "files cannot be rebuilt" for one file, 0.5 s after its partition of 5 s ended. That run converged without a missing fragment, and its final reads passed.
+
+The restore's survey now shares its 2 s with a stalled read before it. Its author repeated that separate test, in which restores were refused within 4.51 s. The fault runs, which have no restore, were not repeated.

@@ -32,7 +32,11 @@ func TestUploadSharesItsTimeoutWithAStalledRead(t *testing.T) {
 	for name, upload := range uploads {
 		require.NoError(t, upload(), name)
 	}
-	waitUntilConverged(t, allocation, uint64(len(uploads)))
+	version := waitUntilConverged(t, allocation, uint64(len(uploads)))
+	uploads["restore"] = func() error {
+		_, err := allocation.Restore(t.Context(), "go", version)
+		return err
+	}
 
 	members := getMembers(t, allocation)
 	c.Pause(members[:5]...)
@@ -45,7 +49,7 @@ func TestUploadSharesItsTimeoutWithAStalledRead(t *testing.T) {
 			assert.Less(t, time.Since(start), 5*time.Second, name)
 		})
 	}
-	time.Sleep(2 * time.Second)
+	time.Sleep(3 * time.Second)
 	c.Resume(members[4])
 	group.Wait()
 }
