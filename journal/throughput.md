@@ -188,3 +188,16 @@ Three rounds, in each of which the five systems ran in turn. Garage was left out
 
 Comparing across series had suggested that PUT 64 MiB led MinIO by 1.48x, and that GET 64 MiB reached 0.95x. In one series they have 0.97x and 0.66x, because the peers were also faster this time.
 The one-connection GET is 14% slower than the baseline's here, and was 26% faster in the earlier series. Neither difference was traced.
+
+## The release beside its candidate
+
+Three alternating runs of 5 s on another VM, whose host was busy. Each cell has the op/s of a run, and in parentheses the percentage of CPU time that was withheld. No run had an error or a wrong answer. The peers were not run.
+
+| Workload | Release (1d752b5) | Candidate (0bcf2aa) | Baseline |
+|---|---|---|---|
+| Studio mix | 21,983 (13); 16,543 (22); 25,009 (10) | 21,771 (12); 24,320 (9); 23,228 (10) | 13,763 (20); 22,303 (1); 16,946 (12) |
+| PUT 4 KiB | 11,036 (15); 10,127 (19); 12,675 (12) | 11,067 (14); 17,353 (0); 13,160 (9) | 7,081 (21); 11,669 (1); 9,227 (11) |
+| GET 4 KiB | 51,600 (10); 48,169 (11); 59,227 (8) | 55,726 (9); 97,216 (1); 66,876 (6) | 25,644 (22); 52,152 (3); 35,746 (12) |
+| GET on one connection | 1,230 (1); 1,608 (0); 1,382 (0) | 1,003 (2); 1,647 (0); 1,285 (0) | 665 (4); 1,217 (0); 1,055 (1) |
+
+The rates follow the withheld time. Where that is similar, the release and its candidate are within 8%, so the series excludes only a large regression.
