@@ -67,6 +67,8 @@ type NodeReport struct {
 	UsedBytes          int64               `json:"used_bytes"`
 	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
+	// Findings has what only this node can know, such as the state of its disk.
+	Findings []Finding `json:"findings,omitempty"`
 }
 
 // Health summarizes a cluster.
@@ -119,6 +121,8 @@ type Status struct {
 	IsRepairPaused     bool                `json:"repair_paused,omitempty"`
 	// Causes says why Health is not HealthHealthy.
 	Causes []string `json:"causes,omitempty"`
+	// Findings has each condition with its subject and the next step, including notices.
+	Findings []Finding `json:"findings,omitempty"`
 }
 
 // DomainCost is an upper bound on what the loss of all nodes of a failure domain would cost.

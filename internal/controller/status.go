@@ -70,6 +70,7 @@ func (t *topology) summarizeNodes(status *control.Status, first *round, isConnec
 		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay {
 			status.SlowNodes = append(status.SlowNodes, node.Name)
 		}
+		status.Findings = append(status.Findings, report.Findings...)
 		status.NodesUp++
 		status.UsedBytes += report.UsedBytes
 	}
@@ -155,6 +156,11 @@ func classifyHealth(status *control.Status, found findings) {
 	} {
 		if cause.count > 0 {
 			status.Causes = append(status.Causes, fmt.Sprintf("%s: %d", cause.description, cause.count))
+		}
+	}
+	for _, finding := range status.Findings {
+		if finding.Severity != control.HealthHealthy {
+			status.Causes = append(status.Causes, finding.String())
 		}
 	}
 	switch {
