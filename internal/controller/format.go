@@ -10,7 +10,8 @@ import (
 )
 
 // formatVersion covers the data directory and the records in etcd: docs/formats.md.
-const formatVersion = 1
+// Version 2 only adds fields and tables, so the records of version 1 decode unchanged.
+const formatVersion = 2
 
 // refuseNewerFormat decodes only the format_version of a JSON record, because the other fields of a newer version may have other types.
 func refuseNewerFormat(record []byte) error {
@@ -37,8 +38,9 @@ func decodeHeader(value []byte) (decoded header, err error) {
 	if err := refuseNewerFormat(value); err != nil {
 		return header{}, err
 	}
-	if err = json.Unmarshal(value, &decoded); err == nil && decoded.FormatVersion != formatVersion {
-		err = fmt.Errorf("format_version is %d, expected %d", decoded.FormatVersion, formatVersion)
+	err = json.Unmarshal(value, &decoded)
+	if err == nil && decoded.FormatVersion < 1 {
+		err = fmt.Errorf("format_version is %d, expected 1 to %d", decoded.FormatVersion, formatVersion)
 	}
 	return decoded, err
 }

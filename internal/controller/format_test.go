@@ -37,7 +37,7 @@ func requireRoundTrip[Record any](t *testing.T, stored string) {
 }
 
 func TestNewerHeaderIsRefusedBeforeOtherRecords(t *testing.T) {
-	newerHeader := []byte(`{"format_version":2,"last_node_id":"text"}`)
+	newerHeader := []byte(`{"format_version":99,"last_node_id":"text"}`)
 	err := newMirror(nil).load(&clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{
 		{Key: []byte("account/1"), Value: []byte("{}")}, {Key: []byte(headerKey), Value: newerHeader},
 	}})

@@ -39,13 +39,15 @@ type positionFile struct {
 }
 
 // openPositionFile treats an unreadable file as position 0, and another controller's as lost state.
+// It raises the directory's format version before etcd starts, and so before any record of that version is written.
 func openPositionFile(directory, owner string) (*positionFile, error) {
 	file := &positionFile{path: filepath.Join(directory, positionsFileName)}
 	file.durable, _ = os.ReadFile(file.path) // The write below reports a directory that is unusable.
 	return file, file.update(func(stored *positions) {
 		if stored.Owner != owner {
-			*stored = positions{FormatVersion: formatVersion, Owner: owner, Witnessed: map[string]uint64{}, IsLost: stored.Owner != ""}
+			*stored = positions{Owner: owner, Witnessed: map[string]uint64{}, IsLost: stored.Owner != ""}
 		}
+		stored.FormatVersion = formatVersion
 	})
 }
 

@@ -147,9 +147,10 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 	}
 	t, w.planner = newTransaction(base, w.planner), nil
 	if t.header.FormatVersion == 0 {
-		t.header.FormatVersion = formatVersion
 		t.keys.put(w.adminKey.ID, newKeyRecord(w.adminKey, control.KeyOptions{Name: "admin", Admin: true}))
 	}
+	// The header is part of every commit, so the version rises with the first record that may need it.
+	t.header.FormatVersion = formatVersion
 	for ; appliedCount < len(batch) && t.byteCount < maxBatchBytes; appliedCount++ {
 		batch[appliedCount].err = batch[appliedCount].apply(t)
 	}
