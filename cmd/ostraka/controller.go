@@ -15,7 +15,7 @@ import (
 )
 
 func newControllerCommand() *cobra.Command {
-	var config controller.Config
+	config := controller.Config{DatabaseQuota: controller.DefaultDatabaseQuota}
 	command := &cobra.Command{Use: "controller", Short: "Run a controller"}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of this controller in --peers")
@@ -26,6 +26,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringToStringVar(&config.Peers, "peers", nil, "comma-separated `NAME=ADDRESS` of every controller's peer port, this one included")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`address` to bind for the other controllers (default: this one's entry in --peers)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
+	flags.Var((*byteSize)(&config.DatabaseQuota), "database-quota", "size at which the controller's database refuses changes")
 	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
 	flags.BoolVar(&config.AcceptsLostChanges, "accept-lost-changes", false, "let nodes run after --sole-survivor restored an older state than they have seen; this can lose data")
 	var dashboardOptions dashboardFlags

@@ -96,6 +96,10 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint co
 			writeError(w, control.NewError(control.ErrInvalidArgument, "decode request: %v", err))
 			return
 		}
+		if isAudited(endpoint, allowed) {
+			logOutcome := c.beginAudit(endpoint.Path, r.RemoteAddr, from, &request)
+			defer func() { logOutcome(err) }()
+		}
 		// The reply is encoded within the limit and sent after it, so a paused gateway holds no slot.
 		var body []byte
 		serve := func() { body, err = encodeReply(handle(r.Context(), from, &request)) }

@@ -49,6 +49,8 @@ type Config struct {
 	AcceptsLostChanges bool
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// DatabaseQuota is the size in bytes at which the database refuses changes. The default is DefaultDatabaseQuota.
+	DatabaseQuota int64
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().
@@ -59,6 +61,7 @@ func (c *Config) applyDefaults() {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.PeerListenAddress = cmp.Or(c.PeerListenAddress, c.Peers[c.Name])
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
+	c.DatabaseQuota = cmp.Or(c.DatabaseQuota, DefaultDatabaseQuota)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }
 
@@ -68,6 +71,9 @@ func (c *Config) validate() error {
 	}
 	if c.ReplaceAfter < 0 {
 		return fmt.Errorf("replacement timeout %s is negative", c.ReplaceAfter)
+	}
+	if c.DatabaseQuota < minDatabaseQuota {
+		return fmt.Errorf("database quota is %d bytes, and must be at least %d MiB", c.DatabaseQuota, minDatabaseQuota>>20)
 	}
 	if c.Peers[c.Name] == "" {
 		return fmt.Errorf("peers %v has no address for this controller's name %q", c.Peers, c.Name)
@@ -179,6 +185,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
 	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
 	tasks.Go(func() error { return c.peers.exchangePositions(ctx) })
+	tasks.Go(func() error { return c.maintainMember(ctx) })
 	tasks.Go(func() error { return c.mirror.run(ctx) })
 	tasks.Go(func() error { return c.writer.run(ctx) })
 	tasks.Go(func() error { return c.monitorLiveness(ctx) })

@@ -43,14 +43,16 @@ type etcdMember struct {
 // errDamaged means that etcd found its directory damaged. It still holds the directory's locks.
 var errDamaged = errors.New("data directory is damaged")
 
-func startEtcd(etcdConfig *embed.Config, logger *slog.Logger, positions *positionFile) (*etcdMember, error) {
+func startEtcd(etcdConfig *embed.Config, config *Config, positions *positionFile) (*etcdMember, error) {
 	member := &etcdMember{positions: positions, halted: make(chan struct{})}
-	etcdLogger := member.newLogger(logger)
+	etcdLogger := member.newLogger(config.Logger)
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger)
 	started := make(chan error, 1)
 	go func() {
-		var err error
-		member.etcd, err = embed.StartEtcd(etcdConfig)
+		err := peerAddresses(config.Peers).rewriteStoredMembers(etcdConfig.Dir, etcdLogger)
+		if err == nil {
+			member.etcd, err = embed.StartEtcd(etcdConfig)
+		}
 		started <- err
 	}()
 	select {
@@ -83,7 +85,7 @@ func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Con
 	// etcd replicates each member's advertised client URL, which tells the others where the leader's API is.
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: "https", Host: config.AdvertiseAddress}}
 	c.MaxTxnOps, c.MaxRequestBytes = 1<<20, 4*maxBatchBytes
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = config.DatabaseQuota
 	// Only the mirror reads old revisions, and it reloads if it falls behind a compaction.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	tlsDirectory := filepath.Join(config.DataDirectory, "tls")

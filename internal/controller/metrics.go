@@ -12,6 +12,7 @@ func (c *controller) IsReady() bool { return c.checkReadiness(linearizable) == n
 func (c *controller) WriteMetrics(w monitoring.Writer) {
 	isLeader := c.checkReadiness(leaderOnly) == nil
 	w.WriteFlag("controller_leader", "1 if this controller leads.", isLeader)
+	c.member.writeDatabaseMetrics(w)
 	if !isLeader {
 		return
 	}

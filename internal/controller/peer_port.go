@@ -88,7 +88,7 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 		http.Error(w, fmt.Sprintf("%q is not another controller in --peers", name), http.StatusBadRequest)
 		return
 	}
-	if err := member.replaceWithLearner(r.Context(), url.URL{Scheme: "https", Host: p.config.Peers[name]}); err != nil {
+	if err := member.replaceWithLearner(r.Context(), name, url.URL{Scheme: "https", Host: p.config.Peers[name]}); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -99,21 +99,21 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 	writeJSON(w, http.StatusOK, peerURLs)
 }
 
-func (m *etcdMember) replaceWithLearner(ctx context.Context, peerURL url.URL) error {
+func (m *etcdMember) replaceWithLearner(ctx context.Context, name string, peerURL url.URL) error {
 	// Without this read, a proposal made during a loss of quorum could commit long after its caller has left.
 	if _, err := m.client.Get(ctx, headerKey); err != nil {
 		return err
 	}
 	server, now := m.etcd.Server, time.Now()
 	for _, old := range server.Cluster().Members() {
-		if slices.Contains(old.PeerURLs, peerURL.String()) {
+		if old.Name == name || slices.Contains(old.PeerURLs, peerURL.String()) {
 			if _, err := server.RemoveMember(ctx, uint64(old.ID)); err != nil {
 				return err
 			}
 		}
 	}
-	// The second parameter only feeds the hash that gives the ID, whose time has whole seconds.
-	_, err := server.AddMember(ctx, *membership.NewMemberAsLearner("", types.URLs{peerURL}, now.Format(time.RFC3339Nano), &now))
+	// The third parameter only feeds the hash that gives the ID, whose time has whole seconds.
+	_, err := server.AddMember(ctx, *membership.NewMemberAsLearner(name, types.URLs{peerURL}, now.Format(time.RFC3339Nano), &now))
 	return err
 }
 

@@ -142,7 +142,7 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 	if err != nil {
 		return nil, err
 	}
-	member, err := startEtcd(&etcdConfig, p.config.Logger, p.positions)
+	member, err := startEtcd(&etcdConfig, p.config, p.positions)
 	if errors.Is(err, errDamaged) {
 		p.damage = err
 	}
@@ -169,7 +169,7 @@ func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, witnesse
 	})
 	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members, ","), embed.ClusterStateFlagExisting, false
 	p.damage = nil
-	return startEtcd(&etcdConfig, p.config.Logger, p.positions)
+	return startEtcd(&etcdConfig, p.config, p.positions)
 }
 
 // discardState keeps the last discarded directory for inspection. The new position makes every earlier copy old.
@@ -189,6 +189,7 @@ func (p *peerPort) discardState(directory string, witnessed uint64) error {
 func (p *peerPort) exchangePositions(ctx context.Context) error {
 	server, wasLearner := p.member.Load().etcd.Server, false
 	for len(p.config.Peers) > 1 {
+		peerAddresses(p.config.Peers).correctRunningMembers(p.member.Load())
 		answers := p.fetchPositions(ctx)
 		err := p.positions.update(func(own *positions) {
 			own.Position, own.UnfinishedStarts = max(own.Position, server.AppliedIndex()), 0

@@ -46,6 +46,7 @@ func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.
 	}
 	view.summarizeNodes(status, evidence.first, c.liveness.isConnected)
 	status.UnrebuildableFiles, status.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
+	status.Findings = append(status.Findings, c.member.listDatabaseFindings()...)
 	classifyHealth(status, view.summarizeGroups(status, evidence))
 	return status
 }
