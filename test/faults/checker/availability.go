@@ -131,7 +131,10 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 		return
 	}
 	// A new file may have only 7 fragments, so its data is promised to be readable with one node out.
-	needsFragments := operation.Request.Kind == record.KindGet || operation.Request.Kind == record.KindGetRange
+	// A write that shares this data must be refused if it is unreadable, but the write may not hang.
+	isRefused := operation.Response.Outcome == record.OutcomeUnavailable && period.end == operation.Returned
+	isDownload := operation.Request.Kind == record.KindGet || operation.Request.Kind == record.KindGetRange
+	needsFragments := isDownload || (isRefused && operation.Request.SharesContent())
 	rule, limit := RuleUnavailable, toleratedCount
 	if needsFragments {
 		rule, limit = RuleFailedGet, record.WriteQuorum-record.ReadQuorum

@@ -162,6 +162,7 @@ func makeOutages(kind record.OutageKind, nodeCount int, peers ...string) (outage
 func TestAvailability(t *testing.T) {
 	refusedPut, failedGet := makePut(11000, 11001, 1).withOutcome(unavailable), makeGet(11000, 11001, 0).withOutcome(unavailable)
 	slowPut := makePut(9000, 15001, 1).withOutcome(unknown)
+	copyCall := makeWrite(11000, 11001, record.Change{Kind: record.KindCopy, Source: 0, Path: 1})
 	clientPause := makeOutages(record.OutagePause, 1)
 	clientPause[0].Process = "client-0"
 	for name, test := range map[string]struct {
@@ -184,6 +185,9 @@ func TestAvailability(t *testing.T) {
 		"paused client":               {"", slowPut, append(makeOutages(record.OutagePause, 4), clientPause...)},
 		"unreadable with 1 wiped":     {RuleFailedGet, failedGet, makeOutages(record.OutageWipe, 1)},
 		"unreadable with 2 down":      {"", failedGet, makeOutages(record.OutageKill, 2)},
+		"copy refused with 2 down":    {"", copyCall.withOutcome(unavailable), makeOutages(record.OutageKill, 2)},
+		"copy refused with 1 down":    {RuleFailedGet, copyCall.withOutcome(unavailable), makeOutages(record.OutageKill, 1)},
+		"copy unknown with 3 down":    {RuleUnavailable, copyCall.withOutcome(unknown), makeOutages(record.OutageKill, 3)},
 		"no listing with 3 down":      {RuleUnavailable, makeList(11000, 11001).withOutcome(unavailable), makeOutages(record.OutageKill, 3)},
 	} {
 		t.Run(name, func(t *testing.T) {

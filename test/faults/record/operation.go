@@ -6,6 +6,7 @@ package record
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -106,6 +107,11 @@ type Request struct {
 
 // IsWrite reports whether the request has changes.
 func (r *Request) IsWrite() bool { return len(r.Changes) > 0 }
+
+// SharesContent reports whether the request makes stored content current under a further path or version.
+func (r *Request) SharesContent() bool {
+	return slices.ContainsFunc(r.Changes, func(change Change) bool { return change.Kind == KindCopy })
+}
 
 // Outcome classifies a response. Only a write with OutcomeOK or OutcomeUnknown may take effect.
 type Outcome string
