@@ -14,7 +14,7 @@ const (
 	voteFile     = "protocol/replica_vote.go"
 )
 
-var mutants = []mutant{
+var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
 	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errSeventhVote", "continue"}}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
@@ -93,4 +93,4 @@ var mutants = []mutant{
 	{"snapshot-drops-promise", simulatorTest, []edit{{"protocol/replica_snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
 	{"prune-before-replication", simulatorTest, []edit{{"collection/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
 	{"abort-releases-named-blob", simulatorTest, []edit{{"history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
-}
+})

@@ -22,7 +22,8 @@ const simulatorTest = "TestSchedules"
 
 var surveyScheduleCount = flag.Int("survey-schedules", 0, "run up to this many schedules of the simulator on every mutant, and report the first violation")
 
-// mutant is a defect, with the test that detects it: simulatorTest, or one of package protocol.
+// mutant is a defect, with the test that detects it: simulatorTest, one of package protocol,
+// or DIRECTORY.TEST for any other package, such as "internal/node.TestName".
 type mutant struct {
 	name, detectedBy string
 	edits            []edit
@@ -31,12 +32,33 @@ type mutant struct {
 // edit replaces the only occurrence of original in a file below internal/.
 type edit struct{ path, original, replacement string }
 
+// mutants has the entries of every catalog file.
+var mutants []mutant
+
+// registerMutants has a result so that a catalog file can call it in a declaration.
+func registerMutants(catalog []mutant) bool {
+	mutants = append(mutants, catalog...)
+	return true
+}
+
+// locateTest returns the package and the function that a value of mutant.detectedBy names.
+func locateTest(detectedBy string) (testedPackage, testName string) {
+	if directory, name, hasDirectory := strings.Cut(detectedBy, "."); hasDirectory {
+		return "./" + directory, name
+	}
+	if detectedBy == simulatorTest {
+		return "./internal/sim", detectedBy
+	}
+	return "./internal/protocol", detectedBy
+}
+
 func TestEveryMutantIsDetected(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output := runTest(t, m, m.detectedBy)
-			require.Contains(t, output, "--- FAIL: "+m.detectedBy+" ", "the mutant survives, or does not compile")
+			_, testName := locateTest(m.detectedBy)
+			require.Contains(t, output, "--- FAIL: "+testName+" ", "the mutant survives, or does not compile")
 		})
 	}
 }
@@ -57,13 +79,13 @@ func TestSurveySimulator(t *testing.T) {
 }
 
 // runTest returns the output of one test of the mutated code.
-func runTest(t *testing.T, m mutant, testName string, testFlags ...string) string {
+func runTest(t *testing.T, m mutant, detectedBy string, testFlags ...string) string {
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
-	testedPackage := "./internal/protocol"
+	testedPackage, testName := locateTest(detectedBy)
 	if testName == simulatorTest {
 		// A mutant that only leaves a branch unreached is not detected.
-		testedPackage, testFlags = "./internal/sim", append(testFlags, "-require-coverage=false")
+		testFlags = append(testFlags, "-require-coverage=false")
 	}
 	arguments := []string{"test", "-count=1", "-vet=off", "-timeout=0", "-overlay", writeOverlay(t, root, m), testedPackage, "-run", "^" + testName + "$"}
 	command := exec.CommandContext(t.Context(), "go", append(arguments, testFlags...)...)
