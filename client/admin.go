@@ -2,18 +2,17 @@ package client
 
 import (
 	"context"
-	"iter"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
 type (
-	// Key is an access key, with the fields ID, Secret, Name, Admin, Grants and CreatedAt.
+	// Key is an access key, with the fields ID, Secret, Name, Admin, History, Grants and CreatedAt.
 	Key = control.Key
-	// KeyOptions describes a new key by its Name, Admin and Grants, which maps allocation names to an Access.
+	// KeyOptions describes a new key by its Name, Admin, History and Grants, which maps allocation names to an Access.
 	KeyOptions = control.KeyOptions
-	// Grant is the Access of a key to the allocation Name.
+	// Grant is the Access of a key to the allocation Name, from OldestVersion unless the key has History.
 	Grant = control.Grant
 	// Access is a level of permission on an allocation.
 	Access = control.Access
@@ -61,34 +60,6 @@ const (
 	HealthDegraded    = control.HealthDegraded
 	HealthUnavailable = control.HealthUnavailable
 )
-
-// CreateKey returns a new key with its secret, which cannot be read again. It needs an admin key.
-func (c *Client) CreateKey(ctx context.Context, options KeyOptions) (*Key, error) {
-	key, err := c.control.CreateKey(ctx, options)
-	return key, translateError(err)
-}
-
-// UpdateGrants sets a key's access to the named allocations, and keeps its other grants. It needs an admin key.
-func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[string]Access) (*Key, error) {
-	key, err := c.control.UpdateGrants(ctx, keyID, grants)
-	return key, translateError(err)
-}
-
-// RevokeKey permanently disables a key. It needs an admin key.
-func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
-	return translateError(c.control.RevokeKey(ctx, keyID))
-}
-
-// ListKeys iterates over the keys that are not revoked, and ends after an error. It needs an admin key.
-func (c *Client) ListKeys(ctx context.Context) iter.Seq2[Key, error] {
-	return func(yield func(Key, error) bool) {
-		for key, err := range c.control.ScanKeys(ctx) {
-			if !yield(key, translateError(err)) {
-				return
-			}
-		}
-	}
-}
 
 // GetStatus returns a status from reports that the nodes make after the call begins. It needs an admin key.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {

@@ -120,6 +120,8 @@ func convertStatus(status history.Status) error {
 		return fmt.Errorf("%w: %s", ErrUnavailable, status)
 	case history.StatusVersionPruned:
 		return ErrVersionPruned
+	case history.StatusVersionNotGranted:
+		return fmt.Errorf("%w: %s", ErrPermission, status)
 	case history.StatusTooManyFiles:
 		return ErrTooManyFiles
 	default:

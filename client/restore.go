@@ -39,7 +39,12 @@ func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (r
 // rebuildRestoredFiles brings the blobs that change restores to a write quorum. Repair handles earlier
 // versions last, so without this an acknowledged restore might not survive the loss of one node.
 func (a *Allocation) rebuildRestoredFiles(ctx context.Context, change *history.Change) error {
-	state, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	// Only a read at the version tells whether the key's grant reaches it.
+	query := history.Query{Kind: history.QueryList, Path: change.Path, Limit: 1, AtVersion: true, Version: change.Version}
+	state, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: query})
+	if err == nil && state.answer.Status == history.StatusVersionNotGranted {
+		err = convertStatus(state.answer.Status)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type SettingsUpdate struct {
 // Summary is the state of an allocation at one version.
 type Summary struct {
 	Version uint64 `json:"version"`
-	// OldestVersion is the lowest version that can be read or restored.
+	// OldestVersion is the lowest version that this key can read or restore.
 	OldestVersion uint64   `json:"oldest_version"`
 	FileCount     int64    `json:"files"`
 	ByteCount     int64    `json:"bytes"`
@@ -52,14 +52,11 @@ func (a *Allocation) GetVersion(ctx context.Context) (uint64, error) {
 	return summary.Version, err
 }
 
-// UpdateSettings commits update as a version of the allocation. QuotaBytes and Retention need an admin key.
+// UpdateSettings commits update as a version of the allocation. It needs an admin key.
 func (a *Allocation) UpdateSettings(ctx context.Context, update SettingsUpdate) error {
 	var m mutation
 	m.addChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate(update)})
-	var err error
-	if m.operation.NeedsAdmin() {
-		err = a.client.requireAdmin(ctx)
-	}
+	err := a.client.requireAdmin(ctx)
 	if err == nil {
 		_, err = a.commitMutation(ctx, &m)
 	}

@@ -155,19 +155,23 @@ func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client
 	c.MustRun("allocation", "set", "admin", "--quota=1MiB")
 	for _, commandLine := range []string{
 		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0", "allocation set admin --retention=0s",
+		"allocation set admin --conflict-mode=last-writer-wins",
 		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID, "status", "nodes list", "nodes drain node-0", "repair pause",
 	} {
 		require.Contains(t, c.Run(append(strings.Fields(commandLine), "--config", u.configPath)...).Stderr, "permission denied", commandLine)
 	}
-	c.MustRun("allocation", "set", "admin", "--conflict-mode=last-writer-wins", "--config", u.configPath)
 
 	// Gateways and nodes refuse too, when the client's own check is missing.
 	removeQuota := history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(int64(0))}}
 	require.ErrorIs(t, u.forwardChange(t, "", removeQuota), protocol.ErrPermission)
 	require.ErrorIs(t, u.forwardChange(t, "", history.Change{Kind: history.ChangeDeleteAllocation}), protocol.ErrPermission)
 	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(removeQuota), protocol.StatusInvalid.String())
+	prune := history.Change{Kind: history.ChangePrune, Version: 1}
+	require.ErrorIs(t, u.forwardChange(t, "", prune), protocol.ErrPermission)
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(prune), protocol.StatusInvalid.String())
 	summary, err := allocation.GetSummary(t.Context())
 	require.NoError(t, err)
+	require.Zero(t, summary.OldestVersion)
 	require.EqualValues(t, 1<<20, summary.Settings.QuotaBytes)
 }
 

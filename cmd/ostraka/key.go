@@ -23,11 +23,15 @@ func newKeyCommand() *cobra.Command {
 }
 
 // grantFlags lists allocations by the access that a key gets.
-type grantFlags struct{ readable, writable, removed []string }
+type grantFlags struct {
+	readable, writable, removed []string
+	hasHistory                  bool
+}
 
 func (f *grantFlags) addTo(command *cobra.Command) {
 	command.Flags().StringSliceVar(&f.readable, "read", nil, "comma-separated `allocations` that the key may read")
 	command.Flags().StringSliceVar(&f.writable, "write", nil, "comma-separated `allocations` that the key may read and write")
+	command.Flags().BoolVar(&f.hasHistory, "history", false, "let all grants of the key reach the versions from before they were given")
 }
 
 func (f *grantFlags) makeGrants() map[string]client.Access {
@@ -54,6 +58,9 @@ func newKeyGrantCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useClient(command, func(connection *client.Client) error {
 				key, err := connection.UpdateGrants(command.Context(), arguments[0], grants.makeGrants())
+				if err == nil && command.Flags().Changed("history") {
+					key, err = connection.SetHistoryAccess(command.Context(), key.ID, grants.hasHistory)
+				}
 				if err != nil {
 					return err
 				}
@@ -65,7 +72,7 @@ func newKeyGrantCommand() *cobra.Command {
 	}
 	grants.addTo(command)
 	command.Flags().StringSliceVar(&grants.removed, "remove", nil, "comma-separated `allocations` that the key may no longer use")
-	command.MarkFlagsOneRequired("read", "write", "remove")
+	command.MarkFlagsOneRequired("read", "write", "remove", "history")
 	return command
 }
 
@@ -79,7 +86,7 @@ func newKeyCreateCommand() *cobra.Command {
 		Example: "  ostraka key create alice --write film --read library --output alice.toml",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Name, options.Grants = strings.Join(arguments, ""), grants.makeGrants()
+			options.Name, options.Grants, options.History = strings.Join(arguments, ""), grants.makeGrants(), grants.hasHistory
 			return createKey(command, options, outputPath)
 		},
 	}
@@ -135,6 +142,9 @@ func describeGrants(key *client.Key) string {
 	var grants []string
 	for _, grant := range key.Grants {
 		grants = append(grants, fmt.Sprintf("%s:%s", grant.Name, grant.Access))
+	}
+	if key.History {
+		grants = append(grants, "(with history)")
 	}
 	return cmp.Or(escapeText(strings.Join(grants, " ")), "none")
 }

@@ -69,7 +69,7 @@ func (a *AllocationID) Code(c *codec.Codec) {
 
 // UniqueID identifies a batch, an operation, a blob or an upload. The zero value means "none".
 type UniqueID struct {
-	// Origin is drawn at random by each IDSource.
+	// Origin is drawn at random by each IDSource. IDSource.NewBlobID uses both fields differently.
 	Origin   uint64
 	Sequence uint64
 }
@@ -105,21 +105,36 @@ func (u *UniqueID) Code(c *codec.Codec) {
 	codec.Uint(c, &u.Sequence)
 }
 
+// secretBitCount random bits keep a reader from guessing the ID of a blob, and take 7 bytes when encoded.
+const secretBitCount = 49
+
 // IDSource issues UniqueIDs. It is safe for concurrent use.
 type IDSource struct {
+	random   func() uint64
 	origin   uint64
 	sequence atomic.Uint64
 }
 
-// NewIDSource returns a source for origin, which must be random and used only once.
-func NewIDSource(origin uint64) *IDSource { return &IDSource{origin: origin &^ inlineBit} }
+// NewIDSource returns a source whose IDs no other source issues. random is unpredictable, and safe for concurrent use.
+func NewIDSource(random func() uint64) *IDSource {
+	return &IDSource{random: random, origin: random() &^ inlineBit}
+}
 
-// NewID returns an ID that the source has not returned before.
+// NewID returns an ID that the source has not returned before, for anything but a blob.
 func (s *IDSource) NewID() UniqueID {
 	return UniqueID{Origin: s.origin, Sequence: s.sequence.Add(1)}
 }
 
-// NewInlineID is NewID for an inline blob.
+// NewBlobID returns the ID of a staged blob. Any reader of an allocation can fetch a fragment whose ID it knows,
+// so the ID is secret: otherwise a key could derive the blobs of deleted files from those of current ones.
+// The counter is in the Origin, which keeps the keys of consecutive blobs adjacent.
+func (s *IDSource) NewBlobID() UniqueID {
+	return UniqueID{Origin: (s.origin + s.sequence.Add(1)) &^ inlineBit, Sequence: s.random() >> (64 - secretBitCount)}
+}
+
+// NewInlineID is NewBlobID for an inline blob.
 func (s *IDSource) NewInlineID() UniqueID {
-	return UniqueID{Origin: s.origin | inlineBit, Sequence: s.sequence.Add(1)}
+	id := s.NewBlobID()
+	id.Origin |= inlineBit
+	return id
 }

@@ -6,19 +6,20 @@ import (
 	"iter"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
 // CreateKey generates and stores a key. The result is the only one that shows
 // an admin its secret. This and the next three methods need an admin key.
-func (c *Client) CreateKey(ctx context.Context, options KeyOptions) (*Key, error) {
-	return call(ctx, c.transport, CreateKeyEndpoint, &KeyCreation{AccessKey: security.GenerateAccessKey(), KeyOptions: options})
+func (c *Client) CreateKey(ctx context.Context, options KeyOptions, versions GrantVersions) (*Key, error) {
+	return call(ctx, c.transport, CreateKeyEndpoint, &KeyCreation{AccessKey: security.GenerateAccessKey(), KeyOptions: options, Versions: versions})
 }
 
-// UpdateGrants sets the key's access to the named allocations, and keeps its other grants.
-func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[string]Access) (*Key, error) {
-	defer c.keys.invalidate(keyID)
-	return call(ctx, c.transport, UpdateGrantsEndpoint, &GrantUpdate{KeyID: keyID, Grants: grants})
+// UpdateKey sets the key's access to the named allocations, and keeps its other grants.
+func (c *Client) UpdateKey(ctx context.Context, update GrantUpdate) (*Key, error) {
+	defer c.keys.invalidate(update.KeyID)
+	return call(ctx, c.transport, UpdateGrantsEndpoint, &update)
 }
 
 // RevokeKey permanently disables a key. The last admin key cannot be revoked.
@@ -71,6 +72,19 @@ func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.Allocatio
 	}
 	key := c.keys.getCached(peer.Name)
 	return key != nil && key.Authenticates(peer) && key.Allows(allocation, access)
+}
+
+// GetCachedRights returns the limits of a grant that HasCachedGrant or AuthorizePeer has confirmed.
+// If the key has left the cache since then, the result reaches no version, and the peer's next request loads the key again.
+func (c *Client) GetCachedRights(peer security.Peer, allocation cluster.AllocationID) history.Rights {
+	if peer.Role != security.RoleAccessKey {
+		return history.Rights{}
+	}
+	key := c.keys.getCached(peer.Name)
+	if key == nil {
+		return noRights
+	}
+	return key.GetRights(allocation)
 }
 
 // AuthorizePeer returns nil, ErrPermission or ErrUnavailable. It asks the

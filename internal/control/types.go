@@ -4,11 +4,13 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/security"
 )
 
@@ -17,6 +19,9 @@ const (
 	MaxPageSize   = 10000
 	MaxGrantCount = 10000
 )
+
+// AuditMessage is the message of each line of the audit log. Operators filter by it, so it never changes.
+const AuditMessage = "administrative action"
 
 var allocationNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
@@ -41,7 +46,7 @@ type Access string
 
 // The access levels. AccessWrite includes AccessRead.
 const (
-	// AccessNone removes a grant in Client.UpdateGrants.
+	// AccessNone removes a grant in Client.UpdateKey.
 	AccessNone  Access = "none"
 	AccessRead  Access = "read"
 	AccessWrite Access = "write"
@@ -53,6 +58,8 @@ type Grant struct {
 	Name       string               `json:"name"`
 	Allocation cluster.AllocationID `json:"allocation"`
 	Access     Access               `json:"access"`
+	// OldestVersion was current when the grant was given. Earlier versions need Key.History.
+	OldestVersion uint64 `json:"oldest_version,omitempty"`
 }
 
 // Key is the controllers' record of an access key. A published Key is immutable.
@@ -65,6 +72,8 @@ type Key struct {
 	Name string `json:"name"`
 	// Admin permits everything on every allocation, and administration of the cluster.
 	Admin bool `json:"admin"`
+	// History lets the grants reach every retained version.
+	History bool `json:"history,omitempty"`
 	// Grants is sorted by allocation ID.
 	Grants    []Grant   `json:"grants"`
 	CreatedAt time.Time `json:"created_at"`
@@ -75,10 +84,36 @@ func (k *Key) Allows(allocation cluster.AllocationID, access Access) bool {
 	if k.Admin {
 		return true
 	}
+	grant := k.findGrant(allocation)
+	return grant != nil && (grant.Access == AccessWrite || access == AccessRead)
+}
+
+// noRights reaches no version. The value leaves room for the version after it.
+var noRights = history.Rights{IsUser: true, OldestVersion: math.MaxInt64}
+
+// GetRights returns the limits of the key's grant on the allocation.
+func (k *Key) GetRights(allocation cluster.AllocationID) history.Rights {
+	if k.Admin {
+		return history.Rights{}
+	}
+	switch grant := k.findGrant(allocation); {
+	case grant == nil:
+		return noRights
+	case k.History:
+		return history.Rights{IsUser: true}
+	default:
+		return history.Rights{IsUser: true, OldestVersion: grant.OldestVersion}
+	}
+}
+
+func (k *Key) findGrant(allocation cluster.AllocationID) *Grant {
 	index, isFound := slices.BinarySearchFunc(k.Grants, allocation, func(grant Grant, id cluster.AllocationID) int {
 		return grant.Allocation.Compare(id)
 	})
-	return isFound && (k.Grants[index].Access == AccessWrite || access == AccessRead)
+	if !isFound {
+		return nil
+	}
+	return &k.Grants[index]
 }
 
 // Authenticates reports whether peer proved possession of this key's secret.
@@ -90,6 +125,8 @@ func (k *Key) Authenticates(peer security.Peer) bool {
 type KeyOptions struct {
 	Name  string `json:"name"`
 	Admin bool   `json:"admin"`
+	// History lets the grants reach the versions from before they were given.
+	History bool `json:"history,omitempty"`
 	// Grants maps the names of existing allocations to access levels.
 	Grants map[string]Access `json:"grants"`
 }

@@ -161,10 +161,17 @@ type AllocationCreation struct {
 type KeyCreation struct {
 	security.AccessKey
 	KeyOptions
+	Versions GrantVersions `json:"versions,omitempty"`
 }
+
+// GrantVersions maps the name of an allocation to the Grant.OldestVersion of a new grant on it.
+type GrantVersions = map[string]uint64
 
 // GrantUpdate changes the grants of one key on the named allocations.
 type GrantUpdate struct {
-	KeyID  string            `json:"access_key"`
-	Grants map[string]Access `json:"grants"`
+	KeyID    string            `json:"access_key"`
+	Grants   map[string]Access `json:"grants"`
+	Versions GrantVersions     `json:"versions,omitempty"`
+	// History, unless it is nil, sets Key.History.
+	History *bool `json:"history,omitempty"`
 }

@@ -5,9 +5,6 @@ import (
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// auditMessage is the message of each line of the audit log. Operators filter by it, so it never changes.
-const auditMessage = "administrative action"
-
 // isAudited selects every change that a person can cause, so that a new endpoint is logged without further code.
 // The writes that only nodes and gateways may make are their routine reports.
 func isAudited[Request, Reply any](endpoint control.Endpoint[Request, Reply], allowed audience) bool {
@@ -25,9 +22,9 @@ func (c *controller) beginAudit(path, address string, from caller, request any) 
 	attributes = append(attributes, c.describeRequest(request)...)
 	return func(err error) {
 		if err != nil {
-			c.logger.Warn(auditMessage, append(attributes, "error", err)...)
+			c.logger.Warn(control.AuditMessage, append(attributes, "error", err)...)
 		} else {
-			c.logger.Info(auditMessage, attributes...)
+			c.logger.Info(control.AuditMessage, attributes...)
 		}
 	}
 }
@@ -38,8 +35,11 @@ func (c *controller) describeRequest(request any) []any {
 	case *control.JoinRequest:
 		return []any{"role", request.Role, "name", request.Name}
 	case *control.KeyCreation:
-		return []any{"access_key", request.ID, "name", request.Name, "admin", request.Admin, "grants", request.Grants}
+		return []any{"access_key", request.ID, "name", request.Name, "admin", request.Admin, "history", request.History, "grants", request.Grants}
 	case *control.GrantUpdate:
+		if request.History != nil {
+			return []any{"access_key", request.KeyID, "grants", request.Grants, "history", *request.History}
+		}
 		return []any{"access_key", request.KeyID, "grants", request.Grants}
 	case *control.AllocationCreation:
 		return []any{"allocation", request.Name}

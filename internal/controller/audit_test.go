@@ -63,7 +63,7 @@ func TestAdministrativeActionsAreLogged(t *testing.T) {
 		{"/v1/nodes/remove", caller, `"node":"absent"`, `"force":true`, `"error"`},
 		{"/v1/join", `"address":"127.0.0.1:`},
 	} {
-		waitUntil(t, func() bool { return len(log.findLines(append(expected, auditMessage)...)) > 0 })
+		waitUntil(t, func() bool { return len(log.findLines(append(expected, control.AuditMessage)...)) > 0 })
 	}
 	assert.Empty(t, log.findLines(key.Secret.Reveal()))
 	assert.Empty(t, log.findLines(c.secrets.GetJoinToken(security.RoleNode).Secret.Reveal()))

@@ -39,7 +39,7 @@ func TestDatabaseThatEarlierRevisionsFillRecoversByItself(t *testing.T) {
 	grants := c.createLargeGrantSet()
 	key := c.createKey(control.KeyOptions{Grants: grants})
 	for len(log.findLines("had reached its quota, and accepts writes again")) == 0 {
-		_, _ = c.admin.UpdateGrants(t.Context(), key.ID, grants) // It fails during the alarm.
+		_, _ = c.admin.UpdateKey(t.Context(), control.GrantUpdate{KeyID: key.ID, Grants: grants}) // It fails during the alarm.
 	}
 	c.waitUntilAllocationIsCreated("after-the-alarm")
 }
@@ -57,7 +57,7 @@ func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
 	}
 	require.False(t, isReported())
 	for err := error(nil); err == nil; {
-		_, err = c.admin.CreateKey(t.Context(), control.KeyOptions{Grants: grants})
+		_, err = c.admin.CreateKey(t.Context(), control.KeyOptions{Grants: grants}, nil)
 	}
 	waitUntil(t, isReported)
 

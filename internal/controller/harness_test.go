@@ -127,7 +127,7 @@ func (c *testCluster) createAllocation(name string) control.Allocation {
 }
 
 func (c *testCluster) createKey(options control.KeyOptions) security.AccessKey {
-	key, err := c.admin.CreateKey(c.t.Context(), options)
+	key, err := c.admin.CreateKey(c.t.Context(), options, nil)
 	require.NoError(c.t, err)
 	return security.AccessKey{ID: key.ID, Secret: key.Secret}
 }

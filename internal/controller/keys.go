@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,7 +16,7 @@ const maxKeyNameLength = 256
 func newKeyRecord(accessKey security.AccessKey, options control.KeyOptions) keyRecord {
 	return keyRecord{Key: control.Key{
 		ID: accessKey.ID, Secret: accessKey.Secret, PublicKey: accessKey.DerivePublicKey(),
-		Name: options.Name, Admin: options.Admin, Grants: []control.Grant{}, CreatedAt: getTimestamp(),
+		Name: options.Name, Admin: options.Admin, History: options.History, Grants: []control.Grant{}, CreatedAt: getTimestamp(),
 	}}
 }
 
@@ -39,7 +40,7 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *control.K
 			}
 			return control.Key{}, control.NewError(control.ErrAlreadyExists, "access key %s", record.ID)
 		}
-		if record.Grants, err = t.mergeGrants(nil, request.Grants); err != nil {
+		if record.Grants, err = t.mergeGrants(nil, request.Grants, request.Versions); err != nil {
 			return control.Key{}, err
 		}
 		t.keys.put(record.ID, record)
@@ -47,11 +48,17 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *control.K
 	})
 }
 
-// mergeGrants applies updates to grants, and drops the grants on deleted allocations.
-func (t *transaction) mergeGrants(grants []control.Grant, updates map[string]control.Access) ([]control.Grant, error) {
-	merged := []control.Grant{}
+// mergeGrants applies updates to grants, and drops the grants on deleted allocations. A changed grant keeps its oldest version.
+func (t *transaction) mergeGrants(grants []control.Grant, updates map[string]control.Access, versions control.GrantVersions,
+) ([]control.Grant, error) {
+	merged, oldestVersions := []control.Grant{}, control.GrantVersions{}
+	maps.Copy(oldestVersions, versions)
 	for _, grant := range grants {
-		if allocation := t.allocations.get(grant.Name); allocation != nil && allocation.ID == grant.Allocation && updates[grant.Name] == "" {
+		if allocation := t.allocations.get(grant.Name); allocation == nil || allocation.ID != grant.Allocation {
+			continue
+		}
+		oldestVersions[grant.Name] = grant.OldestVersion
+		if updates[grant.Name] == "" {
 			merged = append(merged, grant)
 		}
 	}
@@ -63,7 +70,7 @@ func (t *transaction) mergeGrants(grants []control.Grant, updates map[string]con
 			// This also holds for a removal, because a mistyped name would leave the intended grant in force.
 			return nil, control.NewError(control.ErrNotFound, "allocation %.80q", name)
 		case access != control.AccessNone:
-			merged = append(merged, control.Grant{Name: name, Allocation: allocation.ID, Access: access})
+			merged = append(merged, control.Grant{Name: name, Allocation: allocation.ID, Access: access, OldestVersion: oldestVersions[name]})
 		}
 	}
 	if len(merged) > control.MaxGrantCount {
@@ -80,8 +87,11 @@ func (c *controller) updateGrants(ctx context.Context, _ caller, request *contro
 			return control.Key{}, newKeyNotFoundError(request.KeyID)
 		}
 		updated := *stored
-		if updated.Grants, err = t.mergeGrants(stored.Grants, request.Grants); err != nil {
+		if updated.Grants, err = t.mergeGrants(stored.Grants, request.Grants, request.Versions); err != nil {
 			return control.Key{}, err
+		}
+		if request.History != nil {
+			updated.History = *request.History
 		}
 		t.keys.put(updated.ID, updated)
 		return removeSecret(updated.Key), nil
@@ -141,10 +151,18 @@ func (c *controller) getKeyName(_ context.Context, _ caller, id *string) (*strin
 func (c *controller) listKeys(_ context.Context, from caller, query *control.KeyQuery) (*control.Page[control.Key], error) {
 	return readState(c.mirror, func(s *state) *control.Page[control.Key] {
 		visibleKeys := func(yield func(control.Key) bool) {
-			s.scanKeys(query.After)(func(key *control.Key) bool { return yield(from.getVisibleKey(*key)) })
+			s.scanKeys(query.After)(func(key *control.Key) bool { return yield(from.getVisibleKey(s.removeDeadGrants(*key))) })
 		}
 		return collectPage(visibleKeys, query.Limit, func(key control.Key) string { return key.ID })
 	}), nil
+}
+
+// removeDeadGrants leaves out the grants on deleted allocations. They stay stored until the key changes, and permit nothing.
+func (s *state) removeDeadGrants(key control.Key) control.Key {
+	key.Grants = slices.DeleteFunc(slices.Clone(key.Grants), func(grant control.Grant) bool {
+		return s.getAllocationByID(grant.Allocation) == nil
+	})
+	return key
 }
 
 func newKeyNotFoundError(id string) error {

@@ -30,9 +30,9 @@ func TestUserKeySeesOnlyItsAllocations(t *testing.T) {
 		"resolve absent":   getError(user.ResolveAllocation(ctx, "absent")),
 		"create":           getError(user.CreateAllocation(ctx, "new")),
 		"delete":           user.DeleteAllocation(ctx, own),
-		"create key":       getError(user.CreateKey(ctx, control.KeyOptions{})),
+		"create key":       getError(user.CreateKey(ctx, control.KeyOptions{}, nil)),
 		"get other key":    getError(user.GetKey(ctx, c.secrets.AdminKey.ID)),
-		"update grants":    getError(user.UpdateGrants(ctx, key.ID, nil)),
+		"update grants":    getError(user.UpdateKey(ctx, control.GrantUpdate{KeyID: key.ID, Grants: nil})),
 		"revoke":           user.RevokeKey(ctx, key.ID),
 		"status":           getError(user.GetStatus(ctx)),
 		"register gateway": getError(control.ConnectGateway(ctx, config, "gateway.invalid:1")),
@@ -78,7 +78,7 @@ func TestNodeFollowsGrantsAndRevocation(t *testing.T) {
 	require.ErrorIs(t, node.AuthorizePeer(ctx, wrongSecret.Credentials.Self, film.ID, control.AccessRead), control.ErrPermission)
 	require.ErrorIs(t, getError(control.Connect(ctx, wrongSecret)), control.ErrPermission)
 
-	require.NoError(t, getError(c.admin.UpdateGrants(ctx, key.ID, map[string]control.Access{"film": control.AccessWrite})))
+	require.NoError(t, getError(c.admin.UpdateKey(ctx, control.GrantUpdate{KeyID: key.ID, Grants: map[string]control.Access{"film": control.AccessWrite}})))
 	require.NoError(t, node.AuthorizePeer(ctx, peer, film.ID, control.AccessWrite))
 
 	require.NoError(t, c.admin.DeleteAllocation(ctx, film))

@@ -17,6 +17,8 @@ import (
 // Authorizer is the part of control.Client that checks keys and grants.
 type Authorizer interface {
 	GetKey(ctx context.Context, keyID string) (*control.Key, error)
+	IsRemoved(peer security.Peer) bool
+	GetCachedRights(peer security.Peer, allocation cluster.AllocationID) history.Rights
 	HasCachedGrant(peer security.Peer, allocation cluster.AllocationID, access control.Access) bool
 	AuthorizePeer(ctx context.Context, peer security.Peer, allocation cluster.AllocationID, access control.Access) error
 }
@@ -27,31 +29,30 @@ type connection struct {
 	peer       security.Peer
 	authorizer Authorizer
 	router     *Router
-	// isUser marks an access key without admin rights.
-	isUser bool
 }
 
 // NewHandler authenticates peer, and returns the handler of its connection, which ends with ctx.
 func (r *Router) NewHandler(ctx context.Context, peer security.Peer, authorizer Authorizer) (rpc.Handler, error) {
-	isUser, err := AuthenticatePeer(ctx, peer, authorizer)
-	if err != nil {
+	if err := authenticatePeer(ctx, peer, authorizer); err != nil {
 		return nil, err
 	}
-	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: r, isUser: isUser}
+	c := &connection{ctx: ctx, peer: peer, authorizer: authorizer, router: r}
 	return c.handleRequest, nil
 }
 
-// AuthenticatePeer returns protocol.ErrPermission for an access key that the controllers do not confirm.
-// isUser is true for an access key without admin rights.
-func AuthenticatePeer(ctx context.Context, peer security.Peer, authorizer Authorizer) (isUser bool, err error) {
+// authenticatePeer returns protocol.ErrPermission for a removed process, and for an access key that the controllers do not confirm.
+func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Authorizer) error {
+	if authorizer.IsRemoved(peer) {
+		return fmt.Errorf("%w: %s was removed from the cluster, or has a later certificate", protocol.ErrPermission, peer)
+	}
 	if peer.Role != security.RoleAccessKey {
-		return false, nil
+		return nil
 	}
 	key, err := authorizer.GetKey(ctx, peer.Name)
-	if errors.Is(err, control.ErrNotFound) || err == nil && !key.Authenticates(peer) {
-		return false, fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
+	if errors.Is(err, control.ErrNotFound) || (err == nil && !key.Authenticates(peer)) {
+		return fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", protocol.ErrPermission)
 	}
-	return err == nil && !key.Admin, err
+	return err
 }
 
 func (c *connection) handleRequest(kind protocol.Kind, payload []byte, responder rpc.Responder) {
@@ -91,10 +92,6 @@ func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
 	}
 	if c.peer.Role == security.RoleAccessKey {
 		request.Submission.Operation.Author = c.peer.Name
-	}
-	if c.isUser && request.Submission.Operation.NeedsAdmin() {
-		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrPermission}})
-		return
 	}
 	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, control.AccessWrite) {
 		c.submitWrite(request, responder)
@@ -140,6 +137,10 @@ const (
 )
 
 func (c *connection) submitWrite(request *writeRequest, responder rpc.Responder) {
+	if !c.authorizer.GetCachedRights(c.peer, request.Allocation).Permits(&request.Submission.Operation) {
+		responder.Reply(&writeReply{attempt: attempt{err: protocol.ErrPermission}})
+		return
+	}
 	if state := c.router.getHomeState(); state.remainingDecline > 0 {
 		responder.Reply(&writeReply{attempt: attempt{err: errDeclined}, homeState: state})
 		return

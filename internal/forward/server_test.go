@@ -62,6 +62,21 @@ func (a *singleKeyAuthorizer) GetKey(_ context.Context, keyID string) (*control.
 	return &a.key, nil
 }
 
+func (*singleKeyAuthorizer) IsRemoved(peer security.Peer) bool { return peer.Name == "removed" }
+
+func (a *singleKeyAuthorizer) GetCachedRights(_ security.Peer, allocation cluster.AllocationID) history.Rights {
+	return a.key.GetRights(allocation)
+}
+
+func TestServerRefusesConnectionOfRemovedPeer(t *testing.T) {
+	env := realtime.NewEnvironment(nil, new(testbed))
+	router := NewRouter(RouterConfig{Environment: env, Coordinators: coordinators.NewTable(env, 10)})
+	_, err := router.NewHandler(t.Context(), security.Peer{Role: security.RoleGateway, Name: "current"}, new(singleKeyAuthorizer))
+	require.NoError(t, err)
+	_, err = router.NewHandler(t.Context(), security.Peer{Role: security.RoleGateway, Name: "removed"}, new(singleKeyAuthorizer))
+	require.ErrorIs(t, err, protocol.ErrPermission)
+}
+
 func (*singleKeyAuthorizer) HasCachedGrant(security.Peer, cluster.AllocationID, control.Access) bool {
 	return false
 }

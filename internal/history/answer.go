@@ -31,10 +31,14 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		answer.Status = q.listFiles()
 	case QueryState:
 		answer.State = new(*state)
+		answer.State.Horizon = max(state.Horizon, query.OldestVersion)
 	case QueryLog:
 		q.listBatches()
 	case QueryVersionAtTime:
 		answer.FoundVersion, answer.Status = FindVersionAtTime(reader, allocation, state, query.Time)
+		if answer.FoundVersion < query.OldestVersion {
+			answer.FoundVersion, answer.Status = query.OldestVersion, StatusVersionNotGranted
+		}
 	case QueryUploads:
 		q.listUploads()
 	case QueryParts:
@@ -47,6 +51,9 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 func (q *queryContext) resolveVersion() (uint64, Status) {
 	if !q.query.AtVersion {
 		return latestVersion, StatusOK
+	}
+	if q.query.Version < q.query.OldestVersion {
+		return 0, StatusVersionNotGranted
 	}
 	return q.query.Version, q.state.checkVersion(q.query.Version)
 }
@@ -82,7 +89,7 @@ func FindVersionAtTime(reader kv.Reader, allocation cluster.AllocationID, state 
 }
 
 func (q *queryContext) listBatches() {
-	lowest, highest := q.state.PrunedVersion+1, q.state.Head.Version
+	lowest, highest := max(q.state.PrunedVersion, q.query.OldestVersion)+1, q.state.Head.Version
 	switch {
 	case q.query.AtVersion && q.query.Descending:
 		highest = min(highest, q.query.Version)

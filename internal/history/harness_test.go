@@ -27,7 +27,7 @@ type testReplica struct {
 }
 
 func newTestReplica(t testing.TB) *testReplica {
-	return &testReplica{t: t, store: memstore.New(memstore.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(7)}
+	return &testReplica{t: t, store: memstore.New(memstore.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(func() uint64 { return 7 })}
 }
 
 // newOperation returns an operation of a writer that has seen the current version.

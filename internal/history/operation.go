@@ -99,17 +99,6 @@ func (o *Operation) AddsData() bool {
 	return false
 }
 
-// NeedsAdmin reports whether the operation deletes the allocation, or sets a bound on its disk use: the quota or the retention.
-func (o *Operation) NeedsAdmin() bool {
-	for i := range o.Changes {
-		change := &o.Changes[i]
-		if change.Kind == ChangeDeleteAllocation || change.Kind == ChangeSettings && (change.Settings.QuotaBytes != nil || change.Settings.Retention != nil) {
-			return true
-		}
-	}
-	return false
-}
-
 // AssignInlineBlobs gives each inline blob a new ID, and returns the blobs in the order of Changes.
 // It replaces Changes by a copy, so a batch that contains an earlier copy of the operation is unaffected.
 func (o *Operation) AssignInlineBlobs(newID func() cluster.UniqueID) []Blob {

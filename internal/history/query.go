@@ -56,6 +56,8 @@ type Query struct {
 	Time      int64
 	Upload    cluster.UniqueID
 	AfterPart uint32
+	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights.
+	OldestVersion uint64
 }
 
 // Code implements codec.Value.

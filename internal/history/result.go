@@ -52,29 +52,32 @@ const (
 	StatusInvalidRange
 	// StatusInvalidPath: ChangeRenamePrefix would produce a path that is empty or exceeds MaxPathLength.
 	StatusInvalidPath
+	// StatusVersionNotGranted: the version or time of a query is below Query.OldestVersion. No operation has this status.
+	StatusVersionNotGranted
 )
 
 var statusTexts = [...]string{
-	StatusOK:               "ok",
-	StatusNotFound:         "not found",
-	StatusConditionFailed:  "condition failed",
-	StatusConflict:         "conflicting concurrent write",
-	StatusStale:            "known version is too old",
-	StatusDeleted:          "allocation is deleted",
-	StatusNotEmpty:         "allocation is not empty",
-	StatusQuotaExceeded:    "quota exceeded",
-	StatusBlobAborted:      "staged data expired before the commit",
-	StatusVersionPruned:    "version is older than the retained history",
-	StatusVersionInFuture:  "version does not exist yet",
-	StatusTooManyFiles:     fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxChangedFiles, maxWork>>20),
-	StatusTooLarge:         "result exceeds the limit on file size, extent count or attributes",
-	StatusBatchFull:        "batch is full",
-	StatusNoSuchUpload:     "no such upload",
-	StatusInvalidPart:      "part is absent or has another ETag",
-	StatusInvalidPartOrder: "part numbers do not ascend",
-	StatusPartTooSmall:     fmt.Sprintf("part is smaller than %d MiB", MinPartSize>>20),
-	StatusInvalidRange:     "range is not within the source",
-	StatusInvalidPath:      fmt.Sprintf("a new path would be empty or longer than %d bytes", MaxPathLength),
+	StatusOK:                "ok",
+	StatusNotFound:          "not found",
+	StatusConditionFailed:   "condition failed",
+	StatusConflict:          "conflicting concurrent write",
+	StatusStale:             "known version is too old",
+	StatusDeleted:           "allocation is deleted",
+	StatusNotEmpty:          "allocation is not empty",
+	StatusQuotaExceeded:     "quota exceeded",
+	StatusBlobAborted:       "staged data expired before the commit",
+	StatusVersionPruned:     "version is older than the retained history",
+	StatusVersionInFuture:   "version does not exist yet",
+	StatusTooManyFiles:      fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxChangedFiles, maxWork>>20),
+	StatusTooLarge:          "result exceeds the limit on file size, extent count or attributes",
+	StatusBatchFull:         "batch is full",
+	StatusNoSuchUpload:      "no such upload",
+	StatusInvalidPart:       "part is absent or has another ETag",
+	StatusInvalidPartOrder:  "part numbers do not ascend",
+	StatusPartTooSmall:      fmt.Sprintf("part is smaller than %d MiB", MinPartSize>>20),
+	StatusInvalidRange:      "range is not within the source",
+	StatusInvalidPath:       fmt.Sprintf("a new path would be empty or longer than %d bytes", MaxPathLength),
+	StatusVersionNotGranted: "version is older than the key's grant, and the key has no access to history",
 }
 
 func (s Status) String() string {

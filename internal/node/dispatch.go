@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -21,8 +22,8 @@ const (
 type Sender interface {
 	// IsNode reports whether the sender is a storage node of this cluster.
 	IsNode() bool
-	// IsUser reports whether the sender is an access key without admin rights.
-	IsUser() bool
+	// GetRights is cheap, and returns the limits of a grant that the sender is known to have.
+	GetRights(allocation cluster.AllocationID) history.Rights
 	// HasCachedGrant is cheap. False is not a denial: Authorize decides.
 	HasCachedGrant(allocation cluster.AllocationID, access Access) bool
 	// Authorize calls done with StatusOK, StatusDenied, or StatusNotReady if the grant cannot be looked up.
@@ -155,9 +156,10 @@ func (n *Node) serveRequest(sender Sender, request protocol.Request, responder R
 func (n *Node) routeRequest(sender Sender, request protocol.Request, responder Responder) protocol.Status {
 	switch request := request.(type) {
 	case *protocol.Read:
+		request.Query.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
 		return n.serveRead(sender, request, responder)
 	case *protocol.Accept:
-		request.IsFromUser = sender.IsUser()
+		request.Rights = sender.GetRights(request.Allocation)
 		return n.serveAccept(request, responder)
 	case *protocol.Commit:
 		return n.serveCommit(request, responder)
@@ -175,6 +177,7 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 	case *protocol.FetchFragments:
 		return n.serveFetchFragments(request, responder)
 	case *protocol.FetchHistory:
+		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
 		return n.serveQuery(request.Allocation, responder, func(replica *protocol.Replica) codec.Value { return replica.FetchHistory(request) })
 	case *protocol.Inspect:
 		return n.serveQuery(request.Allocation, responder, func(replica *protocol.Replica) codec.Value { return replica.Inspect() })

@@ -47,6 +47,8 @@ func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protoc
 		reply := replica.Accept(request)
 		if reply.Status == protocol.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
 			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
+		} else if reply.NeedsMember {
+			n.repairer.ResolveForUser(request.Allocation, replica.GetHeader().Slot)
 		}
 		return reply
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/bufferpool"
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/rpc"
@@ -29,18 +29,12 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
 	}
-	if s.control.IsRemoved(peer) {
-		return nil, fmt.Errorf("%w: %s was removed from the cluster, or has a later certificate", protocol.ErrPermission, peer)
-	}
-	isUser, err := forward.AuthenticatePeer(ctx, peer, s.control)
-	if err != nil {
-		return nil, err
-	}
-	sender := &sender{server: s, peer: peer, isUser: isUser, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
+	// The router authenticates the peer, for the whole connection.
 	handleForwarded, err := s.router.NewHandler(ctx, peer, s.control)
 	if err != nil {
 		return nil, err
 	}
+	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
 	return func(kind protocol.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
 		if kind == protocol.KindStage {
@@ -60,8 +54,6 @@ type sender struct {
 	peer           security.Peer
 	lifetime       context.Context
 	authorizations chan struct{}
-	// isUser is fixed, because a key never gains or loses admin rights.
-	isUser bool
 }
 
 var controlAccess = [...]control.Access{node.AccessRead: control.AccessRead, node.AccessWrite: control.AccessWrite}
@@ -70,7 +62,9 @@ func (s *sender) IsNode() bool {
 	return s.peer.Role == security.RoleNode && !s.server.control.IsRemoved(s.peer)
 }
 
-func (s *sender) IsUser() bool { return s.isUser }
+func (s *sender) GetRights(allocation cluster.AllocationID) history.Rights {
+	return s.server.control.GetCachedRights(s.peer, allocation)
+}
 
 func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
 	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])

@@ -118,7 +118,7 @@ func TestMissingIsNotCovered(t *testing.T) {
 
 // stageBlob stores a staged blob on the first seven members, and returns the write that names it.
 func stageBlob(s *scenario, path, content string) (*Submission, cluster.UniqueID) {
-	blob := history.Blob{ID: cluster.NewIDSource(s.random.Uint64()).NewID(), Size: int64(len(content))}
+	blob := history.Blob{ID: cluster.NewIDSource(s.random.Uint64).NewID(), Size: int64(len(content))}
 	fragments := erasure.Encode(blob.ID, 0, []byte(content))
 	for slot := range parseSlots(firstSeven).All() {
 		request := &Stage{Epoch: s.group.Epoch, Address: FragmentAddress{Blob: blob.ID, Slot: slot}, Fragment: fragments[slot]}

@@ -162,8 +162,8 @@ type Accept struct {
 	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
 	Recovery bool
 	Batches  []BatchPayload
-	// IsFromUser is not encoded. The member's node sets it if the sender has no admin rights.
-	IsFromUser bool
+	// Rights is not encoded. The member's node sets it to the sender's.
+	Rights history.Rights
 }
 
 // GetKind implements Request.
@@ -204,6 +204,8 @@ type AcceptReply struct {
 	LowSpace bool
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
+	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
+	NeedsMember bool
 }
 
 // Code implements codec.Value.

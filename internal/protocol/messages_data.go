@@ -148,6 +148,8 @@ type FetchHistory struct {
 	After      uint64
 	// MaxBatches, unless it is 0, bounds the page.
 	MaxBatches uint32
+	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights, and earlier batches count as pruned.
+	OldestVersion uint64
 }
 
 // GetKind implements Request.

@@ -38,7 +38,8 @@ func (r *Replica) FinishRead(request *Read, reply *ReadReply) {
 		reply.Status = StatusNotReady
 	}
 	reply.AnswerVersion = r.GetCommitted().Version
-	if reply.Status != StatusOK || !request.WithAnswer {
+	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
+	if reply.Status != StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
 		return
 	}
 	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
@@ -66,7 +67,7 @@ func (r *Replica) FetchHistory(request *FetchHistory) *FetchHistoryReply {
 	reply := &FetchHistoryReply{Committed: r.GetCommitted().Version}
 	for version, byteCount := request.After, 0; version < reply.Committed && byteCount < historyPageBytes; version++ {
 		record, found := history.LoadRecord(r.store, r.allocation, version+1)
-		if !found {
+		if !found || version < request.OldestVersion {
 			reply.Pruned = true
 			break
 		}

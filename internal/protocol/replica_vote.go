@@ -55,6 +55,9 @@ func (r *Replica) Accept(request *Accept) *AcceptReply {
 	if reply.Status == StatusOK {
 		reply.Status = r.checkAccept(request, batches)
 	}
+	if reply.Status == StatusBehind {
+		reply.NeedsMember = slices.ContainsFunc(batches, func(batch *history.SealedBatch) bool { return r.isForbidden(request, batch) })
+	}
 	if reply.Status == StatusOK {
 		reply.Outcomes = make([]history.Outcome, len(batches))
 		for i, batch := range batches {
@@ -109,11 +112,11 @@ func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) S
 		if batch.Version <= committed && !r.hasBatch(batch.GetHead()) {
 			return StatusSuperseded
 		}
-		if request.IsFromUser && needsAdmin(batch) && !r.hasBatch(batch.GetHead()) {
+		if r.isForbidden(request, batch) {
 			if batch.Ballot == request.Ballot {
 				return StatusInvalid // After StatusDenied the coordinator would prepare again, without end.
 			}
-			// A user's recovery may have kept an admin's batch, but cannot prove that. A member's recovery or a catch-up delivers it.
+			// A user's recovery may have kept an admin's or a node's batch, but cannot prove that. A member's recovery or a catch-up delivers it.
 			return StatusBehind
 		}
 	}
@@ -133,13 +136,9 @@ func (r *Replica) checkAccept(request *Accept, batches []*history.SealedBatch) S
 	return StatusOK
 }
 
-func needsAdmin(batch *history.SealedBatch) bool {
-	for i := range batch.Operations {
-		if batch.Operations[i].NeedsAdmin() {
-			return true
-		}
-	}
-	return false
+// isForbidden reports whether request would give the member a batch that its sender may not submit.
+func (r *Replica) isForbidden(request *Accept, batch *history.SealedBatch) bool {
+	return !request.Rights.PermitsBatch(&batch.Batch) && !r.hasBatch(batch.GetHead())
 }
 
 // storeBatch stores a batch that checkAccept allowed, and its fragments even if the batch is already present.

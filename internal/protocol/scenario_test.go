@@ -175,7 +175,7 @@ type testMessage struct {
 
 func (s *scenario) newClient() *testClient {
 	c := &testClient{scenario: s, group: s.group}
-	env := &Environment{Transport: c, Clock: c, Directory: c, IDs: cluster.NewIDSource(s.random.Uint64()), Random: s.random.Uint64}
+	env := &Environment{Transport: c, Clock: c, Directory: c, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	c.Coordinator = NewCoordinator(env, testAllocation, CoordinatorOptions{WaitForAllMembers: true})
 	return c
 }

@@ -32,7 +32,7 @@ func NewEnvironment(transport protocol.Transport, directory protocol.Directory) 
 		Transport: transport,
 		Clock:     Clock{},
 		Directory: directory,
-		IDs:       cluster.NewIDSource(rand.Uint64()),
+		IDs:       cluster.NewIDSource(rand.Uint64),
 		Random:    rand.Uint64,
 	}
 }

@@ -16,6 +16,8 @@ const (
 	recoveryBallotLimit = 2
 	// staggerInterval separates the members' attempts, so that one recovery usually serves all.
 	staggerInterval = 300 * time.Millisecond
+	// userStaggerInterval replaces staggerInterval while a user's write waits.
+	userStaggerInterval = 20 * time.Millisecond
 )
 
 // runRollback watches one tail, and resolves it once it has stalled.
@@ -75,6 +77,17 @@ func (r *Repairer) HasStalledTail(allocation cluster.AllocationID, duration time
 // committed it, a copy is enough and fences nobody. Otherwise it runs a recovery.
 func (r *Repairer) ResolveTail(allocation cluster.AllocationID, done func(error)) {
 	r.resolveTailIf(allocation, func() bool { return true }, done)
+}
+
+// ResolveForUser is ResolveTail for a user's recovery that cannot finish by itself. It does nothing if the version
+// advances first, as it does when seven members hold the batch, or when a member of a lower slot has resolved it.
+func (r *Repairer) ResolveForUser(allocation cluster.AllocationID, slot cluster.Slot) {
+	version := r.inventory.getEntry(allocation).version
+	r.Environment.Clock.AfterFunc(time.Duration(slot+1)*userStaggerInterval, func() {
+		if r.inventory.getEntry(allocation).version == version {
+			r.ResolveTail(allocation, func(error) {})
+		}
+	})
 }
 
 // resolveTailIf is ResolveTail, but omits the recovery unless isDue holds after the catch-up.

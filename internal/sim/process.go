@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -43,7 +44,7 @@ type process struct {
 
 func (s *simulation) newProcess(name string) *process {
 	p := &process{sim: s, name: name, group: s.getGroup()}
-	p.env = &protocol.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64()), Random: s.random.Uint64}
+	p.env = &protocol.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	return p
 }
 
@@ -160,8 +161,10 @@ func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 // IsNode implements node.Sender.
 func (p *process) IsNode() bool { return p.machine != nil }
 
-// IsUser implements node.Sender.
-func (p *process) IsUser() bool { return p.isReadOnly }
+// GetRights implements node.Sender.
+func (p *process) GetRights(cluster.AllocationID) history.Rights {
+	return history.Rights{IsUser: p.isReadOnly}
+}
 
 // HasCachedGrant implements node.Sender.
 func (p *process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {

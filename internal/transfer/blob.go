@@ -26,7 +26,7 @@ type StagedBlob struct {
 
 // NewBlob returns an empty blob with a new ID.
 func (u *Uploader) NewBlob(allocation cluster.AllocationID) *StagedBlob {
-	return &StagedBlob{Blob: history.Blob{ID: u.env.IDs.NewID()}, uploader: u, Allocation: allocation}
+	return &StagedBlob{Blob: history.Blob{ID: u.env.IDs.NewBlobID()}, uploader: u, Allocation: allocation}
 }
 
 func (b *StagedBlob) getGroup() (*cluster.Group, error) {

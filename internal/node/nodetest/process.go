@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/node"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
@@ -28,6 +29,8 @@ type Process struct {
 	// Grants is what nodes let the process do on every allocation.
 	Grants           map[node.Access]bool
 	LacksAdminRights bool
+	// OldestVersion is that of the grants of the process.
+	OldestVersion uint64
 
 	isKilled, isPaused bool
 	// backlog holds the events that arrived during a pause.
@@ -38,7 +41,7 @@ type Process struct {
 
 func (c *Cluster) newProcess(id cluster.NodeID) *Process {
 	p := &Process{cluster: c, ID: id, Grants: map[node.Access]bool{node.AccessRead: true, node.AccessWrite: true}}
-	p.Environment = &protocol.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(c.random.Uint64()), Random: c.random.Uint64}
+	p.Environment = &protocol.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(c.random.Uint64), Random: c.random.Uint64}
 	return p
 }
 
@@ -151,8 +154,10 @@ func (p *Process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 // IsNode implements node.Sender.
 func (p *Process) IsNode() bool { return p.ID != 0 }
 
-// IsUser implements node.Sender.
-func (p *Process) IsUser() bool { return p.LacksAdminRights }
+// GetRights implements node.Sender.
+func (p *Process) GetRights(cluster.AllocationID) history.Rights {
+	return history.Rights{IsUser: p.LacksAdminRights, OldestVersion: p.OldestVersion}
+}
 
 // HasCachedGrant implements node.Sender.
 func (p *Process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {
