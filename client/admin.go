@@ -18,6 +18,10 @@ type (
 	Access = control.Access
 	// Status is the state of the cluster, with the fields that `ostraka status --json` prints.
 	Status = control.Status
+	// Finding is one condition in a Status, with the fields Kind, Severity, Subject, Description and NextStep.
+	Finding = control.Finding
+	// FindingKind names a class of findings.
+	FindingKind = control.FindingKind
 	// Health summarizes a Status.
 	Health = control.Health
 	// Node is a storage node, with the fields that `ostraka nodes list --json` prints.
