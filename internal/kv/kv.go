@@ -2,10 +2,13 @@
 // in, the partition of its key space, and an overlay of uncommitted writes.
 package kv
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Reader is an ordered view of keys. Its methods return no error: a store that
-// cannot read its index has lost state and stops the node, because reporting
+// cannot read its index stops the node, because reporting
 // such a key as absent would be a wrong answer.
 type Reader interface {
 	// Get returns the value of key, or nil if it is absent. Values are never
@@ -60,11 +63,13 @@ const (
 // Errors of Store.ReadFragment.
 var (
 	ErrFragmentAbsent  = errors.New("fragment is absent")
-	ErrFragmentDamaged = errors.New("fragment is unreadable")
+	ErrFragmentDamaged = errors.New("fragment is damaged")
+	// ErrFragmentUnreadable is the ErrFragmentDamaged of a read that the device failed. The stored bytes may be intact.
+	ErrFragmentUnreadable = fmt.Errorf("%w or unreadable", ErrFragmentDamaged)
 )
 
-// IsFragmentLost reports whether err of Store.ReadFragment proves that the store lacks the fragment.
-// Any other error, such as a lack of file descriptors, may be temporary and common to all members.
+// IsFragmentLost reports whether err of Store.ReadFragment concerns the fragment itself, which should then be rebuilt.
+// That never justifies a deletion. Any other error, such as a lack of file descriptors, concerns the whole process.
 func IsFragmentLost(err error) bool {
 	return errors.Is(err, ErrFragmentAbsent) || errors.Is(err, ErrFragmentDamaged)
 }

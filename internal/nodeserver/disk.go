@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/storage"
 )
 
@@ -32,8 +34,13 @@ type disk struct {
 func newDisk(config *Config, onFatal func(error)) *disk {
 	return &disk{
 		path:    filepath.Join(config.DataDirectory, storeDirectoryName),
-		options: storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, Logger: config.Logger},
+		options: storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger},
 	}
+}
+
+func verifyFragment(key, fragment []byte) bool {
+	_, address := protocol.ParseFragmentKey(key)
+	return erasure.Verify(address.Blob, address.Stripe, address.Slot, fragment)
 }
 
 // open opens the store, or an empty one if it is damaged.
@@ -41,9 +48,12 @@ func (d *disk) open() (err error) {
 	if err := os.MkdirAll(filepath.Dir(d.path), 0o700); err != nil {
 		return err
 	}
-	if d.store, err = storage.Open(d.path, d.options); errors.Is(err, storage.ErrLostState) {
+	if _, err := storage.Inspect(d.path, d.options, incarnationKey); errors.Is(err, storage.ErrLostState) {
 		return d.replaceStore(damagedStoreSuffix, err)
+	} else if err != nil {
+		return err
 	}
+	d.store, err = storage.Open(d.path, d.options)
 	return err
 }
 

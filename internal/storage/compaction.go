@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,8 +37,8 @@ type compactor struct {
 	mutex sync.Mutex
 	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.
 	lastPack segmentID
-	// attempted holds the victims that still exist: they have a live fragment that could not be read.
-	attempted map[segmentID]bool
+	// attempted holds the victims that still exist, with the time of their round. They have a damaged or unreadable live fragment.
+	attempted map[segmentID]time.Time
 }
 
 // segmentUsage is a segment with its live bytes at the last checkpoint.
@@ -73,6 +74,9 @@ func (s *Store) Compact() error {
 func (s *Store) compactSegments(getPolicy func() compactionPolicy) error {
 	s.compactor.mutex.Lock()
 	defer s.compactor.mutex.Unlock()
+	maps.DeleteFunc(s.compactor.attempted, func(_ segmentID, attemptTime time.Time) bool {
+		return time.Since(attemptTime) >= s.options.limits.relocationRetryDelay
+	})
 	if getPolicy().includesActive {
 		if err := s.rotateSparseSegment(getPolicy()); err != nil {
 			return err
@@ -91,7 +95,7 @@ func (s *Store) compactSegments(getPolicy func() compactionPolicy) error {
 			return err
 		}
 		for _, victim := range victims {
-			s.compactor.attempted[victim.id] = true
+			s.compactor.attempted[victim.id] = time.Now()
 		}
 	}
 }
@@ -111,6 +115,10 @@ func (s *Store) getMinReclaimedBytes() int64 {
 
 // rotateSparseSegment closes the active log segment if it is worth rewriting.
 func (s *Store) rotateSparseSegment(policy compactionPolicy) error {
+	// A rotation raises the synced position, which must not move before the first write.
+	if _, end := s.log.getPendingRange(); end == s.openedPosition {
+		return nil
+	}
 	s.checkpointer.stateMutex.Lock()
 	start := s.checkpointer.state.replayStart
 	liveBytes := s.checkpointer.liveBytes[start.getSegment()]
@@ -164,7 +172,7 @@ func (s *Store) chooseVictims(closed []segmentUsage, policy compactionPolicy) (v
 	closed = slices.DeleteFunc(closed, func(usage segmentUsage) bool {
 		// Small segments join any round, so that they do not accumulate.
 		isDense := usage.getLiveFraction() > policy.maxLiveFraction && usage.size.Load() >= minReclaimedBytes
-		return isDense || s.compactor.attempted[usage.id]
+		return isDense || !s.compactor.attempted[usage.id].IsZero()
 	})
 	slices.SortFunc(closed, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
 	var liveBytes, deadBytes int64

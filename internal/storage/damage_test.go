@@ -35,7 +35,9 @@ func flipBit(t *testing.T, filesystem vfs.FS, path string, offset int64) {
 
 func requireLostState(t *testing.T, filesystem vfs.FS, label any) {
 	t.Helper()
-	_, err := Open(testPath, newTestOptions(filesystem, manualLimits))
+	_, err := Inspect(testPath, newTestOptions(filesystem, manualLimits), nil)
+	require.ErrorIs(t, err, ErrLostState, label)
+	_, err = Open(testPath, newTestOptions(filesystem, manualLimits))
 	require.ErrorIs(t, err, ErrLostState, label)
 }
 
@@ -156,7 +158,8 @@ func TestDamagedIndexAtRunTimeIsFatalAndMarked(t *testing.T) {
 	}()
 	require.ErrorIs(t, <-fatalErrors, ErrLostState)
 
-	requireLostState(t, image.cutPower(0, 0), "marker")
+	_, err = Inspect(testPath, newTestOptions(image.cutPower(0, 0), manualLimits), nil)
+	require.ErrorIs(t, err, ErrLostState, "the marker makes the next start find the damage")
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
@@ -184,9 +187,16 @@ func TestFlippedBitAffectsOneCheckpointedFragment(t *testing.T) {
 
 	store = openTestStore(t, newTestOptions(image, manualLimits))
 	require.Equal(t, expected, kvtest.LoadModel(t, store))
+	store.options.VerifyFragment = func(key, fragment []byte) bool { return model[string(key)] == string(fragment) }
+	store.Write([]kv.Mutation{{Key: makeFragmentKey(99)}})
+	require.NoError(t, store.Compact())
+	require.Equal(t, source, parseLocation(store.Get(key)), "a wrong read must not replace the stored bytes")
+	require.Equal(t, expected, kvtest.LoadModel(t, store))
+
+	store.Write([]kv.Mutation{{Key: key, Value: []byte(model[string(key)])}})
 	require.NoError(t, store.Compact())
 	require.Nil(t, store.segments.getSegment(source.address.getSegment()))
-	require.Equal(t, expected, kvtest.LoadModel(t, store))
+	require.Equal(t, model, kvtest.LoadModel(t, store))
 }
 
 func TestTruncatedOldSegmentAffectsOnlyItsFragments(t *testing.T) {

@@ -32,8 +32,16 @@ type index struct {
 	isServing atomic.Bool
 }
 
-func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.Options {
-	filesystem := &indexFS{FS: x.directory.fs, directory: x.directory}
+// indexMode says what openIndex may do.
+type indexMode uint8
+
+const (
+	indexReadOnly indexMode = iota
+	indexReadWrite
+	indexCreate
+)
+
+func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:                         filesystem,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
@@ -49,7 +57,7 @@ func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) && x.isServing.Load() {
-					fail(newLostStateError("compact the index: %w", err))
+					fail(classifyReadError(fmt.Errorf("compact the index: %w", err)))
 				}
 				logger.Warn("index compaction failed", "error", err)
 				filesystem.hasFailed.Store(true)
@@ -70,11 +78,12 @@ func (x *index) newPebbleOptions(logger *slog.Logger, fail func(error)) *pebble.
 	return options
 }
 
-// openIndex opens the index, and creates it if isNew. Pebble calls fail, which must not return, if it cannot continue.
-func openIndex(d *directory, isNew bool, logger *slog.Logger, fail func(error)) (*index, error) {
+// openIndex opens the index. Pebble calls fail, which must not return, if it cannot continue.
+func openIndex(d *directory, mode indexMode, options *Options, fail func(error)) (*index, error) {
 	x := &index{directory: d}
-	x.options = x.newPebbleOptions(logger, fail)
-	x.options.ErrorIfNotExists = !isNew
+	filesystem := &indexFS{FS: d.fs, directory: d, isServing: &x.isServing, readRetryTimeout: options.limits.readRetryTimeout}
+	x.options = x.newPebbleOptions(filesystem, options.Logger, fail)
+	x.options.ReadOnly, x.options.ErrorIfNotExists = mode == indexReadOnly, mode != indexCreate
 	var err error
 	if x.db, err = pebble.Open(d.getPath(indexDirectoryName), x.options); err != nil {
 		return nil, classifyReadError(fmt.Errorf("open the index: %w", err))

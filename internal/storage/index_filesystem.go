@@ -12,6 +12,7 @@ import (
 
 const (
 	indexRetryDelay = time.Second
+	readRetryDelay  = 100 * time.Millisecond
 	tableBufferSize = 64 << 10
 )
 
@@ -20,6 +21,9 @@ type indexFS struct {
 	vfs.FS
 	directory *directory
 	hasFailed atomic.Bool
+	// While isServing is set, a read that the device fails is repeated for readRetryTimeout.
+	isServing        *atomic.Bool
+	readRetryTimeout time.Duration
 }
 
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -46,14 +50,24 @@ func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return readOnlyFile{file}, nil
+	return readOnlyFile{file, f}, nil
 }
 
 // readOnlyFile reads through readFileAt.
-type readOnlyFile struct{ vfs.File }
+type readOnlyFile struct {
+	vfs.File
+	filesystem *indexFS
+}
 
+// ReadAt outlasts a short failure of the device, because a failed read of the index stops the node.
 func (f readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return readFileAt(f.File, buffer, offset)
+	for totalDelay := time.Duration(0); ; totalDelay += readRetryDelay {
+		length, err := readFileAt(f.File, buffer, offset)
+		if err == nil || !isDeviceError(err) || !f.filesystem.isServing.Load() || totalDelay >= f.filesystem.readRetryTimeout {
+			return length, err
+		}
+		time.Sleep(readRetryDelay)
+	}
 }
 
 // bufferedFile collects the writes of a table, which Pebble would issue 4 KiB at a time.

@@ -19,7 +19,7 @@ const (
 func (s *Store) startMaintenance() {
 	s.checkpointer.wakeup = make(chan struct{}, 1)
 	s.compactor.wakeup = make(chan struct{}, 1)
-	s.compactor.attempted = make(map[segmentID]bool)
+	s.compactor.attempted = make(map[segmentID]time.Time)
 	s.compactor.lastPack = s.segments.findLastID(firstPackSegment)
 	s.maintenanceTimer = time.NewTimer(s.options.limits.maintenanceInterval)
 	s.isTimerArmed = true

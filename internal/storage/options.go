@@ -29,9 +29,12 @@ type Options struct {
 	// Capacity, if positive, is a quota in bytes that GetSpaceLevel applies besides the disk's free space.
 	Capacity int64
 	// OnFatal is called once, on any goroutine, when the store cannot continue:
-	// after a failed write or sync, or with an error that wraps ErrLostState. It
+	// after a failed write or sync, or with an error for IsDamage. It
 	// must end the process; if it returns, the failed call blocks forever. The default panics.
 	OnFatal func(error)
+	// VerifyFragment reports whether a fragment is intact. Compaction asks it about the fragments of a frame with a wrong
+	// checksum, and moves only the intact ones, because the next read of the others may be correct. The default accepts none.
+	VerifyFragment func(key, fragment []byte) bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
@@ -51,22 +54,31 @@ type limits struct {
 	lazySyncDelay time.Duration
 	// maintenanceInterval is the period of the timer that runs until the store is idle and checkpointed.
 	maintenanceInterval time.Duration
+	// readRetryTimeout is how long a read of the index is repeated while the device fails it.
+	readRetryTimeout time.Duration
+	// relocationRetryDelay separates two attempts to empty a segment that has a damaged or unreadable fragment.
+	relocationRetryDelay time.Duration
 }
 
 var defaultLimits = limits{
-	minSegmentSize:      4 << 20,
-	memtableSize:        32 << 20,
-	replaySize:          256 << 20,
-	cacheSlotCount:      1 << 18,
-	minFilterCapacity:   1 << 17,
-	lazySyncDelay:       100 * time.Millisecond,
-	maintenanceInterval: 5 * time.Second,
+	minSegmentSize:       4 << 20,
+	memtableSize:         32 << 20,
+	replaySize:           256 << 20,
+	cacheSlotCount:       1 << 18,
+	minFilterCapacity:    1 << 17,
+	lazySyncDelay:        100 * time.Millisecond,
+	maintenanceInterval:  5 * time.Second,
+	readRetryTimeout:     10 * time.Second,
+	relocationRetryDelay: time.Hour,
 }
 
 func (o Options) fillDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.limits = cmp.Or(o.limits, defaultLimits)
+	if o.VerifyFragment == nil {
+		o.VerifyFragment = func(_, _ []byte) bool { return false }
+	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(err error) { panic(err) }
 	}

@@ -67,10 +67,7 @@ func (s *Store) ReadFragment(key []byte) ([]byte, error) {
 		// Compaction may remove a segment between the lookup and the read. The key then has another location.
 		source := parseLocation(encoded)
 		if source == failedSource {
-			if isEnvironmentError(err) {
-				return nil, fmt.Errorf("read the fragment at %v: %w", source.address, err)
-			}
-			return nil, fmt.Errorf("%w: %v: %w", kv.ErrFragmentDamaged, source.address, err)
+			return nil, classifyFragmentError(fmt.Errorf("read the fragment at %v: %w", source.address, err))
 		}
 		fragment := bufferpool.Acquire(int(source.length))
 		if s.log.readUnsynced(fragment, source.address) {

@@ -79,8 +79,8 @@ func (r *relocation) copySegment(victim *segment) error {
 	}
 }
 
-// copyThroughIndex scans the locations of all fragments. Damaged bytes are copied
-// as they are, because the reader of a fragment verifies it. Unreadable fragments stay.
+// copyThroughIndex scans the locations of all fragments. A damaged or unreadable fragment stays,
+// and keeps its segment until it is replaced or deleted.
 func (r *relocation) copyThroughIndex(victim *segment) error {
 	if err := r.flushFrame(); err != nil {
 		return err
@@ -90,7 +90,7 @@ func (r *relocation) copyThroughIndex(victim *segment) error {
 		if source := parseLocation(encoded); source.address.getSegment() == victim.id {
 			fragment := make([]byte, source.length)
 			scannedBytes += len(fragment)
-			if _, err := r.store.segments.readAt(fragment, source.address); err == nil {
+			if _, err := r.store.segments.readAt(fragment, source.address); err == nil && r.store.options.VerifyFragment(key, fragment) {
 				r.copyIfLive(key, fragment, source)
 			}
 		}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ type Store struct {
 	log       *commitLog
 	space     spaceSample
 	failOnce  sync.Once
+	// openedPosition is where the log ended when the store was opened.
+	openedPosition address
 
 	// mutex makes the order of writes the same in the log and in the memtable.
 	// It precedes the log's mutex, and is never held during I/O.
@@ -49,13 +52,27 @@ type Store struct {
 
 var _ kv.Store = (*Store)(nil)
 
-// Open locks the directory at path and opens the store in it, or creates one.
-// If synced writes are damaged or missing, the error wraps ErrLostState.
+// Open locks the directory at path and opens the store in it, or creates one. It migrates a store of an earlier format.
+// An error wraps ErrLostState if synced writes are damaged or missing, and ErrUnreadable if the device failed a read.
+// Open changes files even if it fails, so a caller that does not know the store to be intact and its own calls Inspect first.
 func Open(path string, options Options) (*Store, error) {
-	options = options.fillDefaults()
-	d, err := lockDirectory(options.FS, path)
+	s, err := lockStore(path, options.fillDefaults())
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", path, err)
+	}
+	if err := s.recoverState(); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", path, errors.Join(err, s.releaseResources()))
+	}
+	s.index.isServing.Store(true)
+	s.startMaintenance()
+	return s, nil
+}
+
+// lockStore returns a store that has loaded nothing yet.
+func lockStore(path string, options Options) (*Store, error) {
+	d, err := lockDirectory(options.FS, path)
+	if err != nil {
+		return nil, err
 	}
 	s := &Store{
 		options:   options,
@@ -65,49 +82,60 @@ func Open(path string, options Options) (*Store, error) {
 		closing:   make(chan struct{}),
 	}
 	s.memtableFrozen.L = &s.mutex
-	if err := s.recoverState(); err != nil {
-		return nil, fmt.Errorf("open the store in %s: %w", path, errors.Join(err, s.releaseResources()))
-	}
-	s.index.isServing.Store(true)
-	s.startMaintenance()
 	return s, nil
 }
 
-func (s *Store) recoverState() (err error) {
-	if err := s.directory.checkVersion(); err != nil {
+// loadState opens the segments and the index, and replays the log.
+func (s *Store) loadState(mode indexMode) (tail logTail, err error) {
+	if s.segments, err = loadSegments(s.directory); err != nil {
+		return tail, classifyReadError(err)
+	}
+	if s.index, err = openIndex(s.directory, mode, &s.options, s.fail); err != nil {
+		return tail, err
+	}
+	if err := s.checkpointer.loadState(s.index, s.segments); err != nil {
+		return tail, classifyReadError(err)
+	}
+	return s.replayLog(s.checkpointer.state)
+}
+
+func (s *Store) recoverState() error {
+	format, err := s.directory.loadFormat()
+	if err != nil {
 		return err
 	}
 	// Recovery writes a little, also on a full disk. The compactor restores the reserve.
 	s.directory.releaseReserve()
-	var isNew bool
-	if s.salt, isNew, err = s.directory.loadFormat(); err != nil {
-		return err
+	mode := indexReadWrite
+	if format.isNew() {
+		mode, format.salt = indexCreate, rand.Uint64()
+		if err := s.directory.prepareNewStore(); err != nil {
+			return err
+		}
 	}
-	if s.segments, err = loadSegments(s.directory); err != nil {
-		return classifyReadError(err)
-	}
-	if s.index, err = openIndex(s.directory, isNew, s.options.Logger, s.fail); err != nil {
-		return err
-	}
-	if err := s.checkpointer.loadState(s.index, s.segments); err != nil {
-		return classifyReadError(err)
-	}
-	tail, err := s.replayLog(s.checkpointer.state)
+	s.salt = format.salt
+	tail, err := s.loadState(mode)
 	if err != nil {
+		return err
+	}
+	if err := s.directory.clearSuspectMarker(); err != nil {
 		return err
 	}
 	writer, err := s.reopenTail(tail)
 	if err != nil {
 		return err
 	}
-	if isNew {
+	if format.isNew() {
 		s.filter.Store(newKeyFilter(s.options.limits.minFilterCapacity))
+	}
+	if format.version != formatVersion {
 		if err := s.directory.writeFormat(s.salt); err != nil {
 			return errors.Join(err, writer.closeSegment())
 		}
 	}
 	s.sampleFreeSpace()
 	s.log = &commitLog{writer: writer, getSegmentSize: s.getSegmentSize, fail: s.fail, lazySyncDelay: s.options.limits.lazySyncDelay}
+	s.openedPosition = tail.end
 	s.log.start(tail.end, s.options.Logger)
 	return nil
 }
@@ -134,8 +162,8 @@ func (s *Store) releaseResources() (err error) {
 // fail reports a fatal error and does not return.
 func (s *Store) fail(err error) {
 	s.failOnce.Do(func() {
-		if errors.Is(err, ErrLostState) {
-			err = errors.Join(err, s.directory.markLost(err))
+		if IsDamage(err) {
+			err = errors.Join(err, s.directory.markSuspect(err))
 		}
 		s.options.OnFatal(err)
 	})
@@ -196,6 +224,7 @@ func (s *Store) AfterSync(position kv.Position, done func()) {
 
 // GetSyncedPosition returns the position up to which writes are durable. It never
 // decreases, also across restarts, so a lower value reveals an old disk image.
+// For that, it stays where Open found it until the first Write: a background task would raise that of an old image too.
 func (s *Store) GetSyncedPosition() kv.Position {
 	return kv.Position(s.log.getSynced())
 }
