@@ -67,6 +67,10 @@ type NodeReport struct {
 	UsedBytes          int64               `json:"used_bytes"`
 	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
+	// IsLowOnSpace means that the node refuses writes that add data.
+	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
+	// Probes covers some of the nodes with which this one shares a group.
+	Probes []Probe `json:"probes,omitempty"`
 	// Findings has what only this node can know, such as the state of its disk.
 	Findings []Finding `json:"findings,omitempty"`
 }
@@ -75,12 +79,12 @@ type NodeReport struct {
 type Health string
 
 const (
-	// HealthHealthy means that every node is up, and that all 10 members of every group
-	// have every write that was acknowledged before the request, with every fragment.
+	// HealthHealthy means that every process is up, that every allocation accepts saves, and that all 10
+	// members of every group have every write that was acknowledged before the request, with every fragment.
 	HealthHealthy Health = "healthy"
-	// HealthDegraded means that every allocation is writable, but not all have full redundancy.
+	// HealthDegraded means that every allocation accepts saves, but that redundancy is reduced or a file is lost.
 	HealthDegraded Health = "degraded"
-	// HealthUnavailable means that some group has fewer than 7 members up, or that fewer than 10 nodes have registered.
+	// HealthUnavailable means that some allocation refuses saves, or that no gateway serves S3.
 	HealthUnavailable Health = "unavailable"
 )
 
@@ -95,7 +99,7 @@ type Status struct {
 	LaggingAllocations   int `json:"lagging_allocations"`
 	MissingFragments     int `json:"missing_fragments"`
 	TentativeAllocations int `json:"tentative_allocations"`
-	// UnavailableAllocations counts the allocations with fewer than 7 members up.
+	// UnavailableAllocations counts the allocations with fewer than 7 members that are up and reachable.
 	UnavailableAllocations int   `json:"unavailable_allocations"`
 	Groups                 int   `json:"groups"`
 	GatewaysUp             int   `json:"gateways_up"`
@@ -119,10 +123,12 @@ type Status struct {
 	// UnrebuildableFiles names up to 100 files for each node.
 	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
 	IsRepairPaused     bool                `json:"repair_paused,omitempty"`
-	// Causes says why Health is not HealthHealthy.
+	// Causes has the text of the Findings that are not notices.
 	Causes []string `json:"causes,omitempty"`
-	// Findings has each condition with its subject and the next step, including notices.
-	Findings []Finding `json:"findings,omitempty"`
+	// Findings has up to MaxListedFindings of each kind and severity, the most severe first. It includes the notices.
+	Findings      []Finding          `json:"findings,omitempty"`
+	FindingCounts []FindingCount     `json:"finding_counts,omitempty"`
+	Controllers   []ControllerStatus `json:"controllers"`
 }
 
 // DomainCost is an upper bound on what the loss of all nodes of a failure domain would cost.

@@ -18,7 +18,7 @@ const (
 	settlePeriod = 10 * time.Second
 	// replanInterval applies while nothing changes but the catalog.
 	replanInterval = 10 * time.Second
-	// More members down than both of these allow is a mass outage, such as a lost switch. A rebuild would
+	// More failures than both of these allow are a mass outage, such as a lost switch. A rebuild would
 	// load the remaining nodes with data that will probably return, and make its holders non-voting.
 	maxReplacedCount    = cluster.MemberCount - cluster.DataCount
 	maxReplacedFraction = 0.05
@@ -95,7 +95,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 
 // updatePeriods restarts the timers of all down nodes during a mass outage, so the last ones to return get a full timeout.
 func (r *reconciler) updatePeriods(view *topology, now time.Time) {
-	isMassOutage := view.isMassOutage(view.countDownMembers())
+	isMassOutage := view.isMassOutage()
 	for id, node := range view.nodes {
 		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || isMassOutage && !node.Up {
 			r.periods[id] = livenessPeriod{node.Up, now}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 )
@@ -39,8 +40,19 @@ func (t *topology) partitionByDomain(group *cluster.Group) map[string]cluster.Sl
 	return partition
 }
 
-// countDownMembers counts the nodes that are down, not removed, and still have a slot.
-func (t *topology) countDownMembers() int {
+// countNodesByDomain counts the nodes that match, and omits a failure domain without one.
+func (t *topology) countNodesByDomain(matches func(*cluster.Node) bool) map[string]int {
+	counts := map[string]int{}
+	for _, node := range t.nodes {
+		if matches(node) {
+			counts[node.FailureDomain]++
+		}
+	}
+	return counts
+}
+
+// countDownMembersByDomain counts the nodes that are down, not removed, and still have a slot.
+func (t *topology) countDownMembersByDomain() map[string]int {
 	isDown := map[cluster.NodeID]bool{}
 	for _, group := range t.groups {
 		for _, member := range group.Members {
@@ -49,15 +61,24 @@ func (t *topology) countDownMembers() int {
 			}
 		}
 	}
-	return len(isDown)
+	return t.countNodesByDomain(func(node *cluster.Node) bool { return isDown[node.ID] })
 }
 
-func (t *topology) isMassOutage(downCount int) bool {
-	nodeCount := 0
-	for _, node := range t.nodes {
-		if node.State != cluster.NodeRemoved {
-			nodeCount++
-		}
+// isMassOutage counts the failure domain with the most members down as one failure, because groups are placed to
+// survive its loss. That does not hold for the only domain of a cluster, whose members count one by one.
+func (t *topology) isMassOutage() bool {
+	nodeCounts := t.countNodesByDomain(func(node *cluster.Node) bool { return node.State != cluster.NodeRemoved })
+	downCounts := t.countDownMembersByDomain()
+	failureCount := sumCounts(downCounts)
+	if len(nodeCounts) > 1 && failureCount > 0 {
+		failureCount -= slices.Max(slices.Collect(maps.Values(downCounts))) - 1
 	}
-	return downCount > maxReplacedCount && float64(downCount) > maxReplacedFraction*float64(nodeCount)
+	return failureCount > maxReplacedCount && float64(failureCount) > maxReplacedFraction*float64(sumCounts(nodeCounts))
+}
+
+func sumCounts(counts map[string]int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }

@@ -71,7 +71,7 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 			return err
 		}
 		settings := manifest.Settings
-		if status.NodesUp < settings.NodeCount || status.GatewaysUp < settings.GatewayCount || status.Health == client.HealthUnavailable {
+		if status.NodesUp < settings.NodeCount || status.GatewaysUp < settings.GatewayCount || status.UnavailableAllocations > 0 {
 			return fmt.Errorf("%d of %d nodes and %d of %d gateways are up: %s",
 				status.NodesUp, settings.NodeCount, status.GatewaysUp, settings.GatewayCount, strings.Join(status.Causes, "; "))
 		}

@@ -1,0 +1,154 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+const (
+	findingTooFewNodes     control.FindingKind = "too_few_nodes"
+	findingNodeDown        control.FindingKind = "node_down"
+	findingNodeSlow        control.FindingKind = "node_slow"
+	findingNodeUnreachable control.FindingKind = "node_unreachable"
+	findingNodeFull        control.FindingKind = "node_full"
+	findingMassOutage      control.FindingKind = "mass_outage"
+	findingRepairPaused    control.FindingKind = "repair_paused"
+	findingFileLost        control.FindingKind = "file_lost"
+)
+
+// A node is slow if the latency of its report, which includes a sync, or the delay
+// of its timers exceeds both the minimum and slowFactor times the median of all nodes.
+const (
+	minSlowLatency    = 250 * time.Millisecond
+	minSlowTimerDelay = 50 * time.Millisecond
+	slowFactor        = 3
+)
+
+func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
+	first := b.evidence.first
+	slowLatency := max(minSlowLatency, slowFactor*first.getMedian(func(report timedReport) time.Duration { return report.latency }))
+	slowTimerDelay := max(minSlowTimerDelay, slowFactor*first.getMedian(func(report timedReport) time.Duration { return report.TimerDelay }))
+	usableCount := 0
+	for id, node := range b.view.nodes {
+		if node.State == cluster.NodeRemoved {
+			continue
+		}
+		b.NodesTotal++
+		b.CapacityBytes += node.CapacityBytes
+		report := first.reports[id]
+		if report.NodeReport == nil {
+			b.addDownNode(node, isConnected(id))
+			continue
+		}
+		if report.latency > slowLatency || report.TimerDelay > slowTimerDelay {
+			b.addSlowNode(node)
+		}
+		b.addReportingNode(node, report.NodeReport)
+		if !report.IsLowOnSpace && !b.reachability.isIsolated(id) {
+			usableCount++
+		}
+	}
+	slices.Sort(b.DownNodes)
+	slices.Sort(b.SlowNodes)
+	b.checkNodeCount(usableCount)
+	b.checkMassOutage()
+	b.checkRepair()
+}
+
+func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
+	b.DownNodes = append(b.DownNodes, node.Name)
+	finding := control.Finding{
+		Kind: findingNodeDown, Severity: control.HealthDegraded, Subject: "node " + node.Name,
+		Description: "is down, in failure domain " + node.FailureDomain,
+		NextStep:    "start it, or run `ostraka nodes remove " + node.Name + "` if it is lost for good",
+	}
+	if isConnected {
+		b.SlowNodes = append(b.SlowNodes, node.Name)
+		finding.Description, finding.NextStep = "is connected but did not report in time", "check its process and its disk"
+	}
+	b.addFindings(finding)
+}
+
+func (b *statusBuilder) addSlowNode(node *cluster.Node) {
+	b.SlowNodes = append(b.SlowNodes, node.Name)
+	b.addFindings(control.Finding{
+		Kind: findingNodeSlow, Severity: control.HealthHealthy, Subject: "node " + node.Name,
+		Description: "is far slower than the other nodes", NextStep: "check its disk and its network, and drain it if it stays slow",
+	})
+}
+
+func (b *statusBuilder) addReportingNode(node *cluster.Node, report *control.NodeReport) {
+	b.NodesUp++
+	b.UsedBytes += report.UsedBytes
+	if report.IsLowOnSpace {
+		b.addFindings(control.Finding{
+			Kind: findingNodeFull, Severity: control.HealthDegraded, Subject: "node " + node.Name,
+			Description: "is low on disk space, and refuses new data",
+			NextStep:    "free space on its filesystem, add nodes, or delete files and lower their allocation's --retention",
+		})
+	}
+	if failures := b.reachability.failures[node.ID]; len(failures) > 0 {
+		observers := slices.Sorted(maps.Keys(failures))
+		b.addFindings(control.Finding{
+			Kind: findingNodeUnreachable, Severity: control.HealthDegraded, Subject: "node " + node.Name,
+			Description: fmt.Sprintf("runs, but %s cannot connect to it at %s (%s)", formatNames(observers), node.Address, failures[observers[0]]),
+			NextStep:    "check its --advertise address, and the network between them",
+		})
+	}
+}
+
+// checkNodeCount covers the next allocation, which may need a new group.
+func (b *statusBuilder) checkNodeCount(usableCount int) {
+	finding := control.Finding{Kind: findingTooFewNodes, Severity: control.HealthUnavailable, Subject: "cluster"}
+	switch {
+	case b.NodesTotal < cluster.MemberCount:
+		finding.Description = fmt.Sprintf("has %s, and a group needs %d", formatCount(b.NodesTotal, "node"), cluster.MemberCount)
+		finding.NextStep = "add nodes"
+		if b.Groups > 0 && usableCount >= cluster.WriteQuorum {
+			finding.Severity = control.HealthDegraded
+		}
+	case usableCount < cluster.WriteQuorum:
+		finding.Description = fmt.Sprintf("has %s that can store new data, and a save needs %d", formatCount(usableCount, "node"), cluster.WriteQuorum)
+		finding.NextStep = "resolve the findings about the nodes"
+	default:
+		return
+	}
+	b.addFindings(finding)
+}
+
+func (b *statusBuilder) checkMassOutage() {
+	if !b.view.isMassOutage() {
+		return
+	}
+	downCounts := b.view.countDownMembersByDomain()
+	b.addFindings(control.Finding{
+		Kind: findingMassOutage, Severity: control.HealthDegraded, Subject: "failure domains " + formatNames(slices.Collect(maps.Keys(downCounts))),
+		Description: fmt.Sprintf("%d nodes are down; this is a mass outage, so none is replaced", sumCounts(downCounts)),
+		NextStep:    "start them, or run `ostraka nodes remove` on those that are lost for good",
+	})
+}
+
+func (b *statusBuilder) checkRepair() {
+	if b.IsRepairPaused {
+		b.addFindings(control.Finding{
+			Kind: findingRepairPaused, Severity: control.HealthHealthy, Subject: "repair",
+			Description: "is paused, so lost redundancy does not recover", NextStep: "run `ostraka repair resume`",
+		})
+	}
+	for _, file := range b.UnrebuildableFiles {
+		nextStep := "unless a node has a store that was set aside, write the file again, restore an earlier version, or delete it"
+		if file.Kind != control.KindCurrentFile {
+			nextStep = "no current file needs this content, and the finding ends when it expires"
+		}
+		b.addFindings(control.Finding{
+			Kind: findingFileLost, Severity: control.HealthDegraded, Subject: "file " + file.Allocation + "/" + file.Path,
+			Description: fmt.Sprintf("the %s cannot be rebuilt, because fewer than %d of its fragments exist", file.Kind, cluster.DataCount),
+			NextStep:    nextStep,
+		})
+	}
+}
