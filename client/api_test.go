@@ -18,6 +18,7 @@ func TestInternalTypesOfTheAPIHaveAliases(t *testing.T) {
 		new(client.Grant), new(client.GroupID), new(client.Health), new(client.Key), new(client.KeyOptions), new(client.Node),
 		new(client.NodeID), new(client.NodeRepair), new(client.NodeState), new(client.RepairBacklog), new(client.RepairStatus),
 		new(client.ScrubStatus), new(client.Secret), new(client.Status), new(client.UnrebuildableFile),
+		new(client.ControllerStatus), new(client.Finding), new(client.FindingCount), new(client.FindingKind),
 	} {
 		hasAlias[reflect.TypeOf(alias).Elem()] = true
 	}

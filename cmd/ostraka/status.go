@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,7 +39,7 @@ func newStatusCommand() *cobra.Command {
 			return errors.Join(err, printResult(command, status, func(output io.Writer) { writeStatus(output, status) }))
 		},
 	}
-	command.Flags().BoolVar(&mustBeHealthy, "wait-healthy", false, "wait until every node is up and every file has all its fragments")
+	command.Flags().BoolVar(&mustBeHealthy, "wait-healthy", false, "wait until every process is up and every file has all its fragments")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "fail after this time")
 	return command
 }
@@ -77,8 +78,12 @@ func waitUntilHealthy(command *cobra.Command) (last *client.Status, _ error) {
 
 func writeStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "health:\t%s\n", status.Health)
-	for _, cause := range status.Causes {
-		fmt.Fprintf(output, "cause:\t%s\n", escapeText(cause))
+	for _, finding := range status.Findings {
+		label := "cause"
+		if finding.IsNotice() {
+			label = "notice"
+		}
+		fmt.Fprintf(output, "%s:\t%s\n", label, escapeText(finding.String()))
 	}
 	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
 	if status.IsRepairPaused {
@@ -92,6 +97,8 @@ func writeStatus(output io.Writer, status *client.Status) {
 		fmt.Fprintf(output, "slow:\t%s\n", escapeText(strings.Join(status.SlowNodes, " ")))
 	}
 	fmt.Fprintf(output, "gateways:\t%d of %d up\n", status.GatewaysUp, status.GatewaysTotal)
+	controllersUp := slices.DeleteFunc(slices.Clone(status.Controllers), func(c client.ControllerStatus) bool { return !c.Up })
+	fmt.Fprintf(output, "controllers:\t%d of %d up\n", len(controllersUp), len(status.Controllers))
 	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
 	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
 	fmt.Fprintf(output, "further losses:\tevery allocation stays readable after %d, and writable after %d\n", status.TolerableLosses, status.TolerableWriteLosses)
