@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +35,8 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 		}
 		slog.SetDefault(logger)
 		gctuner.Start(maxHeapHeadroom)
+		// Tools send SIGHUP to make a server reload, and a supervisor does not restart a process that it ends.
+		signal.Ignore(syscall.SIGHUP)
 		ctx, stop := cancelOnSignal(command.Context())
 		defer stop()
 		if err := startProfiler(profilerAddress, logger); err != nil {
