@@ -50,8 +50,10 @@ func (s SlotSet) All() iter.Seq[Slot] {
 // Member is the occupant of one slot.
 type Member struct {
 	Node NodeID `json:"node"`
-	// JoinEpoch is the epoch at which the node took the slot, or returned to it with lost state.
+	// JoinEpoch is the epoch at which the slot last lost its state, or the group was formed. A handover keeps it.
 	JoinEpoch Epoch `json:"join_epoch"`
+	// HandoverEpoch, unless it is 0, is the epoch at which the node continued the state of a stopped member, possibly its own.
+	HandoverEpoch Epoch `json:"handover_epoch,omitempty"`
 }
 
 // SlotHolder is a node that has fragments of a slot without being its member.
@@ -70,6 +72,8 @@ type Group struct {
 	Former []SlotHolder `json:"former,omitempty"`
 	// Incoming, unless its Node is 0, copies a slot that it will take in a later epoch. It answers no client.
 	Incoming SlotHolder `json:"incoming,omitzero"`
+	// StopEpoch, unless it is 0, is the epoch in which the handover of Incoming.Slot began. It identifies that handover.
+	StopEpoch Epoch `json:"stop_epoch,omitempty"`
 	// Joining has the slots whose members have not yet reported that they vote on every allocation.
 	Joining SlotSet `json:"joining,omitempty"`
 }
@@ -92,7 +96,7 @@ func (g *Group) FindSlot(node NodeID) (Slot, bool) {
 	return 0, false
 }
 
-// GetSlotsJoinedBy returns the slots whose members have not changed after epoch.
+// GetSlotsJoinedBy returns the slots that have kept their state since epoch.
 func (g *Group) GetSlotsJoinedBy(epoch Epoch) (slots SlotSet) {
 	for slot, member := range g.Members {
 		if member.JoinEpoch <= epoch {

@@ -21,6 +21,16 @@ type NodeInfo struct {
 // IsEmpty reports whether no group needs the node.
 func (n *NodeInfo) IsEmpty() bool { return n.Groups+n.IncomingGroups+n.FormerGroups == 0 }
 
+// CopyReport is an incoming node's progress in taking over its slot.
+type CopyReport struct {
+	// IsReady means that a handover may begin, because little is left to copy.
+	IsReady bool `json:"is_ready,omitempty"`
+	// SyncedStopEpoch is the StopEpoch of the last handover whose stopped state is durable on the node.
+	SyncedStopEpoch cluster.Epoch `json:"synced_stop_epoch,omitempty"`
+	// Error is the failure of the last attempt to copy from the slot's member.
+	Error string `json:"error,omitempty"`
+}
+
 // DrainRequest starts or cancels the drain of a node.
 type DrainRequest struct {
 	Name   string `json:"name"`

@@ -55,6 +55,8 @@ type GroupReport struct {
 	Active Versions `json:"active,omitempty"`
 	// Reached has, for each target, a version that the member has committed with every fragment.
 	Reached Versions `json:"reached,omitempty"`
+	// Copy is set by the incoming node.
+	Copy CopyReport `json:"copy,omitzero"`
 }
 
 // NodeReport is a node's answer to a status request.

@@ -2,14 +2,12 @@ package controller
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/placement"
 )
-
-// minVotersForMove other members must vote before a slot changes hands by choice, so that one more may fail meanwhile.
-const minVotersForMove = cluster.WriteQuorum + 1
 
 // membershipStep decides the next change of each group from one topology and one survey. It performs no I/O.
 type membershipStep struct {
@@ -17,6 +15,8 @@ type membershipStep struct {
 	evidence *survey
 	// failed marks the nodes that are removed or past the timeout, and settled those that may take slots for balance.
 	failed, settled map[cluster.NodeID]bool
+	// timedOut marks the groups whose handover has lasted for handoverTimeout.
+	timedOut        map[cluster.GroupID]bool
 	shouldRebalance bool
 
 	// planner is nil until it is needed.
@@ -29,16 +29,6 @@ type membershipEvent struct {
 	message string
 	group   cluster.GroupID
 	holder  cluster.SlotHolder
-}
-
-// admitMember raises the epoch, and makes holder a joining member. The slot's previous node becomes a former member.
-func admitMember(group *cluster.Group, holder cluster.SlotHolder) {
-	if previous := group.Members[holder.Slot].Node; previous != holder.Node {
-		group.Former = append([]cluster.SlotHolder{{Node: previous, Slot: holder.Slot}}, group.Former...)
-	}
-	group.Epoch++
-	group.Members[holder.Slot] = cluster.Member{Node: holder.Node, JoinEpoch: group.Epoch}
-	group.Joining.Add(holder.Slot)
 }
 
 func (s *membershipStep) isFailed(node *cluster.Node) bool { return s.failed[node.ID] }
@@ -61,17 +51,16 @@ func (s *membershipStep) plan() {
 		evidence := s.evidence.groups[id]
 		group, summary := *evidence.group, evidence.summarize()
 		group.Joining &^= summary.voting
-		if summary.complete == cluster.AllSlots {
-			group.Former = nil
-		}
+		s.releaseFormerMembers(&group, summary.complete)
+		s.endHandover(&group, evidence)
 		s.cancelObsoleteCopy(&group)
 		if failed := s.view.selectSlots(&group, s.isFailed); failed != 0 {
-			s.replaceMembers(&group, failed, summary.voting)
+			s.replaceMembers(&group, failed, summary)
 		}
 		if group.Epoch == evidence.group.Epoch {
-			s.advanceMove(&group, evidence, summary.voting)
+			s.advanceMove(&group, evidence, summary)
 		}
-		if old := evidence.group; group.Epoch != old.Epoch || group.Joining != old.Joining || group.Incoming != old.Incoming || len(group.Former) != len(old.Former) {
+		if !reflect.DeepEqual(&group, evidence.group) {
 			s.updated[id] = &group
 		}
 	}
@@ -86,59 +75,68 @@ func (s *membershipStep) plan() {
 	}
 }
 
-// cancelObsoleteCopy lets a copy survive a flap of the incoming node, unless the slot has no working member.
-func (s *membershipStep) cancelObsoleteCopy(group *cluster.Group) {
-	incoming := group.Incoming
-	if incoming.Node == 0 {
-		return
-	}
-	if node := s.view.nodes[incoming.Node]; s.isFailed(node) || isDraining(node) || !node.Up && s.failed[group.Members[incoming.Slot].Node] {
-		group.Incoming = cluster.SlotHolder{}
-		s.addEvent("canceled the copy of a slot", group, incoming)
+// releaseFormerMembers keeps them until all ten members are complete. One that is to leave
+// the cluster waits only for the member of its own slot, which then has all of its fragments.
+func (s *membershipStep) releaseFormerMembers(group *cluster.Group, complete cluster.SlotSet) {
+	dropFormerMembers(group, func(holder cluster.SlotHolder) bool {
+		node := s.view.nodes[holder.Node]
+		isDrained := isDraining(node) && complete.Has(holder.Slot)
+		return complete == cluster.AllSlots || isDrained || node.State == cluster.NodeRemoved
+	})
+}
+
+func dropFormerMembers(group *cluster.Group, matches func(cluster.SlotHolder) bool) {
+	if slices.ContainsFunc(group.Former, matches) {
+		group.Former = slices.DeleteFunc(slices.Clone(group.Former), matches)
 	}
 }
+
+func isAvailable(node *cluster.Node) bool { return node.Up && node.State == cluster.NodeActive }
 
 // replaceMembers needs DataCount other members that vote now. So at most 4 members are
 // non-voting afterwards, and no vote is given up before it is known to be dispensable.
-func (s *membershipStep) replaceMembers(group *cluster.Group, failed, voting cluster.SlotSet) {
-	if (voting &^ failed).Count() < cluster.DataCount {
+func (s *membershipStep) replaceMembers(group *cluster.Group, failed cluster.SlotSet, summary groupSummary) {
+	if (summary.voting &^ failed).Count() < cluster.DataCount {
 		return
 	}
+	isVacant := false
 	for slot := range failed.All() {
-		holder := group.Incoming
-		if holder.Node != 0 && holder.Slot == slot {
-			group.Incoming = cluster.SlotHolder{}
-		} else if target, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
-			holder = cluster.SlotHolder{Node: target, Slot: slot}
-		} else {
+		node, isFound := s.selectReplacement(group, slot)
+		if !isFound {
+			isVacant = true
 			continue
 		}
-		admitMember(group, holder)
+		holder := cluster.SlotHolder{Node: node, Slot: slot}
+		group.AdmitMember(holder)
 		s.addEvent("replaced a failed member", group, holder)
 	}
-}
-
-// advanceMove hands a slot over once it is copied, or else starts to copy the slot of a draining member.
-func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEvidence, voting cluster.SlotSet) {
-	if incoming := group.Incoming; incoming.Node != 0 {
-		if voting.Remove(incoming.Slot); evidence.isCopyFinished() && voting.Count() >= minVotersForMove {
-			group.Incoming = cluster.SlotHolder{}
-			admitMember(group, incoming)
-			s.addEvent("moved a slot", group, incoming)
-		}
-		return
-	}
-	for slot := range s.view.selectSlots(group, isDraining).All() {
-		if target, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
-			s.startCopy(group, cluster.SlotHolder{Node: target, Slot: slot})
-			return
-		}
+	// A vacant slot needs the incoming node more than a member that still works does.
+	if isVacant && !s.releaseFormerAsSpare(group, summary.complete) && s.canSpareIncoming(group) {
+		s.cancelCopy(group)
 	}
 }
 
-func (s *membershipStep) startCopy(group *cluster.Group, target cluster.SlotHolder) {
-	group.Incoming = target
-	s.addEvent("started to copy a slot", group, target)
+// selectReplacement prefers a node that already has fragments of the slot.
+func (s *membershipStep) selectReplacement(group *cluster.Group, slot cluster.Slot) (cluster.NodeID, bool) {
+	for _, holder := range append([]cluster.SlotHolder{group.Incoming}, group.Former...) {
+		if holder.Node != 0 && holder.Slot == slot && isAvailable(s.view.nodes[holder.Node]) {
+			return holder.Node, true
+		}
+	}
+	return s.getPlanner().PlanReplacement(group.ID, slot)
+}
+
+// releaseFormerAsSpare is for a group that finds no other spare node. It releases one former member whose
+// fragments are all on the member of its slot, so that the next step may choose it, and reports whether there is one.
+func (s *membershipStep) releaseFormerAsSpare(group *cluster.Group, complete cluster.SlotSet) bool {
+	for _, former := range group.Former {
+		if complete.Has(former.Slot) && isAvailable(s.view.nodes[former.Node]) {
+			dropFormerMembers(group, func(holder cluster.SlotHolder) bool { return holder == former })
+			s.addEvent("released a former member as a spare node", group, former)
+			return true
+		}
+	}
+	return false
 }
 
 func (s *membershipStep) addEvent(message string, group *cluster.Group, holder cluster.SlotHolder) {

@@ -52,29 +52,6 @@ func TestReplacementNeverMakesAFifthMemberNonVoting(t *testing.T) {
 	}
 }
 
-func TestEpochRisesOnlyAfterTheCopy(t *testing.T) {
-	for name, test := range map[string]struct {
-		report    *control.GroupReport
-		downCount cluster.Slot
-		isMoved   bool
-	}{
-		"no report":         {},
-		"not compared":      {report: &control.GroupReport{Epoch: 1, Unverified: true}},
-		"lagging":           {report: &control.GroupReport{Epoch: 1, Lagging: 1}},
-		"missing fragments": {report: &control.GroupReport{Epoch: 1, MissingFragments: 1}},
-		"two others down":   {report: &control.GroupReport{Epoch: 1}, downCount: 2},
-		"one other down":    {report: &control.GroupReport{Epoch: 1}, downCount: 1, isMoved: true},
-	} {
-		step, evidence := newStep()
-		evidence.group.Incoming, evidence.incoming = cluster.SlotHolder{Node: 11, Slot: 9}, test.report
-		for slot := range test.downCount {
-			step.stopMember(slot, false)
-		}
-		step.plan()
-		require.Equal(t, test.isMoved, len(step.updated) == 1, name)
-	}
-}
-
 func TestFormerMembersStayUntilAllTenAreComplete(t *testing.T) {
 	for _, report := range []control.GroupReport{{}, {Digest: 1}, {MissingFragments: 1}, {Joining: 1, Lagging: 1}, {Tentative: 1}, {Unverified: true}} {
 		step, evidence := newStep()

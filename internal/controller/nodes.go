@@ -74,6 +74,7 @@ func (c *controller) drainNode(ctx context.Context, _ caller, request *control.D
 			return control.NewError(control.ErrNotFound, "node %q was removed, or never registered", node.Name)
 		}
 		if request.Cancel {
+			t.cancelDrainCopies(&node)
 			node.State = cluster.NodeActive
 		} else if otherCount := t.countOtherActiveNodes(node.ID); otherCount < cluster.MemberCount {
 			return control.NewError(control.ErrTooFewNodes, "draining node %q would leave %d active nodes, and a group needs %d: add a node first", node.Name, otherCount, cluster.MemberCount)

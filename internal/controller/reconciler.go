@@ -28,6 +28,8 @@ const (
 type reconciler struct {
 	*controller
 	periods map[cluster.NodeID]livenessPeriod
+	// handovers has the handovers that have begun.
+	handovers map[cluster.GroupID]handoverPeriod
 	// planAt is the earliest time of the next rebalancing plan.
 	planAt time.Time
 }
@@ -70,6 +72,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		step.failed[id] = node.State == cluster.NodeRemoved || !node.Up && duration >= r.replaceAfter
 		step.settled[id] = node.Up && duration >= min(settlePeriod, r.replaceAfter)
 	}
+	step.timedOut = r.updateHandoverPeriods(view, now)
 	groups := step.listUnsettledGroups()
 	if step.shouldRebalance = !now.Before(r.planAt); step.shouldRebalance {
 		r.planAt = now.Add(min(replanInterval, r.replaceAfter))

@@ -112,12 +112,16 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
 	return nil
 }
 
-// raiseJoinEpochs makes the node a joining member of each of its groups.
+// raiseJoinEpochs makes the node a joining member of each of its groups, and cancels the handovers to it, whose copies may be gone.
 func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
+		raised := *group
 		if slot, isMember := group.FindSlot(id); isMember {
-			raised := *group
-			admitMember(&raised, cluster.SlotHolder{Node: id, Slot: slot})
+			raised.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
+		} else if group.Incoming.Node == id {
+			raised.CancelHandover()
+		}
+		if raised.Epoch != group.Epoch {
 			t.groups.put(raised.ID, raised)
 		}
 	}

@@ -148,7 +148,9 @@ func (e *groupEvidence) summarize() (summary groupSummary) {
 		report := e.members[slot]
 		isVerified := report != nil && !report.Unverified && report.Epoch == e.group.Epoch
 		summary.isUnverified = summary.isUnverified || !isVerified
-		if !e.group.Joining.Has(slot) || isVerified && report.Joining == 0 {
+		hasJoined := !e.group.Joining.Has(slot) || isVerified && report.Joining == 0
+		mayHaveStopped := e.group.IsHandingOver() && slot == e.group.Incoming.Slot
+		if hasJoined && !mayHaveStopped {
 			summary.voting.Add(slot)
 		}
 		if report == nil {
@@ -196,12 +198,6 @@ func (e *groupEvidence) findCurrentMembers(settled cluster.SlotSet) cluster.Slot
 		}
 	}
 	return 0
-}
-
-// isCopyFinished reports whether the incoming node has everything that it found in its comparison with the members.
-func (e *groupEvidence) isCopyFinished() bool {
-	report := e.incoming
-	return report != nil && report.Epoch == e.group.Epoch && !report.Unverified && report.Lagging+report.MissingFragments == 0
 }
 
 func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey, error) {

@@ -70,6 +70,8 @@ func (n *Node) handleRepair(sender Sender, kind protocol.Kind, payload []byte, r
 	serve := n.repairer.Serve
 	if kind >= protocol.KindCollectionBase {
 		serve = n.collector.Serve
+	} else if kind >= protocol.KindHandoverBase {
+		serve = n.handovers.Serve
 	}
 	if err := serve(kind, payload, responder.Reply); err != nil {
 		responder.Fail(err)
@@ -178,7 +180,7 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 		return n.serveFetchFragments(request, responder)
 	case *protocol.FetchHistory:
 		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
-		return n.serveQuery(request.Allocation, responder, func(replica *protocol.Replica) codec.Value { return replica.FetchHistory(request) })
+		return n.serveFetchHistory(sender, request, responder)
 	case *protocol.Inspect:
 		return n.serveQuery(request.Allocation, responder, func(replica *protocol.Replica) codec.Value { return replica.Inspect() })
 	default:

@@ -12,17 +12,20 @@ func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*protocol.R
 	if status != protocol.StatusOK {
 		return false
 	}
-	use(entry.replica)
+	isStopped := n.IsStopped(entry.group)
+	if !isStopped {
+		use(entry.replica)
+	}
 	n.unlockReplica(entry)
-	return true
+	return !isStopped
 }
 
 // lockReplica returns the loaded and locked replica with StatusOK, if the node
-// is a member by a map that has at least the sender's epoch.
+// is a member by a map that has at least the sender's epoch, and has not stopped.
 func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, protocol.Status) {
 	entry, status := n.lockMemberOrIncoming(allocation, epoch)
-	if status == protocol.StatusOK && entry.group.Incoming.Node == n.id {
-		// The sender has a map in which the node is a member, so this node's map may be the older one.
+	if status == protocol.StatusOK && (entry.group.Incoming.Node == n.id || n.IsStopped(entry.group)) {
+		// The handover may have ended, so this node's map may be older than the sender's.
 		entry.mutex.Unlock()
 		n.env.Directory.RequestRefresh()
 		return nil, protocol.StatusNotMember
@@ -30,7 +33,7 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch)
 	return entry, status
 }
 
-// lockMemberOrIncoming is lockReplica for repair, which also works on a slot that the node has yet to take.
+// lockMemberOrIncoming is lockReplica, but also for a slot that the node has yet to take, or for which it has stopped.
 func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, protocol.Status) {
 	entry := n.cache.lockEntry(allocation)
 	// The map is read under the lock, so a replica never returns to an older membership.

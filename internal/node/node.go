@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/collection"
+	"github.com/picoleta/ostraka/internal/handover"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -42,6 +43,8 @@ type Node struct {
 	store        kv.Store
 	repairer     *repair.Repairer
 	collector    *collection.Collector
+	handovers    *handover.Agent
+	stops        stopTable
 	cache        *replicaCache
 	writeLatency *latency.Histogram
 	// isReady is set once the node has compared its histories with its peers.
@@ -61,10 +64,13 @@ func Start(config Config) *Node {
 
 		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
 	}
+	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)
 	n.collector = collection.New(config.Config, config.Collection, n)
+	n.handovers = handover.New(config.Config, n, n.repairer)
 	n.collector.Start()
 	n.repairer.Start()
+	n.handovers.HandleMapChange()
 	n.pollReadiness(n.env.Clock.GetElapsed() + startTimeout)
 	return n
 }
@@ -80,7 +86,18 @@ func (n *Node) pollReadiness(deadline time.Duration) {
 // IsReady reports whether the node answers clients.
 func (n *Node) IsReady() bool { return n.isReady.Load() }
 
-// GetRepairer returns the node's repairer, for map changes, status and shutdown.
+// HandleMapChange starts the work that a new map calls for.
+func (n *Node) HandleMapChange() {
+	n.repairer.HandleMapChange()
+	n.handovers.HandleMapChange()
+}
+
+// GetCopyProgress returns the state of the node's copy of a slot of the group.
+func (n *Node) GetCopyProgress(id cluster.GroupID) handover.Progress {
+	return n.handovers.GetProgress(id)
+}
+
+// GetRepairer returns the node's repairer, for status and shutdown.
 func (n *Node) GetRepairer() *repair.Repairer { return n.repairer }
 
 // GetCollector returns the node's collector, for shutdown.

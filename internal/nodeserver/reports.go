@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/handover"
 	"github.com/picoleta/ostraka/internal/repair"
 )
 
@@ -60,6 +61,7 @@ func (s *server) takeBaseline(request *control.ReportRequest) (reports []control
 		baselines[baseline.Group] = baseline
 		report := makeGroupReport(baseline.Summarize(nil))
 		report.Active = baseline.ListActive()
+		report.Copy = makeCopyReport(s.node.GetCopyProgress(baseline.Group))
 		reports = append(reports, report)
 	}
 	s.baselines.Store(request.Round, baselines)
@@ -104,4 +106,12 @@ func makeGroupReport(status repair.GroupStatus) control.GroupReport {
 		MissingFragments: status.MissingFragmentCount,
 		Unverified:       status.IsUnverified,
 	}
+}
+
+func makeCopyReport(progress handover.Progress) control.CopyReport {
+	report := control.CopyReport{IsReady: progress.IsReady, SyncedStopEpoch: progress.SyncedStopEpoch}
+	if progress.Err != nil {
+		report.Error = progress.Err.Error()
+	}
+	return report
 }

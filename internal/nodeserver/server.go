@@ -201,5 +201,5 @@ func (s *server) followMap(ctx context.Context, handleMap func(*cluster.Map)) {
 
 func (s *server) notifyRepairer(clusterMap *cluster.Map) {
 	s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
-	s.node.GetRepairer().HandleMapChange()
+	s.node.HandleMapChange()
 }

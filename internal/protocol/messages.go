@@ -29,6 +29,7 @@ const (
 // Other packages number their requests from these bases.
 const (
 	KindRepairBase     Kind = 32
+	KindHandoverBase   Kind = 48
 	KindCollectionBase Kind = 56
 	KindForwardBase    Kind = 64
 )
@@ -47,7 +48,7 @@ const (
 	StatusBehind
 	// StatusSuperseded: the request conflicts with the member's committed history.
 	StatusSuperseded
-	// StatusNotMember: by the node's map, it is no longer a member. The sender refreshes its map.
+	// StatusNotMember: by the node's map, it is no longer a member, or it has stopped for a handover. The sender refreshes its map.
 	StatusNotMember
 	// StatusNotReady: the node is starting, installs a snapshot, or does not know the epoch yet.
 	StatusNotReady

@@ -15,6 +15,8 @@ import (
 type Membership struct {
 	Slot      cluster.Slot
 	JoinEpoch cluster.Epoch
+	// HandoverEpoch is that of cluster.Member.
+	HandoverEpoch cluster.Epoch
 }
 
 // ReplicaHeader is the stored state of a replica, apart from its history and fragments.
@@ -102,10 +104,15 @@ func decodeStored(data []byte, value codec.Value) {
 
 // ScanReplicas iterates over the stored replicas of group, or of all groups if it is 0, without loading them.
 func ScanReplicas(reader kv.Reader, group cluster.GroupID) iter.Seq2[cluster.AllocationID, *ReplicaHeader] {
+	return ScanReplicasFrom(reader, cluster.AllocationID{Group: group})
+}
+
+// ScanReplicasFrom is ScanReplicas for the group of start, without the allocations below start.
+func ScanReplicasFrom(reader kv.Reader, start cluster.AllocationID) iter.Seq2[cluster.AllocationID, *ReplicaHeader] {
 	return func(yield func(cluster.AllocationID, *ReplicaHeader) bool) {
-		lower := kv.MakeKey(kv.SpaceReplica, cluster.AllocationID{Group: group}, 0)
-		upper := kv.MakeKey(kv.SpaceReplica, cluster.AllocationID{Group: group + 1}, 0)
-		if group == 0 {
+		lower := kv.MakeKey(kv.SpaceReplica, start, 0)
+		upper := kv.MakeKey(kv.SpaceReplica, cluster.AllocationID{Group: start.Group + 1}, 0)
+		if start.Group == 0 {
 			upper = kv.GetPrefixEnd(lower[:1])
 		}
 		for key, value := range kv.ScanRange(reader, lower, upper) {
@@ -125,7 +132,7 @@ func (r *Replica) SetMembership(membership Membership) {
 		r.header.Slot = membership.Slot
 	}
 	r.joinEpoch = membership.JoinEpoch
-	if floor := (cluster.Ballot{Epoch: membership.JoinEpoch}); r.header.Promised.IsBelow(floor) {
+	if floor := (cluster.Ballot{Epoch: max(membership.JoinEpoch, membership.HandoverEpoch)}); r.header.Promised.IsBelow(floor) {
 		r.header.Promised = floor
 	}
 }

@@ -20,9 +20,14 @@ func (r *Repairer) runListing(id cluster.GroupID, done func(outcome)) {
 		return
 	}
 	if group.Incoming.Node == r.Node {
-		r.prepareIncomingSlot(id)
+		r.loadReplicas(id)
+		r.comparisons.add(id, 0)
 		done(outcomeFinished)
 		return
+	}
+	if group.Members[slot].HandoverEpoch != 0 {
+		// No admission follows a handover, so nothing else would load the replicas of idle allocations.
+		r.loadReplicas(id)
 	}
 	r.Catalog.ListAllocations(id, func(allocations []cluster.AllocationID, err error) {
 		if err != nil {

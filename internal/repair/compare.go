@@ -55,7 +55,8 @@ func (r *Repairer) compareWithRandomPeer() {
 	}
 	peer := r.listPeers(groups[r.Environment.Random()%uint64(len(groups))])[0].Node
 	for _, group := range groups {
-		if _, isShared := group.FindSlot(peer); isShared && !r.isCopying(group.ID) {
+		// An incoming node learns of new writes from package handover, so that its background copy ends.
+		if _, isShared := group.FindSlot(peer); isShared && !r.isIncoming(group.ID) {
 			r.compareWithPeer(group.ID, peer, 0, func(error) {})
 		}
 	}

@@ -20,8 +20,13 @@ func (r *Repairer) getStateDigest(entry *inventoryEntry, version uint64) (digest
 }
 
 // serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
+// A deleted allocation needs no vote, and nobody is admitted to it, so its members would all come to refuse.
 func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
-	if r.isJoining(request.Allocation) {
+	mayAnswer := false
+	r.replicas.WithReplica(request.Allocation, func(replica *protocol.Replica) {
+		mayAnswer = replica.IsVoting() || replica.GetHeader().State.Deleted
+	})
+	if !mayAnswer {
 		return &FetchDigestReply{Status: protocol.StatusJoining}
 	}
 	entry := r.inventory.getEntry(request.Allocation)

@@ -11,16 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/kv/memstore"
-	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
-
-func startCopy(c *nodetest.Cluster, incoming cluster.SlotHolder) {
-	copying := *c.Group
-	copying.Incoming = incoming
-	c.Group = &copying
-	c.StartNode(incoming.Node, memstore.New(memstore.SyncManual))
-}
 
 func TestIncomingNodeAvoidsAStalledPredecessor(t *testing.T) {
 	const slot, predecessor, incoming = 3, 4, 11
@@ -30,7 +22,7 @@ func TestIncomingNodeAvoidsAStalledPredecessor(t *testing.T) {
 	var sources []cluster.NodeID
 	observeFetches(c, func(_, to cluster.NodeID, _ *protocol.FetchFragments) { sources = append(sources, to) })
 	c.StalledNode = predecessor
-	startCopy(c, cluster.SlotHolder{Node: incoming, Slot: slot})
+	c.StartCopy(cluster.SlotHolder{Node: incoming, Slot: slot})
 	c.Clock.Advance(3 * time.Second)
 	require.Equal(t, c.GetStatus(predecessor), c.GetStatus(incoming))
 	require.Len(t, sources, cluster.DataCount)
@@ -46,13 +38,13 @@ func TestCopyEndsAlthoughWritesAreFaster(t *testing.T) {
 	c.RequireConverged(time.Second)
 	// This share copies about half as many fragments as are written.
 	c.RepairOptions.FixedShare = 0.003
-	startCopy(c, cluster.SlotHolder{Node: incoming, Slot: slot})
+	c.StartCopy(cluster.SlotHolder{Node: incoming, Slot: slot})
 	for step := 0; ; step++ {
 		require.Less(t, step, 200*writesPerSecond, "the copy has not ended")
 		client.Put("file", "content")
 		c.Clock.Advance(time.Second / writesPerSecond)
-		if status := c.GetStatus(incoming); !status.IsUnverified && status.LaggingCount+status.MissingFragmentCount == 0 {
-			require.Equal(t, 1, status.AllocationCount)
+		if c.Nodes[incoming].Node.GetCopyProgress(c.Group.ID).IsReady {
+			require.Equal(t, 1, c.GetStatus(incoming).AllocationCount)
 			return
 		}
 	}
@@ -72,7 +64,7 @@ func TestIncomingNodeCopiesEachFragmentOnceAndDoesNotVote(t *testing.T) {
 		}
 	})
 
-	startCopy(c, cluster.SlotHolder{Node: incoming, Slot: slot})
+	c.StartCopy(cluster.SlotHolder{Node: incoming, Slot: slot})
 	c.Clock.Advance(3 * time.Second)
 	require.Equal(t, c.GetStatus(source), c.GetStatus(incoming))
 	require.Equal(t, map[cluster.NodeID]int{source: 4}, fetchCounts)
@@ -81,28 +73,36 @@ func TestIncomingNodeCopiesEachFragmentOnceAndDoesNotVote(t *testing.T) {
 	require.NoError(t, client.CallNode(incoming, &protocol.Read{Allocation: client.Allocation, Query: history.Query{}}, readReply))
 	require.Equal(t, []protocol.Status{protocol.StatusNotMember, protocol.StatusNotMember}, []protocol.Status{prepareReply.Status, readReply.Status})
 
-	// A write between the copy and the new epoch is copied from the former member.
+	// A write between the copy and the handover is copied too.
 	client.Put("late", "content")
-	moved := *c.Group
-	moved.Incoming = cluster.SlotHolder{}
-	c.Group = &moved
-	c.ReplaceMember(slot, incoming, c.Nodes[incoming].Store)
+	fetchCount := c.RequestCounts[protocol.KindFetchFragments]
+	c.HandOverSlot()
 	c.RequireConverged(3 * time.Second)
-	require.Equal(t, map[cluster.NodeID]int{source: 5}, fetchCounts)
+	require.Equal(t, map[cluster.NodeID]int{source: 4}, fetchCounts)
+	require.Equal(t, fetchCount+1, c.RequestCounts[protocol.KindFetchFragments])
 	client.RequireFragments(slot, blob, content)
 
-	former, store := c.Nodes[source].Node, c.Nodes[source].Store
+	require.True(t, c.Nodes[source].Node.EraseReplica(client.Allocation, slot))
+	for key := range kv.ScanRange(c.Nodes[source].Store, []byte{0}, []byte{0xff}) {
+		require.Equal(t, kv.SpaceNode, kv.Space(key[0]), "the predecessor has kept key %q", key)
+	}
+}
+
+func TestFormerMemberKeepsItsFragmentsUntilItIsReleased(t *testing.T) {
+	const slot, former = 3, 4
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.RequireConverged(time.Second)
+	c.ReplaceMember(slot, 11, memstore.New(memstore.SyncManual))
 	countKeys := func() (count int) {
-		for range kv.ScanRange(store, []byte{0}, []byte{0xff}) {
+		for range kv.ScanRange(c.Nodes[former].Store, []byte{0}, []byte{0xff}) {
 			count++
 		}
 		return count
 	}
-	former.EraseReplica(client.Allocation, slot)
-	require.Positive(t, countKeys(), "a former member keeps its fragments")
-	settled := *c.Group
-	settled.Former = nil
-	c.Group = &settled
-	require.True(t, former.EraseReplica(client.Allocation, slot))
+	c.Nodes[former].Node.EraseReplica(client.Allocation, slot)
+	require.Positive(t, countKeys())
+	c.ChangeGroup(func(group *cluster.Group) { group.Former = nil })
+	require.True(t, c.Nodes[former].Node.EraseReplica(client.Allocation, slot))
 	require.Zero(t, countKeys())
 }

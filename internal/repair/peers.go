@@ -19,10 +19,10 @@ const (
 
 var errPeerTimeout = errors.New("peer did not reply in time")
 
-// findMembership returns the group and this node's slot in it, or nil if the node is neither a member nor incoming.
+// findMembership returns the group and this node's slot in it, or nil if the node is neither a member nor incoming, or has stopped.
 func (r *Repairer) findMembership(id cluster.GroupID) (*cluster.Group, cluster.Slot) {
 	if group := r.Environment.Directory.GetGroup(id); group != nil {
-		if slot, isMember := group.FindReplicaSlot(r.Node); isMember {
+		if slot, isMember := group.FindReplicaSlot(r.Node); isMember && !r.replicas.IsStopped(group) {
 			return group, slot
 		}
 	}

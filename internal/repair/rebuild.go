@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -39,6 +40,8 @@ type rebuildState struct {
 	hasSeenLoss bool
 	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
 	hasNewWork bool
+	// hasFailedPass is the result of the last pass, for other tasks to read.
+	hasFailedPass atomic.Bool
 }
 
 // rebuildPass covers the missing blobs whose recorded versions are within [minVersion, maxVersion].
@@ -129,6 +132,7 @@ func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bo
 func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState, version uint64, now time.Duration) time.Duration {
 	pass, isComplete := state.pass, state.pass.minVersion == 0
 	state.pass = nil
+	state.hasFailedPass.Store(pass.hasFailed || !isComplete)
 	if isComplete && len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
 		// Earlier failures had other causes. A file is named only if a further pass fails, after a catch-up.
 		state.failureCount, state.hasSeenLoss = 0, true

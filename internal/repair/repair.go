@@ -41,8 +41,10 @@ const (
 // Replicas gives access to the node's replicas.
 type Replicas interface {
 	// WithReplica calls use with the replica locked, and reports any change to
-	// ObserveReplica. It returns false, without the call, if the node is not a member.
+	// ObserveReplica. It returns false, without the call, if the node is not a member, or has stopped.
 	WithReplica(allocation cluster.AllocationID, use func(*protocol.Replica)) bool
+	// IsStopped reports whether the node is a member of group that has stopped for a handover. It takes no lock.
+	IsStopped(group *cluster.Group) bool
 }
 
 // Catalog is what repair needs from the controllers beyond protocol.Directory.
@@ -187,8 +189,8 @@ func (r *Repairer) HandleMapChange() {
 		}
 		membership, _ := GetMembership(group, r.Node)
 		r.inventory.getGroup(group.ID).visitEntries(r.resumeWork)
-		// A member of the first epoch votes on every allocation from the start.
-		if membership.JoinEpoch != 1 {
+		// A member of the first epoch votes on every allocation from the start, and has missed nothing.
+		if membership.JoinEpoch != 1 || membership.HandoverEpoch != 0 {
 			r.comparisons.add(group.ID, 0)
 			r.listings.add(group.ID, 0)
 		}
@@ -244,25 +246,26 @@ func (r *Repairer) IsCaughtUp() bool {
 func (r *Repairer) Serve(kind protocol.Kind, payload []byte, reply func(codec.Value)) error {
 	switch kind {
 	case KindCompare:
-		return decodeAndServe(payload, func(request *Compare) { reply(r.serveCompare(request)) })
+		return DecodeAndServe(payload, func(request *Compare) { reply(r.serveCompare(request)) })
 	case KindAnnounce:
-		return decodeAndServe(payload, func(request *Announce) { reply(r.serveAnnounce(request)) })
+		return DecodeAndServe(payload, func(request *Announce) { reply(r.serveAnnounce(request)) })
 	case KindFetchSnapshot:
-		return decodeAndServe(payload, func(request *FetchSnapshot) { r.serveFetchSnapshot(request, reply) })
+		return DecodeAndServe(payload, func(request *FetchSnapshot) { r.serveFetchSnapshot(request, reply) })
 	case KindFetchBatch:
-		return decodeAndServe(payload, func(request *FetchBatch) { r.serveFetchBatch(request, reply) })
+		return DecodeAndServe(payload, func(request *FetchBatch) { r.serveFetchBatch(request, reply) })
 	case KindListIncomplete:
-		return decodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
+		return DecodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
 	case KindFetchDigest:
-		return decodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
+		return DecodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
 	case KindRebuildStripes:
-		return decodeAndServe(payload, func(request *RebuildStripes) { r.serveRebuildStripes(request, reply) })
+		return DecodeAndServe(payload, func(request *RebuildStripes) { r.serveRebuildStripes(request, reply) })
 	default:
 		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
 	}
 }
 
-func decodeAndServe[Request any, Pointer interface {
+// DecodeAndServe calls serve with the decoded payload, or returns the decoding error.
+func DecodeAndServe[Request any, Pointer interface {
 	*Request
 	codec.Value
 }](payload []byte, serve func(Pointer)) error {

@@ -119,7 +119,7 @@ func (p *process) refreshMap() {
 		return
 	}
 	if p.group = p.sim.getGroup(); p.node != nil {
-		p.node.GetRepairer().HandleMapChange()
+		p.node.HandleMapChange()
 		p.eraseIfLeft()
 	}
 }

@@ -1,0 +1,140 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+const (
+	// minVotersForMove other members must vote before a member stops, so that one more may fail meanwhile.
+	minVotersForMove = cluster.WriteQuorum + 1
+	// handoverTimeout bounds how long a member stays stopped for a successor that is up but does not finish.
+	// The successor keeps what it has copied, so the next attempt is shorter.
+	handoverTimeout = 20 * time.Second
+)
+
+// handoverPeriod is the time since which the leader has seen a handover.
+type handoverPeriod struct {
+	stopEpoch cluster.Epoch
+	start     time.Time
+}
+
+// updateHandoverPeriods returns the groups whose handover has lasted for handoverTimeout.
+func (r *reconciler) updateHandoverPeriods(view *topology, now time.Time) (timedOut map[cluster.GroupID]bool) {
+	previous := r.handovers
+	r.handovers, timedOut = map[cluster.GroupID]handoverPeriod{}, map[cluster.GroupID]bool{}
+	for id, group := range view.groups {
+		if !group.IsHandingOver() {
+			continue
+		}
+		period := previous[id]
+		if period.stopEpoch != group.StopEpoch {
+			period = handoverPeriod{group.StopEpoch, now}
+		}
+		r.handovers[id], timedOut[id] = period, now.Sub(period.start) >= handoverTimeout
+	}
+	return timedOut
+}
+
+func (e *groupEvidence) getCopyReport() control.CopyReport {
+	if e.incoming == nil {
+		return control.CopyReport{}
+	}
+	return e.incoming.Copy
+}
+
+// endHandover needs no other member, because a stopped member must not stay so on account of further losses.
+func (s *membershipStep) endHandover(group *cluster.Group, evidence *groupEvidence) {
+	if !group.IsHandingOver() {
+		return
+	}
+	incoming := group.Incoming
+	successor := s.view.nodes[incoming.Node]
+	switch {
+	case evidence.getCopyReport().SyncedStopEpoch == group.StopEpoch && !s.isFailed(successor):
+		group.CompleteHandover()
+		s.addEvent("moved a slot", group, incoming)
+	case !successor.Up || s.timedOut[group.ID]:
+		group.CancelHandover()
+		s.addEvent("canceled the handover of a slot", group, incoming)
+	}
+}
+
+// cancelObsoleteCopy lets a copy survive a flap of the incoming node, unless the slot has no working member.
+func (s *membershipStep) cancelObsoleteCopy(group *cluster.Group) {
+	if group.Incoming.Node == 0 {
+		return
+	}
+	node := s.view.nodes[group.Incoming.Node]
+	isSlotVacant := !node.Up && s.failed[group.Members[group.Incoming.Slot].Node]
+	if s.isFailed(node) || isDraining(node) || isSlotVacant {
+		s.cancelCopy(group)
+	}
+}
+
+func (s *membershipStep) canSpareIncoming(group *cluster.Group) bool {
+	return group.Incoming.Node != 0 && !group.IsHandingOver() && isAvailable(s.view.nodes[group.Incoming.Node])
+}
+
+func (s *membershipStep) cancelCopy(group *cluster.Group) {
+	s.addEvent("canceled the copy of a slot", group, group.Incoming)
+	group.CancelCopy()
+}
+
+// advanceMove begins the handover of a slot once it is copied, or else starts to copy the slot of a draining member.
+func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEvidence, summary groupSummary) {
+	if group.Incoming.Node == 0 {
+		s.startDrainCopy(group, summary.complete)
+		return
+	}
+	isReady := evidence.getCopyReport().IsReady && evidence.up.Has(group.Incoming.Slot)
+	if isReady && !group.IsHandingOver() && countOtherVoters(group, summary) >= minVotersForMove {
+		group.BeginHandover()
+		s.addEvent("began the handover of a slot", group, group.Incoming)
+	}
+}
+
+func countOtherVoters(group *cluster.Group, summary groupSummary) int {
+	summary.voting.Remove(group.Incoming.Slot)
+	return summary.voting.Count()
+}
+
+// startDrainCopy leaves any spare node to a failed member that still awaits its replacement.
+func (s *membershipStep) startDrainCopy(group *cluster.Group, complete cluster.SlotSet) {
+	draining := s.view.selectSlots(group, isDraining)
+	if draining == 0 || s.view.selectSlots(group, s.isFailed) != 0 {
+		return
+	}
+	// The copy is from the member, so one that is down must not hold up the others.
+	if up := draining & s.view.selectSlots(group, func(node *cluster.Node) bool { return node.Up }); up != 0 {
+		draining = up
+	}
+	slot := slices.Collect(draining.All())[0]
+	if target, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
+		s.startCopy(group, cluster.SlotHolder{Node: target, Slot: slot})
+	} else {
+		s.releaseFormerAsSpare(group, complete)
+	}
+}
+
+func (s *membershipStep) startCopy(group *cluster.Group, target cluster.SlotHolder) {
+	group.Incoming = target
+	s.addEvent("started to copy a slot", group, target)
+}
+
+// cancelDrainCopies keeps the slots of a draining node with it.
+func (t *transaction) cancelDrainCopies(node *cluster.Node) {
+	if !isDraining(node) {
+		return
+	}
+	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[node.ID])) {
+		if group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == node.ID {
+			canceled := *group
+			canceled.CancelCopy()
+			t.groups.put(canceled.ID, canceled)
+		}
+	}
+}

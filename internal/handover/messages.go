@@ -1,0 +1,87 @@
+package handover
+
+import (
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+// The requests of this package, which only nodes may send.
+const (
+	KindListReplicas = protocol.KindHandoverBase + iota
+	KindListStaged
+)
+
+// ListReplicas asks the member of the incoming node's slot for a page of its replicas.
+type ListReplicas struct {
+	// Start is the lowest allocation of the page. Its Group selects the group.
+	Start cluster.AllocationID
+	// StopEpoch, unless it is 0, names the handover for which the member must first stop durably.
+	StopEpoch cluster.Epoch
+}
+
+// GetKind implements protocol.Request.
+func (*ListReplicas) GetKind() protocol.Kind { return KindListReplicas }
+
+// Code implements codec.Value.
+func (m *ListReplicas) Code(c *codec.Codec) {
+	m.Start.Code(c)
+	codec.Uint(c, &m.StopEpoch)
+}
+
+// ListedReplica is one replica of the predecessor.
+type ListedReplica struct {
+	Allocation     cluster.AllocationID
+	State          protocol.VotingState
+	HasStagedBlobs bool
+}
+
+// Code implements codec.Value.
+func (r *ListedReplica) Code(c *codec.Codec) {
+	r.Allocation.Code(c)
+	r.State.Code(c)
+	c.Bool(&r.HasStagedBlobs)
+}
+
+// ListReplicasReply answers ListReplicas.
+type ListReplicasReply struct {
+	Status   protocol.Status
+	Replicas []ListedReplica
+	// Next is the Start of the next page, or nil after the last.
+	Next *cluster.AllocationID
+}
+
+// Code implements codec.Value.
+func (r *ListReplicasReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	codec.Slice(c, &r.Replicas, (*ListedReplica).Code)
+	codec.Optional(c, &r.Next, (*cluster.AllocationID).Code)
+}
+
+// ListStaged asks for a page of the addresses of an allocation's staged fragments, from Start on.
+type ListStaged struct {
+	Allocation cluster.AllocationID
+	Start      protocol.FragmentAddress
+}
+
+// GetKind implements protocol.Request.
+func (*ListStaged) GetKind() protocol.Kind { return KindListStaged }
+
+// Code implements codec.Value.
+func (m *ListStaged) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Start.Code(c)
+}
+
+// ListStagedReply answers ListStaged.
+type ListStagedReply struct {
+	Addresses []protocol.FragmentAddress
+	// Next is the Start of the next page, or nil after the last.
+	Next *protocol.FragmentAddress
+}
+
+// Code implements codec.Value.
+func (r *ListStagedReply) Code(c *codec.Codec) {
+	codec.Slice(c, &r.Addresses, (*protocol.FragmentAddress).Code)
+	codec.Optional(c, &r.Next, (*protocol.FragmentAddress).Code)
+}
