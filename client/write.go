@@ -134,39 +134,22 @@ func (a *Allocation) commitMutation(ctx context.Context, m *mutation) (result hi
 
 func (c *Client) commitTo(ctx context.Context, id cluster.AllocationID, m *mutation) (history.Result, error) {
 	m.allocation = id
-	write := forward.Write{Allocation: id, Submission: protocol.Submission{Operation: m.operation, Payloads: m.payloads}, FinalChanges: &m.operation.Changes}
-	if m.base.allocation == id {
-		write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = m.base.version, true
+	if len(m.blobs) > 0 || m.hasSharedContent() {
+		return c.commitConfirmed(ctx, m)
 	}
-	if blobs := m.blobs; len(blobs) > 0 {
-		write.Submission.Staging = collectStaging(blobs)
-		write.Restage = func(ctx context.Context) ([]protocol.Staging, error) { return c.restageBlobs(ctx, blobs) }
-	}
-	result, err := c.router.Commit(ctx, write)
+	result, err := c.router.Commit(ctx, m.makeWrite())
 	if err == nil && result.Status != history.StatusOK {
 		err = convertResult(&m.operation, &result)
 	}
 	return result, err
 }
 
-func collectStaging(blobs []*transfer.StagedBlob) (staging []protocol.Staging) {
-	for _, blob := range blobs {
-		staging = blob.AppendStaging(staging)
+func (m *mutation) makeWrite() forward.Write {
+	submission := protocol.Submission{Operation: m.operation, Payloads: m.payloads}
+	if m.base.allocation == m.allocation {
+		submission.Operation.BaseVersion, submission.BaseVersionFixed = m.base.version, true
 	}
-	return staging
-}
-
-func (c *Client) restageBlobs(ctx context.Context, blobs []*transfer.StagedBlob) ([]protocol.Staging, error) {
-	// The home gateway may have seen the membership change before this process.
-	if err := c.control.Refresh(ctx); err != nil {
-		c.logger.Debug("restaging with the cached cluster map", "error", err)
-	}
-	for _, blob := range blobs {
-		if err := blob.Restage(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return collectStaging(blobs), nil
+	return forward.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.operation.Changes}
 }
 
 func stopRenewals(blobs []*transfer.StagedBlob) {

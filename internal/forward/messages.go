@@ -54,7 +54,7 @@ func (m *writeRequest) Code(c *codec.Codec) {
 	c.Bool(&m.Submission.BaseVersionFixed)
 	m.Submission.Operation.Code(c)
 	c.ByteSlices(&m.Submission.Payloads)
-	codec.Slice(c, &m.Submission.Staging, (*protocol.Staging).Code)
+	codec.Uint(c, &m.Submission.ConfirmedEpoch)
 }
 
 // validate establishes what the coordinator assumes of a submission.
@@ -100,7 +100,7 @@ var wireErrors = []error{
 	errDeclined,
 	protocol.ErrContended,
 	protocol.ErrOutcomeUnknown,
-	protocol.ErrStagingLost,
+	protocol.ErrUnconfirmed,
 	protocol.ErrPermission,
 	protocol.ErrNoSpace,
 	protocol.ErrOverloaded,

@@ -80,8 +80,9 @@ type Write struct {
 	Allocation cluster.AllocationID
 	// Submission has a valid operation. The router sets its ID, KnownVersion and PreemptionLimit.
 	Submission protocol.Submission
-	// Restage makes the staged blobs durable on the current members. It is required if Submission.Staging is set.
-	Restage func(context.Context) ([]protocol.Staging, error)
+	// Confirm is required for an operation with staged or shared content, and precedes each attempt. It sets the submission's
+	// ConfirmedEpoch, and may replace its conditions. It fails after timeout if no quorum answers.
+	Confirm func(ctx context.Context, submission *protocol.Submission, timeout time.Duration) error
 	// FinalChanges, if set, receives the changes of a decided operation, with any inline blob IDs that this process last assigned.
 	FinalChanges *[]history.Change
 }
@@ -112,12 +113,11 @@ func (r *Router) Commit(ctx context.Context, write Write) (history.Result, error
 	}
 	for range maxRepeatCount {
 		result, err := w.routeWrite(ctx)
+		for errors.Is(err, protocol.ErrUnconfirmed) {
+			// Like the repetitions after a lost ballot, these end at the write's deadline.
+			result, err = w.routeWrite(ctx)
+		}
 		switch {
-		case errors.Is(err, protocol.ErrStagingLost):
-			if w.Submission.Staging, err = w.Restage(ctx); err != nil {
-				return history.Result{}, w.qualifyError(ctx, err)
-			}
-			w.limit = refusalLimit{startedAt: r.getElapsed()}
 		case err != nil:
 			return history.Result{}, w.qualifyError(ctx, err)
 		case result.Status == history.StatusStale && w.hasUnresolvedCopy:
@@ -150,7 +150,7 @@ func (w *routedWrite) refreshIdleVersion(ctx context.Context) error {
 // assignID makes the write a new operation. No copy with an earlier ID may be able to apply.
 func (w *routedWrite) assignID() {
 	s := &w.Submission
-	*s = protocol.Submission{Operation: s.Operation, Payloads: s.Payloads, Staging: s.Staging, BaseVersionFixed: s.BaseVersionFixed}
+	*s = protocol.Submission{Operation: s.Operation, Payloads: s.Payloads, BaseVersionFixed: s.BaseVersionFixed}
 	s.Operation.ID = w.router.config.Environment.IDs.NewID()
 	w.hasUnresolvedCopy = false
 }
@@ -276,6 +276,9 @@ func (w *routedWrite) submitLocally(ctx context.Context) (history.Result, error)
 }
 
 func (w *routedWrite) runAttempt(ctx context.Context, run func(context.Context) attempt) (history.Result, error) {
+	if err := w.confirmContent(ctx); err != nil {
+		return history.Result{}, err
+	}
 	ended := w.runWithinLimit(ctx, run)
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
 	if ended.isBaseVersionFixed {

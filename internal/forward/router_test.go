@@ -294,18 +294,6 @@ func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
 	})
 }
 
-func TestLostStagingIsRestoredUnderTheSameID(t *testing.T) {
-	runTestbed(t, func(b *testbed) {
-		b.gateways[0].replies = []writeReply{{attempt: attempt{err: protocol.ErrStagingLost, hasUnresolvedCopy: true}, knownVersion: 9000}}
-		write, staging := makeTestWrite(), []protocol.Staging{{Epoch: 2, SlotSets: []cluster.SlotSet{cluster.AllSlots}}}
-		write.Restage = func(context.Context) ([]protocol.Staging, error) { return staging, nil }
-		_, err := b.router.Commit(b.t.Context(), write)
-		require.NoError(b.t, err)
-		require.Equal(b.t, b.getOperation(0, 0), b.getOperation(0, 1))
-		require.Equal(b.t, staging, b.gateways[0].requests[1].Submission.Staging)
-	})
-}
-
 func TestCancellationIsUnknownOnlyAfterSending(t *testing.T) {
 	runTestbed(t, func(b *testbed) {
 		b.gateways[0].writeLatency = time.Second

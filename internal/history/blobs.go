@@ -109,6 +109,15 @@ func (a *applier) applyAbortBlob(change *Change) Status {
 	return StatusOK
 }
 
+// IsBlobReleased reports whether a staged blob was aborted or has lost its last reference. No operation can name it again.
+func IsBlobReleased(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	record := implicitBlobRecord
+	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.referenceCount == 0
+}
+
 // ScanBlobs iterates over every referenced blob of an allocation that is not deleted, possibly more than once.
 // The second value is true for the references of current files and uploads, which come first.
 func ScanBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq2[Blob, bool] {

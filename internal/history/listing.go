@@ -173,13 +173,16 @@ func (q *queryContext) listParts() Status {
 
 	lower := getNextKey(q.keys.makePartKey(q.query.Path, q.query.Upload, q.query.AfterPart))
 	upper := kv.GetPrefixEnd(q.keys.makePartPrefix(q.query.Path, q.query.Upload))
-	page := q.newPage()
+	page, decode := q.newPage(), decodeFileHeader
+	if q.query.WithExtents {
+		decode = decodeFile
+	}
 	for key, value := range kv.ScanRange(q.reader, lower, upper) {
 		if !page.reserveEntry() {
 			break
 		}
 		page.remainingBytes -= len(value)
-		q.answer.Parts = append(q.answer.Parts, Part{Number: parsePartNumber(key), File: *decodeFileHeader(value)})
+		q.answer.Parts = append(q.answer.Parts, Part{Number: parsePartNumber(key), File: *decode(value)})
 	}
 	return StatusOK
 }

@@ -51,7 +51,9 @@ type Query struct {
 	Limit uint32
 	// WithoutAttributes omits the attributes from Entries.
 	WithoutAttributes bool
-	Descending        bool
+	// WithExtents adds the extents to Parts.
+	WithExtents bool
+	Descending  bool
 	// Time is in Unix nanoseconds.
 	Time      int64
 	Upload    cluster.UniqueID
@@ -64,7 +66,7 @@ type Query struct {
 func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
-	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange)
+	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents)
 	codec.Uint(c, &q.Version)
 	if q.HasRange {
 		codec.Int(c, &q.Offset)
@@ -155,7 +157,7 @@ func (u *Upload) Code(c *codec.Codec) {
 	codec.Slice(c, &u.Attributes, (*Attribute).Code)
 }
 
-// Part is one part of an upload, without its extents.
+// Part is one part of an upload. It has its extents only for Query.WithExtents.
 type Part struct {
 	Number uint32
 	File   File

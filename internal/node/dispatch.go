@@ -99,6 +99,9 @@ func newRequest(kind protocol.Kind) (protocol.Request, *cluster.AllocationID, Ac
 	case protocol.KindRenewStaging:
 		request := &protocol.RenewStaging{}
 		return request, &request.Allocation, AccessWrite
+	case protocol.KindCheckStripes:
+		request := &protocol.CheckStripes{}
+		return request, &request.Allocation, AccessWrite
 	case protocol.KindRead:
 		request := &protocol.Read{}
 		return request, &request.Allocation, AccessRead
@@ -174,6 +177,8 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 	case *protocol.RenewStaging:
 		responder.Reply(n.collector.RenewStaging(request))
 		return protocol.StatusOK
+	case *protocol.CheckStripes:
+		return n.serveCheckStripes(request, responder)
 	case *protocol.Recover:
 		return n.serveRecover(request, responder)
 	case *protocol.FetchFragments:

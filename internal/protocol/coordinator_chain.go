@@ -167,9 +167,11 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 		case needsSpace:
 			c.failSubmission(s, fmt.Errorf("%w: %d of the allocation's %d nodes have full disks, on which deleted files stay until their retention ends",
 				ErrNoSpace, t.lowSpace.Count(), cluster.MemberCount))
-		case slices.ContainsFunc(s.Staging, func(staging Staging) bool { return !staging.IsDurable(t.group) }):
-			c.env.Directory.RequestRefresh()
-			c.completeSubmission(s, history.Result{}, ErrStagingLost)
+		case s.isConfirmationOutdated(t.group.Epoch):
+			if s.ConfirmedEpoch > t.group.Epoch {
+				c.env.Directory.RequestRefresh()
+			}
+			c.completeSubmission(s, history.Result{}, ErrUnconfirmed)
 		default:
 			writes = append(writes, s)
 			byteCount += s.byteCount

@@ -321,7 +321,7 @@ func TestStagingOnReplacedMemberDoesNotCount(t *testing.T) {
 	client := s.newClient()
 	write := client.submit(submission)
 	client.run(allMembers)
-	require.ErrorIs(t, write.err, ErrStagingLost)
+	require.ErrorIs(t, write.err, ErrUnconfirmed)
 }
 
 func TestReadRecoversTailOfCrashedWriter(t *testing.T) {

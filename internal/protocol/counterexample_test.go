@@ -125,7 +125,7 @@ func stageBlob(s *scenario, path, content string) (*Submission, cluster.UniqueID
 		require.Equal(s.t, StatusOK, s.getMember(slot).replica.Stage(request))
 	}
 	submission := makeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
-	submission.Staging = []Staging{{Epoch: s.group.Epoch, SlotSets: []cluster.SlotSet{parseSlots(firstSeven)}}}
+	submission.ConfirmedEpoch = s.group.Epoch
 	return submission, blob.ID
 }
 
@@ -154,6 +154,10 @@ func TestStagedBlobCollectedWithBatch(t *testing.T) {
 	first.deliver(KindAccept, "012")
 	s.completeWrite(allMembers)
 
+	first.run(allMembers)
+	require.ErrorIs(t, write.err, ErrUnconfirmed)
+	require.Equal(t, 7, countFragments(s, blob))
+	first.Submit(submission, func(result history.Result, err error) { write.result, write.err = result, err })
 	first.run(allMembers)
 	write.requireApplied()
 	require.Equal(t, 7, countFragments(s, blob))

@@ -9,7 +9,7 @@ import (
 )
 
 // Errors of writes and reads. A write that fails with any but ErrOutcomeUnknown,
-// ErrContended and ErrStagingLost was not applied, and never will be.
+// ErrContended and ErrUnconfirmed was not applied, and never will be.
 var (
 	ErrUnavailable    = errors.New("allocation is unavailable")
 	ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
@@ -22,9 +22,9 @@ var (
 	// ErrContended ends a submission that reached its PreemptionLimit. The
 	// caller checks Submission.MayBeApplied and continues elsewhere.
 	ErrContended = errors.New("another coordinator keeps preempting this one")
-	// ErrStagingLost means that a membership change left a staged stripe on too few members.
+	// ErrUnconfirmed ends a submission whose content must be confirmed again, after a change of members or a lost ballot.
 	// An earlier copy of the operation may still apply, if Submission.MayBeApplied.
-	ErrStagingLost = errors.New("staged fragments are on too few current members")
+	ErrUnconfirmed = errors.New("the confirmation of the write's content is outdated")
 )
 
 // ErrNotSent is wrapped by a Transport error if the request certainly never left the process.

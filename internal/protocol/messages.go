@@ -24,6 +24,7 @@ const (
 	KindFetchHistory
 	KindInspect
 	KindRenewStaging
+	KindCheckStripes
 )
 
 // Other packages number their requests from these bases.

@@ -6,31 +6,8 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/codec"
 	"github.com/picoleta/ostraka/internal/history"
 )
-
-// Staging records which members acknowledged the stripes of a staged blob.
-type Staging struct {
-	// Epoch is that of the map that the stripes were sent with.
-	Epoch cluster.Epoch
-	// SlotSets has each distinct set of members that acknowledged a stripe.
-	SlotSets []cluster.SlotSet
-}
-
-// Code implements codec.Value.
-func (s *Staging) Code(c *codec.Codec) {
-	codec.Uint(c, &s.Epoch)
-	codec.Slice(c, &s.SlotSets, func(slots *cluster.SlotSet, c *codec.Codec) { codec.Uint(c, slots) })
-}
-
-// IsDurable reports whether every stripe is on WriteQuorum members of group.
-func (s *Staging) IsDurable(group *cluster.Group) bool {
-	unchanged := group.GetSlotsJoinedBy(s.Epoch)
-	return s.Epoch <= group.Epoch && !slices.ContainsFunc(s.SlotSets, func(slots cluster.SlotSet) bool {
-		return (slots & unchanged).Count() < cluster.WriteQuorum
-	})
-}
 
 // Submission is one write. The coordinator owns it from Submit until it calls done or Withdraw returns.
 type Submission struct {
@@ -38,7 +15,8 @@ type Submission struct {
 	Operation history.Operation
 	// Payloads has the content of each inline blob, in order.
 	Payloads [][]byte
-	Staging  []Staging
+	// ConfirmedEpoch is the result of ConfirmDurability for this submission, or 0 if the operation has no staged or shared content.
+	ConfirmedEpoch cluster.Epoch
 	// KnownVersionFixed and BaseVersionFixed say that the Operation's field of that name is
 	// final, except that a rollback lowers the base version. The coordinator sets the others, and then the flag.
 	KnownVersionFixed bool
@@ -75,6 +53,12 @@ func (s *Submission) countCopies() int {
 		}
 	}
 	return count
+}
+
+// isConfirmationOutdated reports whether the members have changed since the confirmation, or this would be a resubmission.
+func (s *Submission) isConfirmationOutdated(epoch cluster.Epoch) bool {
+	isResubmission := len(s.exposures) > 0 || s.preemptionCount > 0
+	return s.ConfirmedEpoch != 0 && (s.ConfirmedEpoch != epoch || isResubmission)
 }
 
 // MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.

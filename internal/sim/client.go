@@ -72,7 +72,7 @@ func (c *client) stageBlob(o *operation, done func()) {
 			}
 			if acknowledged.Add(slot); acknowledged.Count() == cluster.WriteQuorum {
 				c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() {
-					o.submission.Staging = []protocol.Staging{{Epoch: group.Epoch, SlotSets: []cluster.SlotSet{acknowledged}}}
+					o.submission.ConfirmedEpoch = group.Epoch
 					done()
 				})
 			}

@@ -37,7 +37,7 @@ const (
 	markNoSpace
 	markAcceptOnFullDisk
 	markRefusalWithoutQuorum
-	markStagingLost
+	markUnconfirmed
 	markUploadCompleted
 	markBlobAborted
 	markDuplicateOperation
@@ -104,7 +104,7 @@ var markNames = [markCount]string{
 	markNoSpace:                "write refused for lack of space",
 	markAcceptOnFullDisk:       "Accept refused by a full disk",
 	markRefusalWithoutQuorum:   "write refused in time with four members down",
-	markStagingLost:            "staged fragments no longer on a quorum",
+	markUnconfirmed:            "confirmation of staged content is outdated",
 	markUploadCompleted:        "multipart upload completed",
 	markBlobAborted:            "write names an aborted blob",
 	markDuplicateOperation:     "duplicate returns the recorded result",
@@ -200,6 +200,6 @@ func (s *simulation) markResult(change *history.Change, result *history.Result) 
 func (s *simulation) markWriteError(err error) {
 	s.markIf(errors.Is(err, protocol.ErrOutcomeUnknown), markOutcomeUnknown)
 	s.markIf(errors.Is(err, protocol.ErrContended), markContended)
-	s.markIf(errors.Is(err, protocol.ErrStagingLost), markStagingLost)
+	s.markIf(errors.Is(err, protocol.ErrUnconfirmed), markUnconfirmed)
 	s.markIf(errors.Is(err, protocol.ErrNoSpace), markNoSpace)
 }

@@ -120,7 +120,7 @@ func (m *allocationModel) checkWriteResult(o *operation, submission *protocol.Su
 	case err == nil:
 		m.checkAcknowledgement(o, submission, result)
 	case errors.Is(err, protocol.ErrOutcomeUnknown):
-	case errors.Is(err, protocol.ErrContended), errors.Is(err, protocol.ErrStagingLost):
+	case errors.Is(err, protocol.ErrContended), errors.Is(err, protocol.ErrUnconfirmed):
 		if !submission.MayBeApplied() {
 			m.recordRefusal(o)
 		}

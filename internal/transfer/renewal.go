@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
@@ -18,29 +19,53 @@ const (
 )
 
 // renewer tells members which staged blobs are still in use, so that they abort
-// only abandoned ones, however long a body stalls or a batch stays open.
+// only abandoned ones, however long a body stalls or a batch stays open. The replenisher has the same blobs.
 type renewer struct {
-	env *protocol.Environment
+	env         *protocol.Environment
+	replenisher *protocol.Replenisher
 
-	mutex sync.Mutex
-	// blobs has weak references, so that a batch that the application drops is abandoned too.
-	blobs    map[cluster.UniqueID]weak.Pointer[StagedBlob]
+	mutex    sync.Mutex
+	blobs    map[cluster.UniqueID]renewedBlob
 	interval time.Duration
 	isArmed  bool
 }
 
+type renewedBlob struct {
+	allocation cluster.AllocationID
+	// pointer is weak, so that a batch that the application drops is abandoned too.
+	pointer weak.Pointer[StagedBlob]
+}
+
 func newRenewer(env *protocol.Environment) *renewer {
-	return &renewer{env: env, blobs: map[cluster.UniqueID]weak.Pointer[StagedBlob]{}, interval: initialRenewalInterval}
+	return &renewer{
+		env: env, replenisher: protocol.NewReplenisher(env),
+		blobs: map[cluster.UniqueID]renewedBlob{}, interval: initialRenewalInterval,
+	}
 }
 
 func (r *renewer) addBlob(blob *StagedBlob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.blobs[blob.ID] = weak.Make(blob)
+	r.blobs[blob.ID] = renewedBlob{blob.Allocation, weak.Make(blob)}
 	if !r.isArmed {
 		r.isArmed = true
 		r.env.Clock.AfterFunc(r.interval, r.renewBlobs)
 	}
+}
+
+// recordStagedPrefix follows the quorum of the first size bytes of blob.
+func (r *renewer) recordStagedPrefix(blob *StagedBlob, size int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, isRenewed := r.blobs[blob.ID]; isRenewed {
+		r.replenisher.TrackBlob(blob.Allocation, history.Blob{ID: blob.ID, Size: size})
+	}
+}
+
+// removeBlob requires the mutex.
+func (r *renewer) removeBlob(id cluster.UniqueID) {
+	r.replenisher.ForgetBlob(r.blobs[id].allocation, id)
+	delete(r.blobs, id)
 }
 
 // StopRenewal lets members abort the blob after their timeout, unless it is committed.
@@ -48,24 +73,26 @@ func (b *StagedBlob) StopRenewal() {
 	r := b.uploader.renewer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.blobs, b.ID)
+	r.removeBlob(b.ID)
 }
 
 // StopRenewals ends the renewal of all blobs.
 func (u *Uploader) StopRenewals() {
 	u.renewer.mutex.Lock()
 	defer u.renewer.mutex.Unlock()
-	clear(u.renewer.blobs)
+	for id := range u.renewer.blobs {
+		u.renewer.removeBlob(id)
+	}
 }
 
 func (r *renewer) renewBlobs() {
 	byAllocation := map[cluster.AllocationID][]cluster.UniqueID{}
 	r.mutex.Lock()
-	for id, pointer := range r.blobs {
-		if blob := pointer.Value(); blob != nil {
-			byAllocation[blob.Allocation] = append(byAllocation[blob.Allocation], id)
+	for id, blob := range r.blobs {
+		if blob.pointer.Value() != nil {
+			byAllocation[blob.allocation] = append(byAllocation[blob.allocation], id)
 		} else {
-			delete(r.blobs, id)
+			r.removeBlob(id)
 		}
 	}
 	if r.isArmed = len(r.blobs) > 0; r.isArmed {

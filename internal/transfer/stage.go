@@ -28,38 +28,25 @@ const (
 
 var errMapChanged = errors.New("group has a newer epoch")
 
-// stripeReceipt records the members that acknowledged a stripe. It keeps changing after the quorum.
-type stripeReceipt struct {
-	epoch cluster.Epoch
-
-	mutex        sync.Mutex
-	acknowledged cluster.SlotSet
-}
-
-func (r *stripeReceipt) getAcknowledged() cluster.SlotSet {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.acknowledged
-}
-
-// stripeWrite sends one stripe to one epoch of the group. The mutex of receipt guards pending and failures.
+// stripeWrite sends one stripe to one epoch of the group.
 type stripeWrite struct {
 	blob      *StagedBlob
 	stripe    uint32
 	group     *cluster.Group
 	startedAt time.Duration
 	// timeout is stallTimeout, less the time for which the call has already waited for a quorum.
-	timeout  time.Duration
-	receipt  *stripeReceipt
-	pending  cluster.SlotSet
-	failures [cluster.MemberCount]error
+	timeout time.Duration
+
+	mutex                 sync.Mutex
+	acknowledged, pending cluster.SlotSet
+	failures              [cluster.MemberCount]error
 	// hasQuorum is closed by the acknowledgement that completes the quorum.
 	hasQuorum chan struct{}
 }
 
 // stageStripe returns once WriteQuorum members have synced their fragments. The transport
 // has copied the others by then, so the caller may reuse the memory of fragments.
-func (b *StagedBlob) stageStripe(ctx context.Context, stripe uint32, fragments *erasure.Fragments) (*stripeReceipt, error) {
+func (b *StagedBlob) stageStripe(ctx context.Context, stripe uint32, fragments *erasure.Fragments) error {
 	env := b.uploader.env
 	b.uploader.stripeCount.Add(1)
 	defer b.uploader.stripeCount.Add(-1)
@@ -67,11 +54,11 @@ func (b *StagedBlob) stageStripe(ctx context.Context, stripe uint32, fragments *
 	for {
 		group, err := b.getGroup()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		w := &stripeWrite{blob: b, stripe: stripe, group: group, startedAt: startedAt, timeout: timeout, receipt: &stripeReceipt{epoch: group.Epoch}, hasQuorum: make(chan struct{})}
+		w := &stripeWrite{blob: b, stripe: stripe, group: group, startedAt: startedAt, timeout: timeout, hasQuorum: make(chan struct{})}
 		if err := w.reachQuorum(ctx, fragments); !errors.Is(err, errMapChanged) {
-			return w.receipt, err
+			return err
 		}
 	}
 }
@@ -100,10 +87,10 @@ func (w *stripeWrite) reachQuorum(ctx context.Context, fragments *erasure.Fragme
 
 // sendFragments sends each fragment that is neither acknowledged nor pending. It skips backlogged nodes unless the quorum needs them.
 func (w *stripeWrite) sendFragments(fragments *erasure.Fragments) {
-	w.receipt.mutex.Lock()
-	unsent := cluster.AllSlots &^ (w.receipt.acknowledged | w.pending)
+	w.mutex.Lock()
+	unsent := cluster.AllSlots &^ (w.acknowledged | w.pending)
 	var backlogged, failed cluster.SlotSet
-	for slot := range (cluster.AllSlots &^ w.receipt.acknowledged).All() {
+	for slot := range (cluster.AllSlots &^ w.acknowledged).All() {
 		if unsent.Has(slot) && w.blob.uploader.isBacklogged(w.group.Members[slot].Node) {
 			backlogged.Add(slot)
 		} else if w.failures[slot] != nil {
@@ -114,7 +101,7 @@ func (w *stripeWrite) sendFragments(fragments *erasure.Fragments) {
 		unsent &^= backlogged
 	}
 	w.pending |= unsent
-	w.receipt.mutex.Unlock()
+	w.mutex.Unlock()
 	for slot := range unsent.All() {
 		w.sendFragment(slot, fragments[slot])
 	}
@@ -124,7 +111,7 @@ func (w *stripeWrite) sendFragment(slot cluster.Slot, fragment []byte) {
 	uploader, node := w.blob.uploader, w.group.Members[slot].Node
 	load, reply := uploader.getNodeLoad(node), new(protocol.StatusReply)
 	address := protocol.FragmentAddress{Blob: w.blob.ID, Stripe: w.stripe, Slot: slot}
-	request := &protocol.Stage{Allocation: w.blob.Allocation, Epoch: w.group.Epoch, Address: address, Committed: w.blob.isCommitted, Fragment: fragment}
+	request := &protocol.Stage{Allocation: w.blob.Allocation, Epoch: w.group.Epoch, Address: address, Fragment: fragment}
 	load.callCount.Add(1)
 	uploader.env.Transport.Call(node, protocol.ClassBulk, request, reply, func(err error) {
 		load.callCount.Add(-1)
@@ -138,13 +125,14 @@ func (w *stripeWrite) sendFragment(slot cluster.Slot, fragment []byte) {
 }
 
 func (w *stripeWrite) recordReply(slot cluster.Slot, err error) {
-	w.receipt.mutex.Lock()
-	defer w.receipt.mutex.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.pending.Remove(slot)
 	if w.failures[slot] = err; err != nil {
 		return
 	}
-	if w.receipt.acknowledged.Add(slot); w.receipt.acknowledged.Count() == cluster.WriteQuorum {
+	w.acknowledged.Add(slot)
+	if w.acknowledged.Count() == cluster.WriteQuorum {
 		close(w.hasQuorum)
 	}
 }
@@ -152,9 +140,9 @@ func (w *stripeWrite) recordReply(slot cluster.Slot, err error) {
 // checkProgress returns an error if the stripe cannot reach its quorum. On a
 // slow link it may wait longer than stallTimeout, while earlier fragments are acknowledged.
 func (w *stripeWrite) checkProgress() error {
-	w.receipt.mutex.Lock()
-	defer w.receipt.mutex.Unlock()
-	now, progressing := w.blob.uploader.env.Clock.GetElapsed(), w.receipt.acknowledged
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now, progressing := w.blob.uploader.env.Clock.GetElapsed(), w.acknowledged
 	for slot := range (cluster.AllSlots &^ progressing).All() {
 		acknowledgedAt := time.Duration(w.blob.uploader.getNodeLoad(w.group.Members[slot].Node).acknowledgedAt.Load())
 		if w.failures[slot] == nil && now-acknowledgedAt < stallTimeout {
@@ -185,7 +173,7 @@ func (w *stripeWrite) countFailures(class error) (failureCount int) {
 
 func (w *stripeWrite) makeQuorumError(class error) error {
 	var causes []string
-	for slot := range (cluster.AllSlots &^ w.receipt.acknowledged).All() {
+	for slot := range (cluster.AllSlots &^ w.acknowledged).All() {
 		cause := "no reply"
 		if w.failures[slot] != nil {
 			cause = w.failures[slot].Error()
@@ -193,5 +181,5 @@ func (w *stripeWrite) makeQuorumError(class error) error {
 		causes = append(causes, fmt.Sprintf("node ID %d: %s", w.group.Members[slot].Node, cause))
 	}
 	return fmt.Errorf("%w: stripe %d needs %d of %d nodes and has %d (%s)",
-		class, w.stripe, cluster.WriteQuorum, cluster.MemberCount, w.receipt.acknowledged.Count(), strings.Join(causes, "; "))
+		class, w.stripe, cluster.WriteQuorum, cluster.MemberCount, w.acknowledged.Count(), strings.Join(causes, "; "))
 }

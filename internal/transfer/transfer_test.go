@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/bufferpool"
@@ -37,6 +37,21 @@ type fakeNode struct {
 	fragments     map[protocol.FragmentAddress][]byte
 	fetchCount    int
 	backlog, peak int
+}
+
+func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []protocol.StripeRange) (held []byte) {
+	item := 0
+	for _, stripes := range ranges {
+		for stripe := stripes.First; stripe < stripes.First+stripes.Count; stripe, item = stripe+1, item+1 {
+			if item%8 == 0 {
+				held = append(held, 0)
+			}
+			if n.fragments[protocol.FragmentAddress{Blob: stripes.Blob.ID, Stripe: stripe, Slot: slot}] != nil {
+				held[item/8] |= 1 << (item % 8)
+			}
+		}
+	}
+	return held
 }
 
 // fakeGroup is the transport, directory and clock of a group whose node IDs start as the slots. It runs in a synctest bubble.
@@ -92,6 +107,8 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ protocol.TrafficClass, request pro
 	switch request := request.(type) {
 	case *protocol.RenewStaging:
 		return
+	case *protocol.CheckStripes:
+		reply.(*protocol.CheckStripesReply).Held = node.listHeldStripes(cluster.Slot(id%cluster.MemberCount), request.Ranges)
 	case *protocol.Stage:
 		if reply.(*protocol.StatusReply).Status = node.status; node.status == protocol.StatusOK && node.callError == nil {
 			node.fragments[request.Address] = bytes.Clone(request.Fragment)
@@ -163,8 +180,22 @@ func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, 
 	}
 }
 
+// isDurable reports whether a write quorum of the present members has each stripe.
 func (g *fakeGroup) isDurable(blob *StagedBlob) bool {
-	return !slices.ContainsFunc(blob.AppendStaging(nil), func(staging protocol.Staging) bool { return !staging.IsDurable(g.GetGroup(0)) })
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for stripe := range erasure.CountStripes(blob.Size) {
+		holderCount := 0
+		for slot := range cluster.AllSlots.All() {
+			if g.nodes[g.group.Members[slot].Node].fragments[protocol.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot}] != nil {
+				holderCount++
+			}
+		}
+		if holderCount < cluster.WriteQuorum {
+			return false
+		}
+	}
+	return true
 }
 
 func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
@@ -176,6 +207,7 @@ func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
 		require.Equal(t, stripeCount*serviceTime, g.GetElapsed())
 		require.True(t, g.isDurable(blob))
 
+		blob.StopRenewal()
 		g.calls.Wait()
 		for id := range cluster.MemberCount {
 			require.LessOrEqual(t, g.nodes[id].peak, minBacklogLimit+2*maxWindow)
@@ -222,7 +254,7 @@ func TestUploadFollowsANewerMap(t *testing.T) {
 	})
 }
 
-func TestRestageRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
+func TestConfirmationRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
 	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
 		blob, err := g.uploadContent(makeContent(erasure.StripeSize + 1000))
 		require.NoError(t, err)
@@ -230,12 +262,35 @@ func TestRestageRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
 		g.replaceMembers(0, 1, 2, 9)
 		require.False(t, g.isDurable(blob))
 
-		require.NoError(t, blob.Restage(t.Context()))
+		epoch, err := g.uploader.ConfirmDurability(t.Context(), protocol.ConfirmationRequest{Staged: []history.Blob{blob.Blob}, Timeout: stallTimeout})
+		require.NoError(t, err)
+		require.Equal(t, cluster.Epoch(2), epoch)
 		require.True(t, g.isDurable(blob))
 		g.calls.Wait()
 		for _, slot := range []int{0, 1, 2, 9} {
 			require.Equal(t, g.nodes[slot].fragments, g.nodes[cluster.MemberCount+slot].fragments)
 		}
+	})
+}
+
+func TestStalledUploadBringsItsStripesToAllMembers(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 3
+		g.modifyNodes(3, func(n *fakeNode) { n.callError = protocol.ErrNotSent })
+		body, bodyWriter := io.Pipe()
+		uploadErrors := make(chan error)
+		go func() {
+			_, err := g.uploader.NewBlob(cluster.AllocationID{}).Upload(t.Context(), body, false)
+			uploadErrors <- err
+		}()
+		_, err := bodyWriter.Write(makeContent(stripeCount*erasure.StripeSize + 1))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		g.modifyNodes(3, func(n *fakeNode) { n.callError = nil })
+		time.Sleep(10 * time.Second)
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { assert.Len(t, n.fragments, stripeCount) })
+		require.NoError(t, bodyWriter.Close())
+		require.NoError(t, <-uploadErrors)
 	})
 }
 

@@ -17,8 +17,7 @@ type uploadStripe struct {
 	index  uint32
 	buffer *[]byte
 	data   []byte
-	// receipt is valid once isStaged is closed, unless the upload has failed.
-	receipt  *stripeReceipt
+	// isStaged is closed once this stripe and all before it have their quorum, or the upload has failed.
 	isStaged chan struct{}
 	// isEncoded is closed when the encoder no longer reads data.
 	isEncoded chan struct{}
@@ -30,14 +29,15 @@ type upload struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
-	// inFlight has the stripes without a receipt in blob, oldest first.
+	// inFlight has the stripes that count towards the window, oldest first.
 	inFlight []*uploadStripe
 	unhashed chan *uploadStripe
 
 	stripeBuffers, fragmentBuffers freeList
 }
 
-// Upload stages body until io.EOF, and returns when each stripe is durable on a write quorum.
+// Upload stages body until io.EOF, and returns when a write quorum has acknowledged each stripe.
+// Those members may be lost later, so the commit still needs ConfirmDurability.
 // Any other error of body, including io.ErrUnexpectedEOF, fails the upload.
 // The ETag is the content's MD5 if computeMD5 is set. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
 func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool) (history.ETag, error) {
@@ -56,7 +56,7 @@ func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool
 		u.cancel(err)
 	}
 	close(u.unhashed)
-	u.collectReceipts(0)
+	u.waitForStripes(0)
 	u.workers.Wait()
 	return etag, context.Cause(u.ctx)
 }
@@ -70,10 +70,17 @@ func (u *upload) readStripes(body io.Reader) error {
 			return err
 		}
 		u.blob.Size += int64(length)
-		u.collectReceipts(u.blob.uploader.getWindow() - 1)
+		u.waitForStripes(u.blob.uploader.getWindow() - 1)
 		stripe := &uploadStripe{index: index, buffer: buffer, data: (*buffer)[:length], isStaged: make(chan struct{}), isEncoded: make(chan struct{})}
+		var isPreviousStaged <-chan struct{}
+		if len(u.inFlight) > 0 {
+			isPreviousStaged = u.inFlight[len(u.inFlight)-1].isStaged
+		}
 		u.inFlight = append(u.inFlight, stripe)
-		u.workers.Go(func() { u.sendStripe(stripe) })
+		u.workers.Go(func() {
+			u.sendStripe(stripe)
+			u.finishStripe(stripe, isPreviousStaged)
+		})
 		u.unhashed <- stripe
 		if isLast {
 			break
@@ -82,17 +89,15 @@ func (u *upload) readStripes(body io.Reader) error {
 	return nil
 }
 
-// collectReceipts waits until at most inFlightLimit stripes are in flight.
-func (u *upload) collectReceipts(inFlightLimit int) {
+// waitForStripes waits until at most inFlightLimit stripes are in flight.
+func (u *upload) waitForStripes(inFlightLimit int) {
 	for ; len(u.inFlight) > inFlightLimit; u.inFlight = u.inFlight[1:] {
 		<-u.inFlight[0].isStaged
-		u.blob.receipts = append(u.blob.receipts, u.inFlight[0].receipt)
 		u.inFlight[0] = nil
 	}
 }
 
 func (u *upload) sendStripe(stripe *uploadStripe) {
-	defer close(stripe.isStaged)
 	var buffer []byte // A small stripe gets an allocation of its own size: a batch stages many at once.
 	if len(stripe.data) > erasure.InlineLimit {
 		pooled := u.fragmentBuffers.acquireBuffer()
@@ -103,10 +108,22 @@ func (u *upload) sendStripe(stripe *uploadStripe) {
 	close(stripe.isEncoded)
 	err := context.Cause(u.ctx)
 	if err == nil {
-		stripe.receipt, err = u.blob.stageStripe(u.ctx, stripe.index, &fragments)
+		err = u.blob.stageStripe(u.ctx, stripe.index, &fragments)
 	}
 	if err != nil {
 		u.cancel(err)
+	}
+}
+
+// finishStripe passes the staged prefix of the blob to the replenisher. The reader cannot, because its input may stall.
+// isPreviousStaged is nil if no earlier stripe is in flight.
+func (u *upload) finishStripe(stripe *uploadStripe, isPreviousStaged <-chan struct{}) {
+	defer close(stripe.isStaged)
+	if isPreviousStaged != nil {
+		<-isPreviousStaged
+	}
+	if u.ctx.Err() == nil {
+		u.blob.uploader.renewer.recordStagedPrefix(u.blob, int64(stripe.index)*erasure.StripeSize+int64(len(stripe.data)))
 	}
 }
 

@@ -86,7 +86,7 @@ var _ = registerMutants([]mutant{
 	// Rules that the model of the protocol leaves out.
 	{"reply-before-sync", simulatorTest, []edit{{"node/write.go", "n.store.AfterSync(position,", "n.store.AfterSync(position*0,"}}},
 	{"accept-without-known-quorum", simulatorTest, []edit{{chainFile, "if hasQuorum {", "if true {"}}},
-	{"staging-counts-replaced-members", simulatorTest, []edit{{"protocol/submission.go", "(slots & unchanged).Count()", "(slots | unchanged&0).Count()"}}},
+	{"staging-counts-replaced-members", simulatorTest, []edit{{"protocol/submission.go", "s.ConfirmedEpoch != epoch || ", ""}}},
 	{"duplicate-is-applied", simulatorTest, []edit{{"history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
 	{"stale-operation-is-applied", simulatorTest, []edit{{"history/applier.go", "case isStale:", "case false:"}}},
 	{"listing-ignores-tentative", simulatorTest, []edit{{"history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},

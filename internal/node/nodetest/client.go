@@ -90,7 +90,7 @@ func (c *Client) PutStaged(path string, content []byte, slots cluster.SlotSet) h
 		}
 	}
 	submission := c.MakeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
-	submission.Staging = []protocol.Staging{{Epoch: group.Epoch, SlotSets: []cluster.SlotSet{slots}}}
+	submission.ConfirmedEpoch = group.Epoch
 	c.RequireApplied(submission)
 	return blob
 }

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/quorumwait"
+)
+
+// maxSourceChanges bounds the repetitions of a copy whose source keeps changing between its confirmation and its commit.
+const maxSourceChanges = 64
+
+// errSourceChanged is a decided operation without effect, which may be repeated as a new one.
+var errSourceChanged = fmt.Errorf("%w: the source of the copy changed after each of %d checks of its content", ErrUnavailable, maxSourceChanges)
+
+// contentConfirmation confirms the content that one operation makes current: its staged blobs, and the committed content that it shares.
+type contentConfirmation struct {
+	client     *Client
+	allocation cluster.AllocationID
+	// operation has only the caller's conditions.
+	operation *history.Operation
+	staged    []history.Blob
+	// decided includes every write that was acknowledged before the operation began. It is nil if no change shares content.
+	decided *history.Head
+	sources []copySource
+}
+
+// sharingKinds are the changes that give committed content another reference. A rename only moves one.
+var sharingKinds = []history.ChangeKind{
+	history.ChangeCopy, history.ChangeCopyPart, history.ChangeCompleteUpload, history.ChangeRestore, history.ChangeRestorePrefix,
+}
+
+func (m *mutation) hasSharedContent() bool {
+	return slices.ContainsFunc(m.operation.Changes, func(change history.Change) bool { return slices.Contains(sharingKinds, change.Kind) })
+}
+
+// commitConfirmed commits a mutation with staged or shared content.
+func (c *Client) commitConfirmed(ctx context.Context, m *mutation) (history.Result, error) {
+	ctx = quorumwait.NewContext(ctx)
+	confirmation, err := c.prepareConfirmation(ctx, m)
+	if err != nil {
+		return history.Result{}, err
+	}
+	for range maxSourceChanges {
+		write := m.makeWrite()
+		write.Confirm = confirmation.confirmSubmission
+		result, err := c.router.Commit(ctx, write)
+		if err == nil && result.Status != history.StatusOK {
+			err = confirmation.convertResult(&result)
+		}
+		if !errors.Is(err, errSourceChanged) {
+			return result, err
+		}
+	}
+	return history.Result{}, errSourceChanged
+}
+
+// prepareConfirmation gives m a base version if it has none, because the confirmation delays its arrival at the coordinator.
+func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*contentConfirmation, error) {
+	confirmation := &contentConfirmation{client: c, allocation: m.allocation, operation: &m.operation}
+	for _, blob := range m.blobs {
+		confirmation.staged = append(confirmation.staged, blob.Blob)
+	}
+	if !m.hasSharedContent() {
+		return confirmation, nil
+	}
+	answer, err := confirmation.readAnswer(ctx, history.Query{Kind: history.QueryState})
+	if err != nil {
+		return nil, err
+	}
+	confirmation.decided, confirmation.sources = &answer.State.Head, findCopySources(m.operation.Changes)
+	if m.base.allocation != m.allocation {
+		m.base = baseVersion{allocation: m.allocation, version: answer.Version}
+	}
+	return confirmation, nil
+}
+
+// confirmSubmission implements forward.Write.Confirm.
+//
+// Usually a write quorum has all content of the allocation, which covers whatever the operation shares: content
+// that arrives later is confirmed by its own write. Otherwise the operation's extents are looked up and confirmed.
+func (n *contentConfirmation) confirmSubmission(ctx context.Context, submission *protocol.Submission, timeout time.Duration) error {
+	request := protocol.ConfirmationRequest{Allocation: n.allocation, Staged: n.staged, Decided: n.decided, Timeout: timeout}
+	submission.Operation.Conditions = n.operation.Conditions
+	epoch, err := n.client.uploader.ConfirmDurability(ctx, request)
+	if errors.Is(err, protocol.ErrContentIncomplete) {
+		request.Decided = nil
+		if request.Shared, err = n.resolveSharedContent(ctx, &submission.Operation); err != nil {
+			return err
+		}
+		epoch, err = n.client.uploader.ConfirmDurability(ctx, request)
+	}
+	submission.ConfirmedEpoch = epoch
+	return err
+}
+
+// convertResult is the function of that name for an operation that may have the conditions of resolveSources.
+func (n *contentConfirmation) convertResult(result *history.Result) error {
+	sourceIndex := int(result.Index) - len(n.operation.Conditions)
+	switch {
+	case result.Status != history.StatusConditionFailed || sourceIndex < 0 || sourceIndex >= len(n.sources):
+		return convertResult(n.operation, result)
+	case result.PathAbsent:
+		return convertResult(n.operation, &history.Result{Status: history.StatusNotFound, Index: n.sources[sourceIndex].changeIndex})
+	default:
+		return errSourceChanged
+	}
+}
+
+// readAnswer returns an answer with any status.
+func (n *contentConfirmation) readAnswer(ctx context.Context, query history.Query) (*history.Answer, error) {
+	result, err := n.client.readAllocation(ctx, n.allocation, protocol.ReadOptions{Query: query})
+	return result.answer, err
+}
