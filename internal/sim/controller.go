@@ -33,6 +33,8 @@ type machine struct {
 	images []*memstore.Store
 	// isIsolated fails every connection to and from the machine.
 	isIsolated bool
+	// stopEpoch is that of the last handover for which the machine has sent its stopped state.
+	stopEpoch cluster.Epoch
 }
 
 func (s *simulation) getGroup() *cluster.Group { return s.epochs[len(s.epochs)-1] }
@@ -103,17 +105,8 @@ func (s *simulation) publishGroup(group *cluster.Group) {
 
 // admitMember makes m the joining member of its slot under a new epoch.
 func (s *simulation) admitMember(m *machine) {
-	group := *s.getGroup()
-	group.Epoch++
-	if previous := group.Members[m.slot].Node; previous != m.id {
-		group.Former = slices.Concat([]cluster.SlotHolder{{Node: previous, Slot: m.slot}}, group.Former)
-	}
-	if group.Incoming.Node == m.id {
-		group.Incoming = cluster.SlotHolder{}
-	}
-	group.Members[m.slot] = cluster.Member{Node: m.id, JoinEpoch: group.Epoch}
 	s.lossSlots.Add(m.slot)
-	s.publishGroup(&group)
+	s.changeGroup(func(group *cluster.Group) { group.AdmitMember(cluster.SlotHolder{Node: m.id, Slot: m.slot}) })
 }
 
 // restartWithLostState is the start of a member whose disk the controller finds to be empty or old.
@@ -139,7 +132,7 @@ func (s *simulation) drawSpareMachine(slot cluster.Slot) *machine {
 	return m
 }
 
-// advanceMembership takes the next step of a drain: it starts to copy a slot, hands it over, or lets the former members go.
+// advanceMembership lets the former members go, starts to copy a slot, or replaces its member by the incoming node.
 func (s *simulation) advanceMembership() {
 	if len(s.getGroup().Former) > 0 && s.drawChance(2) {
 		s.runWithHealthyNetwork(func() { s.clock.Advance(4 * time.Second) })
@@ -152,13 +145,10 @@ func (s *simulation) advanceMembership() {
 		group.Former = nil
 		s.publishGroup(&group)
 	case group.Incoming.Node == 0:
-		for slot := range s.drawSlots(1).All() {
-			group.Incoming = cluster.SlotHolder{Node: s.drawSpareMachine(slot).id, Slot: slot}
-		}
-		s.publishGroup(&group)
+		s.startCopy()
 	case s.isLossTolerated(group.Incoming.Slot):
-		// The copy need not be complete: an incoming node also takes over at once from a member that fails.
-		s.mark(markSlotHandedOver)
+		// The copy need not be complete: an incoming node takes over at once from a member that fails.
+		s.mark(markIncomingNodeJoined)
 		s.admitMember(s.machines[group.Incoming.Node])
 	}
 }

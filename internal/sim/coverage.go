@@ -68,6 +68,18 @@ const (
 	markFourMembersReplaced
 	markFragmentCopiedAhead
 	markSlotHandedOver
+	markIncomingNodeJoined
+	markTailHandedOver
+	markStagedHandedOver
+	markJoiningHandedOver
+	markSuccessorAhead
+	markStoppedRefusal
+	markHandoverCanceled
+	markPredecessorRestarted
+	markPredecessorLost
+	markSuccessorRestarted
+	markSuccessorLost
+	markFourLostDuringHandover
 	markReplicaErased
 	markReturnInAnotherSlot
 	markDetectedOldDisk
@@ -135,6 +147,18 @@ var markNames = [markCount]string{
 	markFourMembersReplaced:    "four members replaced and rebuilt",
 	markFragmentCopiedAhead:    "incoming node copies a fragment",
 	markSlotHandedOver:         "slot handed over during faults",
+	markIncomingNodeJoined:     "incoming node replaces its predecessor",
+	markTailHandedOver:         "tentative batch handed over",
+	markStagedHandedOver:       "staged fragment handed over",
+	markJoiningHandedOver:      "joining member hands over",
+	markSuccessorAhead:         "successor has committed above a stopped tail",
+	markStoppedRefusal:         "stopped member refuses an Accept",
+	markHandoverCanceled:       "stopped member resumes after a timeout",
+	markPredecessorRestarted:   "stopped member restarts",
+	markPredecessorLost:        "stopped member is replaced",
+	markSuccessorRestarted:     "successor restarts during a handover",
+	markSuccessorLost:          "successor loses its disk",
+	markFourLostDuringHandover: "four members lost during a handover",
 	markReplicaErased:          "node erases a group that it has left",
 	markReturnInAnotherSlot:    "node returns in another slot",
 	markDetectedOldDisk:        "old disk, detected",

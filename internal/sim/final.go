@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -24,11 +23,17 @@ func (s *simulation) runFinalPhase() {
 		s.checkWriteWithSevenMembers()
 	}
 	s.waitUntilConverged()
-	s.checkDrain()
+	s.stopPredecessor()
+	if s.getGroup().IsHandingOver() && s.drawChance(2) {
+		s.finishHandover()
+		s.waitUntilConverged()
+	}
 	lost := s.drawSlots(toleratedLossCount)
 	for slot := range lost.All() {
 		s.getMember(slot).process.crashProcess()
 	}
+	s.markIf(s.getGroup().IsHandingOver() && !lost.Has(s.getGroup().Incoming.Slot), markFourLostDuringHandover)
+	s.finishHandover()
 	s.checkReads()
 	switch s.random.IntN(16) {
 	case 0:
@@ -71,24 +76,6 @@ func (s *simulation) checkWriteWithSevenMembers() {
 	}
 	s.mark(markWriteWithSevenMembers)
 	s.setIsolation(absent, false)
-}
-
-// checkDrain requires that an incoming node copies its slot, and is complete once it has taken it over.
-func (s *simulation) checkDrain() {
-	incoming := s.machines[s.getGroup().Incoming.Node]
-	if incoming == nil {
-		return
-	}
-	hasCopied := func() bool {
-		return !slices.ContainsFunc(s.models, func(model *allocationModel) bool {
-			return incoming.disk.getHeader(model).State != model.getLatest().state
-		})
-	}
-	if !s.clock.AdvanceUntil(convergenceTimeout, hasCopied) {
-		s.failf("convergence: the incoming %s does not copy its slot", incoming.process.name)
-	}
-	s.admitMember(incoming)
-	s.waitUntilConverged()
 }
 
 // checkReads reads every path. Only a file that has lost too many fragments may be unavailable.

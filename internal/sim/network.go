@@ -36,6 +36,8 @@ type call struct {
 	done       func(error)
 	isAnswered bool
 	vote       pendingVote
+	// isToStopped means that the target had stopped for a handover when the request arrived.
+	isToStopped bool
 }
 
 // Call implements protocol.Transport.
@@ -130,7 +132,8 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 				s.logf("%s -> %s: %s", c.sender.name, server.name, summary)
 			}
 			membership, _ := repair.GetMembership(server.group, c.target.id)
-			c.vote.joinEpoch = membership.JoinEpoch
+			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
+			c.isToStopped = c.target.isStopped()
 			server.node.Handle(c.sender, c.kind, payload, c)
 		})
 	})
@@ -147,6 +150,7 @@ func (c *call) Reply(reply codec.Value) {
 	}
 	c.isAnswered = true
 	s.observeReply(c, reply)
+	s.observeStop(c, reply)
 	if c.done == nil || c.sender.isDead {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/handover"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
 	"github.com/picoleta/ostraka/internal/repair"
@@ -24,8 +25,10 @@ type ballotProgress struct {
 type pendingVote struct {
 	progress            *ballotProgress
 	accepted, certified uint64
-	// joinEpoch is the receiver's when the request arrives.
+	// joinEpoch is the epoch at which the receiver joined or took over, when the request arrives.
 	joinEpoch cluster.Epoch
+	// stopEpoch is that of a ListReplicas.
+	stopEpoch cluster.Epoch
 }
 
 // observeRequest checks a request as it is sent, even if it is then lost.
@@ -48,6 +51,8 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request proto
 			s.getModel(m.Allocation).declareDecided(p, *m.Decided)
 			s.mark(markCoordinatorRead)
 		}
+	case *handover.ListReplicas:
+		return pendingVote{stopEpoch: m.StopEpoch}
 	case *protocol.Recover:
 		s.markIf(p.isReadOnly, markRecoveryForReader)
 	}

@@ -48,7 +48,9 @@ type route struct {
 func (p *process) isRouted(request protocol.Request, slot cluster.Slot) bool {
 	s := p.sim
 	kind, broadcast := classifyRequest(request)
-	if s.profile.partialRates[kind] == 0 {
+	// Focused schedules lose most repair traffic, and would complete no handover.
+	isToPredecessor := p.IsNode() && p.group.Incoming == cluster.SlotHolder{Node: p.machine.id, Slot: slot}
+	if s.profile.partialRates[kind] == 0 || s.profile.isFocused && isToPredecessor {
 		return true
 	}
 	r, now := &p.routes[kind], s.clock.GetElapsed()

@@ -77,6 +77,7 @@ var steps = []step{
 	{weight: 12, focusedWeight: 40, run: (*simulation).revertAmnesiac},
 	{weight: 6, focusedWeight: 12, run: (*simulation).replaceMembers},
 	{weight: 12, run: (*simulation).advanceMembership},
+	{weight: 12, focusedWeight: 12, run: (*simulation).advanceHandover},
 	{weight: 4, focusedWeight: 2, run: (*simulation).corruptFragments},
 	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
 	{weight: 3, run: (*simulation).jumpClock},
