@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -64,6 +65,9 @@ type DeleteAllocationOptions struct {
 	// Force deletes an allocation that has files. Without it, that is ErrAllocationNotEmpty.
 	// It also deletes an allocation that has permanently lost its quorum.
 	Force bool
+	// OnlyIfNoHistory also returns ErrAllocationNotEmpty while the allocation retains earlier versions of files.
+	// It is off by default, because S3 clients expect to delete a bucket that they have just emptied. The CLI sets it: journal/working-copies.md.
+	OnlyIfNoHistory bool
 }
 
 // DeleteAllocation permanently removes an allocation and its history. It needs an admin key.
@@ -84,7 +88,12 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	}
 	m := mutation{operation: history.Operation{Author: c.credentials.Self.Name}}
 	m.addChange(history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: !options.Force})
-	_, err = c.commitTo(ctx, entry.ID, &m)
+	if options.OnlyIfNoHistory {
+		err = c.requireNoHistory(ctx, entry.ID, &m)
+	}
+	if err == nil {
+		_, err = c.commitTo(ctx, entry.ID, &m)
+	}
 	isLost := options.Force && errors.Is(err, protocol.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
 	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
@@ -93,6 +102,19 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 		// The text alone is kept, because err would claim that nothing was applied.
 		return fmt.Errorf("%w: the files are deleted, but the name may remain: %s", ErrOutcomeUnknown, err.Error())
 	}
+	return nil
+}
+
+// requireNoHistory checks the state, and adds the condition to m that no file changes after the check.
+func (c *Client) requireNoHistory(ctx context.Context, id cluster.AllocationID, m *mutation) error {
+	result, err := c.readAllocation(ctx, id, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	if err != nil {
+		return err
+	}
+	if state := result.answer.State; state.FileCount == 0 && state.Horizon < state.LastSupersedeVersion {
+		return fmt.Errorf("%w: it retains earlier versions of deleted files", ErrAllocationNotEmpty)
+	}
+	m.operation.Conditions = []history.Condition{{Kind: history.ConditionAllocationVersion, Version: result.answer.Version}}
 	return nil
 }
 

@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/history"
 )
+
+// UnlimitedRetention is the Settings.Retention that keeps every version.
+const UnlimitedRetention time.Duration = math.MaxInt64
 
 // Settings are the replicated options of an allocation.
 type Settings struct {

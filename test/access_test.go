@@ -154,7 +154,7 @@ func (u *user) forwardChange(t *testing.T, author string, change history.Change)
 func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {
 	c.MustRun("allocation", "set", "admin", "--quota=1MiB")
 	for _, commandLine := range []string{
-		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0", "allocation set admin --retention=0s",
+		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0", "allocation set admin --retention=0s --force",
 		"allocation set admin --conflict-mode=last-writer-wins",
 		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID, "status", "nodes list", "nodes drain node-0", "repair pause",
 	} {

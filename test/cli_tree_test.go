@@ -98,8 +98,10 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 		require.NoError(t, err)
 	}
 	c.MustRun("get", "-r", "links/first", output)
-	requireExitCode(t, exitFailure, c.Run("get", "-r", "links/second", output))
-	require.Equal(t, map[string]string{"file": "downloaded"}, readTree(t, output))
+	requireExitCode(t, exitConflict, c.Run("get", "-r", "links/second", output))
+	require.Empty(t, readTree(t, output))
+	requireExitCode(t, exitFailure, c.Run("get", "-r", "--force", "links/second", output))
+	require.Equal(t, map[string]string{"file": "downloaded", "directory/file": "downloaded", "relative/new/file": "downloaded"}, readTree(t, output))
 
 	// One download has both the links and the files below their names.
 	c.MustRun("cp", "-r", "links/first", "links/second")
@@ -109,7 +111,7 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 }
 
 func checkDownloadOfPrunedVersionFails(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
-	c.MustRun("allocation", "set", "pruned", "--retention=0s")
+	c.MustRun("allocation", "set", "pruned", "--retention=0s", "--force")
 	// The warnings about these names exceed a pipe's capacity, which blocks the download after it has selected its version.
 	for index := range 200 {
 		putFile(t, allocation, fmt.Sprint("tree/../", strings.Repeat("x", 900), index), nil)

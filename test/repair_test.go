@@ -197,7 +197,7 @@ func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot(t *testing.T) {
 	for range 2 * history.RetainedRecords {
 		putFile(t, allocation, "file", nil)
 	}
-	c.MustRun("allocation", "set", "film", "--retention", "0s")
+	c.MustRun("allocation", "set", "film", "--retention", "0s", "--force")
 	// Any member may miss the settings or the prune. Under the pause, only a further write makes it catch up.
 	waitUntilTrue(t, "the collector has committed a prune", func() bool {
 		putFile(t, allocation, "empty", nil)

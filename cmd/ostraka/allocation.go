@@ -70,6 +70,7 @@ func newAllocationDeleteCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useClient(command, func(connection *client.Client) error {
 				name := arguments[0]
+				options.OnlyIfNoHistory = !options.Force
 				if err := connection.DeleteAllocation(command.Context(), name, options); err != nil {
 					return err
 				}
@@ -79,7 +80,7 @@ func newAllocationDeleteCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().BoolVar(&options.Force, "force", false, "delete the allocation even if it has files")
+	command.Flags().BoolVar(&options.Force, forceFlag, false, "delete the allocation even if it has files or earlier versions of files")
 	return command
 }
 
@@ -87,6 +88,7 @@ func newAllocationSetCommand() *cobra.Command {
 	var conflictMode string
 	var quota int64
 	var retention time.Duration
+	var isForced bool
 	command := &cobra.Command{
 		Use:               "set NAME",
 		ValidArgsFunction: completeAllocation,
@@ -104,6 +106,9 @@ func newAllocationSetCommand() *cobra.Command {
 				update.QuotaBytes = &quota
 			}
 			if command.Flags().Changed("retention") {
+				if retention == 0 && !isForced {
+					return newUsageError("--retention 0 destroys all earlier versions at once, and needs --force; --retention forever keeps them")
+				}
 				update.Retention = &retention
 			}
 			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
@@ -117,7 +122,9 @@ func newAllocationSetCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&conflictMode, "conflict-mode", "", "`mode` for overlapping writes to one path: strict (one gets a conflict error) or last-writer-wins")
 	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
-	flags.DurationVar(&retention, "retention", 0, "how long earlier versions are kept")
+	flags.Var((*retentionValue)(&retention), "retention", "how long earlier versions are kept, such as 12h, 30d or forever")
+	flags.Lookup("retention").DefValue = "" // An omitted flag leaves the retention as it is.
+	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0")
 	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention")
 	return command
 }
@@ -136,6 +143,7 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 	}
 	return printResult(command, summary, func(output io.Writer) {
 		fmt.Fprintf(output, "allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
-			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota, summary.Settings.Retention)
+			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota,
+			retentionValue(summary.Settings.Retention))
 	})
 }

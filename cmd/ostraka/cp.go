@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -15,6 +17,8 @@ type copyRequest struct {
 	source, target         *client.Allocation
 	sourcePath, targetPath string
 	options                client.CopyOptions
+	// snapshot is source at one version. It is set with -r.
+	snapshot *client.Allocation
 }
 
 func newCopyCommand() *cobra.Command {
@@ -46,7 +50,18 @@ Within one allocation, a copy of the current version moves no data. For local fi
 				if r.source, err = selector.selectVersion(command.Context(), connection.Allocation(sourceName)); err != nil {
 					return err
 				}
-				return r.copyPath(command, isRecursive)
+				if !isRecursive {
+					return r.copyFile(command)
+				}
+				r.snapshot = r.source
+				if !selector.isSet() {
+					version, err := r.source.GetVersion(command.Context())
+					if err != nil {
+						return err
+					}
+					r.snapshot = r.source.AtVersion(version)
+				}
+				return r.copyPath(command)
 			})
 		},
 	}
@@ -56,15 +71,16 @@ Within one allocation, a copy of the current version moves no data. For local fi
 	return command
 }
 
-func (r *copyRequest) copyPath(command *cobra.Command, isRecursive bool) error {
-	if isRecursive {
-		if isDirectory, err := hasDirectoryOrRoot(command.Context(), r.source, r.sourcePath); err != nil {
-			return err
-		} else if isDirectory {
-			return r.copyDirectory(command)
-		}
+func (r *copyRequest) copyPath(command *cobra.Command) error {
+	isDirectory, err := hasDirectoryOrRoot(command.Context(), r.snapshot, r.sourcePath)
+	switch {
+	case err != nil:
+		return err
+	case isDirectory:
+		return r.copyDirectory(command)
+	default:
+		return r.copyFile(command)
 	}
-	return r.copyFile(command)
 }
 
 func (r *copyRequest) copyFile(command *cobra.Command) error {
@@ -77,11 +93,11 @@ func (r *copyRequest) copyFile(command *cobra.Command) error {
 	})
 }
 
-// copyDirectory lists before it copies, because the target may lie within the source.
+// copyDirectory copies one version, also if another client, or the copy itself, writes to the source meanwhile.
 func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 	ctx, group := command.Context(), newTransferGroup(command)
 	var files []client.FileInfo
-	for entry, err := range listDirectory(ctx, r.source, r.sourcePath, client.ListOptions{}) {
+	for entry, err := range listDirectory(ctx, r.snapshot, r.sourcePath, client.ListOptions{}) {
 		if err != nil {
 			return group.finish("copied", err)
 		}
@@ -94,7 +110,7 @@ func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 	for _, file := range files {
 		targetPath := makePrefix(r.targetPath) + strings.TrimPrefix(file.Path, makePrefix(r.sourcePath))
 		if !group.startTask(decodeMetadata(&file).mode, file.Size, func() error {
-			_, err := r.target.CopyFrom(ctx, r.source, file.Path, targetPath, r.options)
+			err := r.copyListedFile(ctx, &file, targetPath)
 			group.progress.byteCount.Add(file.Size)
 			return err
 		}) {
@@ -102,4 +118,15 @@ func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 		}
 	}
 	return group.finish("copied", group.waitForTasks())
+}
+
+// copyListedFile prefers the current file, whose fragments a copy can share. If that has changed, it streams the listed version.
+func (r *copyRequest) copyListedFile(ctx context.Context, file *client.FileInfo, targetPath string) error {
+	options := r.options
+	options.SourceVersion = file.Version
+	_, err := r.target.CopyFrom(ctx, r.source, file.Path, targetPath, options)
+	if errors.Is(err, client.ErrConditionFailed) || isMissingFile(err) {
+		_, err = r.target.CopyFrom(ctx, r.snapshot, file.Path, targetPath, r.options)
+	}
+	return err
 }

@@ -56,8 +56,13 @@ func requireFlags(command *cobra.Command, names ...string) {
 type byteSize int64
 
 func (s *byteSize) Set(text string) error {
+	// ParseBytes drops commas, so it would read 1,5TB as 15 TB.
+	if strings.Contains(text, ",") {
+		return errors.New("a comma is ambiguous; expected a size such as 1.5TB or 1500GB")
+	}
 	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
+	isRoundedToZero := size == 0 && strings.ContainsAny(text, "123456789") // A quota of 0 means no limit.
+	if err != nil || size > math.MaxInt64 || isRoundedToZero {
 		return errors.New("expected a size such as 4096, 64KiB or 10GB")
 	}
 	*s = byteSize(size)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -16,12 +17,14 @@ import (
 func newGetCommand() *cobra.Command {
 	var isRecursive bool
 	var selector versionSelector
+	var download treeDownload
 	command := &cobra.Command{
 		Use:   "get [-r] REMOTE LOCAL",
 		Short: "Fetch a file or a directory",
 		Long: `Fetch a file, to standard output if LOCAL is "-". A LOCAL that is a directory gets the file's name appended.
 With -r, one version of the tree under REMOTE is written under the directory LOCAL, with its modification times, permissions,
-symbolic links and empty directories. A file appears under its name only when it is complete.`,
+symbolic links and empty directories. A file appears under its name only when it is complete. Only files that changed in the
+allocation since the last get -r or put -r are fetched. A file that also changed locally is named and left as it is, and the exit code is 3.`,
 		Example:           "  ostraka get film/shots/scene.blend .\n  ostraka get -r film/renders renders --at-time 2h",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeLocal),
@@ -30,33 +33,59 @@ symbolic links and empty directories. A file appears under its name only when it
 			if isRecursive && local == standardStream {
 				return newUsageError("-r needs a directory as LOCAL, not standard output")
 			}
-			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				if !isRecursive && isDirectoryPath(path) {
+			if err := requireRecursive(command, isRecursive, "checksum", forceFlag, dryRunFlag); err != nil {
+				return err
+			}
+			if local == "" {
+				return newUsageError("LOCAL is empty; expected a path, or - for standard output")
+			}
+			if local != standardStream {
+				ctx, stop := cancelOnSignal(command.Context()) // Temporary files must be removed.
+				defer stop()
+				command.SetContext(ctx)
+			}
+			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+				if isRecursive {
+					download.directory, download.prefix = local, makePrefix(path)
+					return download.getPath(command, &selector, allocation, path)
+				}
+				if isDirectoryPath(path) {
 					return newDirectoryError(arguments[0])
 				}
-				return getPath(command, allocation, path, local, isRecursive)
+				allocation, err := selector.selectVersion(command.Context(), allocation)
+				if err != nil {
+					return err
+				}
+				return getSingleFile(command, allocation, path, local)
 			})
 		},
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "fetch the files under a directory")
+	download.addFlags(command, "also replace the files that changed locally")
 	selector.addFlags(command, "at", "read")
 	return command
 }
 
-func getPath(command *cobra.Command, allocation *client.Allocation, remotePath, local string, isRecursive bool) error {
-	if local != standardStream {
-		ctx, stop := cancelOnSignal(command.Context()) // Temporary files must be removed.
-		defer stop()
-		command.SetContext(ctx)
+func (d *treeDownload) getPath(command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath string) error {
+	version, err := selector.resolveVersion(command.Context(), allocation)
+	if err != nil {
+		return err
 	}
-	if isRecursive {
-		if isDirectory, err := hasDirectoryOrRoot(command.Context(), allocation, remotePath); err != nil {
-			return err
-		} else if isDirectory {
-			return getDirectory(command, allocation, remotePath, local)
-		}
+	d.allocation = allocation.AtVersion(version)
+	isDirectory, err := hasDirectoryOrRoot(command.Context(), d.allocation, remotePath)
+	switch {
+	case err != nil:
+		return err
+	case isDirectory:
+		return d.runTransfer(command, "fetched", func(ctx context.Context) error {
+			d.group.summary.Version = version
+			return d.fetchTree(ctx, remotePath)
+		})
+	case d.isDryRun:
+		return fmt.Errorf("directory %s: %w", formatRemote(allocation, remotePath), client.ErrNotFound)
+	default:
+		return getSingleFile(command, d.allocation, remotePath, d.directory)
 	}
-	return getSingleFile(command, allocation, remotePath, local)
 }
 
 func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,132 +15,63 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spf13/cobra"
+	"github.com/zeebo/xxh3"
 
-	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/workingcopy"
 )
 
 const (
-	// maxLinkTargetLength is Linux's PATH_MAX, less the terminator.
-	maxLinkTargetLength = 4095
 	// The kernel serializes the creates and renames of one directory, and waiting threads spin. So files are
 	// shuffled, within a window that the nodes' caches hold, and few small ones are written at a time.
 	shuffleWindowLength = 16384
 	parallelWriteCount  = 16
 )
 
-// treeDownload is one pass of get -r.
+var errLocalEdit = errors.New("it was changed locally during this command")
+
+// treeDownload is one run of get -r. Its allocation reads one version, so it never mixes the files before and after an atomic change.
 type treeDownload struct {
-	ctx        context.Context
-	allocation *client.Allocation
-	group      *transferGroup
+	workingCopy
 	// root confines every write, also against symbolic links.
-	root                      *os.Root
-	files, links, directories []*downloadEntry
-	writeSlots                chan struct{}
+	root       *os.Root
+	writeSlots chan struct{}
 }
 
-type downloadEntry struct {
-	// name is relative to the output directory.
-	path, name string
-	size       int64
-	metadata   fileMetadata
-}
-
-// getDirectory reads one version, so that it never mixes the files before and after an atomic change.
-func getDirectory(command *cobra.Command, allocation *client.Allocation, remotePath, outputDirectory string) error {
-	ctx, group := command.Context(), newTransferGroup(command)
-	// An output directory that already exists keeps its own permissions.
-	_, err := os.Lstat(outputDirectory)
-	isNew := err != nil
-	page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: makePrefix(remotePath), PageSize: 1})
-	if err == nil {
-		group.summary.Version = page.Version
-		download := treeDownload{ctx: ctx, allocation: allocation.AtVersion(page.Version), group: group}
-		err = download.fetchTree(remotePath, outputDirectory, isNew)
+func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
+	files, err := scanDownload(ctx, &d.workingCopy, remotePath)
+	if err != nil {
+		return err
 	}
-	return group.finish("fetched", err)
-}
-
-func (d *treeDownload) fetchTree(remotePath, outputDirectory string, isNew bool) (err error) {
-	for entry, err := range listDirectory(d.ctx, d.allocation, remotePath, client.ListOptions{WithAttributes: true}) {
-		if err != nil {
-			return err
-		}
-		name := strings.TrimPrefix(entry.Path, makePrefix(remotePath))
-		if name == "" && !isNew {
-			delete(entry.Attributes, modeAttribute)
-		}
-		d.addEntry(&entry.FileInfo, name)
+	if err := d.planFiles(ctx, files); err != nil {
+		return err
 	}
-	if d.root, err = createRoot(outputDirectory); err != nil {
+	if d.isDryRun {
+		d.previewFiles(files, "fetch")
+		return nil
+	}
+	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}
 	defer func() { _ = d.root.Close() }()
-	d.directories = slices.DeleteFunc(d.directories, func(directory *downloadEntry) bool {
-		err := d.createDirectory(directory)
-		if err != nil {
-			d.group.skipEntry(directory.path, err.Error())
-		}
-		return err != nil
-	})
-	d.writeSlots = make(chan struct{}, parallelWriteCount)
-	for window := range slices.Chunk(d.files, shuffleWindowLength) {
-		rand.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
+	// The existing directories become writable before the deletions, which free the names of the new ones.
+	directories := d.prepareDirectories(files, func(file *workingcopy.File) bool { return file.Local != nil })
+	if err := d.deleteReplacedFiles(files); err != nil {
+		return err
 	}
+	isNew := func(file *workingcopy.File) bool { return file.Local == nil && file.Action == workingcopy.Transfer }
+	directories = append(directories, d.prepareDirectories(files, isNew)...)
 	// Links come last, so that no downloaded link redirects a later write.
-	for _, entries := range [][]*downloadEntry{d.files, d.links} {
-		for _, entry := range entries {
-			if !d.group.startTask(entry.metadata.mode, entry.size, func() error { return d.fetchEntry(entry) }) {
-				break
-			}
-		}
-		if err := d.group.waitForTasks(); err != nil {
+	for _, fileType := range []fs.FileMode{0, fs.ModeSymlink} {
+		if err := d.fetchFiles(ctx, files, fileType); err != nil {
 			return err
 		}
 	}
 	// Writing in a directory changes its time and needs its permissions, so children precede their parents.
-	for _, directory := range slices.Backward(d.directories) {
+	for _, directory := range slices.Backward(directories) {
 		d.group.recordResult(fs.ModeDir, 0, d.finishDirectory(directory))
 	}
 	return d.group.waitForTasks()
-}
-
-func (d *treeDownload) addEntry(info *client.FileInfo, name string) {
-	entry := &downloadEntry{path: info.Path, size: info.Size, metadata: decodeMetadata(info)}
-	entry.name = getLocalName(name, entry.metadata)
-	fileType := entry.metadata.mode.Type()
-	if fileType == fs.ModeDir {
-		entry.name = strings.TrimSuffix(name, "/")
-	}
-	switch {
-	case fileType == fs.ModeDir && name == "":
-		entry.name, d.directories = ".", append(d.directories, entry)
-	case !isValidLocalName(entry.name):
-		// Cleaning such a name instead would let two remote files overwrite each other.
-		d.group.skipEntry(info.Path, `a component of its name is empty, "." or "..", or has a null byte; fetch it without -r`)
-		return
-	case fileType == fs.ModeDir:
-		d.directories = append(d.directories, entry)
-	case fileType != fs.ModeSymlink:
-		d.files = append(d.files, entry)
-	case info.Size == 0 || info.Size > maxLinkTargetLength:
-		d.group.skipEntry(info.Path, fmt.Sprintf("it is marked as a symbolic link, but has %d bytes; fetch it without -r", info.Size))
-		return
-	case d.hasFile(entry.name):
-		d.group.skipEntry(info.Path, "a file has the name of this symbolic link; fetch it without -r")
-		return
-	default:
-		d.links = append(d.links, entry)
-	}
-	d.group.progress.addTotal(1, entry.size)
-}
-
-// hasFile relies on the order of a listing, in which a name precedes itself with linkSuffix.
-func (d *treeDownload) hasFile(name string) bool {
-	_, isFound := slices.BinarySearchFunc(d.files, name, func(file *downloadEntry, name string) int { return strings.Compare(file.name, name) })
-	return isFound
 }
 
 // isValidLocalName differs from fs.ValidPath in that it allows bytes that are not UTF-8, as a Linux file name does.
@@ -152,52 +84,186 @@ func isValidLocalName(name string) bool {
 	return true
 }
 
-// createDirectory makes a private directory private before it has content, and a read-only one writable.
-func (d *treeDownload) createDirectory(directory *downloadEntry) error {
-	if err := d.root.MkdirAll(directory.name, 0o777); err != nil || !directory.metadata.hasMode {
-		return err
+func getStoredMetadata(stored *workingcopy.Stored) fileMetadata {
+	metadata := fileMetadata{mode: stored.Mode, hasMode: stored.HasMode}
+	if stored.HasModTime {
+		metadata.modTime = time.Unix(0, stored.ModTime)
 	}
-	return d.root.Chmod(directory.name, directory.metadata.mode.Perm()|0o700)
+	return metadata
 }
 
-func (d *treeDownload) finishDirectory(directory *downloadEntry) error {
-	err := d.root.Chtimes(directory.name, time.Time{}, directory.metadata.modTime)
-	if directory.name == "." && errors.Is(err, fs.ErrPermission) {
+// getDirectoryMetadata leaves the permissions of an existing output directory, and those that the user has changed.
+func getDirectoryMetadata(directory *workingcopy.File) fileMetadata {
+	metadata := getStoredMetadata(directory.Stored)
+	if directory.Name == "" && directory.Local != nil {
+		metadata.hasMode = false
+	} else if directory.Action == workingcopy.Keep {
+		metadata.mode = directory.Local.Mode
+	}
+	return metadata
+}
+
+// prepareDirectories creates the selected stored directories, and returns them.
+// It makes a private directory private before it has content, and a read-only one writable.
+func (d *treeDownload) prepareDirectories(files []*workingcopy.File, isSelected func(*workingcopy.File) bool) (prepared []*workingcopy.File) {
+	for _, file := range files {
+		if !file.Type.IsDir() || file.Stored == nil || !isSelected(file) {
+			continue
+		}
+		name, metadata := cmp.Or(file.Name, "."), getDirectoryMetadata(file)
+		err := d.root.MkdirAll(name, 0o777)
+		if err == nil && metadata.hasMode {
+			err = d.root.Chmod(name, metadata.mode.Perm()|0o700)
+		}
+		if err != nil {
+			d.group.skipEntry(file.Stored.Path, err.Error())
+			continue
+		}
+		prepared = append(prepared, file)
+	}
+	return prepared
+}
+
+func (d *treeDownload) finishDirectory(directory *workingcopy.File) error {
+	name, metadata := cmp.Or(directory.Name, "."), getDirectoryMetadata(directory)
+	err := d.root.Chtimes(name, time.Time{}, metadata.modTime)
+	if name == "." && errors.Is(err, fs.ErrPermission) {
 		return nil // The output directory may be a shared one, such as /tmp.
 	}
-	if err != nil || !directory.metadata.hasMode {
+	if err == nil && metadata.hasMode {
+		err = d.root.Chmod(name, metadata.mode.Perm())
+	}
+	if err != nil || directory.Action == workingcopy.Keep {
 		return err
 	}
-	return d.root.Chmod(directory.name, directory.metadata.mode.Perm())
+	info, err := d.root.Lstat(name)
+	if err == nil {
+		directory.Local = workingcopy.NewLocal(info)
+		d.record.SetBase(directory)
+	}
+	return err
 }
 
-func (d *treeDownload) fetchEntry(entry *downloadEntry) error {
-	file, err := d.allocation.Open(d.ctx, entry.path)
+// deleteReplacedFiles stops at the first file that it cannot delete, because a link that remains would redirect the writes below its name.
+func (d *treeDownload) deleteReplacedFiles(files []*workingcopy.File) error {
+	for _, file := range slices.Backward(files) {
+		if !isDeletion(file) {
+			continue
+		}
+		var err error
+		if !file.Type.IsDir() {
+			err = d.checkUnchanged(d.root, file.Name, file)
+		}
+		if err == nil {
+			err = d.root.Remove(file.Name)
+		}
+		if err == nil {
+			d.record.DeleteBase(file)
+			d.group.countDeletion(file.Type)
+		} else if !file.Type.IsDir() { // The download that needs the name of a remaining directory reports it.
+			return fmt.Errorf("replace %s: %w", d.getLocalPath(file.Name), err)
+		}
+	}
+	return nil
+}
+
+// checkUnchanged returns errLocalEdit unless name is as the scan saw it. A download can take hours after the scan.
+func (d *treeDownload) checkUnchanged(parent *os.Root, name string, file *workingcopy.File) error {
+	info, err := parent.Lstat(name)
+	switch {
+	case d.policy.Force, errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case file.Local == nil:
+		return errLocalEdit
+	}
+	current := workingcopy.NewLocal(info)
+	if file.Local.HasHardLinks {
+		current.ChangeTime = file.Local.ChangeTime // Replacing another name of the inode changes this time.
+	}
+	if !current.HasSameStat(file.Local) {
+		return errLocalEdit
+	}
+	return nil
+}
+
+func (d *treeDownload) fetchFiles(ctx context.Context, files []*workingcopy.File, fileType fs.FileMode) error {
+	var downloads []*workingcopy.File
+	for _, file := range files {
+		if file.Action == workingcopy.Transfer && file.Type == fileType {
+			downloads = append(downloads, file)
+			d.group.progress.addTotal(1, file.Stored.Size)
+		}
+	}
+	for window := range slices.Chunk(downloads, shuffleWindowLength) {
+		rand.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
+	}
+	d.writeSlots = make(chan struct{}, parallelWriteCount)
+	for _, file := range downloads {
+		if !d.group.startTask(file.Type, file.Stored.Size, func() error { return d.fetchFile(ctx, file) }) {
+			break
+		}
+	}
+	return d.group.waitForTasks()
+}
+
+func (d *treeDownload) fetchFile(ctx context.Context, file *workingcopy.File) error {
+	content, err := d.allocation.Open(ctx, file.Stored.Path)
 	if err != nil {
 		return err
 	}
-	defer io.Closer(file).Close()
-	if entry.size <= erasure.InlineLimit { // Its content has arrived, so the slot covers only local calls.
+	defer io.Closer(content).Close()
+	if file.Stored.Size <= erasure.InlineLimit { // Its content has arrived, so the slot covers only local calls.
 		d.writeSlots <- struct{}{}
 		defer func() { <-d.writeSlots }()
 	}
-	parent, err := d.openParent(entry.name)
+	parent, err := d.openParent(file.Name)
 	if err != nil {
-		return skipError{entry.path, err}
+		return skipError{file.Stored.Path, err}
 	}
 	defer func() { _ = parent.Close() }()
-	if entry.metadata.mode.IsRegular() {
-		err = replaceFile(parent, path.Base(entry.name), decodeMetadata(new(file.GetInfo())), true, makeDownload(file, d.group.progress))
-	} else {
-		var target []byte
-		if target, err = io.ReadAll(d.group.progress.wrapReader(io.LimitReader(file, maxLinkTargetLength))); err == nil {
-			err = replaceLink(parent, path.Base(entry.name), string(target), entry.metadata.modTime)
-		}
+	err = d.replaceLocalFile(parent, file, makeDownload(content, d.group.progress))
+	switch {
+	case errors.Is(err, errLocalEdit):
+		return conflictError{d.getLocalPath(file.Name), errLocalEdit.Error()}
+	case errors.Is(err, errIsDirectory), errors.Is(err, syscall.ENAMETOOLONG):
+		return skipError{file.Stored.Path, err}
+	default:
+		return err
 	}
-	if errors.Is(err, errIsDirectory) || errors.Is(err, syscall.ENAMETOOLONG) {
-		return skipError{entry.path, err}
+}
+
+// replaceLocalFile records the state of the temporary file, so that an edit directly after the rename differs from the Base.
+func (d *treeDownload) replaceLocalFile(parent *os.Root, file *workingcopy.File, download func(io.Writer) error) error {
+	name, hash := path.Base(file.Name), xxh3.New()
+	var written *workingcopy.Local
+	replacement := localReplacement{
+		root: parent, name: name, metadata: getStoredMetadata(file.Stored), isModeExact: true,
+		write: func(output io.Writer) error { return download(io.MultiWriter(output, hash)) },
+		beforeRename: func(temporaryName string) error {
+			info, err := parent.Lstat(temporaryName)
+			if err != nil {
+				return err
+			}
+			written = workingcopy.NewLocal(info)
+			return d.checkUnchanged(parent, name, file)
+		},
 	}
-	return err
+	replace := replacement.replaceFile
+	if file.Type == fs.ModeSymlink {
+		replace = replacement.replaceLink
+	}
+	if err := replace(); err != nil {
+		return err
+	}
+	if info, err := parent.Lstat(name); err == nil {
+		written.ChangeTime = workingcopy.NewLocal(info).ChangeTime // The rename has changed it.
+	}
+	written.Digest = hash.Sum128().Bytes()
+	file.Local = written
+	d.record.SetBase(file)
+	return nil
 }
 
 // openParent saves each operation on name a walk through its directories.

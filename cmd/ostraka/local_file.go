@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,30 +31,43 @@ func replaceFileIn(directory, name string, metadata fileMetadata, write func(io.
 		return err
 	}
 	defer func() { _ = root.Close() }()
-	return replaceFile(root, name, metadata, false, write)
+	replacement := localReplacement{root: root, name: name, metadata: metadata, write: write}
+	return replacement.replaceFile()
 }
 
-// replaceFile gives name the content that write produces. After an error, name is unchanged.
-// Unless isModeExact, it acts like cp: the umask applies to a new file, and a replaced file keeps its permissions.
-func replaceFile(root *os.Root, name string, metadata fileMetadata, isModeExact bool, write func(io.Writer) error) error {
-	permissions, isModeExact := os.FileMode(0o666), isModeExact && metadata.hasMode
-	if metadata.hasMode {
-		permissions = metadata.mode.Perm()
+// localReplacement gives name, which has one component, the content that write produces. After an error, name is unchanged.
+type localReplacement struct {
+	root     *os.Root
+	name     string
+	metadata fileMetadata
+	// Unless isModeExact, a replacement acts like cp: the umask applies to a new file, and a replaced file keeps its permissions.
+	isModeExact bool
+	write       func(io.Writer) error
+	// beforeRename, unless nil, runs when the temporary file is complete, and can cancel the replacement.
+	beforeRename func(temporaryName string) error
+}
+
+func (r *localReplacement) getPath() string { return filepath.Join(r.root.Name(), r.name) }
+
+func (r *localReplacement) replaceFile() error {
+	permissions, isModeExact := os.FileMode(0o666), r.isModeExact && r.metadata.hasMode
+	if r.metadata.hasMode {
+		permissions = r.metadata.mode.Perm()
 	}
-	previous, err := root.Lstat(name)
+	previous, err := r.root.Lstat(r.name)
 	if err == nil && previous.IsDir() {
-		return fmt.Errorf("%s %w", filepath.Join(root.Name(), name), errIsDirectory)
+		return fmt.Errorf("%s %w", r.getPath(), errIsDirectory)
 	}
 	isReplacement := err == nil && previous.Mode().IsRegular()
 	if isReplacement && !isModeExact {
 		permissions = previous.Mode().Perm() // A private file stays private.
 	}
 	temporaryName := makeTemporaryName()
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	file, err := r.root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 	if err != nil {
-		return fmt.Errorf("create %s: %w", filepath.Join(root.Name(), name), err)
+		return fmt.Errorf("create %s: %w", r.getPath(), err)
 	}
-	err = write(file)
+	err = r.write(file)
 	if err == nil && (isReplacement || isModeExact) {
 		err = file.Chmod(permissions)
 	}
@@ -60,21 +75,25 @@ func replaceFile(root *os.Root, name string, metadata fileMetadata, isModeExact 
 		err = file.Sync() // A power loss must not destroy both the old and the new content.
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = root.Chtimes(temporaryName, time.Time{}, metadata.modTime)
+		err = r.root.Chtimes(temporaryName, time.Time{}, r.metadata.modTime)
 	}
-	return publishTemporary(root, temporaryName, name, err)
+	return r.publishTemporary(temporaryName, err)
 }
 
-// replaceLink makes name a symbolic link to target.
-func replaceLink(root *os.Root, name, target string, modTime time.Time) error {
-	if previous, err := root.Lstat(name); err == nil && previous.IsDir() {
-		return fmt.Errorf("%s %w", filepath.Join(root.Name(), name), errIsDirectory)
+// replaceLink makes name a symbolic link, with the content as its target.
+func (r *localReplacement) replaceLink() error {
+	if previous, err := r.root.Lstat(r.name); err == nil && previous.IsDir() {
+		return fmt.Errorf("%s %w", r.getPath(), errIsDirectory)
+	}
+	var target strings.Builder
+	if err := r.write(&target); err != nil {
+		return err
 	}
 	temporaryName := makeTemporaryName()
-	if err := root.Symlink(target, temporaryName); err != nil {
-		return fmt.Errorf("create %s: %w", filepath.Join(root.Name(), name), err)
+	if err := r.root.Symlink(target.String(), temporaryName); err != nil {
+		return fmt.Errorf("create %s: %w", r.getPath(), err)
 	}
-	return publishTemporary(root, temporaryName, name, setLinkTime(root, temporaryName, modTime))
+	return r.publishTemporary(temporaryName, setLinkTime(r.root, temporaryName, r.metadata.modTime))
 }
 
 // setLinkTime exists because Root.Chtimes would follow the link. name has one component.
@@ -94,15 +113,20 @@ func setLinkTime(root *os.Root, name string, modTime time.Time) error {
 	return unix.UtimesNanoAt(int(directory.Fd()), name, []unix.Timespec{timespec, timespec}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
+var temporaryNamePattern = regexp.MustCompile(`^\.ostraka-[A-Z2-7]{26,}$`)
+
 func makeTemporaryName() string { return ".ostraka-" + rand.Text() }
 
 // publishTemporary renames temporaryName to name if err is nil, and otherwise removes it.
-func publishTemporary(root *os.Root, temporaryName, name string, err error) error {
+func (r *localReplacement) publishTemporary(temporaryName string, err error) error {
+	if err == nil && r.beforeRename != nil {
+		err = r.beforeRename(temporaryName)
+	}
 	if err == nil {
-		err = root.Rename(temporaryName, name)
+		err = r.root.Rename(temporaryName, r.name)
 	}
 	if err != nil {
-		return errors.Join(err, root.Remove(temporaryName))
+		return errors.Join(err, r.root.Remove(temporaryName))
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func describeChange(change client.LogChange) string {
 	if settings := change.Settings; settings != nil {
 		words = appendSetting(words, "last-writer-wins", settings.LastWriterWins)
 		words = appendSetting(words, "quota", settings.QuotaBytes)
-		words = appendSetting(words, "retention", settings.Retention)
+		words = appendSetting(words, "retention", (*retentionValue)(settings.Retention))
 	}
 	return strings.Join(words, " ")
 }

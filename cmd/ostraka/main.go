@@ -40,6 +40,9 @@ func validateFlags(command *cobra.Command) error {
 	if err := applyEnvironment(command); err != nil {
 		return err
 	}
+	if err := checkPathFlags(command); err != nil {
+		return err
+	}
 	if err := command.ValidateRequiredFlags(); err != nil {
 		return err
 	}

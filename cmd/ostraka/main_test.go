@@ -22,6 +22,7 @@ import (
 // runInProcess runs root without a configured cluster, and returns the exit code and standard error.
 func runInProcess(t *testing.T, root *cobra.Command, arguments ...string) (int, string) {
 	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_STATE_HOME", "")
 	t.Setenv(configVariable, "")
 	var stderr strings.Builder
 	root.SetOut(io.Discard)
@@ -52,6 +53,14 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"allocation set film":                       "at least one",
 		"allocation set film --quota lots":          "such as",
 		"allocation set film --conflict-mode loose": "last-writer-wins",
+		"allocation set film --quota 0.4":           "such as",
+		"allocation set film --retention 1.5d":      "30d",
+		"allocation set film --retention=-1h":       "30d",
+		"allocation set film --retention 999999d":   "30d",
+		"put - film/a --dry-run":                    "needs -r",
+		"get film/a a --force":                      "needs -r",
+		"restore film --to-version 0x10":            "decimal",
+		"dev down --dir=":                           "--dir is empty",
 		"dev up --nodes 9":                          "below 10",
 		"dev up --port-base 65530":                  "65535",
 		"node --name a":                             "required flag",

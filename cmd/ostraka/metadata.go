@@ -35,10 +35,6 @@ func makeMetadata(info fs.FileInfo) fileMetadata {
 	return fileMetadata{mode: info.Mode() & (fs.ModeType | fs.ModePerm), hasMode: true, modTime: info.ModTime()}
 }
 
-func (m fileMetadata) isEqual(other fileMetadata) bool {
-	return m.mode == other.mode && m.hasMode == other.hasMode && m.modTime.Equal(other.modTime)
-}
-
 func (m fileMetadata) encodeAttributes() map[string]string {
 	return map[string]string{
 		modTimeAttribute: formatUnixTime(m.modTime),

@@ -12,14 +12,16 @@ import (
 )
 
 func newPutCommand() *cobra.Command {
-	var isRecursive, isAtomic bool
+	var isRecursive bool
+	var upload treeUpload
 	var options client.PutOptions
 	command := &cobra.Command{
 		Use:   "put [-r] LOCAL REMOTE",
 		Short: "Store a file, standard input (-) or a directory",
 		Long: `Store a file, or standard input if LOCAL is "-". A REMOTE that is an allocation or ends with a slash gets the file's name appended.
 With -r, the content of the directory LOCAL is stored under REMOTE, with its modification times, permissions, symbolic links
-and empty directories. A file whose size, modification time and permissions are already stored is skipped.`,
+and empty directories. Only files that changed locally since the last get -r or put -r are sent. A file that also changed in the
+allocation is named and left as it is, and the exit code is 3.`,
 		ValidArgsFunction: completeArguments(completeLocal, completeRemote),
 		Example:           "  ostraka put scene.blend film/shots/\n  ostraka put -r renders film/renders",
 		Args:              cobra.ExactArgs(2),
@@ -27,8 +29,13 @@ and empty directories. A file whose size, modification time and permissions are 
 			if command.Flags().Changed("if-version") && options.Condition.IfVersion == 0 {
 				return newUsageError("--if-version 0 matches no file; use --if-absent")
 			}
-			if isAtomic && !isRecursive {
-				return newUsageError("--atomic needs -r; the put of one file is always atomic")
+			if err := requireRecursive(command, isRecursive, "atomic", "delete", "checksum", forceFlag, dryRunFlag); err != nil {
+				return err
+			}
+			if upload.policy.Delete && upload.policy.Force {
+				if err := checkPathPresent(arguments[1]); err != nil {
+					return err
+				}
 			}
 			local := arguments[0]
 			info, err := os.Stat(local)
@@ -36,10 +43,14 @@ and empty directories. A file whose size, modification time and permissions are 
 			if isDirectory && !isRecursive {
 				return newUsageError("%s is a directory; use -r", local)
 			}
+			if !isDirectory && upload.isDryRun {
+				return newUsageError("%s is not a directory, which --dry-run needs", local)
+			}
 			return useRemote(command, arguments[1], func(allocation *client.Allocation, path string) error {
 				if isDirectory {
-					upload := treeUpload{allocation: allocation, isAtomic: isAtomic, ifAbsent: options.Condition.IfAbsent}
-					return upload.putDirectory(command, local, makePrefix(path))
+					upload.policy.IsUpload, upload.ifAbsent = true, options.Condition.IfAbsent
+					upload.allocation, upload.directory, upload.prefix = allocation, local, makePrefix(path)
+					return upload.runTransfer(command, "stored", upload.putTree)
 				}
 				return putSingleFile(command, allocation, local, path, options)
 			})
@@ -47,11 +58,15 @@ and empty directories. A file whose size, modification time and permissions are 
 	}
 	flags := command.Flags()
 	flags.BoolVarP(&isRecursive, "recursive", "r", false, "store the files under a directory")
-	flags.BoolVar(&isAtomic, "atomic", false, "with -r, publish all files as one version, or none")
-	flags.Uint64Var(&options.Condition.IfVersion, "if-version", 0, "write only if the file is at version `N`, as stat shows it")
+	flags.BoolVar(&upload.isAtomic, "atomic", false, "with -r, publish all changes as one version, or none")
+	flags.BoolVar(&upload.policy.Delete, "delete", false, "with -r, also delete the stored files that are gone locally")
+	upload.addFlags(command, "also replace the files that changed in the allocation")
+	flags.Var((*versionValue)(&options.Condition.IfVersion), "if-version", "write only if the file is at version `N`, as stat shows it")
 	flags.BoolVar(&options.Condition.IfAbsent, "if-absent", false, "write only if the file does not exist")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
 	command.MarkFlagsMutuallyExclusive("if-version", "recursive")
+	command.MarkFlagsMutuallyExclusive("if-absent", "delete")
+	command.MarkFlagsMutuallyExclusive("if-absent", forceFlag)
 	return command
 }
 

@@ -2,107 +2,109 @@ package main
 
 import (
 	"context"
-	"crypto/md5"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
+	"path"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/workingcopy"
 )
 
 const parallelScanCount = 16
 
-// uploadEntry is a local file, symbolic link or directory, compared with what is stored.
-type uploadEntry struct {
-	local, path string
-	size        int64
-	metadata    fileMetadata
-	linkTarget  string
-	// storedVersion is 0 if path has no file.
-	storedVersion uint64
-	isUnchanged   bool
-	// replacedPaths store the same name with another file type.
-	replacedPaths []string
-}
+// uploadScanner lists each stored directory by itself, so its cost does not depend on directories that exist only remotely.
+type uploadScanner struct {
+	*workingCopy
+	ctx     context.Context
+	workers *errgroup.Group
+	// recordedDirectories has the names under which the record has a file.
+	recordedDirectories map[string]bool
+	// excludedDirectory holds the records, which change during the upload. It is nil if it does not exist.
+	excludedDirectory fs.FileInfo
+	// isDestinationEmpty means that nothing is stored under the prefix.
+	isDestinationEmpty bool
 
-// treeScanner lists each stored directory by itself, so its cost does not depend on files that exist only remotely.
-type treeScanner struct {
-	ctx        context.Context
-	allocation *client.Allocation
-	group      *transferGroup
-	workers    *errgroup.Group
-
-	mutex   sync.Mutex
-	entries []*uploadEntry
+	mutex sync.Mutex
+	files []*workingcopy.File
 }
 
 // storedDirectory maps the paths directly under a prefix to their entries.
-type storedDirectory map[string]*client.FileInfo
+type storedDirectory map[string]*client.Entry
 
-// scanTree returns the entries under directory, which may be a symbolic link, in path order.
-func scanTree(ctx context.Context, allocation *client.Allocation, group *transferGroup, directory, prefix string) ([]*uploadEntry, error) {
-	info, err := os.Stat(directory)
+// scanUpload returns the local files with their stored state, and the stored files that a deletion or a type change can concern.
+func scanUpload(ctx context.Context, w *workingCopy) ([]*workingcopy.File, error) {
+	info, err := os.Stat(w.directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &treeScanner{allocation: allocation, group: group}
+	s := &uploadScanner{workingCopy: w, recordedDirectories: w.record.FindDirectories()}
+	s.excludedDirectory, _ = os.Stat(w.recordDirectory)
 	s.workers, s.ctx = errgroup.WithContext(ctx)
 	s.workers.SetLimit(parallelScanCount)
 	s.workers.Go(func() error {
-		return s.scanDirectory(&uploadEntry{local: directory, path: prefix, metadata: makeMetadata(info)}, true)
+		return s.scanDirectory(&workingcopy.File{Type: fs.ModeDir, Local: workingcopy.NewLocal(info)}, true)
 	})
-	err = s.workers.Wait()
-	slices.SortFunc(s.entries, func(a, b *uploadEntry) int { return strings.Compare(a.path, b.path) })
-	for _, entry := range s.entries {
-		// A local name that ends with linkSuffix may take over a path that another name releases.
-		entry.replacedPaths = slices.DeleteFunc(entry.replacedPaths, s.hasEntry)
+	if err := s.workers.Wait(); err != nil {
+		return nil, err
 	}
-	return s.entries, err
+	if s.isDestinationEmpty {
+		// The tree was deleted or moved as a whole, so this command starts a new one.
+		w.record.RetainBases(nil)
+	} else if w.group.skippedCount == 0 {
+		w.record.RetainBases(s.files)
+	}
+	return s.files, nil
 }
 
-func (s *treeScanner) hasEntry(path string) bool {
-	_, isFound := slices.BinarySearchFunc(s.entries, path, func(entry *uploadEntry, path string) int { return strings.Compare(entry.path, path) })
-	return isFound
-}
-
-func (s *treeScanner) scanDirectory(directory *uploadEntry, mayBeStored bool) error {
-	children, err := os.ReadDir(directory.local)
+func (s *uploadScanner) scanDirectory(directory *workingcopy.File, mayBeStored bool) error {
+	children, err := os.ReadDir(s.getLocalPath(directory.Name))
 	if err != nil {
-		s.group.skipEntry(directory.local, err.Error())
+		s.group.skipEntry(s.getLocalPath(directory.Name), err.Error())
 		return nil
 	}
-	stored := storedDirectory{}
+	prefix, stored := s.getStoredPath(directory), storedDirectory{}
 	if mayBeStored {
-		for entry, err := range s.allocation.List(s.ctx, client.ListOptions{Prefix: directory.path, Delimiter: "/", WithAttributes: true}) {
+		for entry, err := range s.allocation.List(s.ctx, client.ListOptions{Prefix: prefix, Delimiter: "/", WithAttributes: true}) {
 			if err != nil {
 				return err
 			}
-			stored[entry.Path] = &entry.FileInfo
+			stored[entry.Path] = &entry
 		}
 	}
-	if directory.path != "" {
-		s.addEntry(directory, stored)
+	if directory.Name == "" {
+		s.isDestinationEmpty = len(stored) == 0
 	}
+	if prefix != "" {
+		s.addLocalFile(directory, stored)
+	}
+	// isUsable has each local name, with false for one that is skipped.
+	isUsable := make(map[string]bool, len(children))
 	for _, child := range children {
-		entry, err := makeUploadEntry(directory, child, stored)
-		if err != nil {
-			s.group.skipEntry(filepath.Join(directory.local, child.Name()), err.Error())
-		} else if !child.IsDir() {
-			s.addEntry(entry, stored)
-		} else if err := s.scanSubdirectory(entry, stored[entry.path] != nil); err != nil {
-			return err
+		name := path.Join(directory.Name, child.Name())
+		file := s.statChild(name, child)
+		isUsable[name] = file != nil
+		switch {
+		case file == nil:
+		case !file.Type.IsDir():
+			s.addLocalFile(file, stored)
+		default:
+			if err := s.scanSubdirectory(file, stored); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return s.addRemainingEntries(stored, isUsable)
 }
 
-func (s *treeScanner) scanSubdirectory(directory *uploadEntry, isStored bool) error {
+func (s *uploadScanner) scanSubdirectory(directory *workingcopy.File, siblings storedDirectory) error {
+	prefix := s.getStoredPath(directory)
+	isStored := siblings[prefix] != nil
+	delete(siblings, prefix)
 	scan := func() error { return s.scanDirectory(directory, isStored) }
 	if s.workers.TryGo(scan) {
 		return nil
@@ -110,44 +112,80 @@ func (s *treeScanner) scanSubdirectory(directory *uploadEntry, isStored bool) er
 	return scan()
 }
 
-func (s *treeScanner) addEntry(entry *uploadEntry, stored storedDirectory) {
-	if info := stored[entry.path]; info != nil {
-		entry.storedVersion = info.Version
-		entry.isUnchanged = info.Size == entry.size && decodeMetadata(info).isEqual(entry.metadata) &&
-			(entry.linkTarget == "" || info.ETag == fmt.Sprintf("%x", md5.Sum([]byte(entry.linkTarget))))
+// statChild returns nil for an entry that is not uploaded.
+func (s *uploadScanner) statChild(name string, child fs.DirEntry) *workingcopy.File {
+	if temporaryNamePattern.MatchString(child.Name()) {
+		return nil // It is an incomplete download.
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.entries = append(s.entries, entry)
+	info, err := child.Info()
+	if err == nil {
+		err = checkFileType(s.getLocalPath(name), info.Mode())
+	}
+	if err != nil {
+		s.group.skipEntry(s.getLocalPath(name), err.Error())
+		return nil
+	}
+	if os.SameFile(info, s.excludedDirectory) {
+		return nil
+	}
+	return &workingcopy.File{Name: name, Type: info.Mode().Type(), Local: workingcopy.NewLocal(info)}
 }
 
-func makeUploadEntry(directory *uploadEntry, child fs.DirEntry, stored storedDirectory) (*uploadEntry, error) {
-	info, err := child.Info()
-	if err != nil {
-		return nil, err
+func checkFileType(local string, mode fs.FileMode) error {
+	if _, isSupported := unixFileTypes[mode.Type()]; !isSupported {
+		return fmt.Errorf("mode %v is not that of a regular file, directory or symbolic link", mode)
 	}
-	// filepath.Join would resolve "link/.." in the user's argument lexically, to another directory.
-	local := strings.TrimSuffix(directory.local, "/") + "/" + child.Name()
-	filePath := directory.path + child.Name()
-	entry := &uploadEntry{local: local, path: filePath, metadata: makeMetadata(info)}
-	switch info.Mode().Type() {
-	case 0:
-		entry.size = info.Size()
-	case fs.ModeDir:
-		entry.path += "/"
-	case fs.ModeSymlink:
-		if other, err := os.Lstat(local + linkSuffix); err == nil && other.Mode().IsRegular() {
-			return nil, fmt.Errorf("a symbolic link is stored with the suffix %s, and a file has that name", linkSuffix)
+	if mode.Type() != fs.ModeSymlink {
+		return nil
+	}
+	if other, err := os.Lstat(local + linkSuffix); err == nil && other.Mode().IsRegular() {
+		return fmt.Errorf("a symbolic link is stored with the suffix %s, and a file has that name", linkSuffix)
+	}
+	return nil
+}
+
+// addLocalFile moves the entry for the path of file out of stored.
+func (s *uploadScanner) addLocalFile(file *workingcopy.File, stored storedDirectory) {
+	if entry := stored[s.getStoredPath(file)]; entry != nil {
+		file.Stored = s.newStoredFile(&entry.FileInfo).Stored
+		delete(stored, entry.Path)
+	}
+	s.addFile(file)
+}
+
+func (s *uploadScanner) addFile(file *workingcopy.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files = append(s.files, file)
+}
+
+// addRemainingEntries adds what has no local counterpart. It omits what is stored under a skipped name, which is not gone.
+func (s *uploadScanner) addRemainingEntries(stored storedDirectory, isUsable map[string]bool) error {
+	for _, entry := range stored {
+		file := s.newStoredFile(&entry.FileInfo)
+		isNameUsable, isNameLocal := isUsable[file.Name]
+		switch {
+		case isNameLocal && !isNameUsable:
+		case !entry.IsPrefix:
+			s.addFile(file)
+		case isNameLocal || s.policy.Delete || s.recordedDirectories[file.Name]:
+			if err := s.addStoredTree(entry.Path); err != nil {
+				return err
+			}
 		}
-		entry.linkTarget, err = os.Readlink(local)
-		entry.path, entry.size = filePath+linkSuffix, int64(len(entry.linkTarget))
-	default:
-		return nil, fmt.Errorf("mode %v is not that of a regular file, directory or symbolic link", info.Mode())
 	}
-	for _, path := range [...]string{filePath, filePath + linkSuffix} {
-		if other := stored[path]; other != nil && path != entry.path && getLocalName(path, decodeMetadata(other)) == filePath {
-			entry.replacedPaths = append(entry.replacedPaths, path)
+	return nil
+}
+
+func (s *uploadScanner) addStoredTree(prefix string) error {
+	for entry, err := range s.allocation.List(s.ctx, client.ListOptions{Prefix: prefix, WithAttributes: true}) {
+		if err != nil {
+			return err
+		}
+		// A path such as "a//b" is never a file of a working copy.
+		if isValidLocalName(strings.TrimSuffix(strings.TrimPrefix(entry.Path, s.prefix), "/")) {
+			s.addFile(s.newStoredFile(&entry.FileInfo))
 		}
 	}
-	return entry, err
+	return nil
 }

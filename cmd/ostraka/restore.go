@@ -4,56 +4,149 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
 )
 
+// restoreRequest is one run of restore.
+type restoreRequest struct {
+	allocation         *client.Allocation
+	path               string
+	version            uint64
+	isForced, isDryRun bool
+	// isFile and hasExisted describe path at version, or else now.
+	isFile, hasExisted bool
+}
+
 func newRestoreCommand() *cobra.Command {
 	var selector versionSelector
+	var r restoreRequest
 	command := &cobra.Command{
 		Use:   "restore REMOTE --to-version N",
 		Short: "Return a file, a directory or an allocation to an earlier version",
 		Long: `Commit a new version in which REMOTE is as it was at an earlier one. Files that were created since then are deleted.
 The history is kept, so another restore undoes this one.`,
-		Example:           "  ostraka restore film/shots/scene.blend --to-version 41\n  ostraka restore film/shots --to-time 2h",
+		Example:           "  ostraka restore film/shots/scene.blend --to-version 41\n  ostraka restore film/shots --to-time 2h --dry-run",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				version, err := selector.resolveVersion(command.Context(), allocation)
-				if err != nil {
+			if err := checkPathPresent(arguments[0]); err != nil && !r.isForced {
+				return err
+			}
+			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) (err error) {
+				r.allocation, r.path = allocation, path
+				if r.version, err = selector.resolveVersion(command.Context(), allocation); err != nil {
 					return err
 				}
-				result, err := restorePath(command.Context(), allocation, path, version)
-				if err != nil {
-					return err
-				}
-				return printResult(command, result, func(output io.Writer) {
-					fmt.Fprintf(output, "restored %s to version %d: %d files changed, version %d\n", formatRemote(allocation, path), version, result.FileCount, result.Version)
-				})
+				return r.restorePath(command)
 			})
 		},
 	}
 	selector.addFlags(command, "to", "restore")
+	command.Flags().BoolVar(&r.isForced, forceFlag, false, "permit a version from before the creation of REMOTE, which deletes it")
+	command.Flags().BoolVar(&r.isDryRun, dryRunFlag, false, "list the changes and make none")
 	command.MarkFlagsOneRequired("to-version", "to-time")
 	return command
 }
 
-// restorePath decides whether path is a file or a directory by the earlier version, and else by the current one.
-func restorePath(ctx context.Context, allocation *client.Allocation, path string, version uint64) (client.ChangeResult, error) {
-	for _, view := range []*client.Allocation{allocation.AtVersion(version), allocation} {
-		if isFile, err := hasFile(ctx, view, path); err != nil {
-			return client.ChangeResult{}, err
-		} else if isFile {
-			return allocation.Restore(ctx, path, version)
+func (r *restoreRequest) restorePath(command *cobra.Command) error {
+	ctx, remote := command.Context(), formatRemote(r.allocation, r.path)
+	if err := r.findPath(ctx); err != nil {
+		return err
+	}
+	if r.isDryRun {
+		return r.printChanges(command)
+	}
+	// Undoing the creation of one file is an ordinary use. Version 0 is what any time before the allocation's first write selects.
+	isOrdinary := r.hasExisted || (r.isFile && r.version > 0)
+	if !isOrdinary && !r.isForced {
+		return newUsageError("%s had no file at version %d, so the restore would only delete; --force does that, and 'ostraka log' shows the versions",
+			remote, r.version)
+	}
+	restore, path := r.allocation.RestorePrefix, makePrefix(r.path)
+	if r.isFile {
+		restore, path = r.allocation.Restore, r.path
+	}
+	result, err := restore(ctx, path, r.version)
+	if err != nil {
+		return err
+	}
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "restored %s to version %d: %d files changed, version %d\n", remote, r.version, result.FileCount, result.Version)
+	})
+}
+
+// findPath sets isFile and hasExisted.
+func (r *restoreRequest) findPath(ctx context.Context) (err error) {
+	for _, view := range []*client.Allocation{r.allocation.AtVersion(r.version), r.allocation} {
+		if r.isFile, err = hasFile(ctx, view, r.path); err != nil {
+			return err
 		}
-		if isDirectory, err := hasDirectoryOrRoot(ctx, view, path); err != nil {
-			return client.ChangeResult{}, err
-		} else if isDirectory {
-			return allocation.RestorePrefix(ctx, makePrefix(path), version)
+		exists := r.isFile
+		if !exists {
+			if exists, err = hasDirectory(ctx, view, r.path); err != nil {
+				return err
+			}
+		}
+		if exists {
+			r.hasExisted = view != r.allocation
+			return nil
 		}
 	}
-	return client.ChangeResult{}, fmt.Errorf("%s: %w, neither now nor at version %d; 'ostraka log' with this path shows its versions", formatRemote(allocation, path), client.ErrNotFound, version)
+	if r.path == "" {
+		r.hasExisted = true // An empty allocation stays empty.
+		return nil
+	}
+	return fmt.Errorf("%s: %w, neither now nor at version %d; 'ostraka log' with this path shows its versions",
+		formatRemote(r.allocation, r.path), client.ErrNotFound, r.version)
+}
+
+func (r *restoreRequest) printChanges(command *cobra.Command) error {
+	earlier, err := r.listVersions(command.Context(), r.allocation.AtVersion(r.version))
+	if err != nil {
+		return err
+	}
+	current, err := r.listVersions(command.Context(), r.allocation)
+	if err != nil {
+		return err
+	}
+	changes := []plannedChange{}
+	for path, version := range earlier {
+		if current[path] != version {
+			changes = append(changes, plannedChange{Action: "restore", Path: path})
+		}
+		delete(current, path)
+	}
+	for path := range current {
+		changes = append(changes, plannedChange{Action: deleteAction, Path: path})
+	}
+	slices.SortFunc(changes, func(a, b plannedChange) int { return strings.Compare(a.Path, b.Path) })
+	return printResult(command, map[string]any{"dry_run": true, "files": len(changes), "changes": changes}, func(output io.Writer) {
+		writePlannedChanges(output, changes)
+		fmt.Fprintf(output, "would have restored %s to version %d: %d files changed\n", formatRemote(r.allocation, r.path), r.version, len(changes))
+	})
+}
+
+// listVersions returns the version of each file in view that the restore covers.
+func (r *restoreRequest) listVersions(ctx context.Context, view *client.Allocation) (map[string]uint64, error) {
+	versions := map[string]uint64{}
+	if r.isFile {
+		info, err := view.Stat(ctx, r.path)
+		if isMissingFile(err) {
+			return versions, nil
+		}
+		versions[r.path] = info.Version
+		return versions, err
+	}
+	for entry, err := range view.List(ctx, client.ListOptions{Prefix: makePrefix(r.path)}) {
+		if err != nil {
+			return nil, err
+		}
+		versions[entry.Path] = entry.Version
+	}
+	return versions, nil
 }

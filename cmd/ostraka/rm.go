@@ -12,7 +12,7 @@ import (
 )
 
 func newRemoveCommand() *cobra.Command {
-	var isRecursive bool
+	var isRecursive, isForced bool
 	command := &cobra.Command{
 		Use:               "rm [-r] REMOTE",
 		Short:             "Delete a file or a directory",
@@ -21,8 +21,8 @@ func newRemoveCommand() *cobra.Command {
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				if path == "" && !isRecursive {
-					return newUsageError("%s is an allocation; use -r to delete its files, or 'ostraka allocation delete'", arguments[0])
+				if mayDeleteAll := isRecursive && isForced; path == "" && !mayDeleteAll {
+					return newUsageError("%s has no path, so it names the whole allocation; -r --force deletes all its files", arguments[0])
 				}
 				remove := removeFile
 				if isRecursive {
@@ -39,6 +39,7 @@ func newRemoveCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete the files under a directory")
+	command.Flags().BoolVar(&isForced, forceFlag, false, "with -r, permit a REMOTE that is a whole allocation")
 	return command
 }
 

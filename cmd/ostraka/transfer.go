@@ -43,10 +43,11 @@ type transferGroup struct {
 	budget   *semaphore.Weighted
 	tasks    sync.WaitGroup
 
-	mutex        sync.Mutex // guards the fields below
-	summary      transferSummary
-	skippedCount int
-	failure      error
+	mutex         sync.Mutex // guards the fields below
+	summary       transferSummary
+	skippedCount  int
+	conflictCount int
+	failure       error
 }
 
 type transferSummary struct {
@@ -55,8 +56,13 @@ type transferSummary struct {
 	ByteCount      int64 `json:"bytes"`
 	DirectoryCount int64 `json:"directories"`
 	UnchangedCount int64 `json:"unchanged"`
+	// KeptCount is the number of files that changed only at the destination.
+	KeptCount    int64 `json:"kept,omitempty"`
+	DeletedCount int64 `json:"deleted,omitempty"`
 	// Version is the one that was read, or written atomically.
-	Version uint64 `json:"version,omitempty"`
+	Version  uint64          `json:"version,omitempty"`
+	IsDryRun bool            `json:"dry_run,omitempty"`
+	Changes  []plannedChange `json:"changes,omitempty"`
 }
 
 // skipError is the result of a task whose entry cannot be transferred, but which stops no other task.
@@ -67,6 +73,13 @@ type skipError struct {
 
 func (e skipError) Error() string { return e.name + ": " + e.cause.Error() }
 
+// conflictError is the result of a task whose file has changed at the destination. It stops no other task.
+type conflictError struct{ name, reason string }
+
+func (e conflictError) Error() string { return e.name + ": " + e.reason }
+
+var errWorkingCopyConflict = fmt.Errorf("%w with changes at the destination", client.ErrConflict)
+
 func newTransferGroup(command *cobra.Command) *transferGroup {
 	return &transferGroup{command: command, progress: startProgress(command), budget: semaphore.NewWeighted(transferBudgetBytes)}
 }
@@ -74,6 +87,21 @@ func newTransferGroup(command *cobra.Command) *transferGroup {
 // startTask runs task, which moves an entry of the given mode and size, in the background. It returns false once a task has failed.
 // Running tasks are not cancelled, because that would leave the outcome of their writes unknown.
 func (g *transferGroup) startTask(mode fs.FileMode, size int64, task func() error) bool {
+	return g.startWithinBudget(size, func() { g.recordResult(mode, size, task()) })
+}
+
+// startDeletion is startTask for a task that deletes an entry.
+func (g *transferGroup) startDeletion(mode fs.FileMode, task func() error) bool {
+	return g.startWithinBudget(0, func() {
+		if err := task(); err != nil {
+			g.recordError(err)
+		} else {
+			g.countDeletion(mode)
+		}
+	})
+}
+
+func (g *transferGroup) startWithinBudget(size int64, task func()) bool {
 	weight := min(max(size, fileOverheadBytes), maxTaskBytes)
 	_ = g.budget.Acquire(context.Background(), weight) // It fails only if its context ends.
 	g.mutex.Lock()
@@ -84,29 +112,58 @@ func (g *transferGroup) startTask(mode fs.FileMode, size int64, task func() erro
 	}
 	g.tasks.Go(func() {
 		defer g.budget.Release(weight)
-		g.recordResult(mode, size, task())
+		task()
 	})
 	return true
 }
 
 func (g *transferGroup) recordResult(mode fs.FileMode, size int64, err error) {
 	g.progress.fileCount.Add(1)
-	if skipped, isSkipped := errors.AsType[skipError](err); isSkipped {
-		g.skipEntry(skipped.name, skipped.cause.Error())
+	if err != nil {
+		g.recordError(err)
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch {
-	case err == nil && mode.IsDir():
+	if mode.IsDir() {
 		g.summary.DirectoryCount++
-	case err == nil:
+	} else {
 		g.summary.FileCount++
 		g.summary.ByteCount += size
-	case g.failure == nil, errors.Is(err, client.ErrOutcomeUnknown):
-		// Concurrent tasks usually fail for one cause. An unknown outcome decides the exit code.
+	}
+}
+
+func (g *transferGroup) countDeletion(mode fs.FileMode) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !mode.IsDir() {
+		g.summary.DeletedCount++
+	}
+}
+
+func (g *transferGroup) recordError(err error) {
+	if skipped, isSkipped := errors.AsType[skipError](err); isSkipped {
+		g.skipEntry(skipped.name, skipped.cause.Error())
+		return
+	}
+	if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
+		g.reportConflict(conflict.name, conflict.reason)
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// Concurrent tasks usually fail for one cause. An unknown outcome decides the exit code.
+	if g.failure == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 		g.failure = err
 	}
+}
+
+// reportConflict names a file that both sides keep as it is. The command goes on, and ends with exitConflict.
+func (g *transferGroup) reportConflict(name, reason string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.conflictCount++
+	g.progress.printMessage("conflict: %s: %s", name, reason)
 }
 
 // skipEntry reports an entry that cannot be transferred. The command goes on, and fails at its end.
@@ -127,22 +184,43 @@ func (g *transferGroup) waitForTasks() error {
 func (g *transferGroup) finish(verb string, err error) error {
 	g.progress.stop()
 	summary := &g.summary
+	if summary.IsDryRun {
+		verb = "would have " + verb
+	}
+	applied := fmt.Sprintf("%s %d files", verb, summary.FileCount)
+	if summary.DeletedCount > 0 {
+		applied += fmt.Sprintf(" and deleted %d", summary.DeletedCount)
+	}
 	switch {
-	case err != nil && summary.FileCount == 0:
+	case err != nil && summary.FileCount+summary.DeletedCount == 0:
 		return err
 	case err != nil:
-		return fmt.Errorf("%s %d files, then stopped: %w", verb, summary.FileCount, err)
+		return fmt.Errorf("%s, then stopped: %w", applied, err)
+	case g.conflictCount > 0:
+		err = fmt.Errorf("%s, but left %d: %w", applied, g.conflictCount, errWorkingCopyConflict)
 	case g.skippedCount > 0:
-		return fmt.Errorf("%s %d files, but skipped %d entries", verb, summary.FileCount, g.skippedCount)
+		err = fmt.Errorf("%s, but skipped %d entries", applied, g.skippedCount)
 	}
-	return printResult(g.command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "%s %d files (%s) and %d directories", verb, summary.FileCount, humanize.IBytes(uint64(summary.ByteCount)), summary.DirectoryCount)
-		if summary.UnchangedCount > 0 {
-			fmt.Fprintf(output, ", %d files unchanged", summary.UnchangedCount)
-		}
-		if summary.Version > 0 {
-			fmt.Fprintf(output, ", version %d", summary.Version)
-		}
-		fmt.Fprintln(output)
-	})
+	if err != nil && !summary.IsDryRun {
+		return err
+	}
+	return errors.Join(err, printResult(g.command, summary, func(output io.Writer) { summary.writeText(output, verb) }))
+}
+
+func (s *transferSummary) writeText(output io.Writer, verb string) {
+	writePlannedChanges(output, s.Changes)
+	fmt.Fprintf(output, "%s %d files (%s) and %d directories", verb, s.FileCount, humanize.IBytes(uint64(s.ByteCount)), s.DirectoryCount)
+	if s.DeletedCount > 0 {
+		fmt.Fprintf(output, ", %d files deleted", s.DeletedCount)
+	}
+	if s.UnchangedCount > 0 {
+		fmt.Fprintf(output, ", %d files unchanged", s.UnchangedCount)
+	}
+	if s.KeptCount > 0 {
+		fmt.Fprintf(output, ", %d files changed only at the destination", s.KeptCount)
+	}
+	if s.Version > 0 {
+		fmt.Fprintf(output, ", version %d", s.Version)
+	}
+	fmt.Fprintln(output)
 }

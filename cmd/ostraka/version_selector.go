@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,20 +23,22 @@ type versionSelector struct {
 // addFlags defines --PREFIX-version and --PREFIX-time.
 func (s *versionSelector) addFlags(command *cobra.Command, prefix, verb string) {
 	flags := command.Flags()
-	flags.Uint64Var(&s.version, prefix+"-version", 0, verb+" version `N` of the allocation, as log shows it")
-	s.versionFlag = flags.Lookup(prefix + "-version")
+	s.versionFlag = flags.VarPF((*versionValue)(&s.version), prefix+"-version", "", verb+" version `N` of the allocation, as log shows it")
 	s.timeFlag = flags.VarPF(&s.instant, prefix+"-time", "", verb+" the version at a `time`: "+timeExamples)
 	command.MarkFlagsMutuallyExclusive(s.versionFlag.Name, s.timeFlag.Name)
 }
 
 func (s *versionSelector) isSet() bool { return s.versionFlag.Changed || s.timeFlag.Changed }
 
-// resolveVersion returns the selected version if the allocation retains it.
+// resolveVersion returns the selected version if the allocation retains it, or the current one if no flag is set.
 func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client.Allocation) (uint64, error) {
 	if s.timeFlag.Changed {
 		return allocation.FindVersionAtTime(ctx, time.Time(s.instant))
 	}
 	summary, err := allocation.GetSummary(ctx)
+	if !s.versionFlag.Changed {
+		return summary.Version, err
+	}
 	if err == nil && (s.version < summary.OldestVersion || s.version > summary.Version) {
 		class := client.ErrNotFound
 		if s.version < summary.OldestVersion {
@@ -66,13 +69,29 @@ func (s *versionSelector) useRemote(command *cobra.Command, remote string, use f
 	})
 }
 
-const timeExamples = `"2027-01-06 15:04" (local), 2027-01-06T15:04:05Z, or 90m (ago)`
+// versionValue is a decimal flag value. The parser of pflag would read 010 as 8.
+type versionValue uint64
+
+func (v *versionValue) Set(text string) error {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return errors.New("expected a version as a decimal number")
+	}
+	*v = versionValue(version)
+	return nil
+}
+
+func (v *versionValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
+
+func (*versionValue) Type() string { return "version" }
+
+const timeExamples = `"2027-01-06 15:04" (local), 2027-01-06T15:04:05Z, 90m or 2d (ago)`
 
 // timeValue is a flag value such as those of timeExamples.
 type timeValue time.Time
 
 func (v *timeValue) Set(text string) error {
-	if age, err := time.ParseDuration(text); err == nil {
+	if age, isDuration := parseDuration(text); isDuration {
 		*v = timeValue(time.Now().Add(-age.Abs()))
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,12 +20,12 @@ type Result struct {
 	ExitCode       int
 }
 
-// NewCommand returns a run of the binary that ignores the developer's own OSTRAKA_* settings and default cluster.
+// NewCommand returns a run of the binary that ignores the developer's own OSTRAKA_* settings, default cluster and working copies.
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.Command(GetBinary(t), arguments...)
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "OSTRAKA_") })
-	command.Env = append(command.Env, "HOME=/nonexistent", "GORACE=atexit_sleep_ms=0")
+	command.Env = append(command.Env, "HOME=/nonexistent", "XDG_STATE_HOME="+filepath.Join(filepath.Dir(command.Path), "state"), "GORACE=atexit_sleep_ms=0")
 	return command
 }
 

@@ -1,0 +1,113 @@
+// Package workingcopy decides what get -r and put -r do with each file, and keeps the record that those decisions need.
+//
+// The record has a Base for each file: a local state and a stored version that had the same content. A side that differs from the
+// Base has changed. A change is transferred only to a side that has not changed, so no transfer destroys an edit.
+// A Base stays true when it is outdated: both sides then seem changed, and their contents are compared.
+// Therefore the record is written after the transfer, and an update that a crash loses causes at most a conflict.
+package workingcopy
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+)
+
+// timestampResolution is that of FAT, the coarsest among common filesystems.
+const timestampResolution = 2 * time.Second
+
+// Digest is a hash of a file's content. The zero value means unknown.
+type Digest [16]byte
+
+// Local is the state of a local file, symbolic link or directory. Times are Unix nanoseconds.
+type Local struct {
+	// Size is 0 for a directory.
+	Size int64
+	// Mode has the type and the permissions.
+	Mode    fs.FileMode
+	ModTime int64
+	// ChangeTime and Inode reveal an edit that keeps Size and ModTime, because a program cannot set them.
+	ChangeTime int64
+	Inode      uint64
+	// IsRecent means that the state was read so soon after ModTime that a further write could leave both times as they are.
+	IsRecent bool
+	// HasHardLinks is not recorded.
+	HasHardLinks bool
+	Digest       Digest
+}
+
+// NewLocal converts the result of a stat call that has just returned.
+func NewLocal(info fs.FileInfo) *Local {
+	local := &Local{Mode: info.Mode() & (fs.ModeType | fs.ModePerm), ModTime: info.ModTime().UnixNano()}
+	if !info.IsDir() {
+		status := info.Sys().(*syscall.Stat_t)
+		local.Size, local.ChangeTime, local.Inode = info.Size(), getChangeTime(status), status.Ino
+		local.HasHardLinks = status.Nlink > 1
+		local.IsRecent = time.Since(info.ModTime()).Abs() < timestampResolution
+	}
+	return local
+}
+
+// HasSameStat reports whether the stat calls behind l and other returned the same values.
+func (l *Local) HasSameStat(other *Local) bool {
+	return l.Size == other.Size && l.Mode == other.Mode && l.ModTime == other.ModTime &&
+		l.ChangeTime == other.ChangeTime && l.Inode == other.Inode
+}
+
+// Stored is the state of a file in the allocation.
+type Stored struct {
+	Path    string
+	Version uint64
+	ETag    string
+	Size    int64
+	// Mode has the type, and if HasMode also the permissions.
+	Mode    fs.FileMode
+	HasMode bool
+	// ModTime is the file's attribute if HasModTime, and otherwise the time of the write. Both are Unix nanoseconds.
+	ModTime    int64
+	HasModTime bool
+}
+
+// Base is a local state and a stored version that have the same content.
+type Base struct {
+	Local   Local
+	Version uint64
+	// ETag is empty if it is unknown.
+	ETag       string
+	StoredMode fs.FileMode
+}
+
+// Comparison is the result of reading a file's content on both sides.
+type Comparison uint8
+
+// The values of Comparison.
+const (
+	NotCompared Comparison = iota
+	ContentEqual
+	ContentDifferent
+)
+
+// File is one name with one file type. Local, Stored and Base are nil where it is absent.
+type File struct {
+	// Name is relative to the working copy, without a trailing slash. It is empty for the top directory.
+	Name string
+	// Type is 0, fs.ModeDir or fs.ModeSymlink.
+	Type   fs.FileMode
+	Local  *Local
+	Stored *Stored
+	Base   *Base
+	// IsTracked means that an earlier command has recorded the whole directory, so a file without a Base is new on each side.
+	IsTracked  bool
+	Comparison Comparison
+	// Action is set by Policy.PlanTree.
+	Action Action
+}
+
+// MakeBase returns the Base for a file whose two sides have the same content.
+func (f *File) MakeBase() Base {
+	base := Base{Local: *f.Local, Version: f.Stored.Version, ETag: f.Stored.ETag, StoredMode: f.Stored.Mode}
+	base.Local.HasHardLinks = false
+	if base.Local.Digest == (Digest{}) && f.Base != nil && f.Local.HasSameStat(&f.Base.Local) {
+		base.Local.Digest = f.Base.Local.Digest
+	}
+	return base
+}

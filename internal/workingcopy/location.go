@@ -1,0 +1,68 @@
+package workingcopy
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Location identifies a working copy.
+type Location struct {
+	// Allocation differs between clusters, and between allocations that had the same name in turn.
+	Allocation string
+	// Prefix is empty or ends with a slash.
+	Prefix string
+	// Directory need not exist.
+	Directory string
+}
+
+// FindRecordDirectory follows the XDG Base Directory Specification, which declares a relative path invalid.
+func FindRecordDirectory() (string, error) {
+	stateDirectory := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(stateDirectory) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", err
+		}
+		stateDirectory = filepath.Join(home, ".local", "state")
+	}
+	return filepath.Join(stateDirectory, "ostraka", "working-copies"), nil
+}
+
+// makeRecordName drops the last components that Directory and Prefix have in common.
+// All locations that pair one local file with one stored path then share a record, such as a working copy and its subdirectory.
+func (l Location) makeRecordName() (string, error) {
+	directory, err := resolveDirectory(l.Directory)
+	if err != nil {
+		return "", err
+	}
+	prefix := "/" + l.Prefix
+	for directory != "/" && strings.HasSuffix(prefix, "/"+filepath.Base(directory)+"/") {
+		prefix = strings.TrimSuffix(prefix, filepath.Base(directory)+"/")
+		directory = filepath.Dir(directory)
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", l.Allocation, prefix, directory))
+	return fmt.Sprintf("%x.db", hash[:16]), nil
+}
+
+// resolveDirectory returns an absolute path without symbolic links. It does not clean directory first, because "link/.." is not ".".
+func resolveDirectory(directory string) (string, error) {
+	if !filepath.IsAbs(directory) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		directory = workingDirectory + "/" + directory
+	}
+	resolved, err := filepath.EvalSymlinks(directory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return resolved, err
+	}
+	parent, name := filepath.Split(strings.TrimRight(directory, "/"))
+	resolved, err = resolveDirectory(parent)
+	return filepath.Join(resolved, name), err
+}

@@ -1,0 +1,131 @@
+package workingcopy
+
+import (
+	"io/fs"
+	"iter"
+	"slices"
+)
+
+// typeSet holds the file types that one side has under one name. An allocation can have several.
+type typeSet uint8
+
+var typeBits = map[fs.FileMode]typeSet{0: 1, fs.ModeSymlink: 2, fs.ModeDir: 4}
+
+// PlanTree sets the Action of each file. files must include what the destination has at or below each name of the source.
+func (p Policy) PlanTree(files []*File) {
+	for _, f := range files {
+		f.Action = p.DecideFile(f)
+	}
+	for name, group := range p.findTypeChanges(files) {
+		p.planTypeChange(name, group)
+	}
+}
+
+// IterateParents yields the names of the directories above name, outermost first, without the top directory.
+func IterateParents(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range len(name) {
+			if name[index] == '/' && !yield(name[:index]) {
+				return
+			}
+		}
+	}
+}
+
+// findTypeChanges returns each name that has a type at the destination which it lacks at the source, with the files at or below it.
+func (p Policy) findTypeChanges(files []*File) map[string][]*File {
+	// Only a file that exists at the destination alone can have such a type, and most commands meet none.
+	surplusTypes := map[string]typeSet{}
+	for _, f := range files {
+		if hasSource, hasDestination := p.findSides(f); hasDestination && !hasSource {
+			addTypes(surplusTypes, f)
+		}
+	}
+	if len(surplusTypes) == 0 {
+		return nil
+	}
+	sourceTypes := map[string]typeSet{}
+	for _, f := range files {
+		if hasSource, _ := p.findSides(f); hasSource {
+			addTypes(sourceTypes, f)
+		}
+	}
+	hasTypeChange := func(name string) bool { return sourceTypes[name] != 0 && surplusTypes[name]&^sourceTypes[name] != 0 }
+	groups := map[string][]*File{}
+	for _, f := range files {
+		names := append(slices.Collect(IterateParents(f.Name)), f.Name)
+		if index := slices.IndexFunc(names, hasTypeChange); index >= 0 {
+			groups[names[index]] = append(groups[names[index]], f)
+		}
+	}
+	return groups
+}
+
+func addTypes(types map[string]typeSet, f *File) {
+	types[f.Name] |= typeBits[f.Type]
+	for parent := range IterateParents(f.Name) {
+		types[parent] |= typeBits[fs.ModeDir]
+	}
+}
+
+// planTypeChange replaces the destination's files in group with the source's, or leaves all of them.
+func (p Policy) planTypeChange(name string, group []*File) {
+	decision := p.decideTypeChange(group)
+	for _, f := range group {
+		hasSource, hasDestination := p.findSides(f)
+		// No history could restore such a file, so even Force leaves it, and with it the directory.
+		isUnrecordedContent := !p.IsUpload && f.Base == nil && f.Name != name && !f.Type.IsDir()
+		switch {
+		case hasSource && hasDestination:
+		case hasSource:
+			f.Action = decision
+		case hasDestination && decision == Transfer && !isUnrecordedContent:
+			f.Action = Delete
+		default:
+			f.Action = Ignore
+		}
+		if hasSource && decision != Transfer && decision != Keep {
+			f.Action = decision
+		}
+	}
+}
+
+func (p Policy) decideTypeChange(group []*File) Action {
+	var isSourceEdited, isDestinationEdited, isPartlyReplaced, hasBase, hasDirectory bool
+	var localTime, storedTime int64
+	for _, f := range group {
+		hasSource, hasDestination := p.findSides(f)
+		source, destination := p.classifySides(f)
+		switch {
+		case hasSource:
+			isSourceEdited = isSourceEdited || source == edited
+			isPartlyReplaced = isPartlyReplaced || hasDestination
+		case hasDestination && !f.Type.IsDir():
+			isDestinationEdited = isDestinationEdited || destination == edited
+		}
+		hasBase = hasBase || f.Base != nil
+		hasDirectory = hasDirectory || f.Type.IsDir() || f.Name != group[0].Name
+		if f.Local != nil {
+			localTime = f.Local.ModTime
+		}
+		if f.Stored != nil {
+			storedTime = max(storedTime, f.Stored.ModTime)
+		}
+	}
+	// An interrupted command can leave both types. The next one completes the replacement.
+	isReplacementNeeded := isSourceEdited || isPartlyReplaced
+	switch {
+	case p.Force, isReplacementNeeded && !isDestinationEdited:
+		return Transfer
+	case !isSourceEdited:
+		return Keep
+	case hasDirectory && !hasBase:
+		return Blocked
+	case hasBase || group[0].IsTracked:
+		return Conflict
+	case p.isDestinationNewer(localTime, storedTime):
+		return KeepNewer
+	default:
+		return Transfer
+	}
+}
