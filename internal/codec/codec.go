@@ -79,6 +79,15 @@ func Decode(data []byte, value Value) error {
 // IsDecoding reports whether the pass writes to the fields.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
+// HasTrailingFields reports whether to code the last fields of a value, which are omitted unless areSet.
+// The value must end its encoding: it cannot be a part of another.
+func (c *Codec) HasTrailingFields(areSet bool) bool {
+	if c.decoding {
+		return len(c.buffer) > 0
+	}
+	return areSet
+}
+
 // Fail records a decoding error. It has no effect when encoding.
 func (c *Codec) Fail(format string, arguments ...any) {
 	if c.decoding && c.err == nil {

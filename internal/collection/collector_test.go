@@ -174,7 +174,11 @@ func (f *fixture) loseFile(path string) {
 	blob := f.client.GetBlob(path)
 	f.Clock.Advance(10 * time.Millisecond)
 	for id := cluster.NodeID(6); id <= cluster.MemberCount; id++ {
-		f.Nodes[id].Node.WithReplica(f.client.Allocation, func(replica *protocol.Replica) { replica.DiscardFragment(blob, 0) })
+		f.Nodes[id].Node.WithReplica(f.client.Allocation, func(replica *protocol.Replica) {
+			address := protocol.FragmentAddress{Blob: blob.ID, Slot: replica.GetHeader().Slot}
+			f.Nodes[id].Store.Write([]kv.Mutation{{Key: protocol.MakeFragmentKey(f.client.Allocation, address)}})
+			replica.RequestReplacement(blob, 0)
+		})
 	}
 }
 

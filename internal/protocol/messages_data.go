@@ -130,7 +130,9 @@ func (m *FetchFragments) Code(c *codec.Codec) {
 type FetchFragmentsReply struct {
 	Status    Status
 	Fragments [][]byte
-	payload   []byte
+	// HasUnreadable means that a nil element may stand for an intact fragment whose read has failed.
+	HasUnreadable bool
+	payload       []byte
 }
 
 // SetPayload implements PayloadOwner.
@@ -139,6 +141,7 @@ func (r *FetchFragmentsReply) SetPayload(payload []byte) { r.payload = payload }
 // Code implements codec.Value.
 func (r *FetchFragmentsReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
+	c.Bool(&r.HasUnreadable)
 	c.ByteSlices(&r.Fragments)
 }
 

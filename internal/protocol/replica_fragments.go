@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
@@ -60,6 +61,8 @@ type MissingBlob struct {
 	FragmentCount uint32
 	// IsSuperseded means that a file with the blob was overwritten or deleted. It only orders repair.
 	IsSuperseded bool
+	// DamagedStripes, in ascending order, have a stored fragment whose read has failed. FragmentCount includes them.
+	DamagedStripes []uint32
 }
 
 // Code implements codec.Value. The key has the ID.
@@ -68,6 +71,9 @@ func (m *MissingBlob) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 	codec.Uint(c, &m.FragmentCount)
 	c.Bool(&m.IsSuperseded)
+	if c.HasTrailingFields(len(m.DamagedStripes) > 0) {
+		codec.Slice(c, &m.DamagedStripes, func(stripe *uint32, c *codec.Codec) { codec.Uint(c, stripe) })
+	}
 }
 
 // ScanMissingBlobs iterates over the allocation's missing blobs whose IDs are at least start, in key order.
@@ -86,13 +92,10 @@ func ScanMissingBlobs(reader kv.Reader, allocation cluster.AllocationID, start c
 
 // loadMissing returns a FragmentCount of 0 for a blob that is not missing.
 func (r *Replica) loadMissing(t *transaction, blob cluster.UniqueID) MissingBlob {
-	missing := MissingBlob{Blob: history.Blob{ID: blob}}
-	if r.header.MissingFragments > 0 {
-		if value := t.getReader().Get(makeBlobKey(kv.SpaceMissing, r.allocation, blob)); value != nil {
-			decodeStored(value, &missing)
-		}
+	if r.header.MissingFragments == 0 {
+		return MissingBlob{Blob: history.Blob{ID: blob}}
 	}
-	return missing
+	return LoadMissingBlob(t.getReader(), r.allocation, blob)
 }
 
 // updateMissing changes the FragmentCount of missing, and keeps the header's total equal to the sum of the records.
@@ -109,8 +112,12 @@ func (r *Replica) updateMissing(t *transaction, missing MissingBlob, fragmentCou
 	}
 }
 
-// recordMissing counts the absent fragments of a committed blob.
+// recordMissing counts the absent and the damaged fragments of a committed blob.
 func (r *Replica) recordMissing(t *transaction, blob history.Blob) {
+	r.setMissing(t, blob, r.countAbsentFragments(t, blob)+uint32(len(r.loadMissing(t, blob.ID).DamagedStripes)))
+}
+
+func (r *Replica) countAbsentFragments(t *transaction, blob history.Blob) uint32 {
 	stripeCount := erasure.CountStripes(blob.Size)
 	absentCount := stripeCount
 	for key := range kv.ScanPrefix(t.getReader(), makeBlobKey(kv.SpaceFragment, r.allocation, blob.ID)) {
@@ -118,7 +125,7 @@ func (r *Replica) recordMissing(t *transaction, blob history.Blob) {
 			absentCount--
 		}
 	}
-	r.setMissing(t, blob, absentCount)
+	return absentCount
 }
 
 func (r *Replica) setMissing(t *transaction, blob history.Blob, fragmentCount uint32) {
@@ -186,11 +193,11 @@ func (r *Replica) storeMissingFragment(t *transaction, blob cluster.UniqueID, st
 	if missing.FragmentCount == 0 || stripe >= erasure.CountStripes(missing.Size) {
 		return false
 	}
-	key := r.makeFragmentKey(blob, stripe)
-	if t.getReader().Get(key) == nil {
+	if missing.IsLacking(t.getReader(), r.allocation, FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}) {
+		missing.DamagedStripes = slices.DeleteFunc(missing.DamagedStripes, func(damaged uint32) bool { return damaged == stripe })
 		r.updateMissing(t, missing, missing.FragmentCount-1)
 	}
-	t.setKey(key, fragment)
+	t.setKey(r.makeFragmentKey(blob, stripe), fragment)
 	return true
 }
 
@@ -225,12 +232,4 @@ func (r *Replica) Stage(request *Stage) Status {
 	}
 	r.writeTransaction(t)
 	return StatusOK
-}
-
-// DiscardFragment deletes a damaged fragment of a blob that the committed history names, so that repair rebuilds it.
-func (r *Replica) DiscardFragment(blob history.Blob, stripe uint32) {
-	t := r.beginTransaction()
-	t.deleteKey(r.makeFragmentKey(blob.ID, stripe))
-	r.recordMissing(t, blob)
-	r.writeTransaction(t)
 }

@@ -55,7 +55,7 @@ func (r *Replica) FinishRead(request *Read, reply *ReadReply) {
 	if err == nil {
 		reply.Blob = blob.ID
 	} else if errors.Is(err, kv.ErrFragmentDamaged) {
-		r.DiscardFragment(blob, 0)
+		r.RequestReplacement(blob, 0)
 	}
 }
 

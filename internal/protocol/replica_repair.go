@@ -43,19 +43,6 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, i
 	return StatusOK
 }
 
-// DiscardIfUnreadable is DiscardFragment for a caller that found the damage without the replica's
-// lock. referenceKey is that of a history.Reference to blob. It reports whether the damage was confirmed.
-func (r *Replica) DiscardIfUnreadable(referenceKey []byte, blob history.Blob, address FragmentAddress) bool {
-	if address.Slot != r.header.Slot || r.header.Installing || r.header.State.Deleted || !history.HasReference(r.store, referenceKey, blob) {
-		return false
-	}
-	if _, err := ReadFragment(r.store, r.allocation, address); !kv.IsFragmentLost(err) {
-		return false
-	}
-	r.DiscardFragment(blob, address.Stripe)
-	return true
-}
-
 // DiscardState gives up a state that differs from that of the other members. The promise and the
 // fragments stay. The replica answers nothing until it has a snapshot at or above the version of its
 // head, in which every version that it has voted on is decided.

@@ -13,11 +13,16 @@ import (
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
 const bulkWriteLength = 4096
 
+// maxAdvanceLength bounds the batches that a snapshot applies at once, and holds in memory.
+const maxAdvanceLength = 4096
+
 // Snapshot is a replica's committed state at one version, for a member that the pruned history can no longer bring up to date.
 type Snapshot struct {
 	State      history.State
 	allocation cluster.AllocationID
-	view       kv.Snapshot
+	base       kv.Snapshot
+	// view is base, with the writes of the batches that AdvanceTo has applied.
+	view *kv.Overlay
 }
 
 // OpenSnapshot returns a snapshot that the caller must close, or nil if the replica itself is incomplete.
@@ -25,16 +30,43 @@ func (r *Replica) OpenSnapshot() *Snapshot {
 	if r.header.Installing {
 		return nil
 	}
-	return &Snapshot{State: r.header.State, allocation: r.allocation, view: r.store.NewSnapshot()}
+	base := r.store.NewSnapshot()
+	return &Snapshot{State: r.header.State, allocation: r.allocation, base: base, view: kv.NewOverlay(base)}
 }
 
-// ReadPage returns about maxBytes of the keys above after, which is nil at first. An empty page is the end.
+// AdvanceTo applies the batches up to version, which the replica must have committed in store. It reports whether the snapshot is then at version.
+func (s *Snapshot) AdvanceTo(version uint64, store kv.Reader) bool {
+	machine := history.NewMachine(s.allocation)
+	for s.State.Head.Version < version && version-s.State.Head.Version <= maxAdvanceLength {
+		record, isFound := history.LoadRecord(store, s.allocation, s.State.Head.Version+1)
+		if !isFound {
+			return false
+		}
+		batch, err := history.ParseBatch(record.Encoded)
+		if err != nil || getParent(batch) != s.State.Head {
+			return false
+		}
+		effects := machine.Apply(s.view, s.State, batch)
+		for _, write := range effects.Writes.AppendMutations(nil) {
+			s.view.Set(write.Key, write.Value)
+		}
+		s.State = effects.State
+	}
+	return s.State.Head.Version == version
+}
+
+// ReadPage returns the keys above after, which is nil at first, until they have maxBytes. A smaller page is the last.
+// All members return the same pages at one version.
 func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 	for _, space := range kv.ReplicatedSpaces {
 		lower := kv.MakeKey(space, s.allocation, 0)
 		upper := kv.GetPrefixEnd(lower)
 		if space == kv.SpaceHistory {
+			lower = history.MakeRecordKey(s.allocation, s.State.PrunedVersion+1)
 			upper = history.MakeRecordKey(s.allocation, s.State.Head.Version+1)
+		} else if s.State.Deleted {
+			// Each member deletes these keys at its own pace.
+			continue
 		}
 		if bytes.Compare(after, lower) >= 0 {
 			lower = append(bytes.Clone(after), 0)
@@ -53,7 +85,7 @@ func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() { s.view.Close() }
+func (s *Snapshot) Close() { s.base.Close() }
 
 // BeginSnapshot starts to replace the committed state with state. It returns
 // false if that is not needed or state is too old. The replica then answers

@@ -36,7 +36,7 @@ func (r *Repairer) runAudit(allocation cluster.AllocationID, done func(outcome))
 	}
 	// The delay lets the peers commit the version too.
 	r.Environment.Clock.AfterFunc(timerResolution, func() {
-		r.pollDigests(a.group, &FetchDigest{Allocation: allocation, Version: a.own.version}, cluster.MemberCount, func(holders digestHolders) {
+		r.pollDigests(r.listPeers(a.group), &FetchDigest{Allocation: allocation, Version: a.own.version}, cluster.MemberCount, func(holders digestHolders) {
 			a.holders = holders
 			done(a.applyVerdict())
 		})

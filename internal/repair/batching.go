@@ -38,7 +38,7 @@ type batch struct {
 	request FetchBatch
 	// The calls have the indexes of the requests.
 	historyCalls  []historyCall
-	fragmentCalls []func(fragments [][]byte)
+	fragmentCalls []func(*protocol.FetchFragmentsReply)
 	byteCount     int
 }
 
@@ -54,8 +54,8 @@ func (r *Repairer) fetchHistoryBatched(peer cluster.NodeID, request protocol.Fet
 	})
 }
 
-// fetchFragmentsBatched calls done with an element for each address, or with nil after a failure.
-func (r *Repairer) fetchFragmentsBatched(key batchKey, request protocol.FetchFragments, byteCount int, done func([][]byte)) {
+// fetchFragmentsBatched calls done with a reply that has an element for each address, or none after a failure.
+func (r *Repairer) fetchFragmentsBatched(key batchKey, request protocol.FetchFragments, byteCount int, done func(*protocol.FetchFragmentsReply)) {
 	r.addToBatch(key, func(b *batch) {
 		b.request.Fragments, b.fragmentCalls = append(b.request.Fragments, request), append(b.fragmentCalls, done)
 		b.byteCount += byteCount
@@ -125,7 +125,7 @@ func (b *batch) failCalls(err error) {
 		call.done(nil, err)
 	}
 	for _, done := range b.fragmentCalls {
-		done(nil)
+		done(&protocol.FetchFragmentsReply{})
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *Repairer) deliverBatch(b *batch, reply *FetchBatchReply, isInTime bool)
 		r.fetchHistoryBatched(b.peer, b.request.Histories[i], b.historyCalls[i])
 	}
 	for i, done := range b.fragmentCalls {
-		done(reply.Fragments[i].Fragments)
+		done(&reply.Fragments[i])
 	}
 }
 

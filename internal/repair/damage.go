@@ -24,11 +24,12 @@ const (
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
 // a membership nor a lock: fragments are immutable, and former members serve them too.
 func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.FetchFragmentsReply {
-	fragments, byteCount := make([][]byte, len(request.Addresses)), 0
+	reply, byteCount := protocol.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
 	for i, address := range request.Addresses {
 		fragment, err := protocol.ReadFragment(r.Store, request.Allocation, address)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)
+			reply.HasUnreadable = reply.HasUnreadable || errors.Is(err, kv.ErrFragmentUnreadable)
 		} else if err != nil && !kv.IsFragmentLost(err) {
 			r.logReadError(err)
 			return protocol.FetchFragmentsReply{Status: protocol.StatusNotReady}
@@ -36,9 +37,9 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		if byteCount += len(fragment); byteCount > maxFetchBytes {
 			return protocol.FetchFragmentsReply{Status: protocol.StatusInvalid}
 		}
-		fragments[i] = fragment
+		reply.Fragments[i] = fragment
 	}
-	return protocol.FetchFragmentsReply{Fragments: fragments}
+	return reply
 }
 
 // logReadError logs at most one error in each readErrorLogInterval, because the cause usually affects every read.
@@ -62,7 +63,7 @@ func (r *Repairer) reportDamage(allocation cluster.AllocationID, address protoco
 	}
 }
 
-// runDamageSearch discards the reported fragments whose blobs the committed history names.
+// runDamageSearch requests replacements for the reported fragments whose blobs the committed history names.
 func (r *Repairer) runDamageSearch(allocation cluster.AllocationID, done func(outcome)) {
 	r.mutex.Lock()
 	addresses := r.damageReports[allocation]
@@ -81,7 +82,7 @@ func (r *Repairer) runDamageSearch(allocation cluster.AllocationID, done func(ou
 	r.visitReferences(allocation, func(reference history.Reference) bool {
 		for _, extent := range reference.Extents {
 			for _, address := range byBlob[extent.Blob.ID] {
-				r.discardFragment(allocation, reference.Key, extent.Blob, address)
+				r.requestReplacement(allocation, reference.Key, extent.Blob, address)
 			}
 			delete(byBlob, extent.Blob.ID)
 		}
@@ -97,14 +98,13 @@ func (r *Repairer) visitReferences(allocation cluster.AllocationID, visit func(h
 	history.ScanReferences(view, allocation, nil)(visit)
 }
 
-// discardFragment reports whether the fragment was unreadable and is now recorded as missing.
-func (r *Repairer) discardFragment(allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address protocol.FragmentAddress) (isDiscarded bool) {
-	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
-		isDiscarded = replica.DiscardIfUnreadable(referenceKey, blob, address)
-	})
-	if isDiscarded {
+// requestReplacement reports whether the fragment failed a second read, and is newly recorded as missing.
+func (r *Repairer) requestReplacement(allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address protocol.FragmentAddress) bool {
+	isRecorded := false
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { isRecorded = replica.ConfirmDamage(referenceKey, blob, address) })
+	if isRecorded {
 		r.invalidateStall(allocation)
-		r.Logger.Warn("a fragment is damaged, and will be rebuilt", "allocation", allocation, "blob", blob.ID, "stripe", address.Stripe)
+		r.Logger.Warn("a fragment is damaged or unreadable, and is kept until it is rebuilt", "allocation", allocation, "blob", blob.ID, "stripe", address.Stripe)
 	}
-	return isDiscarded
+	return isRecorded
 }

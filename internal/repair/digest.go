@@ -31,7 +31,7 @@ func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
 	}
 	entry := r.inventory.getEntry(request.Allocation)
 	if digest, isKnown := r.getStateDigest(&entry, request.Version); isKnown {
-		return &FetchDigestReply{StateDigest: digest}
+		return &FetchDigestReply{Digest: digest}
 	}
 	return &FetchDigestReply{Status: protocol.StatusBehind}
 }
@@ -50,17 +50,17 @@ func (h digestHolders) isConfirmed(digest uint64) bool {
 	return h[digest].Count() >= 2
 }
 
-// pollDigests calls done once sufficientCount peers agree, or all have answered or timed out.
-func (r *Repairer) pollDigests(group *cluster.Group, request *FetchDigest, sufficientCount int, done func(digestHolders)) {
+// pollDigests sends a request that FetchDigestReply answers. It calls done once sufficientCount peers agree, or all have answered or timed out.
+func (r *Repairer) pollDigests(peers []cluster.SlotHolder, request protocol.Request, sufficientCount int, done func(digestHolders)) {
 	var mutex sync.Mutex
-	peers, holders := r.listPeers(group), digestHolders{}
+	holders := digestHolders{}
 	pendingCount := len(peers)
 	for _, peer := range peers {
 		reply := &FetchDigestReply{}
 		r.Environment.Transport.Call(peer.Node, protocol.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
 			mutex.Lock()
 			if pendingCount > 0 && err == nil && reply.Status == protocol.StatusOK {
-				if holders[reply.StateDigest] |= 1 << peer.Slot; holders[reply.StateDigest].Count() == sufficientCount {
+				if holders[reply.Digest] |= 1 << peer.Slot; holders[reply.Digest].Count() == sufficientCount {
 					pendingCount = 1
 				}
 			}

@@ -19,6 +19,7 @@ const (
 	KindListIncomplete
 	KindFetchDigest
 	KindRebuildStripes
+	KindFetchPageDigest
 )
 
 // AllocationVersion says that the sender has committed Version.
@@ -105,7 +106,7 @@ func (m *FetchSnapshot) Code(c *codec.Codec) {
 	c.Bool(&m.IsUrgent)
 }
 
-// FetchSnapshotReply has an empty Page at the end of the snapshot.
+// FetchSnapshotReply is the last of a snapshot if its Page has less than snapshotPageBytes.
 type FetchSnapshotReply struct {
 	Status   protocol.Status
 	Snapshot cluster.UniqueID
@@ -205,14 +206,14 @@ func (m *FetchDigest) Code(c *codec.Codec) {
 
 // FetchDigestReply has protocol.StatusBehind if the version is not committed, or is pruned, and protocol.StatusJoining from a member that may not vote.
 type FetchDigestReply struct {
-	Status      protocol.Status
-	StateDigest uint64
+	Status protocol.Status
+	Digest uint64
 }
 
 // Code implements codec.Value.
 func (r *FetchDigestReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
-	c.Fixed64(&r.StateDigest)
+	c.Fixed64(&r.Digest)
 }
 
 // StripeName identifies a stripe of Size bytes.

@@ -171,6 +171,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		done()
 		return
 	}
+	fetch.readDamagedFragments()
 	isDelegated := fetch.shouldDelegate(byteCount)
 	if fetch.sources[0].Slot != slot {
 		byteCount *= cluster.DataCount
@@ -215,7 +216,7 @@ func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationI
 				return stripes, byteCount
 			}
 			address := protocol.FragmentAddress{Blob: missing.ID, Stripe: p.nextStripe, Slot: slot}
-			if missing.FragmentCount == stripeCount || store.Get(protocol.MakeFragmentKey(allocation, address)) == nil {
+			if missing.FragmentCount == stripeCount || missing.IsLacking(store, allocation, address) {
 				size := erasure.GetStripeSize(missing.Size, p.nextStripe)
 				stripes = append(stripes, missingStripe{blob: missing, index: p.nextStripe, size: size})
 				byteCount += erasure.GetFragmentSize(size)

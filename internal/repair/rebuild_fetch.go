@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -15,6 +16,8 @@ type missingStripe struct {
 	index     uint32
 	size      int
 	fragments erasure.Fragments
+	// isUnreadable means that the node could not read its own fragment, which may be intact.
+	isUnreadable bool
 }
 
 // countNeeded returns how many more fragments it takes to obtain that of slot.
@@ -53,7 +56,7 @@ type fragmentFetch struct {
 	// mutex guards the stripes' fragments and silent during a round.
 	mutex   sync.Mutex
 	stripes []missingStripe
-	// silent has the slots of the sources that failed to answer.
+	// silent has the slots of the sources that failed to answer, or to read a fragment that may be intact.
 	silent cluster.SlotSet
 }
 
@@ -79,6 +82,18 @@ func (f *fragmentFetch) hasEnoughSources() bool {
 		}
 	}
 	return slots.Has(f.slot) || slots.Count() >= cluster.DataCount
+}
+
+// readDamagedFragments takes back the node's own fragments that are readable again. It precedes the first round.
+func (f *fragmentFetch) readDamagedFragments() {
+	for i := range f.stripes {
+		if stripe := &f.stripes[i]; stripe.blob.IsDamaged(stripe.index) {
+			address := protocol.FragmentAddress{Blob: stripe.blob.ID, Stripe: stripe.index, Slot: f.slot}
+			fragment, err := protocol.ReadFragment(f.repairer.Store, f.allocation, address)
+			stripe.fragments[f.slot] = fragment
+			stripe.isUnreadable = err != nil && (!kv.IsFragmentLost(err) || errors.Is(err, kv.ErrFragmentUnreadable))
+		}
+	}
 }
 
 // startRound calls done when no stripe needs a fragment, or no source is left.
@@ -112,10 +127,12 @@ func (f *fragmentFetch) askSource(source cluster.SlotHolder, stripes []*missingS
 		request.Addresses[i] = protocol.FragmentAddress{Blob: stripe.blob.ID, Stripe: stripe.index, Slot: source.Slot}
 		byteCount += erasure.GetFragmentSize(stripe.size)
 	}
-	f.repairer.fetchFragmentsBatched(batchKey{source.Node, f.isRetry}, request, byteCount, func(fragments [][]byte) {
-		if len(fragments) == len(stripes) {
-			f.addFragments(source.Slot, stripes, fragments)
-		} else {
+	f.repairer.fetchFragmentsBatched(batchKey{source.Node, f.isRetry}, request, byteCount, func(reply *protocol.FetchFragmentsReply) {
+		hasAnswered := len(reply.Fragments) == len(stripes)
+		if hasAnswered {
+			f.addFragments(source.Slot, stripes, reply.Fragments)
+		}
+		if !hasAnswered || reply.HasUnreadable {
 			f.mutex.Lock()
 			f.silent.Add(source.Slot)
 			f.mutex.Unlock()
@@ -142,5 +159,5 @@ func (f *fragmentFetch) isLost(stripe *missingStripe) bool {
 			possible.Add(cluster.Slot(slot))
 		}
 	}
-	return !possible.Has(f.slot) && possible.Count() < cluster.DataCount
+	return !stripe.isUnreadable && !possible.Has(f.slot) && possible.Count() < cluster.DataCount
 }

@@ -257,6 +257,8 @@ func (r *Repairer) Serve(kind protocol.Kind, payload []byte, reply func(codec.Va
 		return DecodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
 	case KindFetchDigest:
 		return DecodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
+	case KindFetchPageDigest:
+		return DecodeAndServe(payload, func(request *FetchPageDigest) { reply(r.serveFetchPageDigest(request)) })
 	case KindRebuildStripes:
 		return DecodeAndServe(payload, func(request *RebuildStripes) { r.serveRebuildStripes(request, reply) })
 	default:

@@ -29,7 +29,7 @@ func (s *scrubCursor) Code(c *codec.Codec) {
 	codec.Uint(c, &s.stripe)
 }
 
-// scrubStep checks fragments until it has cost burstCost. It locks a replica only to discard a fragment.
+// scrubStep checks fragments until it has cost burstCost. It locks a replica only to record damage.
 type scrubStep struct {
 	*scrubState
 	repairer *Repairer
@@ -101,7 +101,7 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 		return
 	}
 	s.CheckedCount++
-	if err != nil && r.discardFragment(allocation, s.cursor.key, blob, address) {
+	if err != nil && r.requestReplacement(allocation, s.cursor.key, blob, address) {
 		s.DamagedCount++
 	}
 }

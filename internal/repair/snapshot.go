@@ -12,7 +12,7 @@ import (
 const (
 	snapshotPageBytes = 512 << 10
 	// An open snapshot pins old index data, so their number and idle time are bounded.
-	maxOpenSnapshots    = 64
+	maxOpenSnapshots    = 256
 	snapshotIdleTimeout = 10 * time.Second
 )
 
@@ -42,21 +42,39 @@ func (r *Repairer) serveFetchSnapshot(request *FetchSnapshot, reply func(codec.V
 func (r *Repairer) readSnapshotPage(request *FetchSnapshot) *FetchSnapshotReply {
 	id := request.Snapshot
 	if id.IsZero() {
-		var snapshot *protocol.Snapshot
-		r.replicas.WithReplica(request.Allocation, func(replica *protocol.Replica) { snapshot = replica.OpenSnapshot() })
-		if snapshot != nil {
-			id = r.Environment.IDs.NewID()
-			r.snapshots.addSnapshot(r.Environment.Clock, id, snapshot)
-		}
+		id = r.Environment.IDs.NewID()
+		r.openSnapshot(request.Allocation, id)
 	}
-	return r.snapshots.readPage(id, request.After)
+	return r.snapshots.readPage(id, request.After, func(*protocol.Snapshot) bool { return true })
 }
 
-// addSnapshot closes snapshot instead if too many are open.
+func (r *Repairer) openSnapshot(allocation cluster.AllocationID, id cluster.UniqueID) {
+	var snapshot *protocol.Snapshot
+	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { snapshot = replica.OpenSnapshot() })
+	if snapshot != nil {
+		r.snapshots.addSnapshot(r.Environment.Clock, id, snapshot)
+	}
+}
+
+func (r *FetchSnapshotReply) isLast() bool {
+	byteCount := 0
+	for _, entry := range r.Page {
+		byteCount += len(entry.Key) + len(entry.Value)
+	}
+	return byteCount < snapshotPageBytes
+}
+
+func (s *snapshotSource) hasSnapshot(id cluster.UniqueID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.open[id] != nil
+}
+
+// addSnapshot closes snapshot instead if too many are open, or one has id.
 func (s *snapshotSource) addSnapshot(clock protocol.Clock, id cluster.UniqueID, snapshot *protocol.Snapshot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.open) >= maxOpenSnapshots {
+	if len(s.open) >= maxOpenSnapshots || s.open[id] != nil {
 		snapshot.Close()
 		return
 	}
@@ -67,16 +85,17 @@ func (s *snapshotSource) addSnapshot(clock protocol.Clock, id cluster.UniqueID, 
 	})}
 }
 
-func (s *snapshotSource) readPage(id cluster.UniqueID, after []byte) *FetchSnapshotReply {
+// readPage refuses unless prepare returns true. Only a page that is read postpones the idle timeout.
+func (s *snapshotSource) readPage(id cluster.UniqueID, after []byte, prepare func(*protocol.Snapshot) bool) *FetchSnapshotReply {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.open[id]
-	if snapshot == nil {
+	if snapshot == nil || !prepare(snapshot.Snapshot) {
 		return &FetchSnapshotReply{Status: protocol.StatusNotReady}
 	}
 	snapshot.idleTimer.Reset(snapshotIdleTimeout)
 	reply := &FetchSnapshotReply{Snapshot: id, State: snapshot.State, Page: snapshot.ReadPage(after, snapshotPageBytes)}
-	if len(reply.Page) == 0 {
+	if reply.isLast() {
 		s.closeSnapshot(id)
 	}
 	return reply

@@ -15,6 +15,7 @@ const peerMajority = cluster.MemberCount / 2
 var (
 	errSnapshotRefused     = errors.New("snapshot is not ahead of the replica")
 	errSnapshotUnconfirmed = errors.New("too few peers have the snapshot's state digest")
+	errPageUnconfirmed     = errors.New("too few peers have the content of the snapshot's page")
 )
 
 // snapshotRequest merges the requests for a snapshot of one allocation, until a run has ended.
@@ -55,11 +56,15 @@ type installation struct {
 	// peers[0] is being asked.
 	peers        []cluster.SlotHolder
 	refusedCount int
-	done         func(outcome)
+	// transfer names the witnesses' snapshots. It stays the same for all peers that the run asks.
+	transfer cluster.UniqueID
+	// witnesses have confirmed each page of the present snapshot.
+	witnesses []cluster.SlotHolder
+	done      func(outcome)
 }
 
 func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
-	s := &installation{repairer: r, allocation: allocation, done: done}
+	s := &installation{repairer: r, allocation: allocation, transfer: r.Environment.IDs.NewID(), done: done}
 	request, isPending := r.getSnapshotRequest(allocation)
 	if s.group, _ = r.findMembership(allocation.Group); s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
 		s.peers = r.sortByHealth(r.listPeers(s.group))
@@ -99,7 +104,7 @@ func (s *installation) fetchPage(request *FetchSnapshot) {
 		case request.Snapshot.IsZero():
 			s.confirmFirstPage(reply)
 		default:
-			s.storePage(reply, false)
+			s.confirmPage(reply, request.After)
 		}
 	})
 }
@@ -107,12 +112,32 @@ func (s *installation) fetchPage(request *FetchSnapshot) {
 // confirmFirstPage keeps the state of a diverged member from spreading.
 func (s *installation) confirmFirstPage(reply *FetchSnapshotReply) {
 	request := &FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
-	s.repairer.pollDigests(s.group, request, peerMajority, func(holders digestHolders) {
-		if holders.isConfirmed(reply.State.Digest) {
-			s.storePage(reply, true)
-		} else {
+	s.repairer.pollDigests(s.repairer.listPeers(s.group), request, peerMajority, func(holders digestHolders) {
+		if !holders.isConfirmed(reply.State.Digest) {
 			s.skipPeer(errSnapshotUnconfirmed)
+			return
 		}
+		s.witnesses = slices.DeleteFunc(s.repairer.listPeers(s.group), func(peer cluster.SlotHolder) bool { return peer == s.peers[0] })
+		s.confirmPage(reply, nil)
+	})
+}
+
+// confirmPage stores the page that follows the key after if the witnesses have the same. The source counts as one holder.
+func (s *installation) confirmPage(reply *FetchSnapshotReply, after []byte) {
+	request := &FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
+	digest := computePageDigest(reply)
+	s.repairer.pollDigests(s.witnesses, request, peerMajority-1, func(holders digestHolders) {
+		holders[digest] |= 1 << s.peers[0].Slot
+		if len(holders) > 1 {
+			s.repairer.Logger.Error("members have different content at one version", "allocation", s.allocation, "version", request.Version,
+				"source", s.peers[0].Node, "agreeing_count", holders[digest].Count())
+		}
+		if !holders.isConfirmed(digest) {
+			s.skipPeer(errPageUnconfirmed)
+			return
+		}
+		s.witnesses = slices.DeleteFunc(s.witnesses, func(peer cluster.SlotHolder) bool { return !holders[digest].Has(peer.Slot) })
+		s.storePage(reply, after == nil)
 	})
 }
 
@@ -123,7 +148,7 @@ func (s *installation) storePage(reply *FetchSnapshotReply, isFirst bool) {
 	switch {
 	case err != nil:
 		s.skipPeer(err)
-	case len(reply.Page) == 0:
+	case reply.isLast():
 		s.finish(true)
 	default:
 		s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
@@ -148,7 +173,7 @@ func installPage(replica *protocol.Replica, reply *FetchSnapshotReply, isFirst b
 		return errSnapshotRefused
 	}
 	err := replica.InstallSnapshotPage(reply.Page)
-	if err == nil && len(reply.Page) == 0 {
+	if err == nil && reply.isLast() {
 		replica.FinishSnapshot()
 	}
 	return err
