@@ -1,8 +1,6 @@
 package history
 
 import (
-	"sort"
-
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/kv"
 )
@@ -73,19 +71,6 @@ func (q *queryContext) readFile() Status {
 		return StatusNotFound
 	}
 	return StatusOK
-}
-
-// FindVersionAtTime returns the last version whose State.Time is at most unixNanoseconds.
-// Where a wrong clock made that time step back, it returns one such version, which need not be the last.
-// If that version is below the horizon, it returns the horizon and StatusVersionPruned.
-func FindVersionAtTime(reader kv.Reader, allocation cluster.AllocationID, state *State, unixNanoseconds int64) (uint64, Status) {
-	if state.Horizon > 0 && unixNanoseconds < state.HorizonTime {
-		return state.Horizon, StatusVersionPruned
-	}
-	count := sort.Search(int(state.Head.Version-state.Horizon), func(offset int) bool {
-		return mustLoadRecord(reader, allocation, state.Horizon+1+uint64(offset)).Time > unixNanoseconds
-	})
-	return state.Horizon + uint64(count), StatusOK
 }
 
 func (q *queryContext) listBatches() {

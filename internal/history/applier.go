@@ -52,10 +52,7 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a.keys, a.version, a.results = keyBuilder{allocation}, parent.Head.Version+1, make([]Result, len(batch.Operations))
 	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
 	a.state = parent
-	// The unsigned difference cannot overflow.
-	if batch.Time > parent.Time || uint64(parent.Time-batch.Time) > uint64(maxClockSkew) {
-		a.state.Time = batch.Time
-	}
+	a.advanceTime(batch)
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
 }

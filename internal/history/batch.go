@@ -46,6 +46,8 @@ type Batch struct {
 	// Undone names the batches that a recovery rolled back. If it is set, the batch is a rollback record.
 	Undone     []cluster.UniqueID
 	Operations []Operation
+	// IsTimeVerified says that Time agrees with the median of the members' clocks. Only storedBatch encodes it.
+	IsTimeVerified bool
 }
 
 // Code implements codec.Value.
@@ -57,6 +59,17 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Int(c, &b.Time)
 	codec.Slice(c, &b.Undone, (*cluster.UniqueID).Code)
 	codeBoundedSlice(c, &b.Operations, (*Operation).Code, (*Operation).GetEncodedSize)
+}
+
+// storedBatch is the encoding that a Hash covers. It adds the trailing fields, which a Batch inside another value cannot have.
+type storedBatch Batch
+
+// Code implements codec.Value.
+func (b *storedBatch) Code(c *codec.Codec) {
+	(*Batch)(b).Code(c)
+	if c.HasTrailingFields(b.IsTimeVerified) {
+		c.Bool(&b.IsTimeVerified)
+	}
 }
 
 // SealedBatch is an immutable batch with its encoding and hash.
@@ -76,7 +89,7 @@ func (b *Batch) Seal() *SealedBatch {
 	const headerSize = 96
 	sealed := &SealedBatch{Batch: *b}
 	capacity := headerSize + sumSizes(b.Operations, (*Operation).GetEncodedSize)
-	sealed.setEncoding(codec.Append(make([]byte, 0, capacity), &sealed.Batch))
+	sealed.setEncoding(codec.Append(make([]byte, 0, capacity), (*storedBatch)(&sealed.Batch)))
 	return sealed
 }
 
@@ -93,7 +106,7 @@ func ParseBatch(encoded []byte) (*SealedBatch, error) {
 		return nil, fmt.Errorf("batch of %d bytes exceeds the limit of %d", len(encoded), MaxEncodedBatchBytes)
 	}
 	sealed := new(SealedBatch)
-	if err := codec.Decode(encoded, &sealed.Batch); err != nil {
+	if err := codec.Decode(encoded, (*storedBatch)(&sealed.Batch)); err != nil {
 		return nil, fmt.Errorf("decode batch: %w", err)
 	}
 	sealed.setEncoding(encoded)

@@ -13,6 +13,7 @@ import (
 //	SpaceFile     path                                      File
 //	SpaceOld      tagOldFile, escaped path, version         the File that this version superseded
 //	SpaceOld      tagChunk, version, index                  pathChunk
+//	SpaceOld      tagTimeSteps                              timeSteps
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -22,10 +23,11 @@ type keyBuilder struct {
 }
 
 const (
-	tagChunk   = 'c'
-	tagOldFile = 'f'
-	tagPart    = 'p'
-	tagUpload  = 'u'
+	tagChunk     = 'c'
+	tagOldFile   = 'f'
+	tagPart      = 'p'
+	tagTimeSteps = 't'
+	tagUpload    = 'u'
 )
 
 // A path that other fields follow is escaped and terminated, which preserves
@@ -76,6 +78,10 @@ func (k keyBuilder) makeOldFileKey(path string, supersedingVersion uint64) []byt
 func (k keyBuilder) makeChunkKey(version uint64, index uint32) []byte {
 	key := append(kv.MakeKey(kv.SpaceOld, k.allocation, 1+versionKeyLength+numberKeyLength), tagChunk)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, version), index)
+}
+
+func (k keyBuilder) makeTimeStepsKey() []byte {
+	return append(kv.MakeKey(kv.SpaceOld, k.allocation, 1), tagTimeSteps)
 }
 
 func (k keyBuilder) makeUploadPrefix(pathPrefix string) []byte {

@@ -43,6 +43,10 @@ const (
 	// maxClockSkew separates skew between coordinators, which State.Time hides, from a wrong clock,
 	// which would otherwise fix the modification time of all later files.
 	maxClockSkew = time.Hour
+	// maxVerifiedClockSkew replaces it for a batch with a verified time, which is late by at most one reply's delay.
+	maxVerifiedClockSkew = 5 * time.Second
+	// maxTimeSteps bounds the steps back that a search by time accounts for.
+	maxTimeSteps = 1024
 
 	// MaxQueryLimit caps the entries of one answer.
 	MaxQueryLimit = 10_000

@@ -41,7 +41,7 @@ func (r *Record) encode() []byte {
 }
 
 func (r *Record) decodeBatch() (batch Batch) {
-	decodeStored(r.Encoded, &batch)
+	decodeStored(r.Encoded, (*storedBatch)(&batch))
 	return batch
 }
 

@@ -43,7 +43,7 @@ type State struct {
 	Head Head
 	// Digest is a rolling hash of all writes and results. Equal heads with different digests mean a diverged member.
 	Digest uint64
-	// Time is the highest Batch.Time so far, except that it follows a step back of more than maxClockSkew.
+	// Time is the highest Batch.Time so far, except that it follows a step back of more than maxClockSkew or maxVerifiedClockSkew.
 	Time     int64
 	Deleted  bool
 	Settings Settings

@@ -14,11 +14,15 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 	if status != protocol.StatusOK {
 		return status
 	}
-	reply := write(entry.replica)
-	position := entry.replica.GetSyncPosition()
+	replica := entry.replica
+	previous := replica.GetStoredAcknowledgements()
+	reply := write(replica)
+	replica.DeferAcknowledgement(previous)
+	position := replica.GetSyncPosition()
 	n.unlockReplica(entry)
 	n.collector.ObserveSpaceLevel()
 	n.store.AfterSync(position, func() {
+		replica.ReleaseAcknowledgements(position)
 		responder.Reply(reply)
 		n.repairer.ObserveWrite(start)
 		n.writeLatency.AddDuration(n.env.Clock.GetElapsed() - start)
@@ -36,7 +40,9 @@ func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballo
 
 func (n *Node) servePrepare(request *protocol.Prepare, responder Responder) protocol.Status {
 	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
-		return replica.Prepare(request)
+		reply := replica.Prepare(request)
+		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		return reply
 	})
 }
 
@@ -45,6 +51,7 @@ func (n *Node) servePrepare(request *protocol.Prepare, responder Responder) prot
 func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protocol.Status {
 	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
 		reply := replica.Accept(request)
+		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
 		if reply.Status == protocol.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
 			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
 		} else if reply.NeedsMember {
@@ -90,6 +97,7 @@ func (n *Node) serveCommit(request *protocol.Commit, responder Responder) protoc
 		return status
 	}
 	n.commitOrCatchUp(entry, request.Decided)
+	entry.replica.RecordAbandonment(request.Abandoned)
 	if request.Missed != 0 {
 		n.repairer.ReportMissed(request.Allocation, entry.group, entry.replica.GetHeader().Slot, request.Missed)
 	}

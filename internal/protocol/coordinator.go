@@ -57,6 +57,7 @@ type Coordinator struct {
 	queue []*Submission
 	// pendingCount and pendingBytes cover all submissions that have not ended.
 	pendingCount, pendingBytes int
+	bases                      baseTracker
 	// term is nil while the coordinator has no ballot.
 	term          *term
 	termCount     uint64
@@ -91,11 +92,7 @@ func NewCoordinator(env *Environment, allocation cluster.AllocationID, options C
 func (c *Coordinator) GetKnownVersion() uint64 { return c.knownVersion.Load() }
 
 // ObserveVersion records that version is decided.
-func (c *Coordinator) ObserveVersion(version uint64) {
-	for known := c.knownVersion.Load(); known < version && !c.knownVersion.CompareAndSwap(known, version); {
-		known = c.knownVersion.Load()
-	}
-}
+func (c *Coordinator) ObserveVersion(version uint64) { raiseAtomic(&c.knownVersion, version) }
 
 // GetProgressTime returns the last Clock.GetElapsed at which a quorum was known to be reachable.
 func (c *Coordinator) GetProgressTime() time.Duration {
@@ -127,8 +124,7 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.beginEvent()
 	defer c.endEvent()
 	s.done, s.submittedAt, s.firstTerm, s.preemptionCount = done, c.now, c.termCount+1, 0
-	if t := c.term; t != nil && t.isActive() && c.pendingCount == 0 && c.GetKnownVersion() > t.head.Version {
-		// Another ballot has decided a batch. A copy under this one would fail, and fix a known version that may be stale.
+	if c.pendingCount == 0 && c.isTermOutdated() {
 		c.endTerm()
 	}
 	c.pendingCount++
@@ -137,15 +133,24 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 		c.failSubmission(s, ErrOverloaded)
 		return
 	}
-	if t := c.term; t != nil && t.isActive() && !s.BaseVersionFixed {
-		// This is right only if the ballot still stands. Otherwise no batch of it
-		// can be decided any more, and the next recovery sets the base version again.
-		s.Operation.BaseVersion = max(t.decided.Version, t.recoveryVersion-1)
+	c.bases.addSubmission(s)
+	if t := c.term; t != nil && t.isActive() {
+		s.termBase = t.getAcknowledgedVersion()
 	}
 	if s.HasShortBackoff && c.term == nil {
 		c.backoffUntil = min(c.backoffUntil, c.now+c.getShortBackoff())
 	}
 	c.queue = append(c.queue, s)
+}
+
+// isTermOutdated reports whether the next write should take a new ballot instead of trying the present one.
+func (c *Coordinator) isTermOutdated() bool {
+	t := c.term
+	if t == nil || !t.isActive() {
+		return false
+	}
+	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
+	return c.GetKnownVersion() > t.head.Version || t.clock.mayHaveBeenSuspended(c.env.Clock.GetWallTime(), c.now)
 }
 
 // Recover completes or rolls back every tentative batch, and admits joining members, under a new ballot.
@@ -183,6 +188,7 @@ func (c *Coordinator) beginEvent() {
 func (c *Coordinator) endEvent() {
 	c.wakeAt = never
 	c.advance()
+	c.sendProbes()
 	c.updateTimer()
 	completions := c.completions
 	c.completions = nil
@@ -298,6 +304,7 @@ func (c *Coordinator) endTerm() {
 		}
 	}
 	c.queue = append(undecided, c.queue...)
+	c.announceAbandonment(c.term)
 	c.term = nil
 }
 

@@ -71,7 +71,7 @@ func (c *Coordinator) advanceChain(t *term) {
 	isDrained := t.head == t.decided
 	switch {
 	case t.fenced != 0 && (isDrained || !hasQuorum || c.isStuckBehindFence(t, health)):
-		c.yieldTerm()
+		c.yieldWithBaseVersions(t)
 	case !hasQuorum && isDrained, isDrained && len(c.queue) > 0:
 		// What still waits needs the fresh evidence of a Prepare.
 		c.endTerm()
@@ -128,16 +128,17 @@ func (c *Coordinator) appendBatch(t *term) bool {
 		Parent:     t.head.Hash,
 		ID:         c.env.IDs.NewID(),
 		Ballot:     t.ballot,
-		Time:       c.env.Clock.GetWallTime().UnixNano(),
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
 	}
+	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock.GetWallTime(), c.now)
 	fragments := make([]erasure.Fragments, 0, len(writes))
 	for i, s := range writes {
 		if !s.KnownVersionFixed {
 			// Every copy of the operation will be above a decided version, unlike a tentative one.
 			s.Operation.KnownVersion, s.KnownVersionFixed = t.decided.Version, true
 		}
+		s.assignBaseVersion()
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
 		batch.Operations[i] = s.Operation
 	}
@@ -214,8 +215,12 @@ func (c *Coordinator) decideBatches(t *term) {
 	for _, entry := range undecided {
 		results := entry.getResults()
 		for i, s := range entry.submissions {
+			if s == nil {
+				continue
+			}
+			// The decision proves that the ballot stood when the term gave the base version.
+			s.confirmedBase = min(s.confirmedBase, s.termBase)
 			switch {
-			case s == nil:
 			case s.isRecovery:
 				c.completeSubmission(s, history.Result{}, nil)
 			case results == nil:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
 )
 
 const (
@@ -25,9 +24,6 @@ type preparation struct {
 	startedAt, retryAt       time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
-	// highestVersion is the highest PrepareReply.HeadVersion of versionReporters.
-	highestVersion   uint64
-	versionReporters cluster.SlotSet
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error
@@ -66,7 +62,7 @@ func (c *Coordinator) advancePrepare(t *term) {
 		c.endTerm()
 	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
-		c.yieldTerm()
+		c.yieldWithBaseVersions(t)
 	case p.plan != nil && !c.shouldAwaitVotes(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
 		c.activateTerm(t)
@@ -117,7 +113,8 @@ func (c *Coordinator) shouldAwaitVotes(t *term) bool {
 	if c.options.WaitForAllMembers {
 		return p.pending != 0 && !c.hasReached(p.quorumAt+longVoteWait)
 	}
-	mayChange := len(p.plan.undone) > 0 || t.lowSpace != 0
+	// Further replies may show that a kept batch was not acknowledged, which makes it a conflict for the waiting writes.
+	mayChange := len(p.plan.undone) > 0 || len(p.plan.kept) > 0 || t.lowSpace != 0
 	return mayChange && c.getHealthy(t, p.pending) != 0 && !c.hasReached(p.quorumAt+briefVoteWait)
 }
 
@@ -132,10 +129,14 @@ func (c *Coordinator) sendPrepares(t *term) {
 	p.pending |= slots
 	request := &Prepare{Allocation: c.allocation, Ballot: t.ballot}
 	for slot := range slots.All() {
-		reply := new(PrepareReply)
+		serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
+			if err == nil {
+				c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
+				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
+			}
 			if c.term == t && !t.isActive() {
 				c.handlePrepareReply(t, slot, reply, err)
 			}
@@ -153,7 +154,6 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 		t.lowSpace.Add(slot)
 	}
 	t.isBacklogged = t.isBacklogged || reply.IsBacklogged
-	c.observeHeadVersion(t, slot, reply)
 	switch reply.Status {
 	case StatusOK:
 		v, err := parseVote(slot, reply)
@@ -182,25 +182,6 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	}
 }
 
-// observeHeadVersion fixes base versions even if the ballot is lost: those of a later
-// term would include the winner's write, and overwrite it without a conflict. As in a read,
-// K voting members of the current epoch have every write that was acknowledged before they were asked.
-func (c *Coordinator) observeHeadVersion(t *term, slot cluster.Slot, reply *PrepareReply) {
-	if reply.HeadVersion == nil || reply.Promised.Epoch > t.ballot.Epoch {
-		return
-	}
-	p := t.prepare
-	p.highestVersion = max(p.highestVersion, *reply.HeadVersion)
-	if p.versionReporters.Add(slot); p.versionReporters.Count() != cluster.DataCount {
-		return
-	}
-	for _, s := range c.queue {
-		if !s.BaseVersionFixed && s.firstTerm <= t.number {
-			s.Operation.BaseVersion, s.BaseVersionFixed = p.highestVersion, true
-		}
-	}
-}
-
 // activateTerm starts the chain with the kept batches and one new batch.
 func (c *Coordinator) activateTerm(t *term) {
 	plan := t.prepare.plan
@@ -212,12 +193,10 @@ func (c *Coordinator) activateTerm(t *term) {
 	}
 	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
 	for _, s := range c.queue {
-		// The kept chain has every write that was acknowledged before Prepare was sent.
-		if !s.BaseVersionFixed {
-			s.Operation.BaseVersion, s.BaseVersionFixed = t.head.Version, s.firstTerm <= t.number
-		} else if s.firstTerm <= t.number && s.Operation.BaseVersion != history.NoBaseVersion {
-			// A fixed version may be that of a batch which is rolled back now.
-			s.Operation.BaseVersion = min(s.Operation.BaseVersion, t.head.Version)
+		s.termBase = t.head.Version
+		if s.firstTerm <= t.number {
+			// The kept chain has every write that was acknowledged before Prepare was sent.
+			s.confirmedBase = min(s.confirmedBase, s.termBase)
 		}
 	}
 	if t.hasPipelineCapacity() && !c.appendBatch(t) {

@@ -58,10 +58,14 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
 	first, last, certified := entries[0].batch.Version, t.head.Version, t.certifiable
 	lastExposure := entries[len(entries)-1].exposure
-	reply := new(AcceptReply)
+	serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(AcceptReply)
 	c.env.Transport.Call(t.group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 		c.beginEvent()
 		defer c.endEvent()
+		if err == nil {
+			c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
+			t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
+		}
 		if isRefusedForGood(reply.Status, err) {
 			lastExposure.acceptCount--
 		}

@@ -134,8 +134,10 @@ type PrepareReply struct {
 	LowSpace bool
 	// IsBacklogged means that the member takes no new fragments until a batch is committed.
 	IsBacklogged bool
-	// HeadVersion is that of the member's last batch, committed or not. A voting member sets it also with StatusPreempted.
-	HeadVersion *uint64
+	// Acknowledged is set also with StatusPreempted.
+	Acknowledged Acknowledgements
+	// WallTime is the member's clock in Unix nanoseconds. Its node sets it.
+	WallTime    int64
 	Committed   history.Head
 	Certificate Certificate
 	Tail        []BatchPayload
@@ -147,7 +149,8 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
 	c.Bool(&r.IsBacklogged)
-	codec.Optional(c, &r.HeadVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
+	r.Acknowledged.Code(c)
+	codec.Int(c, &r.WallTime)
 	r.Committed.Code(c)
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
@@ -204,6 +207,9 @@ type AcceptReply struct {
 	// Promised is set with StatusPreempted and StatusSuperseded.
 	Promised cluster.Ballot
 	LowSpace bool
+	// Acknowledged and WallTime are as in a PrepareReply, and answer only an Accept. Acknowledged leaves out this reply.
+	Acknowledged Acknowledgements
+	WallTime     int64
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
@@ -217,6 +223,8 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 		r.Promised.Code(c)
 	}
 	c.Bool(&r.LowSpace)
+	r.Acknowledged.Code(c)
+	codec.Int(c, &r.WallTime)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
 }
 
@@ -226,6 +234,8 @@ type Commit struct {
 	Decided    history.Head
 	// Missed names members that may lack a batch. It is a hint for repair.
 	Missed cluster.SlotSet
+	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
+	Abandoned *Abandonment
 }
 
 // GetKind implements Request.
@@ -236,6 +246,7 @@ func (m *Commit) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Missed)
+	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
 }
 
 // Recover asks a member to run a recovery, for a reader that has no write grant.

@@ -14,7 +14,9 @@ type Read struct {
 	Decided *history.Head
 	// MinVersion delays the answer, for a bounded time, until the member has committed that version. See GetAwaitedVersion.
 	MinVersion uint64
-	WithAnswer bool
+	// WithCurrentVersion makes every tentative batch count as one that changes the answer.
+	WithCurrentVersion bool
+	WithAnswer         bool
 	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
 	WithFragment bool
 	CachedBlob   cluster.UniqueID
@@ -29,6 +31,7 @@ func (m *Read) Code(c *codec.Codec) {
 	m.Query.Code(c)
 	codec.Optional(c, &m.Decided, (*history.Head).Code)
 	codec.Uint(c, &m.MinVersion)
+	c.Bool(&m.WithCurrentVersion)
 	c.Bool(&m.WithAnswer)
 	c.Bool(&m.WithFragment)
 	m.CachedBlob.Code(c)
@@ -47,9 +50,10 @@ func (m *Read) GetAwaitedVersion(reply *ReadReply) uint64 {
 // ReadReply answers Read. The fields up to Tentative are the member's state when the request
 // arrived. The others may be later, and count as a second reply of the same member.
 type ReadReply struct {
-	Status    Status
-	Promised  cluster.Ballot
-	Committed uint64
+	Status       Status
+	Promised     cluster.Ballot
+	Committed    uint64
+	Acknowledged Acknowledgements
 	// Tentative lists the batches of the tail that change the query's answer.
 	Tentative []history.Head
 
@@ -67,6 +71,7 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	codec.Uint(c, &r.Committed)
+	r.Acknowledged.Code(c)
 	codec.Slice(c, &r.Tentative, (*history.Head).Code)
 	codec.Uint(c, &r.AnswerVersion)
 	c.Bytes(&r.Answer)

@@ -25,6 +25,9 @@ type ReadOptions struct {
 	// WithData also returns the content of a file that is one inline blob, unless that blob is CachedBlob.
 	WithData   bool
 	CachedBlob cluster.UniqueID
+	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
+	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
+	WithCurrentVersion bool
 }
 
 // ReadResult is a decided answer that is no older than any write acknowledged before the read began.
@@ -32,6 +35,9 @@ type ReadResult struct {
 	Answer history.Answer
 	// Data is nil unless ReadOptions.WithData applied.
 	Data []byte
+	// BaseVersion is that of a write which began just before the read. Unlike Answer.Version, it holds
+	// for every path, and leaves out the writes that were acknowledged only while the read waited.
+	BaseVersion uint64
 }
 
 // Read calls done once, within a few seconds.
@@ -58,7 +64,7 @@ func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, mi
 func (c *Coordinator) getLeadership(group *cluster.Group) *leadership {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if t := c.term; t != nil && t.isActive() && t.decided.Version >= t.recoveryVersion && t.ballot.Epoch == group.Epoch && t.fenced == 0 {
+	if t := c.term; t != nil && t.isEstablished() && t.ballot.Epoch == group.Epoch {
 		return &leadership{ballot: t.ballot, decided: t.decided}
 	}
 	return nil
@@ -86,6 +92,7 @@ type quorumRead struct {
 	mutex    sync.Mutex
 	minEpoch cluster.Epoch
 	rule     readRule
+	base     baseBound
 	phase    readPhase
 	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
 	asked, pending cluster.SlotSet
@@ -183,9 +190,10 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 		Allocation: r.coordinator.allocation,
 		Query:      r.options.Query,
 		// A listing is costly, so only one member and the spares compute it.
-		WithAnswer:   r.phase != phaseQuorum || r.answerers.Count() <= r.spareCount || r.options.Query.IsSinglePath(),
-		WithFragment: r.options.WithData,
-		CachedBlob:   r.options.CachedBlob,
+		WithAnswer:         r.phase != phaseQuorum || r.answerers.Count() <= r.spareCount || r.options.Query.IsSinglePath(),
+		WithFragment:       r.options.WithData,
+		CachedBlob:         r.options.CachedBlob,
+		WithCurrentVersion: r.options.WithCurrentVersion,
 	}
 	if r.rule.leadership != nil {
 		request.Decided = &r.rule.leadership.decided
@@ -227,6 +235,7 @@ func (r *quorumRead) handleReply(slot cluster.Slot, reply *ReadReply, err error)
 	}
 	if reply.Status == StatusOK {
 		r.rule.addReply(slot, reply)
+		r.base.addReport(r.group.Epoch, slot, reply.Promised, reply.Acknowledged)
 	}
 }
 
@@ -244,6 +253,7 @@ func (r *quorumRead) adoptAnswer(reply *ReadReply) {
 		return
 	}
 	r.coordinator.ObserveVersion(reply.AnswerVersion)
+	r.result.BaseVersion = r.base.getVersion()
 	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
 		r.conclusion = func() { r.done(&r.result, nil) }
 		return

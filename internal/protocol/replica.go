@@ -70,6 +70,7 @@ type Replica struct {
 	// tail holds the tentative batches. Each one's writes overlay those of the one before.
 	tail         []tailEntry
 	syncPosition kv.Position
+	replies      replyTracker
 }
 
 // LoadReplica reads a replica from store. One that was never written is empty.

@@ -14,7 +14,7 @@ const historyPageBytes = 256 << 10
 // BeginRead reports the committed version, and the tentative batches that would change the answer.
 // The caller first handles Decided, and may wait for Read.GetAwaitedVersion before FinishRead.
 func (r *Replica) BeginRead(request *Read) *ReadReply {
-	reply := &ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version}
+	reply := &ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version, Acknowledged: r.getAcknowledgements()}
 	switch {
 	case request.Query.Validate() != nil:
 		reply.Status = StatusInvalid
@@ -24,7 +24,7 @@ func (r *Replica) BeginRead(request *Read) *ReadReply {
 		reply.Status = StatusNotReady
 	default:
 		for i := range r.tail {
-			if entry := &r.tail[i]; entry.effects.Affects(&request.Query) {
+			if entry := &r.tail[i]; request.WithCurrentVersion || entry.effects.Affects(&request.Query) {
 				reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
 			}
 		}

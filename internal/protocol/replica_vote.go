@@ -13,9 +13,7 @@ import (
 func (r *Replica) Prepare(request *Prepare) *PrepareReply {
 	reply := &PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace(), IsBacklogged: r.isBacklogged()}
 	reply.Promised = r.header.Promised
-	if reply.Status != StatusNotReady && r.IsVoting() {
-		reply.HeadVersion = new(r.GetHead().Version)
-	}
+	reply.Acknowledged = r.getAcknowledgements()
 	if reply.Status != StatusOK {
 		return reply
 	}
@@ -41,7 +39,7 @@ func (r *Replica) Prepare(request *Prepare) *PrepareReply {
 
 // Accept appends batches with their fragments, and stores the certificate.
 func (r *Replica) Accept(request *Accept) *AcceptReply {
-	reply := &AcceptReply{LowSpace: r.isLowOnSpace()}
+	reply := &AcceptReply{LowSpace: r.isLowOnSpace(), Acknowledged: r.getAcknowledgements()}
 	batches, valid := r.parseAccept(request)
 	// A sender with an old map may have sent the fragments of another slot. It must learn of the newer epoch.
 	if !valid && !request.Ballot.IsBelow(r.header.Promised) {

@@ -283,7 +283,9 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		reply = member.replica.Certify(decodeRequest[Certify](t, message))
 		member.store.Sync()
 	case KindCommit:
-		member.replica.Commit(decodeRequest[Commit](t, message).Decided)
+		request := decodeRequest[Commit](t, message)
+		member.replica.Commit(request.Decided)
+		member.replica.RecordAbandonment(request.Abandoned)
 		return
 	case KindRead:
 		request := decodeRequest[Read](t, message)

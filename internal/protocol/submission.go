@@ -17,10 +17,11 @@ type Submission struct {
 	Payloads [][]byte
 	// ConfirmedEpoch is the result of ConfirmDurability for this submission, or 0 if the operation has no staged or shared content.
 	ConfirmedEpoch cluster.Epoch
-	// KnownVersionFixed and BaseVersionFixed say that the Operation's field of that name is
-	// final, except that a rollback lowers the base version. The coordinator sets the others, and then the flag.
+	// KnownVersionFixed says that Operation.KnownVersion is final. Otherwise the coordinator sets it, and then the flag.
 	KnownVersionFixed bool
-	BaseVersionFixed  bool
+	// BaseVersionFixed says that Operation.BaseVersion includes every write that was acknowledged before this one began.
+	// The coordinator may lower the version. It sets both fields when the submission ends, if it has such a version by then.
+	BaseVersionFixed bool
 	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
@@ -35,6 +36,10 @@ type Submission struct {
 	// firstTerm is the first term whose Prepare was sent after the submission arrived.
 	firstTerm       uint64
 	preemptionCount int
+	// arrival is nil for a submission that needs no base version.
+	arrival *arrivalGroup
+	// confirmedBase is a base version under any ballot, and termBase one under the present ballot. Each is history.NoBaseVersion until known.
+	confirmedBase, termBase uint64
 	// exposures has one element for each batch that the operation entered.
 	exposures []*exposure
 	// settledCopyCount replaces exposures, which the coordinator still changes, when the submission ends.
@@ -71,6 +76,7 @@ func (s *Submission) IsRepeated() bool { return s.countCopies() > 1 }
 // endSubmission detaches s from the coordinator's state, so that its caller owns it again.
 func (c *Coordinator) endSubmission(s *Submission) {
 	s.settledCopyCount, s.exposures, s.done = s.countCopies(), nil, nil
+	c.bases.removeSubmission(s)
 	c.pendingCount--
 	c.pendingBytes -= s.byteCount
 }

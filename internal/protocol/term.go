@@ -38,6 +38,10 @@ type term struct {
 	members [cluster.MemberCount]memberProgress
 	// decisionTime is the moving average of the time from a batch's creation to its decision.
 	decisionTime time.Duration
+	clock        groupClock
+	// yieldAt, unless 0, ends the wait of a fenced term for the bound of awaitedGroup.
+	yieldAt      time.Duration
+	awaitedGroup *arrivalGroup
 }
 
 // chainEntry is a batch that the term sends.
@@ -71,6 +75,14 @@ type memberProgress struct {
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
+
+// isEstablished reports whether the term has decided a batch of its own, and has seen no higher ballot.
+func (t *term) isEstablished() bool {
+	return t.isActive() && t.decided.Version >= t.recoveryVersion && t.fenced == 0
+}
+
+// getAcknowledgedVersion returns the highest version that this active term or an earlier ballot may have acknowledged.
+func (t *term) getAcknowledgedVersion() uint64 { return max(t.decided.Version, t.recoveryVersion-1) }
 
 // needsEmptyBatch reports whether the next batch must have no write, because only its commit makes a member take fragments again.
 func (t *term) needsEmptyBatch() bool { return t.isBacklogged && t.head.Version < t.recoveryVersion }

@@ -41,7 +41,7 @@ var _ = registerMutants([]mutant{
 		}
 		if !entry.withoutFragments {`}}},
 	{"shortcut-uses-reply-state", "TestShortcutUsesReplyState", []edit{{readRuleFile, "max(r.version, r.leadership.decided.Version)", "r.version"}}},
-	{"shortcut-before-decision", "TestShortcutBeforeDecision", []edit{{readFile, "t.decided.Version >= t.recoveryVersion", "true"}}},
+	{"shortcut-before-decision", "TestShortcutBeforeDecision", []edit{{readFile, "t.isEstablished()", "t.isActive() && t.fenced == 0"}}},
 	{"metadata-only-catch-up", "TestMetadataOnlyCatchUp", []edit{
 		{voteFile, " && batch.Version <= certified", ""},
 		{sendFile, "m.refusesFragments && entry.batch.Version <= t.certifiable", "entry.batch.Version < t.head.Version"},

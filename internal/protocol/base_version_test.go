@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/history"
+)
+
+func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
+	s := newScenario(t)
+	holder, firstWrite := s.startWrite("01234567", "x", "first")
+	other := s.newClient()
+	secondWrite := other.put("x", "second")
+	other.run(allMembers)
+	holder.run(allMembers)
+
+	firstWrite.requireApplied()
+	secondWrite.requireStatus(history.StatusConflict)
+	s.requireContent(allMembers, "x", "first")
+}
+
+func TestOldDiskCausesNoConflict(t *testing.T) {
+	s := newScenario(t)
+	_, firstWrite := s.startWrite(allMembers, "x", "first")
+	firstWrite.requireApplied()
+	s.revertFirstMember()
+
+	other := s.newClient()
+	secondWrite := other.put("x", "second")
+	other.run(allMembers)
+	secondWrite.requireApplied()
+}
+
+func TestContendedWriteLeavesWithItsBaseVersion(t *testing.T) {
+	s := newScenario(t)
+	loser := s.decideWrite(allMembers, "x", "base")
+	s.startWrite("012345", "x", "winner")
+	submission := makePut("x", "loser")
+	submission.PreemptionLimit = 1
+	write := loser.submit(submission)
+	loser.deliver(KindAccept, allMembers)
+
+	require.ErrorIs(t, write.err, ErrContended)
+	require.True(t, submission.BaseVersionFixed)
+	require.EqualValues(t, 1, submission.Operation.BaseVersion)
+}
+
+func TestCurrentVersionIncludesAWriteToAnotherPrefix(t *testing.T) {
+	s := newScenario(t)
+	writer := s.decideWrite(allMembers, "other/x", "acknowledged")
+	reader := s.newClient()
+	var version uint64
+	options := ReadOptions{Query: history.Query{Kind: history.QueryList, Path: "listed/"}, WithCurrentVersion: true}
+	reader.Read(options, func(result *ReadResult, err error) {
+		require.NoError(t, err)
+		version = result.Answer.Version
+	})
+	reader.deliver(KindRead, allMembers)
+
+	// A write that follows the first replies stays undecided, and does not delay the listing.
+	writer.put("other/y", "later")
+	writer.deliver(KindAccept, "012345")
+	reader.deliver(KindRead, allMembers)
+	require.EqualValues(t, 1, version)
+}

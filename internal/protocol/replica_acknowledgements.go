@@ -1,0 +1,119 @@
+package protocol
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/kv"
+)
+
+// Acknowledgements summarizes the replies to Accept and Certify that a member had sent when a request arrived.
+// If the member contributed to the decision of a version before then, the field of that decision's path is at least that version.
+type Acknowledgements struct {
+	// IsValid is false for a member that does not vote.
+	IsValid             bool
+	Accepted, Certified uint64
+}
+
+// Code implements codec.Value.
+func (a *Acknowledgements) Code(c *codec.Codec) {
+	c.Bool(&a.IsValid)
+	codec.Uint(c, &a.Accepted)
+	codec.Uint(c, &a.Certified)
+}
+
+func (a *Acknowledgements) limitVersions(accepted, certified uint64) {
+	a.Accepted, a.Certified = min(a.Accepted, accepted), min(a.Certified, certified)
+}
+
+// Abandonment says that no version above Version was or will be declared decided under Ballot or a lower one.
+type Abandonment struct {
+	Ballot  cluster.Ballot
+	Version uint64
+}
+
+// Code implements codec.Value.
+func (a *Abandonment) Code(c *codec.Codec) {
+	a.Ballot.Code(c)
+	codec.Uint(c, &a.Version)
+}
+
+// replyTracker knows which of a replica's tentative batches cannot have been acknowledged.
+// It is not stored: without it, a member reports its whole tail, which can only hide a conflict.
+type replyTracker struct {
+	// unsent has one element for each write whose reply waits for its sync, in order.
+	unsent []unsentReply
+	// sentPosition is the highest kv.Position whose reply may have been sent.
+	sentPosition atomic.Uint64
+	abandonment  Abandonment
+}
+
+type unsentReply struct {
+	position kv.Position
+	// previous is what the member had stored before this write.
+	previous Acknowledgements
+}
+
+func (t *replyTracker) getUnsent() []unsentReply {
+	unsent, sentPosition := t.unsent, kv.Position(t.sentPosition.Load())
+	for len(unsent) > 0 && unsent[0].position <= sentPosition {
+		unsent = unsent[1:]
+	}
+	return unsent
+}
+
+// GetStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
+func (r *Replica) GetStoredAcknowledgements() Acknowledgements {
+	if !r.IsVoting() || r.header.Installing {
+		return Acknowledgements{}
+	}
+	return Acknowledgements{IsValid: true, Accepted: r.GetHead().Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version)}
+}
+
+// getAcknowledgements leaves out the replies that are not sent yet, and those to an abandoned ballot.
+func (r *Replica) getAcknowledgements() Acknowledgements {
+	sent := r.GetStoredAcknowledgements()
+	if unsent := r.replies.getUnsent(); len(unsent) > 0 {
+		sent.limitVersions(unsent[0].previous.Accepted, unsent[0].previous.Certified)
+	}
+	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
+	if abandonment := &r.replies.abandonment; abandonment.Ballot == r.header.Certificate.Ballot {
+		version := max(abandonment.Version, r.GetCommitted().Version)
+		sent.limitVersions(version, version)
+	}
+	return sent
+}
+
+// DeferAcknowledgement records that the reply to the last write waits for its sync.
+// previous is the result of GetStoredAcknowledgements before that write.
+func (r *Replica) DeferAcknowledgement(previous Acknowledgements) {
+	t := &r.replies
+	t.unsent = slices.Delete(t.unsent, 0, len(t.unsent)-len(t.getUnsent()))
+	if !previous.IsValid {
+		// A member that has just been admitted answers for its predecessor's replies too.
+		t.unsent = nil
+	} else if previous != r.GetStoredAcknowledgements() {
+		t.unsent = append(t.unsent, unsentReply{position: r.syncPosition, previous: previous})
+	}
+}
+
+// ReleaseAcknowledgements must precede each reply that waited for the sync of position. It needs no lock.
+func (r *Replica) ReleaseAcknowledgements(position kv.Position) {
+	raiseAtomic(&r.replies.sentPosition, uint64(position))
+}
+
+// RecordAbandonment keeps the abandonment of the highest ballot. abandonment may be nil.
+func (r *Replica) RecordAbandonment(abandonment *Abandonment) {
+	if abandonment != nil && r.replies.abandonment.Ballot.IsBelow(abandonment.Ballot) {
+		r.replies.abandonment = *abandonment
+	}
+}
+
+// raiseAtomic sets maximum to value unless it is higher already.
+func raiseAtomic(maximum *atomic.Uint64, value uint64) {
+	for current := maximum.Load(); current < value; current = maximum.Load() {
+		maximum.CompareAndSwap(current, value)
+	}
+}
