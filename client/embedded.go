@@ -41,6 +41,9 @@ func (c *Client) ConnectToCluster() {
 	}
 }
 
+// GetNodePool is for Ostraka's gateway, which reports the nodes that its client cannot reach.
+func GetNodePool(c *Client) control.NodePool { return c.nodes }
+
 // ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends,
 // and then lets those in progress finish.
 func (c *Client) ServeForwardedWrites(ctx context.Context, listener net.Listener) error {

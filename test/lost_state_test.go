@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/storage"
@@ -192,8 +194,13 @@ func TestControllersWithLostStateRejoin(t *testing.T) {
 		waitUntilTrue(t, name+" votes again", func() bool { return countLogMatches(t, c, name, "votes again") > 1 })
 	}
 	c.Kill(controllers[0])
-	c.WaitHealthy()
-	require.Equal(t, 1+createdCount, getClusterStatus(c).Allocations)
+	var status client.Status
+	waitUntilTrue(t, "only the former survivor is down", func() bool {
+		status = client.Status{}
+		isDecoded := json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil
+		return isDecoded && len(status.Causes) == 1 && strings.HasPrefix(status.Causes[0], "controller controller-0: is down")
+	})
+	require.Equal(t, 1+createdCount, status.Allocations)
 	contents.requireReadable(t, c)
 }
 

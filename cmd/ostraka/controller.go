@@ -65,9 +65,11 @@ func (f *dashboardFlags) startServer(host *controller.Config) (*dashboard.Server
 		AuthorityPEM: secrets.Authority.GetCertificatePEM(), Logger: host.Logger,
 	}
 	if f.certificateFile != "" {
-		if config.TLS, err = security.NewHTTPSConfig(f.certificateFile, f.keyFile, host.Logger); err != nil {
+		host.DashboardCertificate, err = security.LoadHTTPSCertificate(f.certificateFile, f.keyFile, host.Logger)
+		if err != nil {
 			return nil, err
 		}
+		config.TLS = host.DashboardCertificate.NewServerConfig()
 	}
 	return dashboard.Start(config)
 }

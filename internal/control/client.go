@@ -38,6 +38,8 @@ type Client struct {
 	workers  sync.WaitGroup
 
 	view atomic.Pointer[mapView]
+	// gatewayReport is nil except in a gateway.
+	gatewayReport atomic.Pointer[GatewayReport]
 	// deltaMutex serializes applyDelta, and guards revision and changeSerial, which are those of the last applied delta.
 	deltaMutex         sync.Mutex
 	revision           int64
@@ -95,6 +97,9 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 	c.startWatching(func() error { return c.pollMap(c.lifetime, HeartbeatEndpoint) })
 	return c, nil
 }
+
+// SetGatewayReport sets the report that the following heartbeats carry.
+func (c *Client) SetGatewayReport(report *GatewayReport) { c.gatewayReport.Store(report) }
 
 // register sends a registration, and then loads a map that includes its effects.
 func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {

@@ -43,13 +43,6 @@ type FindingCount struct {
 	Count    int         `json:"count"`
 }
 
-// Probe is the recent result of a connection to a node's advertised address.
-type Probe struct {
-	Node cluster.NodeID `json:"node"`
-	// Error is empty if the node accepted the connection.
-	Error string `json:"error,omitempty"`
-}
-
 // KindCurrentFile is the UnrebuildableFile.Kind of content that users can open.
 const KindCurrentFile = "current file"
 

@@ -44,7 +44,7 @@ func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetM
 func (c *Client) newMapRequest() *MapRequest {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	return &MapRequest{Revision: c.revision, ChangeSerial: c.changeSerial, Latencies: c.latencies.GetRates()}
+	return &MapRequest{Revision: c.revision, ChangeSerial: c.changeSerial, Latencies: c.latencies.GetRates(), GatewayReport: c.gatewayReport.Load()}
 }
 
 func (c *Client) getChangeSerial() uint64 {

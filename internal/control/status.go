@@ -21,6 +21,9 @@ type ReportRequest struct {
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
 	Targets map[cluster.GroupID]Versions `json:"targets,omitempty"`
+	// ProbeTimeout, unless it is 0, asks for the result of Client.ProbeNodes with ProbeTargets.
+	ProbeTimeout time.Duration    `json:"probe_timeout,omitempty"`
+	ProbeTargets []cluster.NodeID `json:"probe_targets,omitempty"`
 }
 
 // IncludesGroup reports whether a first round selects the group.

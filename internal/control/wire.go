@@ -116,6 +116,8 @@ type MapRequest struct {
 	ReportRound uint64 `json:"report_round,omitempty"`
 	// Latencies is set in the heartbeat of a process that was not idle.
 	Latencies map[string]latency.Rates `json:"latencies,omitempty"`
+	// GatewayReport is set in a gateway's heartbeat.
+	GatewayReport *GatewayReport `json:"gateway_report,omitempty"`
 }
 
 // MapDelta brings a client's map and caches from the requested revision to Revision.

@@ -51,6 +51,8 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// DatabaseQuota is the size in bytes at which the database refuses changes. The default is DefaultDatabaseQuota.
 	DatabaseQuota int64
+	// DashboardCertificate, if set, is checked for the status.
+	DashboardCertificate *security.HTTPSCertificate
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().

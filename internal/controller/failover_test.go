@@ -22,7 +22,11 @@ func TestClusterServesWithAnyOneControllerDown(t *testing.T) {
 	c.startNodes(10)
 	for index := range c.configs {
 		c.stops[index]()
-		c.waitUntilHealthy()
+		expected := []control.FindingCount{{Kind: findingControllerDown, Severity: control.HealthDegraded, Count: 1}}
+		waitUntil(t, func() bool {
+			status, err := c.admin.GetStatus(t.Context())
+			return err == nil && slices.Equal(expected, status.FindingCounts)
+		})
 		c.createAllocation(fmt.Sprint("project-", index))
 		c.startController(index)
 		c.connectKey(c.secrets.AdminKey, c.addresses[index])

@@ -146,7 +146,7 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 			return nil, err
 		}
 	}
-	c.overview.recordLatencies(getProcess(from), request.Latencies)
+	c.overview.recordHeartbeat(getProcess(from), request)
 	deadline := c.liveness.recordHeartbeat(getProcess(from))
 	delta, err := c.waitForDelta(ctx, from, *request, control.HeartbeatEndpoint.Wait)
 	if ctx.Err() != nil {

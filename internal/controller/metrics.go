@@ -1,14 +1,17 @@
 package controller
 
 import (
+	"context"
+
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/monitoring"
 )
 
 // IsReady implements monitoring.Source.
 func (c *controller) IsReady() bool { return c.checkReadiness(linearizable) == nil }
 
-// WriteMetrics implements monitoring.Source. Only the leader describes the cluster, so that sums count it once. It asks no node.
+// WriteMetrics implements monitoring.Source. Only the leader describes the cluster, so that sums count it once.
 func (c *controller) WriteMetrics(w monitoring.Writer) {
 	isLeader := c.checkReadiness(leaderOnly) == nil
 	w.WriteFlag("controller_leader", "1 if this controller leads.", isLeader)
@@ -40,4 +43,25 @@ func (c *controller) WriteMetrics(w monitoring.Writer) {
 	w.WriteGauge("cluster_allocations", "Allocations in the catalog.", float64(allocationCount))
 	w.WriteGauge("cluster_min_members_up", "Fewest members up in any allocation. Writes need 7.", float64(minUpCount))
 	w.WriteFlag("cluster_repair_paused", "1 after 'ostraka repair pause'.", c.getMaintenance().IsRepairPaused)
+	// Without a status, its metrics are absent, and an alert says so.
+	if overview, err := c.loadOverview(context.Background(), maxMetricsAge); err == nil {
+		writeStatusMetrics(w, overview.Status)
+	}
+}
+
+func writeStatusMetrics(w monitoring.Writer, status *control.Status) {
+	for _, health := range severities {
+		w.WithLabel("health", string(health)).WriteFlag("cluster_health", "1 for the health in 'ostraka status'.", status.Health == health)
+	}
+	for _, class := range status.FindingCounts {
+		severity := string(class.Severity)
+		if class.Severity == control.HealthHealthy {
+			severity = "notice"
+		}
+		labeled := w.WithLabel("kind", string(class.Kind)).WithLabel("severity", severity)
+		labeled.WriteGauge("cluster_findings", "Findings in 'ostraka status'.", float64(class.Count))
+	}
+	w.WriteGauge("cluster_tolerable_losses", "Further losses after which every allocation is readable.", float64(status.TolerableLosses))
+	w.WriteGauge("cluster_tolerable_write_losses", "Further losses after which every allocation is writable.",
+		float64(status.TolerableWriteLosses))
 }

@@ -12,62 +12,67 @@ import (
 )
 
 const (
-	// overviewLifetime bounds the rate of surveys, whatever the number of open dashboards.
-	overviewLifetime = 2 * time.Second
-	// latencyLifetime is how long the latencies of a heartbeat count, if no other follows.
-	latencyLifetime = heartbeatTimeout
+	// These bound the rate of surveys, whatever the number of open dashboards and of scrapes.
+	maxOverviewAge = 2 * time.Second
+	maxMetricsAge  = 10 * time.Second
 )
 
-// overviewState is the leader's soft state for the dashboard.
+// overviewState is the leader's soft state for the dashboard and the metrics.
 type overviewState struct {
-	// latencies maps a process to its last latencyReport.
-	latencies sync.Map
+	// heartbeats maps a process to its last receivedHeartbeat.
+	heartbeats sync.Map
 
 	// mutex is held during a survey, so that concurrent requests share it.
-	mutex  sync.Mutex
-	cached *control.Overview
-	expiry time.Time
+	mutex    sync.Mutex
+	cached   *control.Overview
+	cachedAt time.Time
 }
 
-type latencyReport struct {
-	rates  map[string]latency.Rates
-	expiry time.Time
+type receivedHeartbeat struct {
+	request *control.MapRequest
+	expiry  time.Time
 }
 
-func (o *overviewState) recordLatencies(p process, rates map[string]latency.Rates) {
-	o.latencies.Store(p, latencyReport{rates, time.Now().Add(latencyLifetime)})
+func (o *overviewState) recordHeartbeat(p process, request *control.MapRequest) {
+	o.heartbeats.Store(p, receivedHeartbeat{request, time.Now().Add(heartbeatTimeout)})
 }
 
-func (o *overviewState) getLatencies(p process) map[string]latency.Rates {
-	stored, _ := o.latencies.Load(p)
-	if report, _ := stored.(latencyReport); time.Now().Before(report.expiry) {
-		return report.rates
+// getHeartbeat returns an empty request if the process has sent none recently.
+func (o *overviewState) getHeartbeat(p process) *control.MapRequest {
+	stored, _ := o.heartbeats.Load(p)
+	if heartbeat, _ := stored.(receivedHeartbeat); time.Now().Before(heartbeat.expiry) {
+		return heartbeat.request
 	}
-	return nil
+	return &control.MapRequest{}
 }
 
 func (c *controller) getOverview(ctx context.Context, _ caller, _ *control.Empty) (*control.Overview, error) {
+	return c.loadOverview(ctx, maxOverviewAge)
+}
+
+// loadOverview surveys the cluster unless the last overview is younger than maxAge.
+func (c *controller) loadOverview(ctx context.Context, maxAge time.Duration) (*control.Overview, error) {
 	c.overview.mutex.Lock()
 	defer c.overview.mutex.Unlock()
-	if time.Now().After(c.overview.expiry) {
+	if time.Since(c.overview.cachedAt) > maxAge {
 		// A canceled survey counts the nodes that have yet to report as down, which other callers must not see.
 		overview, err := c.buildOverview(context.WithoutCancel(ctx))
 		if err != nil {
 			return nil, err
 		}
-		c.overview.cached, c.overview.expiry = overview, time.Now().Add(overviewLifetime)
+		c.overview.cached, c.overview.cachedAt = overview, time.Now()
 	}
 	return c.overview.cached, nil
 }
 
 func (c *controller) buildOverview(ctx context.Context) (*control.Overview, error) {
-	view := readState(c.mirror, (*state).copyTopology)
-	evidence, err := c.surveyCluster(ctx, view)
+	inputs, err := c.gatherStatusInputs(ctx)
 	if err != nil {
 		return nil, err
 	}
+	view, evidence := inputs.view, inputs.evidence
 	overview := &control.Overview{
-		Status: c.summarizeStatus(view, evidence), Repair: c.summarizeRepair(view.nodes, c.getMaintenance(), evidence.first),
+		Status: c.summarizeStatus(inputs), Repair: c.summarizeRepair(view.nodes, c.getMaintenance(), evidence.first),
 		Nodes: []control.NodeOverview{}, S3Latency: c.summarizeS3Latency(),
 	}
 	for id, group := range evidence.groups {
@@ -80,7 +85,7 @@ func (c *controller) buildOverview(ctx context.Context) (*control.Overview, erro
 		}
 		node := control.NodeOverview{NodeInfo: info}
 		if report := evidence.first.reports[info.ID].NodeReport; report != nil {
-			rates := c.overview.getLatencies(process{security.RoleNode, uint32(info.ID)})[control.NodeWriteLatency]
+			rates := c.overview.getHeartbeat(process{security.RoleNode, uint32(info.ID)}).Latencies[control.NodeWriteLatency]
 			node.UsedBytes, node.WriteLatency, total = report.UsedBytes, rates.Summarize(), total.AddRates(rates)
 		}
 		overview.Nodes = append(overview.Nodes, node)
@@ -93,7 +98,7 @@ func (c *controller) summarizeS3Latency() map[string]latency.Summary {
 	totals, summaries := map[string]latency.Rates{}, map[string]latency.Summary{}
 	for _, gateway := range readState(c.mirror, (*state).listGateways) {
 		if gateway.Up {
-			for operation, rates := range c.overview.getLatencies(process{security.RoleGateway, uint32(gateway.ID)}) {
+			for operation, rates := range c.overview.getHeartbeat(process{security.RoleGateway, uint32(gateway.ID)}).Latencies {
 				totals[operation] = totals[operation].AddRates(rates)
 			}
 		}

@@ -57,6 +57,7 @@ func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *position
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+positionsPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, positions.load()) })
 	mux.Handle("POST "+rejoinPath+"{name...}", p.requireMember(p.serveRejoin))
+	mux.Handle("GET "+reportPath, p.requireMember(p.serveReport))
 	mux.Handle("/", p.requireMember(func(member *etcdMember, w http.ResponseWriter, r *http.Request) { member.peerHandler.ServeHTTP(w, r) }))
 	p.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 	go p.server.Serve(listener) //nolint:errcheck // It retries temporary errors, and otherwise ends at close.

@@ -15,36 +15,49 @@ type reachability struct {
 	failuresByGateway []map[cluster.NodeID]bool
 }
 
-func newReachability(view *topology, reports *round, gatewayReports map[string]control.GatewayReport) *reachability {
+// newReachability takes the round of confirmProbes.
+func newReachability(view *topology, confirmation *round, gatewayReports map[string]control.GatewayReport) *reachability {
 	r := &reachability{failures: map[cluster.NodeID]map[string]string{}, isReached: map[cluster.NodeID]bool{}}
-	for id, report := range reports.reports {
-		r.addProbes(view.nodes[id].Name, report.Probes)
+	probesByObserver := map[string][]control.Probe{}
+	for id, report := range confirmation.reports {
+		probesByObserver["node "+view.nodes[id].Name] = report.Probes
+		for _, probe := range report.Probes {
+			r.isReached[probe.Node] = r.isReached[probe.Node] || probe.Error == ""
+		}
 	}
 	for name, report := range gatewayReports {
-		r.addProbes(name, report.Probes)
+		probesByObserver["gateway "+name] = report.Probes
 		isFailed := map[cluster.NodeID]bool{}
 		for _, probe := range report.Probes {
-			isFailed[probe.Node] = probe.Error != ""
+			isFailed[probe.Node] = r.isFailure(probe)
 		}
 		r.failuresByGateway = append(r.failuresByGateway, isFailed)
+	}
+	for observer, probes := range probesByObserver {
+		for _, probe := range probes {
+			r.addProbe(observer, probe)
+		}
 	}
 	return r
 }
 
-func (r *reachability) addProbes(observer string, probes []control.Probe) {
-	for _, probe := range probes {
-		if probe.Error == "" {
-			r.isReached[probe.Node] = true
-			continue
-		}
-		if r.failures[probe.Node] == nil {
-			r.failures[probe.Node] = map[string]string{}
-		}
-		r.failures[probe.Node][observer] = probe.Error
-	}
+// isFailure ignores a short timeout if another peer has reached the node, because load on the prober also causes one.
+func (r *reachability) isFailure(probe control.Probe) bool {
+	isRefuted := probe.IsInconclusive && r.isReached[probe.Node]
+	return probe.Error != "" && !isRefuted
 }
 
-// isIsolated reports whether every recent probe of the node has failed.
+func (r *reachability) addProbe(observer string, probe control.Probe) {
+	if !r.isFailure(probe) {
+		return
+	}
+	if r.failures[probe.Node] == nil {
+		r.failures[probe.Node] = map[string]string{}
+	}
+	r.failures[probe.Node][observer] = probe.Error
+}
+
+// isIsolated reports whether a probe of the node has failed, and none of its peers has reached it.
 func (r *reachability) isIsolated(id cluster.NodeID) bool {
 	return len(r.failures[id]) > 0 && !r.isReached[id]
 }

@@ -3,36 +3,66 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 )
 
-// statusBuilder derives a Status from one topology and one survey. It performs no I/O.
+// statusInputs is the evidence for one Status.
+type statusInputs struct {
+	view         *topology
+	evidence     *survey
+	reachability *reachability
+	gateways     []*cluster.Gateway
+	// gatewayReports has those of the gateways that are up. It and controllerReports are by name.
+	gatewayReports    map[string]control.GatewayReport
+	controllerReports map[string]*controllerReport
+}
+
+// statusBuilder derives a Status from its inputs, without I/O.
 // Every condition that affects the health is a finding; finishStatus derives the health from those alone.
 type statusBuilder struct {
 	*control.Status
-	view     *topology
-	evidence *survey
-	// gatewayReports has an entry for each gateway that is up, by name.
-	gatewayReports map[string]control.GatewayReport
-	// reachability is set before the nodes and groups are summarized.
-	reachability *reachability
+	*statusInputs
 }
 
 func (c *controller) getStatus(ctx context.Context, _ caller, _ *control.Empty) (*control.Status, error) {
-	view := readState(c.mirror, (*state).copyTopology)
-	evidence, err := c.surveyCluster(ctx, view)
+	inputs, err := c.gatherStatusInputs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.summarizeStatus(view, evidence), nil
+	return c.summarizeStatus(inputs), nil
 }
 
-func (c *controller) summarizeStatus(view *topology, evidence *survey) *control.Status {
-	b := &statusBuilder{Status: &control.Status{Groups: len(view.groups)}, view: view, evidence: evidence}
+// gatherStatusInputs gives the other controllers as long to answer as it gives the nodes.
+func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInputs, err error) {
+	peerContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	controllerReports, deadline := make(chan map[string]*controllerReport, 1), time.Now().Add(minRoundTimeout)
+	go func() { controllerReports <- c.peers.fetchReports(peerContext) }()
+
+	inputs = &statusInputs{view: readState(c.mirror, (*state).copyTopology)}
+	inputs.evidence, err = c.surveyCluster(ctx, inputs.view)
+	if err != nil {
+		return nil, err
+	}
+	inputs.gateways = readState(c.mirror, (*state).listGateways)
+	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
+	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
+	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)
+
+	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
+	inputs.controllerReports = <-controllerReports
+	return inputs, nil
+}
+
+func (c *controller) summarizeStatus(inputs *statusInputs) *control.Status {
+	view, evidence := inputs.view, inputs.evidence
+	b := &statusBuilder{&control.Status{Groups: len(view.groups)}, inputs}
 	b.UnrebuildableFiles, b.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
-	b.summarizeGateways(readState(c.mirror, (*state).listGateways))
-	b.reachability = newReachability(view, evidence.first, b.gatewayReports)
+	b.summarizeControllers(c.peers.config.Name)
+	b.summarizeGateways()
 	b.summarizeNodes(c.liveness.isConnected)
 	b.summarizeGroups()
 	b.addFindings(c.listFindings(view, evidence)...)

@@ -2,9 +2,11 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
 )
 
 const (
@@ -12,10 +14,22 @@ const (
 	findingNoGateway   control.FindingKind = "no_gateway"
 )
 
-// summarizeGateways finds nothing in a cluster without gateways, which only Go clients and the CLI use.
-func (b *statusBuilder) summarizeGateways(gateways []*cluster.Gateway) {
-	b.GatewaysTotal = len(gateways)
+func (c *controller) getGatewayReports(gateways []*cluster.Gateway) map[string]control.GatewayReport {
+	reports := map[string]control.GatewayReport{}
 	for _, gateway := range gateways {
+		report := c.overview.getHeartbeat(process{security.RoleGateway, uint32(gateway.ID)}).GatewayReport
+		if gateway.Up && report != nil {
+			reports[gateway.Name] = *report
+		}
+	}
+	return reports
+}
+
+// summarizeGateways finds nothing in a cluster without gateways, which only Go clients and the CLI use.
+func (b *statusBuilder) summarizeGateways() {
+	b.GatewaysTotal = len(b.gateways)
+	servingCount := 0
+	for _, gateway := range b.gateways {
 		if !gateway.Up {
 			b.addFindings(control.Finding{
 				Kind: findingGatewayDown, Severity: control.HealthDegraded, Subject: "gateway " + gateway.Name,
@@ -24,15 +38,19 @@ func (b *statusBuilder) summarizeGateways(gateways []*cluster.Gateway) {
 			continue
 		}
 		b.GatewaysUp++
-		for _, finding := range b.gatewayReports[gateway.Name].Findings {
+		findings := b.gatewayReports[gateway.Name].Findings
+		if !slices.ContainsFunc(findings, func(finding control.Finding) bool { return finding.Kind == control.FindingCertificateInvalid }) {
+			servingCount++
+		}
+		for _, finding := range findings {
 			finding.Subject = cmp.Or(finding.Subject, "gateway "+gateway.Name)
 			b.addFindings(finding)
 		}
 	}
-	if b.GatewaysTotal > 0 && b.GatewaysUp == 0 {
+	if b.GatewaysTotal > 0 && servingCount == 0 {
 		b.addFindings(control.Finding{
 			Kind: findingNoGateway, Severity: control.HealthUnavailable, Subject: "S3",
-			Description: "every gateway is down, so all S3 requests fail", NextStep: "start a gateway",
+			Description: "every gateway is down or has an invalid certificate", NextStep: "resolve the findings about the gateways",
 		})
 	}
 }

@@ -205,6 +205,7 @@ func (c *controller) surveyCluster(ctx context.Context, view *topology) (*survey
 	for id := range view.nodes {
 		requests[id] = &control.ReportRequest{}
 	}
+	assignProbes(view, requests)
 	result, err := c.surveyGroups(ctx, view, slices.Collect(maps.Values(view.groups)), requests)
 	if err == nil {
 		c.repairing.observeRound(result.first)

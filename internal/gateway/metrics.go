@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/latency"
 	"github.com/picoleta/ostraka/internal/monitoring"
+	"github.com/picoleta/ostraka/internal/security"
 )
 
 // operation is a class of S3 calls.
@@ -33,6 +34,8 @@ type metrics struct {
 	latencies [operationCount]latency.Histogram
 	// errorCounts is indexed by HTTP status.
 	errorCounts [600]atomic.Uint64
+	// certificate is nil without HTTPS.
+	certificate *security.HTTPSCertificate
 }
 
 func classifyRequest(r *request) operation {
@@ -72,6 +75,10 @@ func (m *metrics) newSampler() *latency.Sampler {
 func (m *metrics) IsReady() bool { return true }
 
 func (m *metrics) WriteMetrics(w monitoring.Writer) {
+	if m.certificate != nil {
+		expiry := m.certificate.LoadLeaf().NotAfter
+		w.WriteGauge("gateway_certificate_expiry_timestamp_seconds", "Time at which the S3 certificate expires.", float64(expiry.Unix()))
+	}
 	for index, label := range operationLabels {
 		w.WithLabel("operation", label).WriteHistogram("gateway_request_duration_seconds", "Duration of S3 requests, with the transfer of their bodies.", &m.latencies[index])
 	}

@@ -65,15 +65,13 @@ func checkEncryption(config *Config) error {
 	return nil
 }
 
-func serveS3(ctx context.Context, config *Config, s3Handler *handler) (err error) {
+func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	server := http1.Config{
 		Handler: s3Handler.serveHTTP, MaxConnections: maxConnections, StallTimeout: stallTimeout, IdleTimeout: idleTimeout,
 		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: shutdownTimeout, Logger: config.Logger,
 	}
-	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		if server.TLS, err = security.NewHTTPSConfig(config.TLSCertificateFile, config.TLSKeyFile, config.Logger); err != nil {
-			return err
-		}
+	if certificate := s3Handler.metrics.certificate; certificate != nil {
+		server.TLS = certificate.NewServerConfig()
 	}
 	netio.ReserveDescriptors(maxConnections)
 	listener, err := net.Listen("tcp", config.ListenAddress)
@@ -94,6 +92,12 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		return err
 	}
 	measured := new(metrics)
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		measured.certificate, err = security.LoadHTTPSCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)
+		if err != nil {
+			return err
+		}
+	}
 	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}
 	controlClient, err := control.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
 	if err != nil {
@@ -108,6 +112,10 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
+	group.Go(func() error {
+		runReports(ctx, controlClient, store, measured.certificate)
+		return nil
+	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

@@ -6,7 +6,7 @@ import (
 )
 
 var referenceKindNames = [...]string{
-	history.ReferenceCurrent: "current file", history.ReferencePart: "upload part", history.ReferenceSuperseded: "earlier version",
+	history.ReferenceCurrent: control.KindCurrentFile, history.ReferencePart: "upload part", history.ReferenceSuperseded: "earlier version",
 }
 
 // addRepairReport reads the scrub first, so that the report of a finished pass has all that it found.

@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/handover"
+	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/repair"
 )
 
@@ -36,6 +37,7 @@ func (s *server) reportPositions(ctx context.Context) {
 
 // collectReport describes only durable state: a commit counts as up to date once it is flushed.
 func (s *server) collectReport(request *control.ReportRequest) (report control.NodeReport) {
+	probes := s.startProbes(request)
 	s.gate.run(func() {
 		isReady := s.node.IsReady()
 		if request.BaselineRound == 0 {
@@ -50,7 +52,9 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 		}
 		s.disk.flush()
 		report.UsedBytes = s.disk.store.GetUsage().Used
+		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
 	})
+	report.Probes = <-probes
 	return report
 }
 

@@ -33,6 +33,7 @@ type server struct {
 	credentials *security.Credentials
 	control     *control.NodeClient
 	node        *node.Node
+	peers       *rpc.Pool[cluster.NodeID]
 	gate        callbackGate
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *forward.Router
@@ -127,6 +128,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: s.resolvePeer, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	s.peers = pool
 	s.startNode(ctx, pool)
 	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
 	s.config.Logger.Info("node is serving", "name", s.config.Name, "id", s.credentials.Self.ID, "address", s.config.AdvertiseAddress)

@@ -2,6 +2,7 @@ package security
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -11,8 +12,9 @@ import (
 // certificateReloadInterval is how soon a renewed certificate is used.
 const certificateReloadInterval = 10 * time.Second
 
-// certificateLoader reads the endpoint's certificate again during handshakes, so that a renewal needs no restart.
-type certificateLoader struct {
+// HTTPSCertificate is the certificate of a public endpoint, which is not from the cluster's authority.
+// It is read again when it is used, so that a renewal needs no restart.
+type HTTPSCertificate struct {
 	certificateFile, keyFile string
 	logger                   *slog.Logger
 
@@ -21,33 +23,45 @@ type certificateLoader struct {
 	loadTime    time.Time
 }
 
-// NewHTTPSConfig returns the configuration of a public endpoint, whose certificate is not from the cluster's authority.
-func NewHTTPSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
-	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
-	if err := loader.loadCertificate(); err != nil {
+// LoadHTTPSCertificate accepts an expired certificate with a warning, because its renewal may need the process to run.
+func LoadHTTPSCertificate(certificateFile, keyFile string, logger *slog.Logger) (*HTTPSCertificate, error) {
+	c := &HTTPSCertificate{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
+	if err := c.readFiles(); err != nil {
 		return nil, err
 	}
-	// S3 has no HTTP/2 either: one connection for each transfer is faster than one for all.
-	return &tls.Config{GetCertificate: loader.getCertificate, NextProtos: []string{"http/1.1"}}, nil
+	if expiry := c.certificate.Leaf.NotAfter; time.Now().After(expiry) {
+		logger.Warn("the TLS certificate has expired, so clients refuse it", "file", certificateFile, "expiry", expiry)
+	}
+	return c, nil
 }
 
-func (l *certificateLoader) loadCertificate() error {
-	l.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(l.certificateFile, l.keyFile)
+// NewServerConfig returns the configuration of the endpoint.
+func (c *HTTPSCertificate) NewServerConfig() *tls.Config {
+	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loadCertificate(), nil }
+	// S3 has no HTTP/2 either: one connection for each transfer is faster than one for all.
+	return &tls.Config{GetCertificate: getCertificate, NextProtos: []string{"http/1.1"}}
+}
+
+// LoadLeaf returns the certificate that a client would now receive.
+func (c *HTTPSCertificate) LoadLeaf() *x509.Certificate { return c.loadCertificate().Leaf }
+
+func (c *HTTPSCertificate) readFiles() error {
+	c.loadTime = time.Now()
+	certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
 	if err != nil {
-		return fmt.Errorf("load TLS certificate %q with key %q: %w", l.certificateFile, l.keyFile, err)
+		return fmt.Errorf("load TLS certificate %q with key %q: %w", c.certificateFile, c.keyFile, err)
 	}
-	l.certificate = &certificate
+	c.certificate = &certificate
 	return nil
 }
 
-func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if time.Since(l.loadTime) >= certificateReloadInterval {
-		if err := l.loadCertificate(); err != nil {
-			l.logger.Warn("keeping the previous TLS certificate", "error", err)
+func (c *HTTPSCertificate) loadCertificate() *tls.Certificate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.loadTime) >= certificateReloadInterval {
+		if err := c.readFiles(); err != nil {
+			c.logger.Warn("keeping the previous TLS certificate", "error", err)
 		}
 	}
-	return l.certificate, nil
+	return c.certificate
 }

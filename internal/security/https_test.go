@@ -12,7 +12,7 @@ import (
 
 func TestRenewedCertificateIsUsedUnlessInvalid(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "certificate.pem")
-	loader := &certificateLoader{certificateFile: path, keyFile: path, logger: slog.New(slog.DiscardHandler)}
+	loader := &HTTPSCertificate{certificateFile: path, keyFile: path, logger: slog.New(slog.DiscardHandler)}
 	writeCertificate := func() {
 		authority, err := GenerateAuthority()
 		require.NoError(t, err)
@@ -20,7 +20,7 @@ func TestRenewedCertificateIsUsedUnlessInvalid(t *testing.T) {
 	}
 	reloadCertificate := func() []byte {
 		loader.loadTime = time.Time{}
-		certificate, err := loader.getCertificate(nil)
+		certificate, err := loader.NewServerConfig().GetCertificate(nil)
 		require.NoError(t, err)
 		return certificate.Certificate[0]
 	}

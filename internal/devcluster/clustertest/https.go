@@ -47,11 +47,16 @@ func (c *Cluster) StartHTTPSGateway() (endpoint, certificateFile string) {
 
 // WriteCertificate writes a new self-signed certificate for 127.0.0.1 and its private key to one PEM file.
 func WriteCertificate(t testing.TB, path string) {
+	WriteCertificateUntil(t, path, time.Now().Add(24*time.Hour))
+}
+
+// WriteCertificateUntil is WriteCertificate for a certificate that has been valid for a day, and ends at expiry.
+func WriteCertificateUntil(t testing.TB, path string, expiry time.Time) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "test"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, IsCA: true, BasicConstraintsValid: true,
-		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature, NotBefore: time.Now().Add(-24 * time.Hour), NotAfter: expiry,
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	require.NoError(t, err)

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+// reportInterval separates two reports, and is the timeout of their probes.
+const reportInterval = time.Second
+
+// runReports keeps the report in the gateway's heartbeats current until ctx ends. certificate is nil without HTTPS.
+func runReports(ctx context.Context, controlClient *control.Client, store *client.Client, certificate *security.HTTPSCertificate) {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for {
+		report := &control.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), nil, reportInterval)}
+		if certificate != nil {
+			report.Findings = control.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
+		}
+		controlClient.SetGatewayReport(report)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/security"
+)
+
+func listSubjects(status *client.Status, kind client.FindingKind) (subjects []string) {
+	for _, finding := range status.Findings {
+		if finding.Kind == kind {
+			subjects = append(subjects, finding.Subject)
+		}
+	}
+	return subjects
+}
+
+// waitForSubjects returns the first status whose findings of kind have exactly the expected subjects.
+func waitForSubjects(t *testing.T, c *clustertest.Cluster, kind client.FindingKind, expected ...string) (status *client.Status) {
+	t.Helper()
+	connection := c.NewClient()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		var err error
+		status, err = connection.GetStatus(t.Context())
+		require.NoError(collect, err)
+		require.ElementsMatch(collect, expected, listSubjects(status, kind), "%v", status.Findings)
+	}, clustertest.ConvergenceTimeout, 2*pollInterval)
+	return status
+}
+
+func fetchControllerMetrics(c *clustertest.Cluster) (bodies string) {
+	for _, process := range c.GetManifest().Processes {
+		if process.Role == devcluster.RoleController {
+			_, body := fetchMonitoring(&process, "/metrics")
+			bodies += body
+		}
+	}
+	return bodies
+}
+
+// startNodeProcess runs the named node of the cluster, which must not be running, with further flags until the test ends.
+func startNodeProcess(t *testing.T, c *clustertest.Cluster, name string, flags ...string) {
+	process, tokenFile := c.GetProcess(name), security.GetJoinTokenFileName(security.RoleNode)
+	command := c.NewCommand(append([]string{
+		"node", "--name", name, "--data-dir", process.DataDirectory, "--listen", process.Address,
+		"--controllers", strings.Join(c.GetClientConfig().Controllers, ","),
+		"--join-token-file", filepath.Join(filepath.Dir(c.GetManifest().Config), tokenFile),
+	}, flags...)...)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+}
+
+func TestStatusNamesControllersAndGatewaysThatAreDown(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Gateways: 2})
+	createAllocation(t, c, "film")
+	c.WaitHealthy()
+
+	follower := ""
+	for _, controller := range getClusterStatus(c).Controllers {
+		if !controller.IsLeader {
+			follower = controller.Name
+		}
+	}
+	c.Pause(follower)
+	status := waitForSubjects(t, c, "controller_down", "controller "+follower)
+	require.Equal(t, client.HealthDegraded, status.Health)
+	require.Contains(t, status.Controllers, client.ControllerStatus{Name: follower})
+	c.Resume(follower)
+	c.WaitHealthy()
+
+	c.Kill("gateway-0")
+	require.Equal(t, client.HealthDegraded, waitForSubjects(t, c, "gateway_down", "gateway gateway-0").Health)
+	c.Kill("gateway-1")
+	require.Equal(t, client.HealthUnavailable, waitForSubjects(t, c, "no_gateway", "S3").Health)
+	metrics := fetchControllerMetrics(c)
+	require.Contains(t, metrics, `ostraka_cluster_health{health="unavailable"} 1`)
+	require.Contains(t, metrics, `ostraka_cluster_findings{kind="gateway_down",severity="degraded"} 2`)
+
+	c.MustRun("gateways", "remove", "gateway-0", "gateway-1")
+	c.WaitHealthy()
+}
+
+func TestStatusNamesNodesWithDeadAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	putFile(t, createAllocation(t, c, "film"), "scene", []byte("content"))
+	c.WaitHealthy()
+	// Connections to the first address are refused. Those to the second get no answer, as behind a firewall.
+	silentListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silentListener.Close()
+	addresses := []string{fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)), silentListener.Addr().String()}
+
+	var subjects []string
+	for index := range 4 {
+		name := fmt.Sprint("node-", index)
+		c.Kill(name)
+		startNodeProcess(t, c, name, "--advertise", addresses[index%2])
+		subjects = append(subjects, "node "+name)
+		if index == 1 {
+			status := waitForSubjects(t, c, "node_unreachable", subjects...)
+			require.Equal(t, client.HealthDegraded, status.Health)
+			require.LessOrEqual(t, status.TolerableWriteLosses, 1)
+		}
+	}
+	status := waitForSubjects(t, c, "node_unreachable", subjects...)
+	require.Equal(t, client.HealthUnavailable, status.Health)
+	require.Equal(t, []int{10, 1, 0}, []int{status.NodesUp, status.UnavailableAllocations, status.TolerableWriteLosses})
+	require.Contains(t, strings.Join(status.Causes, "\n"), addresses[0])
+}
+
+func TestStatusIsUnavailableWhileFullDisksRefuseSaves(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Environment: []string{"OSTRAKA_CAPACITY=16MiB"}})
+	allocation := createAllocation(t, c, "film")
+	fillAllocation(t, allocation, stagedSize)
+	// Compaction may free the space of a refused upload at any time.
+	var status client.Status
+	waitUntilTrue(t, "status names the full group", func() bool {
+		fillAllocation(t, allocation, erasure.InlineLimit)
+		status = getClusterStatus(c)
+		return len(listSubjects(&status, "no_space")) == 1
+	})
+	require.Equal(t, client.HealthUnavailable, status.Health)
+	require.Zero(t, status.TolerableWriteLosses)
+	require.GreaterOrEqual(t, len(listSubjects(&status, "node_full")), 4)
+	c.Up()
+}
+
+func TestStatusNamesAnExpiredS3Certificate(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	endpoint, certificateFile := c.StartHTTPSGateway()
+	subject := "gateway https-" + strings.TrimPrefix(endpoint, "https://127.0.0.1:")
+	c.WaitHealthy()
+
+	clustertest.WriteCertificateUntil(t, certificateFile, time.Now().Add(-time.Minute))
+	require.Equal(t, client.HealthDegraded, waitForSubjects(t, c, "certificate_invalid", subject).Health)
+	c.Kill("gateway-0")
+	require.Equal(t, client.HealthUnavailable, waitForSubjects(t, c, "no_gateway", "S3").Health)
+}
