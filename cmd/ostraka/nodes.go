@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -81,22 +80,29 @@ func newNodesDrainCommand() *cobra.Command {
 				if !mustWait {
 					return nil
 				}
-				return waitForNodes(command.Context(), connection, names, (*client.Node).IsEmpty)
+				return waitForNodes(command, connection, names, (*client.Node).IsEmpty)
 			})
 		},
 	}
-	command.Flags().BoolVar(&mustWait, "wait", false, "return once no group needs the nodes")
+	command.Flags().BoolVar(&mustWait, "wait", false, "return once no group needs the nodes, and print what the drain waits for")
 	command.Flags().BoolVar(&isCanceled, "cancel", false, "end the drain; the nodes take their share again")
 	command.MarkFlagsMutuallyExclusive("wait", "cancel")
 	return command
 }
 
 // waitForNodes polls until isDone holds for each named node that is not removed.
-func waitForNodes(ctx context.Context, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
+func waitForNodes(command *cobra.Command, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
 	isPending := func(node client.Node) bool {
 		return slices.Contains(names, node.Name) && node.State != client.NodeRemoved && !isDone(&node)
 	}
-	_, err := pollUntil(ctx, drainPollInterval, connection.ListNodes, func(nodes []client.Node) bool { return !slices.ContainsFunc(nodes, isPending) })
+	progress := &drainProgress{command: command, connection: connection, names: names, queriedAt: time.Now()}
+	_, err := pollUntil(command.Context(), drainPollInterval, connection.ListNodes, func(nodes []client.Node) bool {
+		if !slices.ContainsFunc(nodes, isPending) {
+			return true
+		}
+		progress.printChanges()
+		return false
+	})
 	return err
 }
 
@@ -148,5 +154,5 @@ func drainRunningNodes(command *cobra.Command, connection *client.Client, names 
 			running = append(running, node.Name)
 		}
 	}
-	return waitForNodes(ctx, connection, running, func(node *client.Node) bool { return node.IsEmpty() || !node.Up })
+	return waitForNodes(command, connection, running, func(node *client.Node) bool { return node.IsEmpty() || !node.Up })
 }

@@ -6,6 +6,12 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 )
 
+// These findings say what a node that is to leave a group waits for. Their subject is that node.
+const (
+	FindingMoveRunning FindingKind = "move_running"
+	FindingMoveBlocked FindingKind = "move_blocked"
+)
+
 // NodeInfo is a node with its share of the data.
 type NodeInfo struct {
 	cluster.Node

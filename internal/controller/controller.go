@@ -17,10 +17,12 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/monitoring"
 	"github.com/picoleta/ostraka/internal/security"
 )
@@ -104,7 +106,9 @@ type controller struct {
 	acceptsLostChanges bool
 	replaceAfter       time.Duration
 	removalMutex       sync.Mutex
-	overview           overviewState
+	// failedNodes marks the nodes that the reconciler found to be removed or past the timeout in its last step.
+	failedNodes atomic.Pointer[map[cluster.NodeID]bool]
+	overview    overviewState
 }
 
 // Run serves until ctx is canceled, and then returns nil.

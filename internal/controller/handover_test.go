@@ -178,3 +178,22 @@ func TestLeavingFormerMemberDoesNotWaitForOtherSlots(t *testing.T) {
 		require.Len(t, step.planGroup().Former, expectedCount, state)
 	}
 }
+
+func TestLostDiskEndsAHandover(t *testing.T) {
+	for lost, expected := range map[cluster.NodeID]cluster.Member{
+		1:           {Node: 1, JoinEpoch: 6},
+		successorID: {Node: 1, JoinEpoch: 5, HandoverEpoch: 6},
+	} {
+		s := newStateWithRemovedMember(t, 0)
+		applyTransaction(t, s, func(pending *transaction) {
+			group := *pending.groups.get(1)
+			group.Incoming = cluster.SlotHolder{Node: successorID, Slot: 0}
+			group.BeginHandover()
+			pending.putNode(cluster.Node{ID: successorID, CapacityBytes: 1, Up: true})
+			pending.groups.put(group.ID, group)
+		})
+		applyTransaction(t, s, func(pending *transaction) { pending.raiseJoinEpochs(lost) })
+		require.False(t, s.groups[1].IsHandingOver())
+		require.Equal(t, expected, s.groups[1].Members[0])
+	}
+}

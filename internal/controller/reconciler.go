@@ -72,6 +72,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		step.failed[id] = node.State == cluster.NodeRemoved || !node.Up && duration >= r.replaceAfter
 		step.settled[id] = node.Up && duration >= min(settlePeriod, r.replaceAfter)
 	}
+	r.failedNodes.Store(&step.failed)
 	step.timedOut = r.updateHandoverPeriods(view, now)
 	groups := step.listUnsettledGroups()
 	if step.shouldRebalance = !now.Before(r.planAt); step.shouldRebalance {

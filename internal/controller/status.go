@@ -73,6 +73,7 @@ func (c *controller) summarizeStatus(inputs *statusInputs) *control.Status {
 func (c *controller) listFindings(view *topology, evidence *survey) []control.Finding {
 	return slices.Concat(
 		c.listReportedFindings(view, evidence.first),
+		c.listMembershipFindings(view, evidence),
 		c.member.listDatabaseFindings(),
 	)
 }

@@ -109,26 +109,26 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary
 		b.UnavailableAllocations += allocationCount
 		finding.Kind, finding.NextStep = findingNoQuorum, "make more of these nodes available"
 		finding.Description = fmt.Sprintf("%s, because these members are down, unreachable or do not vote: %s",
-			refusal, b.formatMembers(group, cluster.AllSlots&^voting))
+			refusal, b.view.formatMembers(group, cluster.AllSlots&^voting))
 		b.addFindings(finding)
 	case (reachable &^ full).Count() < cluster.WriteQuorum:
 		finding.Kind, finding.NextStep = findingNoSpace, "free space on these nodes"
-		finding.Description = fmt.Sprintf("%s, because these members are low on disk space: %s", refusal, b.formatMembers(group, full))
+		finding.Description = fmt.Sprintf("%s, because these members are low on disk space: %s", refusal, b.view.formatMembers(group, full))
 		b.addFindings(finding)
 	}
 	if removed := b.view.selectSlots(group, func(node *cluster.Node) bool { return node.State == cluster.NodeRemoved }); removed != 0 {
 		b.addFindings(control.Finding{
 			Kind: findingVacantSlot, Severity: control.HealthDegraded, Subject: finding.Subject,
-			Description: "has removed members, which wait for a spare node and 6 voting members: " + b.formatMembers(group, removed),
+			Description: "has removed members, which wait for a spare node and 6 voting members: " + b.view.formatMembers(group, removed),
 			NextStep:    "add nodes, and start the members that are down",
 		})
 	}
 }
 
-func (b *statusBuilder) formatMembers(group *cluster.Group, slots cluster.SlotSet) string {
+func (t *topology) formatMembers(group *cluster.Group, slots cluster.SlotSet) string {
 	var names []string
 	for slot := range slots.All() {
-		names = append(names, b.view.nodes[group.Members[slot].Node].Name)
+		names = append(names, t.nodes[group.Members[slot].Node].Name)
 	}
 	return formatNames(names)
 }
