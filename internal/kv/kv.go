@@ -68,10 +68,15 @@ var (
 	ErrFragmentUnreadable = fmt.Errorf("%w or unreadable", ErrFragmentDamaged)
 )
 
-// IsFragmentLost reports whether err of Store.ReadFragment concerns the fragment itself, which should then be rebuilt.
+// NeedsReplacement reports whether err of Store.ReadFragment concerns the fragment itself, which should then be rebuilt.
 // That never justifies a deletion. Any other error, such as a lack of file descriptors, concerns the whole process.
-func IsFragmentLost(err error) bool {
+func NeedsReplacement(err error) bool {
 	return errors.Is(err, ErrFragmentAbsent) || errors.Is(err, ErrFragmentDamaged)
+}
+
+// MayBeIntact reports whether Store.ReadFragment has failed with err although the store may have the correct bytes.
+func MayBeIntact(err error) bool {
+	return err != nil && (!NeedsReplacement(err) || errors.Is(err, ErrFragmentUnreadable))
 }
 
 // Store is the durable state of one node. It is safe for concurrent use.

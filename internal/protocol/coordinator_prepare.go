@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -170,10 +169,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *Prep
 	}
 	p.plan, p.planError = planRecovery(p.votes, p.joining.Count())
 	if errors.Is(p.planError, errTooFewFragments) {
-		// Any quorum gives a safe verdict. A member with a damaged fragment has lost
-		// state, so it may count as a joining one: it does not vote, but it accepts.
-		intact := slices.DeleteFunc(slices.Clone(p.votes), (*vote).hasDamagedFragment)
-		if plan, err := planRecovery(intact, p.getAnswered().Count()-len(intact)); err == nil {
+		if plan, err := planWithoutDamagedVotes(p.votes, p.joining.Count()); err == nil {
 			p.plan, p.planError = plan, nil
 		}
 	}

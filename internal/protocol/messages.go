@@ -141,6 +141,8 @@ type PrepareReply struct {
 	Committed   history.Head
 	Certificate Certificate
 	Tail        []BatchPayload
+	// HasUnreadable means that a nil fragment in Tail may be intact: its read has failed.
+	HasUnreadable bool
 }
 
 // Code implements codec.Value.
@@ -154,6 +156,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Committed.Code(c)
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
+	c.Bool(&r.HasUnreadable)
 }
 
 // Accept appends consecutive batches. The first one names the parent.

@@ -16,6 +16,8 @@ type vote struct {
 	committed   history.Head
 	certificate Certificate
 	tail        []heldBatch
+	// hasUnreadable is PrepareReply.HasUnreadable.
+	hasUnreadable bool
 }
 
 type heldBatch struct {
@@ -26,7 +28,7 @@ type heldBatch struct {
 }
 
 func parseVote(slot cluster.Slot, reply *PrepareReply) (*vote, error) {
-	v := &vote{slot: slot, committed: reply.Committed, certificate: reply.Certificate}
+	v := &vote{slot: slot, committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable}
 	parent := reply.Committed
 	for _, payload := range reply.Tail {
 		batch, err := history.ParseBatch(payload.Encoded)
@@ -149,6 +151,21 @@ func planRecovery(votes []*vote, joiningCount int) (*recoveryPlan, error) {
 	}
 	plan.listUndone(votes)
 	return plan, nil
+}
+
+// planWithoutDamagedVotes is for votes that end in errTooFewFragments. Any quorum gives a safe verdict.
+// A member with a damaged fragment has lost state, so it may count as a joining one: it does not vote, but it accepts.
+// A member whose read has failed may have lost nothing, and any number of members may fail at once. It counts as silent.
+func planWithoutDamagedVotes(votes []*vote, joiningCount int) (*recoveryPlan, error) {
+	var intact []*vote
+	for _, v := range votes {
+		if !v.hasDamagedFragment() {
+			intact = append(intact, v)
+		} else if !v.hasUnreadable {
+			joiningCount++
+		}
+	}
+	return planRecovery(intact, joiningCount)
 }
 
 // chooseChild returns the child of parent that must be kept, or nil. At most

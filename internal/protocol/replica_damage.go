@@ -61,7 +61,7 @@ func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address 
 		return false
 	}
 	_, err := ReadFragment(r.store, r.allocation, address)
-	return kv.IsFragmentLost(err) && r.RequestReplacement(blob, address.Stripe)
+	return kv.NeedsReplacement(err) && r.RequestReplacement(blob, address.Stripe)
 }
 
 // StoreSalvaged stores a verified fragment from an earlier store of the node, if it is missing. It uses the reserve of space,

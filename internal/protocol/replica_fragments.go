@@ -40,7 +40,7 @@ func (r *Replica) makeFragmentKey(blob cluster.UniqueID, stripe uint32) []byte {
 	return MakeFragmentKey(r.allocation, FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot})
 }
 
-// ReadFragment returns a verified fragment, or an error for kv.IsFragmentLost. It needs no replica.
+// ReadFragment returns a verified fragment, or an error for kv.NeedsReplacement. It needs no replica.
 func ReadFragment(store kv.Store, allocation cluster.AllocationID, address FragmentAddress) ([]byte, error) {
 	fragment, err := store.ReadFragment(MakeFragmentKey(allocation, address))
 	if err != nil {

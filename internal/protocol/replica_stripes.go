@@ -64,9 +64,14 @@ func (i *StripeInventory) isReleased(blob cluster.UniqueID) bool {
 
 func (i *StripeInventory) markStoredStripes(reply *CheckStripesReply, firstItem int, stripes StripeRange) (heldCount uint32) {
 	lower := MakeFragmentKey(i.allocation, FragmentAddress{Blob: stripes.Blob.ID, Stripe: stripes.First, Slot: i.slot})
+	// A damaged fragment is stored until it is replaced, but is not held.
+	var missing MissingBlob
+	if !i.isComplete {
+		missing = LoadMissingBlob(i.snapshot, i.allocation, stripes.Blob.ID)
+	}
 	if stripes.Count == 1 {
 		// A lookup is much cheaper than an iterator.
-		if i.snapshot.Get(lower) == nil {
+		if i.snapshot.Get(lower) == nil || missing.IsDamaged(stripes.First) {
 			return 0
 		}
 		reply.markHeld(firstItem)
@@ -78,7 +83,7 @@ func (i *StripeInventory) markStoredStripes(reply *CheckStripesReply, firstItem 
 		if offset >= stripes.Count {
 			break
 		}
-		if address.Slot == i.slot {
+		if address.Slot == i.slot && !missing.IsDamaged(address.Stripe) {
 			reply.markHeld(firstItem + int(offset))
 			heldCount++
 		}

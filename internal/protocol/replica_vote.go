@@ -28,7 +28,8 @@ func (r *Replica) Prepare(request *Prepare) *PrepareReply {
 		if !entry.withoutFragments {
 			for _, blob := range entry.batch.InlineBlobs {
 				// A damaged fragment stays nil: it neither counts for a rebuild nor covers the batch.
-				fragment, _ := ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+				fragment, err := ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+				reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
 				payload.Fragments = append(payload.Fragments, fragment)
 			}
 		}

@@ -29,8 +29,8 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		fragment, err := protocol.ReadFragment(r.Store, request.Allocation, address)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)
-			reply.HasUnreadable = reply.HasUnreadable || errors.Is(err, kv.ErrFragmentUnreadable)
-		} else if err != nil && !kv.IsFragmentLost(err) {
+			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
+		} else if err != nil && !kv.NeedsReplacement(err) {
 			r.logReadError(err)
 			return protocol.FetchFragmentsReply{Status: protocol.StatusNotReady}
 		}

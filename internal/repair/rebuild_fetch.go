@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"errors"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -91,7 +90,7 @@ func (f *fragmentFetch) readDamagedFragments() {
 			address := protocol.FragmentAddress{Blob: stripe.blob.ID, Stripe: stripe.index, Slot: f.slot}
 			fragment, err := protocol.ReadFragment(f.repairer.Store, f.allocation, address)
 			stripe.fragments[f.slot] = fragment
-			stripe.isUnreadable = err != nil && (!kv.IsFragmentLost(err) || errors.Is(err, kv.ErrFragmentUnreadable))
+			stripe.isUnreadable = kv.MayBeIntact(err)
 		}
 	}
 }

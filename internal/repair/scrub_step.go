@@ -96,7 +96,7 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 	if errors.Is(err, kv.ErrFragmentAbsent) && protocol.IsBlobMissing(r.Store, allocation, blob.ID) {
 		return
 	}
-	if err != nil && !kv.IsFragmentLost(err) {
+	if err != nil && !kv.NeedsReplacement(err) {
 		r.logReadError(err)
 		return
 	}

@@ -91,7 +91,11 @@ func (s *simulation) compareBlob(model *allocationModel, id cluster.UniqueID) (d
 	blob := model.getBlob(id)
 	for slot := range cluster.AllSlots.All() {
 		m, address := s.getMember(slot), protocol.FragmentAddress{Blob: id, Slot: slot}
-		if blob.isLost || m.disk.hasFragment(model.id, address) {
+		isIntact := m.disk.hasFragment(model.id, address)
+		if isIntact && protocol.IsBlobMissing(m.disk, model.id, id) {
+			divergence = fmt.Errorf("slot %d has not taken back its intact fragment of blob %v", slot, id)
+		}
+		if blob.isLost || isIntact {
 			continue
 		}
 		// An acknowledged write survives the loss of any one member.

@@ -17,6 +17,9 @@ type disk struct {
 	// headers has the last written header of each allocation, by serial.
 	headers                       [maxAllocationCount + 1]*protocol.ReplicaHeader
 	isSyncPending, isFlushPending bool
+	// readError, unless it is nil, fails one in readErrorRate reads of a stored fragment.
+	readError     error
+	readErrorRate int
 }
 
 // Write implements kv.Store. A write that nobody awaits stays unsynced for longer, so a crash often loses a commit.
@@ -38,6 +41,15 @@ func (d *disk) Write(mutations []kv.Mutation) kv.Position {
 	}
 	d.scheduleSync(&d.isFlushPending, s.profile.flushDelay)
 	return d.Store.Write(mutations)
+}
+
+// ReadFragment implements kv.Store.
+func (d *disk) ReadFragment(key []byte) ([]byte, error) {
+	if d.readError != nil && d.Get(key) != nil && d.process.sim.drawChance(d.readErrorRate) {
+		d.process.sim.mark(markReadError)
+		return nil, d.readError
+	}
+	return d.Store.ReadFragment(key)
 }
 
 // AfterSync implements kv.Store.
@@ -73,8 +85,9 @@ func (d *disk) makeImage() *memstore.Store {
 	return image
 }
 
+// hasFragment ignores a transient read error.
 func (d *disk) hasFragment(allocation cluster.AllocationID, address protocol.FragmentAddress) bool {
-	_, err := protocol.ReadFragment(d, allocation, address)
+	_, err := protocol.ReadFragment(d.Store, allocation, address)
 	return err == nil
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"syscall"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -152,6 +153,22 @@ func (s *simulation) corruptFragments() {
 	}
 }
 
+// failReads changes no stored byte, so any number of members may have it, and no data may be lost.
+func (s *simulation) failReads() {
+	slots := s.drawSlots(1, 2, 4, 5, 7, cluster.MemberCount)
+	err, rate := drawElement[error](s, kv.ErrFragmentUnreadable, kv.ErrFragmentUnreadable, syscall.EMFILE), drawElement(s, 1, 1, 2)
+	s.logf("one in %d reads of slots %010b fails: %v", rate, slots, err)
+	s.markIf(slots.Count() > toleratedLossCount, markReadErrorsOnFiveMembers)
+	for slot := range slots.All() {
+		s.getMember(slot).disk.readError, s.getMember(slot).disk.readErrorRate = err, rate
+	}
+	s.scheduleFaultEnd(func() {
+		for slot := range slots.All() {
+			s.getMember(slot).disk.readError = nil
+		}
+	})
+}
+
 func listKeys(reader kv.Reader, space kv.Space) (keys [][]byte) {
 	for key := range kv.ScanPrefix(reader, []byte{byte(space)}) {
 		keys = append(keys, bytes.Clone(key))
@@ -188,7 +205,7 @@ func (s *simulation) stopFaults() {
 		p.resumeProcess()
 	}
 	for _, m := range s.machines[1:] {
-		m.isIsolated = false
+		m.isIsolated, m.disk.readError = false, nil
 		m.disk.SetSpaceLevel(kv.SpaceAvailable)
 		if _, hasSlot := s.getGroup().FindReplicaSlot(m.id); hasSlot && m.process.isDead {
 			s.restartNode(m)

@@ -174,13 +174,14 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 		membership, _ := repair.GetMembership(p.group, p.machine.id)
 		blob.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
 		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
+		s.markIf(d.Get(mutation.Key) != nil && !d.hasFragment(allocation, address), markCorruptFragmentFound)
 		return
 	}
 	if !p.isCurrentMember(address.Slot) {
 		return
 	}
-	if !d.hasFragment(allocation, address) {
-		s.markIf(d.Get(mutation.Key) != nil && model.isLive(address.Blob), markCorruptFragmentFound)
+	// A fragment that fails its reads counts too: the node cannot know that the fault is permanent.
+	if d.Get(mutation.Key) == nil {
 		return
 	}
 	if model.isLive(address.Blob) {

@@ -79,6 +79,7 @@ var steps = []step{
 	{weight: 12, run: (*simulation).advanceMembership},
 	{weight: 12, focusedWeight: 12, run: (*simulation).advanceHandover},
 	{weight: 4, focusedWeight: 2, run: (*simulation).corruptFragments},
+	{weight: 6, focusedWeight: 4, run: (*simulation).failReads},
 	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
 	{weight: 3, run: (*simulation).jumpClock},
 }
