@@ -7,4 +7,5 @@ export default [
   { rules: { eqeqeq: "error", "prefer-const": "error" } },
   { files: ["internal/dashboard/static/*.js"], languageOptions: { globals: globals.browser } },
   { files: ["test/browser/*.js"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
+  { files: ["test/s3clients/*.js"], languageOptions: { globals: globals.node } },
 ];

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what test/browser and the JavaScript linters need: the npm packages, into node_modules, and Chromium.
+# Installs what test/browser, test/s3clients and the JavaScript linters need: the npm packages, into node_modules, and Chromium.
 # Chromium is a system package, so it is installed only in CI, which sets OSTRAKA_REQUIRE_BROWSER and runs as root.
 set -euo pipefail
 cd "$(dirname "$0")/.."

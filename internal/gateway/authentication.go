@@ -58,9 +58,15 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	if r.signingKey, isCached = h.signingKeys.findKey(r.accessKey.ID, authorization.Scope); !isCached {
 		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
 	}
-	r.signature = r.signingKey.SignRequest(&sigv4.Request{
-		Method: r.Method, Path: r.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp,
-	})
+	signed := sigv4.Request{Method: r.Method, Path: r.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp}
+	r.signature = r.signingKey.SignRequest(&signed)
+	if !r.signature.Matches(authorization.Signature) {
+		// The SDK for Go signs a tab as it is. Those for Python and JavaScript sign it as a space.
+		for index := range headers {
+			headers[index].Value = strings.ReplaceAll(headers[index].Value, "\t", " ")
+		}
+		r.signature = r.signingKey.SignRequest(&signed)
+	}
 	if !r.signature.Matches(authorization.Signature) {
 		return errSignatureMismatch
 	}
@@ -73,13 +79,16 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 // parseTimestamp returns the request's time in the signature's format.
 func parseTimestamp(r *request, scope string) (string, error) {
 	timestamp := r.Header.Get("x-amz-date")
-	if date, found := parseTimeHeader(r, "date"); found && timestamp == "" {
-		timestamp = date.UTC().Format(sigv4.TimestampLayout)
+	if timestamp == "" {
+		timestamp = r.Header.Get("date")
+		if date, found := parseTimeHeader(r, "date"); found {
+			timestamp = date.UTC().Format(sigv4.TimestampLayout)
+		}
 	}
 	signedTime, err := time.Parse(sigv4.TimestampLayout, timestamp)
 	switch {
 	case err != nil:
-		return "", newError(http.StatusForbidden, "AccessDenied", "x-amz-date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
+		return "", newError(http.StatusForbidden, "AccessDenied", "x-amz-date or Date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
 	case r.startTime.Sub(signedTime).Abs() > maxClockSkew:
 		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v", timestamp, maxClockSkew)
 	case scope[:sigv4.DateLength] != timestamp[:sigv4.DateLength]:

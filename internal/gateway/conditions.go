@@ -84,6 +84,9 @@ func parseTimeHeader(r *request, name string) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	parsed, err := http.ParseTime(text)
+	if err != nil {
+		parsed, err = time.Parse(time.RFC1123Z, text) // botocore writes the zone as -0000.
+	}
 	return parsed, err == nil
 }
 
@@ -93,12 +96,25 @@ type byteRange struct {
 	isPartial      bool
 }
 
+// getByteRangeHeader returns "" for a Range with another unit, which RFC 9110, section 14.2, requires a server to ignore.
+func getByteRangeHeader(r *request) string {
+	text := r.Header.Get("range")
+	switch unit, ranges, hasUnit := strings.Cut(text, "="); {
+	case !hasUnit || unit == "bytes":
+		return text
+	case strings.EqualFold(unit, "bytes"):
+		return "bytes=" + ranges
+	default:
+		return ""
+	}
+}
+
 // selectRange applies partNumber, Range and If-Range. A date in If-Range selects the whole file, because two versions can share a second.
 func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 	if r.hasParameter("partNumber") {
 		return selectPart(r, info)
 	}
-	text, validator := r.Header.Get("range"), r.Header.Get("if-range")
+	text, validator := getByteRangeHeader(r), r.Header.Get("if-range")
 	if text == "" || validator != "" && strings.Trim(validator, `"`) != info.ETag {
 		return byteRange{length: info.Size}, nil
 	}
@@ -107,7 +123,7 @@ func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 
 // boundRange returns a range that contains what selectRange will select from any file.
 func boundRange(r *request) byteRange {
-	if text := r.Header.Get("range"); text != "" && !strings.HasPrefix(text, "bytes=-") && r.Header.Get("if-range") == "" {
+	if text := getByteRangeHeader(r); text != "" && !strings.HasPrefix(text, "bytes=-") && r.Header.Get("if-range") == "" {
 		if bounds, err := parseRange(text, client.MaxFileSize); err == nil {
 			return bounds
 		}

@@ -88,5 +88,6 @@ func (r *request) sendError(response *apiError) {
 	document := newDocument("Error", "")
 	document.addText("Code", response.code)
 	document.addText("Message", response.message)
+	document.addText("RequestId", string(r.id[:]))
 	r.sendDocument(response.status, document)
 }

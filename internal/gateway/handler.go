@@ -3,8 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -44,7 +47,9 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 		ctx = quorumwait.NewContext(ctx)
 	}
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
+	hex.Encode(r.id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
 	response.AddHeader("Server", "Ostraka")
+	response.AddHeaderBytes("x-amz-request-id", r.id[:])
 	defer h.metrics.recordDuration(r)
 	if err := h.serveRequest(r); err != nil {
 		failure := convertError(err)
@@ -108,6 +113,6 @@ func (h *handler) openBucket(r *request, bucket string, access control.Access) (
 
 func (h *handler) logFailure(r *request, err error) {
 	if r.ctx.Err() == nil && h.logLimiter.Allow() {
-		h.logger.Warn("request failed", "method", r.Method, "bucket", r.bucket, "key", r.key, "error", err)
+		h.logger.Warn("request failed", "method", r.Method, "bucket", r.bucket, "key", r.key, "request_id", string(r.id[:]), "error", err)
 	}
 }

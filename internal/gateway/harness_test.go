@@ -35,6 +35,8 @@ func TestS3(t *testing.T) {
 		{"copy", testCopy}, {"part-copy", testPartCopy}, {"delete-objects", testDeleteObjects}, {"listing-version-1", testListingVersion1},
 		{"bucket-pages", testBucketPages}, {"presigned-urls", testPresignedURLs}, {"virtual-hosts", testVirtualHosts},
 		{"line-breaks", testLineBreaksStayInTheirHeader},
+		{"headers-without-effect", testHeadersWithoutEffect}, {"xml-characters", testKeysThatXMLCannotExpress},
+		{"signature-variants", testSignatureVariants}, {"optional-parts", testOptionalRequestParts}, {"presigned-checksums", testPresignedChecksums},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -17,7 +17,7 @@ type listing struct {
 }
 
 func parseListing(r *request, pageSizeName string) (l *listing, err error) {
-	l = &listing{options: client.ListOptions{Prefix: r.getParameter("prefix"), Delimiter: r.getParameter("delimiter")}}
+	l = new(listing)
 	if l.options.PageSize, err = parseCount(r, pageSizeName, client.MaxPageSize, client.MaxPageSize); err != nil {
 		return nil, err
 	}
@@ -25,7 +25,16 @@ func parseListing(r *request, pageSizeName string) (l *listing, err error) {
 	if l.isURLEncoded = encoding == "url"; encoding != "" && !l.isURLEncoded {
 		return nil, newBadRequest("InvalidArgument", `encoding-type %q is not "url"`, encoding)
 	}
+	l.options.Prefix, l.options.Delimiter = l.getKeyParameter(r, "prefix"), l.getKeyParameter(r, "delimiter")
 	return l, nil
+}
+
+// getKeyParameter returns a parameter that is a key or a part of one, as it is stored.
+func (l *listing) getKeyParameter(r *request, name string) string {
+	if l.isURLEncoded {
+		return r.getParameter(name)
+	}
+	return restoreSubstitutedBytes(r.getParameter(name))
 }
 
 func formatContinuationToken(position string) string {
@@ -45,7 +54,7 @@ func (h *handler) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	l.includesOwner, l.options.StartAfter = true, r.getParameter("marker")
+	l.includesOwner, l.options.StartAfter = true, l.getKeyParameter(r, "marker")
 	page, err := h.fetchPage(r, l.options)
 	if err != nil {
 		return err
@@ -66,8 +75,9 @@ func (h *handler) listObjectsV2(r *request) error {
 	if err != nil {
 		return err
 	}
-	l.includesOwner, l.options.StartAfter = r.getParameter("fetch-owner") == "true", r.getParameter("start-after")
-	token := r.getParameter("continuation-token")
+	startAfter := l.getKeyParameter(r, "start-after")
+	l.includesOwner, l.options.StartAfter = r.getParameter("fetch-owner") == "true", startAfter
+	token, hasToken := r.findParameter("continuation-token")
 	if token != "" {
 		if l.options.StartAfter, err = parseContinuationToken(token); err != nil {
 			return err
@@ -79,8 +89,10 @@ func (h *handler) listObjectsV2(r *request) error {
 	}
 	document := l.beginDocument(r.bucket, &page)
 	document.addInteger("KeyCount", int64(len(page.Entries)))
-	document.addOptionalText("StartAfter", l.encodeKey(r.getParameter("start-after")))
-	document.addOptionalText("ContinuationToken", token)
+	document.addOptionalText("StartAfter", l.encodeKey(startAfter))
+	if hasToken {
+		document.addText("ContinuationToken", token)
+	}
 	document.addOptionalText("NextContinuationToken", formatContinuationToken(page.Next))
 	l.addEntries(document, page.Entries)
 	r.sendDocument(http.StatusOK, document)

@@ -81,7 +81,7 @@ func (r *request) addAttributeHeaders(attributes map[string]string, isWholeFile 
 			r.response.AddHeader(contentResponseHeaders[index], value)
 		}
 	}
-	if isWholeFile && r.Header.Get("x-amz-checksum-mode") == "ENABLED" {
+	if isWholeFile && strings.EqualFold(r.Header.Get("x-amz-checksum-mode"), "ENABLED") {
 		if stored := findStoredChecksum(attributes); stored.value != "" {
 			r.response.AddHeader(stored.name, stored.value)
 			r.response.AddHeader(checksumTypeName, stored.checksumType)

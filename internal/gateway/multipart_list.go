@@ -70,7 +70,7 @@ func (h *handler) listMultipartUploads(r *request) error {
 	}
 	options := client.ListUploadsOptions{
 		Prefix: l.options.Prefix, Delimiter: l.options.Delimiter, PageSize: l.options.PageSize,
-		StartAfter: r.getParameter("key-marker"), StartAfterID: r.getParameter("upload-id-marker"),
+		StartAfter: l.getKeyParameter(r, "key-marker"), StartAfterID: r.getParameter("upload-id-marker"),
 	}
 	page, err := r.allocation.ListUploads(r.ctx, options)
 	if err != nil {

@@ -62,7 +62,7 @@ func selectPart(r *request, info *client.FileInfo) (byteRange, error) {
 	if err != nil {
 		return byteRange{}, err
 	}
-	if r.Header.Get("range") != "" {
+	if getByteRangeHeader(r) != "" {
 		return byteRange{}, newBadRequest("InvalidRequest", "a request cannot have both Range and partNumber")
 	}
 	part, partCount := locatePart(info.Attributes[partSizesAttribute], info.Size, number)

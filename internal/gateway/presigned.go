@@ -73,7 +73,7 @@ func (r *request) moveParametersToHeaders() error {
 	for _, field := range r.query {
 		name := strings.ToLower(field.Name)
 		switch value, found := r.Header.Find(name); {
-		case slices.Contains(presignedParameters, field.Name):
+		case slices.Contains(presignedParameters, field.Name), isPlaceholderChecksum(name, field.Value):
 		case !strings.HasPrefix(name, amzPrefix):
 			remaining = append(remaining, field)
 		case !httpguts.ValidHeaderFieldName(field.Name) || !httpguts.ValidHeaderFieldValue(field.Value):
@@ -86,4 +86,13 @@ func (r *request) moveParametersToHeaders() error {
 	}
 	r.query = remaining
 	return nil
+}
+
+// isPlaceholderChecksum reports whether a URL's parameter is what an SDK adds when it signs without knowing the body:
+// the name of its default algorithm, and the checksum of an empty body. S3 ignores both. Any other checksum is verified.
+func isPlaceholderChecksum(name, value string) bool {
+	if algorithm, isChecksum := checksumAlgorithms[name]; isChecksum {
+		return value == formatChecksum(algorithm.newHash())
+	}
+	return name == "x-amz-sdk-checksum-algorithm"
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,9 +25,11 @@ type request struct {
 	ctx       context.Context
 	response  *http1.Response
 	startTime time.Time
-	bucket    string
-	key       string
-	query     []sigv4.Field
+	// id is the x-amz-request-id, in hexadecimal. The log line of a failure has it too.
+	id     [16]byte
+	bucket string
+	key    string
+	query  []sigv4.Field
 
 	identity
 	// allocation is set for the routes that require a grant.
@@ -86,6 +89,9 @@ func checkVersionID(id string) error {
 
 const maxParameterCount = 64
 
+// binaryParameters can repeat a listed path from the Go client or the CLI, which need not be UTF-8.
+var binaryParameters = []string{"prefix", "marker", "start-after", "key-marker"}
+
 func (r *request) parseQuery() error {
 	for parameter := range strings.SplitSeq(r.RawQuery, "&") {
 		if parameter == "" {
@@ -94,7 +100,8 @@ func (r *request) parseQuery() error {
 		escapedName, escapedValue, _ := strings.Cut(parameter, "=")
 		name, nameError := url.QueryUnescape(escapedName)
 		value, valueError := url.QueryUnescape(escapedValue)
-		if nameError != nil || valueError != nil || !utf8.ValidString(value) {
+		isTextValid := utf8.ValidString(value) || slices.Contains(binaryParameters, name)
+		if nameError != nil || valueError != nil || !isTextValid {
 			return newBadRequest("InvalidURI", "query parameter %q is not percent-encoded UTF-8", parameter)
 		}
 		if r.hasParameter(name) || len(r.query) == maxParameterCount {

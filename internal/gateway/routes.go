@@ -43,9 +43,9 @@ type route struct {
 }
 
 var (
-	payloadHeaders = []string{"x-amz-checksum-", "x-amz-sdk-checksum-algorithm", "x-amz-decoded-content-length", "x-amz-trailer"}
-	putHeaders     = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match", "x-amz-meta-"})
-	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "x-amz-checksum-mode", "x-amz-te"}
+	payloadHeaders = []string{"x-amz-checksum-", "x-amz-trailer"}
+	putHeaders     = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match"})
+	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range"}
 	getParameters  = []string{
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
 		"response-content-language", "response-content-type", "response-expires", "partNumber",
@@ -56,9 +56,9 @@ var (
 	sourceHeaders = []string{
 		copySourceHeader, copyConditionHeaders.match, copyConditionHeaders.noneMatch, copyConditionHeaders.modifiedSince, copyConditionHeaders.unmodifiedSince,
 	}
-	copyHeaders       = slices.Concat(sourceHeaders, []string{"if-match", "if-none-match", "x-amz-meta-", "x-amz-metadata-directive", "x-amz-checksum-algorithm"})
+	copyHeaders       = slices.Concat(sourceHeaders, []string{"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-checksum-algorithm"})
 	partCopyHeaders   = slices.Concat(sourceHeaders, []string{copySourceHeader + "-range"})
-	uploadHeaders     = []string{"x-amz-meta-", "x-amz-checksum-algorithm", "x-amz-checksum-type"}
+	uploadHeaders     = []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"}
 	completionHeaders = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match", "x-amz-mp-object-size"})
 	partParameters    = []string{"partNumber"}
 	uploadsParameters = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
@@ -89,13 +89,19 @@ var routes = []route{
 	{http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 }
 
-// commonHeaders are accepted on every route.
-var commonHeaders = []string{"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent"}
+// optionHeaderPrefixes cover the request headers of the S3 API that ask for a condition, a protection or a stored property.
+// Ignoring one would do something else than the client asked for. All other headers, such as x-amz-api-version, are ignored, as S3 does.
+var optionHeaderPrefixes = []string{
+	"if-", "content-range", "x-amz-acl", "x-amz-bucket-", "x-amz-bypass-", "x-amz-checksum-", "x-amz-copy-", "x-amz-expected-", "x-amz-grant-",
+	"x-amz-if-", "x-amz-metadata-", "x-amz-mfa", "x-amz-mp-", "x-amz-object-", "x-amz-rename-", "x-amz-server-side-", "x-amz-source-",
+	"x-amz-storage-", "x-amz-tagging", "x-amz-trailer", "x-amz-website-", "x-amz-write-",
+}
 
 // defaultHeaderValues are accepted on every route, because they ask for what the gateway does anyway.
 var defaultHeaderValues = map[string][]string{
-	"x-amz-acl":                         {"private", "bucket-owner-full-control"},
-	"x-amz-storage-class":               {"STANDARD"},
+	"x-amz-acl":                         {"private", "bucket-owner-full-control", "bucket-owner-read", ""}, // fsspec sends ""
+	"x-amz-checksum-mode":               {"ENABLED", "enabled"},                                            // the SDK for C++ sends lowercase
+	"x-amz-storage-class":               {"STANDARD", ""},
 	"x-amz-object-annotation-directive": {"EXCLUDE", "COPY"},
 	"x-amz-tagging-directive":           {"COPY", "REPLACE"},
 	"x-amz-tagging":                     {""},
@@ -109,7 +115,7 @@ var nullVersion = sigv4.Field{Name: "versionId", Value: "null"}
 
 // isOptionHeader reports whether a header can change the meaning of a request.
 func isOptionHeader(name string) bool {
-	return strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, "if-") || name == "content-range"
+	return slices.ContainsFunc(optionHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func (r *request) getResourceKind() resourceKind {
@@ -151,7 +157,7 @@ func (t *route) checkOptions(r *request) error {
 }
 
 func (t *route) acceptsHeader(name string) bool {
-	return slices.Contains(commonHeaders, name) || slices.ContainsFunc(t.headers, func(accepted string) bool {
+	return slices.ContainsFunc(t.headers, func(accepted string) bool {
 		return name == accepted || strings.HasSuffix(accepted, "-") && strings.HasPrefix(name, accepted)
 	})
 }

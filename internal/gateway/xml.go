@@ -8,7 +8,7 @@ import (
 
 const s3Namespace = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
 
-// document builds an XML response. encoding/xml is too slow for listings, and replaces control characters in keys.
+// document builds an XML response. encoding/xml is too slow for listings, and replaces control characters in keys irreversibly.
 type document struct {
 	root string
 	data []byte
@@ -66,19 +66,6 @@ func appendTime(output []byte, value time.Time) []byte {
 // appendETagElement escapes nothing, because an ETag of the store has only hexadecimal digits and a hyphen.
 func appendETagElement(output []byte, etag string) []byte {
 	return append(append(append(output, "<ETag>&quot;"...), etag...), "&quot;</ETag>"...)
-}
-
-// appendEscapedText writes control characters as references, as S3 does. Clients avoid them with encoding-type=url.
-func appendEscapedText(output []byte, text string) []byte {
-	start := 0
-	for index := range len(text) {
-		if c := text[index]; c < ' ' || c == '&' || c == '<' || c == '>' {
-			output = append(append(output, text[start:index]...), "&#"...)
-			output = append(strconv.AppendInt(output, int64(c), 10), ';')
-			start = index + 1
-		}
-	}
-	return append(output, text[start:]...)
 }
 
 // sendDocument completes the response and releases d.

@@ -77,6 +77,12 @@ def check_conditions(s3: BaseClient, bucket: str) -> None:
     require_error("NoSuchKey", s3.get_object, **target)
 
 
+def check_metadata(s3: BaseClient, bucket: str) -> None:
+    # botocore signs the tab as a space, and old releases of fsspec pass the empty ACL.
+    s3.put_object(Bucket=bucket, Key="metadata", Metadata={"note": "a\tb"}, ACL="")
+    assert s3.head_object(Bucket=bucket, Key="metadata")["Metadata"] == {"note": "a\tb"}
+
+
 def check_presigned_urls(s3: BaseClient, bucket: str) -> None:
     target = {"Bucket": bucket, "Key": "presigned a+b"}
     request = urllib.request.Request(s3.generate_presigned_url("put_object", target), data=b"content", method="PUT")
@@ -92,6 +98,7 @@ def run_checks(bucket: str, second_bucket: str) -> None:
     check_checksums(s3, bucket)
     check_listings(s3, bucket)
     check_conditions(s3, bucket)
+    check_metadata(s3, bucket)
     check_presigned_urls(s3, bucket)
 
 

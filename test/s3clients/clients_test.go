@@ -32,6 +32,21 @@ func testBoto3(f *fixture) {
 	run(script, f.bucket, f.secondBucket)
 }
 
+func testPyarrow(f *fixture) {
+	script, err := filepath.Abs("check_pyarrow.py")
+	require.NoError(f, err)
+	run := f.findProgram("python3", []string{"-c", "from pyarrow.fs import S3FileSystem"}, "SSL_CERT_FILE="+f.certificateFile)
+	run(script, f.bucket, f.secondBucket)
+}
+
+func testJavaScript(f *fixture) {
+	script, err := filepath.Abs("check_javascript.js")
+	require.NoError(f, err)
+	probe := []string{"--eval", `require("node:module").createRequire(process.argv[1]).resolve("@aws-sdk/s3-request-presigner")`, script}
+	run := f.findProgram("node", probe, "AWS_REGION=ostraka", "NODE_EXTRA_CA_CERTS="+f.certificateFile)
+	run(script, f.bucket, f.secondBucket)
+}
+
 func testRclone(f *fixture) {
 	run := f.findProgram("rclone", []string{"version"}, "RCLONE_CA_CERT="+f.certificateFile, "RCLONE_RETRIES=1",
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENDPOINT="+f.endpoint,

@@ -26,7 +26,10 @@ func TestClients(t *testing.T) {
 	httpsEndpoint, certificateFile := cluster.StartHTTPSGateway()
 	// Clients sign and frame a body differently over HTTPS.
 	for scheme, endpoint := range map[string]string{"http": cluster.GetManifest().S3Endpoints[0], "https": httpsEndpoint} {
-		for name, test := range map[string]func(*fixture){"aws": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "restic": testRestic, "s5cmd": testS5cmd} {
+		for name, test := range map[string]func(*fixture){
+			"aws": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "restic": testRestic, "s5cmd": testS5cmd,
+			"pyarrow": testPyarrow, "javascript": testJavaScript,
+		} {
 			t.Run(name+"-"+scheme, func(t *testing.T) {
 				t.Parallel()
 				f := &fixture{T: t, cluster: cluster.ForSubtest(t), endpoint: endpoint, certificateFile: certificateFile, bucket: name + "-" + scheme, directory: t.TempDir()}
@@ -72,7 +75,7 @@ func (f *fixture) findProgram(name string, probeArguments []string, variables ..
 		return command
 	}
 	if output, err := newCommand(probeArguments).CombinedOutput(); err != nil {
-		message := fmt.Sprintf("%s %q failed; run scripts/install-s3-clients.sh: %v: %s", name, probeArguments, err, output)
+		message := fmt.Sprintf("%s %q failed; run scripts/install-s3-clients.sh and scripts/install-browser-tools.sh: %v: %s", name, probeArguments, err, output)
 		require.Empty(f, os.Getenv("OSTRAKA_REQUIRE_S3_CLIENTS"), message)
 		f.Skip(message)
 	}
