@@ -58,6 +58,8 @@ type GroupReport struct {
 	Active Versions `json:"active,omitempty"`
 	// Reached has, for each target, a version that the member has committed with every fragment.
 	Reached Versions `json:"reached,omitempty"`
+	// IncompleteStaging has the members that lack stripes of a running upload, as its uploader has told this member.
+	IncompleteStaging cluster.SlotSet `json:"incomplete_staging,omitempty"`
 	// Copy is set by the incoming node.
 	Copy CopyReport `json:"copy,omitzero"`
 }

@@ -51,6 +51,8 @@ func (s *membershipStep) plan() {
 		evidence := s.evidence.groups[id]
 		group, summary := *evidence.group, evidence.summarize()
 		group.Joining &^= summary.voting
+		// A former member may have the last fragments of a running upload.
+		summary.complete &^= evidence.findIncompleteStaging()
 		s.releaseFormerMembers(&group, summary.complete)
 		s.endHandover(&group, evidence)
 		s.cancelObsoleteCopy(&group)

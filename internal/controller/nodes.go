@@ -135,7 +135,8 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 		return control.NewError(control.ErrInvalidArgument, "node %q is running and is in %d groups: drain it first", name, len(groups))
 	}
 	for _, group := range groups {
-		if completeCount := evidence.groups[group.ID].summarize().complete.Count(); completeCount < cluster.DataCount && view.allocationCounts[group.ID] > 0 {
+		complete := evidence.groups[group.ID].summarize().complete &^ evidence.groups[group.ID].findIncompleteStaging()
+		if complete.Count() < cluster.DataCount && view.allocationCounts[group.ID] > 0 {
 			return control.NewError(control.ErrInvalidArgument,
 				"node %q may have the last copies of some data: group %d has fewer than %d other members that are up to date. Start its other nodes and wait for repair, or accept the loss with --force",
 				name, group.ID, cluster.DataCount)

@@ -46,6 +46,7 @@ func (b *statusBuilder) summarizeGroups() {
 			summary := b.evidence.groups[id].summarize()
 			b.addBacklog(totals, group, &summary, allocationCount)
 			b.checkQuorums(group, &summary, allocationCount)
+			b.checkUploads(group)
 			b.addDomains(totals, group, &summary, allocationCount)
 		}
 	}

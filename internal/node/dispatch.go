@@ -102,6 +102,9 @@ func newRequest(kind protocol.Kind) (protocol.Request, *cluster.AllocationID, Ac
 	case protocol.KindCheckStripes:
 		request := &protocol.CheckStripes{}
 		return request, &request.Allocation, AccessWrite
+	case protocol.KindReportStaging:
+		request := &protocol.ReportStaging{}
+		return request, &request.Allocation, AccessWrite
 	case protocol.KindRead:
 		request := &protocol.Read{}
 		return request, &request.Allocation, AccessRead
@@ -179,6 +182,8 @@ func (n *Node) routeRequest(sender Sender, request protocol.Request, responder R
 		return protocol.StatusOK
 	case *protocol.CheckStripes:
 		return n.serveCheckStripes(request, responder)
+	case *protocol.ReportStaging:
+		return n.serveReportStaging(request, responder)
 	case *protocol.Recover:
 		return n.serveRecover(request, responder)
 	case *protocol.FetchFragments:

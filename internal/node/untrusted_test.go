@@ -125,7 +125,11 @@ func (g *requestGenerator) drawRequest() protocol.Request {
 		return &protocol.FetchHistory{Allocation: g.allocation, After: g.drawVersion()}
 	case 9:
 		return drawElement[protocol.Request](g, &protocol.Inspect{Allocation: g.allocation}, &protocol.Recover{Allocation: g.allocation},
-			&protocol.RenewStaging{Allocation: g.allocation, Blobs: []cluster.UniqueID{address.Blob}})
+			&protocol.RenewStaging{Allocation: g.allocation, Blobs: []cluster.UniqueID{address.Blob}},
+			&protocol.ReportStaging{Allocation: g.allocation, Incomplete: cluster.SlotSet(g.Uint32())},
+			&protocol.CheckStripes{Allocation: g.allocation, Epoch: 1, Decided: g.drawHead(), Ranges: []protocol.StripeRange{
+				{Blob: history.Blob{ID: address.Blob}, First: g.Uint32() >> g.IntN(33), Count: g.Uint32() >> g.IntN(33)},
+			}[:g.IntN(2)]})
 	default:
 		return g.drawAccept()
 	}

@@ -49,6 +49,7 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 		}
 		for i := range report.Groups {
 			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady
+			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
 		}
 		s.disk.flush()
 		report.UsedBytes = s.disk.store.GetUsage().Used

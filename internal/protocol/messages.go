@@ -25,6 +25,7 @@ const (
 	KindInspect
 	KindRenewStaging
 	KindCheckStripes
+	KindReportStaging
 )
 
 // Other packages number their requests from these bases.

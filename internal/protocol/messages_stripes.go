@@ -105,3 +105,22 @@ func (r *CheckStripesReply) isHeld(item int) bool {
 }
 
 func (r *CheckStripesReply) markHeld(item int) { r.Held[item/8] |= 1 << (item % 8) }
+
+// ReportStaging says which members lack staged stripes of an upload that is still running. It has no reply.
+// It only informs the controllers, and expires after StagingReportLifetime.
+type ReportStaging struct {
+	Allocation cluster.AllocationID
+	// Epoch is that of the members which Incomplete describes. A member that has joined since lacks the stripes too.
+	Epoch      cluster.Epoch
+	Incomplete cluster.SlotSet
+}
+
+// GetKind implements Request.
+func (*ReportStaging) GetKind() Kind { return KindReportStaging }
+
+// Code implements codec.Value.
+func (m *ReportStaging) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Incomplete)
+}

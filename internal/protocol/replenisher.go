@@ -14,6 +14,8 @@ const (
 	// replenishInterval is also the least age of a stripe that is checked, so fragments in
 	// transit are rarely rebuilt, and a short upload causes no request.
 	replenishInterval = 500 * time.Millisecond
+	// StagingReportLifetime is how long a member keeps a ReportStaging. It outlasts a few lost ones.
+	StagingReportLifetime = 4 * replenishInterval
 	// maxReplenishBackoff bounds the pause after sweeps that leave a reachable member without its fragments.
 	maxReplenishBackoff = 8 * time.Second
 )
@@ -47,8 +49,8 @@ type replenishment struct {
 type trackedBlob struct {
 	// staged has the size of the prefix that a write quorum has acknowledged, and settled the size at the last timer.
 	staged, settled history.Blob
-	// sweptCount is the number of leading stripes that a sweep has selected.
-	sweptCount uint32
+	// checkedCount is the number of leading stripes that a finished check has covered.
+	checkedCount uint32
 	// heldCounts has the number of leading stripes that each member is known to hold.
 	heldCounts [cluster.MemberCount]uint32
 }
@@ -92,6 +94,7 @@ func (p *Replenisher) handleTimer(r *replenishment) {
 		delete(p.allocations, r.allocation)
 	} else {
 		p.env.Clock.AfterFunc(replenishInterval, func() { p.handleTimer(r) })
+		p.sendReports(r)
 		p.startSweep(r)
 	}
 	for _, blob := range r.blobs {
@@ -100,6 +103,17 @@ func (p *Replenisher) handleTimer(r *replenishment) {
 	p.mutex.Unlock()
 	if obsolete != nil {
 		obsolete.cancel()
+	}
+}
+
+// sendReports tells the members which of them lack stripes, so that the controllers count those as they would for a committed file.
+func (p *Replenisher) sendReports(r *replenishment) {
+	if !slices.ContainsFunc(r.blobs, func(blob *trackedBlob) bool { return blob.checkedCount > 0 }) {
+		return
+	}
+	report := &ReportStaging{Allocation: r.allocation, Epoch: r.group.Epoch, Incomplete: r.findIncompleteMembers()}
+	for slot := range r.reachable.All() {
+		p.env.Transport.Send(r.group.Members[slot].Node, ClassForeground, report)
 	}
 }
 
@@ -131,12 +145,12 @@ func (p *Replenisher) startSweep(r *replenishment) {
 	}
 	var ranges []StripeRange
 	for _, blob := range r.blobs {
-		blob.sweptCount = erasure.CountStripes(blob.settled.Size)
-		first := blob.sweptCount
+		end := erasure.CountStripes(blob.settled.Size)
+		first := end
 		for slot := range reachable.All() {
 			first = min(first, blob.heldCounts[slot])
 		}
-		ranges = append(ranges, StripeRange{Blob: blob.settled, First: first, Count: blob.sweptCount - first})
+		ranges = append(ranges, StripeRange{Blob: blob.settled, First: first, Count: end - first})
 	}
 	r.pages = splitIntoPages(ranges)
 	p.continueSweep(r)
@@ -203,6 +217,7 @@ func (r *replenishment) recordHolders(page []StripeRange, holders []cluster.Slot
 }
 
 func (b *trackedBlob) extendHeldCounts(first uint32, holders []cluster.SlotSet) {
+	b.checkedCount = max(b.checkedCount, first+uint32(len(holders)))
 	for offset, slots := range holders {
 		for slot := range slots.All() {
 			if b.heldCounts[slot] == first+uint32(offset) {
@@ -212,11 +227,11 @@ func (b *trackedBlob) extendHeldCounts(first uint32, holders []cluster.SlotSet) 
 	}
 }
 
-// findIncompleteMembers returns the members that are not known to hold every stripe that a sweep has selected.
+// findIncompleteMembers returns the members that are not known to hold every checked stripe.
 func (r *replenishment) findIncompleteMembers() (incomplete cluster.SlotSet) {
 	for _, blob := range r.byID {
 		for slot, heldCount := range blob.heldCounts {
-			if heldCount < blob.sweptCount {
+			if heldCount < blob.checkedCount {
 				incomplete.Add(cluster.Slot(slot))
 			}
 		}

@@ -77,8 +77,8 @@ func (c *Client) Put(path, content string) {
 	c.RequireApplied(c.MakePut(path, content))
 }
 
-// PutStaged saves a file whose stripes are staged on slots, and returns its blob.
-func (c *Client) PutStaged(path string, content []byte, slots cluster.SlotSet) history.Blob {
+// StageBlob stores the fragments of content on slots.
+func (c *Client) StageBlob(content []byte, slots cluster.SlotSet) history.Blob {
 	t, group := c.cluster.t, c.cluster.Group
 	blob := history.Blob{ID: c.Environment.IDs.NewID(), Size: int64(len(content))}
 	for stripe := range erasure.CountStripes(blob.Size) {
@@ -89,8 +89,14 @@ func (c *Client) PutStaged(path string, content []byte, slots cluster.SlotSet) h
 			require.NoError(t, protocol.GetReplyError(reply.Status, err))
 		}
 	}
+	return blob
+}
+
+// PutStaged saves a file whose stripes are staged on slots, and returns its blob.
+func (c *Client) PutStaged(path string, content []byte, slots cluster.SlotSet) history.Blob {
+	blob := c.StageBlob(content, slots)
 	submission := c.MakeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
-	submission.ConfirmedEpoch = group.Epoch
+	submission.ConfirmedEpoch = c.cluster.Group.Epoch
 	c.RequireApplied(submission)
 	return blob
 }

@@ -1,0 +1,38 @@
+//go:build !race
+
+package mutants
+
+const (
+	confirmationFile = "protocol/confirmation.go"
+	inventoryFile    = "protocol/replica_stripes.go"
+	replenisherFile  = "protocol/replenisher.go"
+	stripeCheckFile  = "protocol/stripe_check.go"
+)
+
+// The rules of journal/durability-at-commit.md.
+var _ = registerMutants([]mutant{
+	{"six-holders-confirm", "TestConfirmationRebuildsFromSixFragments", []edit{
+		{stripeCheckFile, "r.holders[item].Count() >= cluster.WriteQuorum", "r.holders[item].Count() >= cluster.DataCount"},
+	}},
+	{"confirmation-skips-lost-stripes", "TestConfirmationFailsBelowSixFragments", []edit{
+		{"protocol/stripe_rebuild.go", "(k.isReplenishment && isUnreadable)", "isUnreadable"},
+	}},
+	{"replies-outlast-a-rebuild", "TestConfirmationChecksAgainAfterARebuild", []edit{{confirmationFile, " || result.hasRebuilt", ""}}},
+	{"pages-of-two-epochs-add-up", "TestConfirmationCountsOneEpoch", []edit{{confirmationFile, " || result.group.Epoch != c.epoch", ""}}},
+	{"unsynced-fragment-confirms", "TestConfirmationCountsOnlySyncedFragments", []edit{
+		{"node/stripes.go", "AfterSync(inventory.SyncPosition,", "AfterSync(0,"},
+	}},
+	{"incomplete-member-confirms-all", "TestConfirmationOfSharedContent", []edit{{inventoryFile, " && i.isComplete", ""}}},
+	{"lagging-member-confirms-all", "TestLaggingMemberDoesNotConfirmAllContent", []edit{
+		{inventoryFile, " && i.committed >= request.Decided.Version", ""},
+	}},
+	{"resubmission-keeps-confirmation", "TestStagedBlobCollectedWithBatch", []edit{
+		{"protocol/submission.go", "len(s.exposures) > 0 || s.preemptionCount > 0", "false"},
+	}},
+	{"substitute-keeps-confirmation", "internal/forward.TestSubstituteGetsANewConfirmation", []edit{
+		{"forward/confirmation.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
+	}},
+	{"replaced-member-keeps-stripes", "TestStagedStripesSurviveTheLossOfEveryDiskInTurn", []edit{
+		{replenisherFile, "blob.heldCounts[slot] = 0", "_ = blob"},
+	}},
+})
