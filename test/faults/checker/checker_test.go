@@ -77,7 +77,13 @@ func TestHistories(t *testing.T) {
 		"conflict after an acknowledgement": {RuleSpuriousConflict, []call{makePut(1, 2, 1), makePut(3, 4, 2).withOutcome(conflict)}},
 		"conflict with another path":        {RuleSpuriousConflict, []call{makeWrite(1, 4, makePutChange(1, 1)), makePut(2, 3, 2).withOutcome(conflict)}},
 		"conflict with a refused write":     {RuleSpuriousConflict, []call{makePut(1, 4, 1).withOutcome(unavailable), makePut(2, 3, 2).withOutcome(conflict)}},
-		"no answer at all":                  {RuleIncomplete, []call{makePut(1, 2, 1).withOutcome(unavailable)}},
+		"conflict on a path with a condition": {RuleSpuriousConflict, []call{
+			makePut(1, 4, 1), makePut(2, 3, 2).withCondition(record.IfAbsent, 0, 0).withOutcome(conflict),
+		}},
+		"conflict beside a condition": {"", []call{
+			makeWrite(1, 4, makePutChange(1, 1)), makeWrite(2, 3, rename).withCondition(record.IfExists, 0, 0).withOutcome(conflict),
+		}},
+		"no answer at all": {RuleIncomplete, []call{makePut(1, 2, 1).withOutcome(unavailable)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireViolation(t, writeRecord(t, test.calls), Options{SkipFinal: true}, test.expected)

@@ -96,19 +96,24 @@ func (c *directoryChecker) checkConflict(operation *record.Operation) {
 	if operation.Response.Outcome != record.OutcomeConflict {
 		return
 	}
-	if strings.HasSuffix(operation.Request.Allocation, record.LastWriterWinsSuffix) || len(operation.Request.Conditions) > 0 {
-		c.addViolation(RuleSpuriousConflict, operation, "last-writer-wins or a condition replaces the check for concurrent writes")
+	if strings.HasSuffix(operation.Request.Allocation, record.LastWriterWinsSuffix) {
+		c.addViolation(RuleSpuriousConflict, operation, "last-writer-wins replaces the check for concurrent writes")
 		return
 	}
 	isConcurrent := func(write pathWrite) bool {
 		return write.operation.Invoked <= operation.Returned && getLatestEffectTime(write.operation) >= operation.Invoked
 	}
+	// A condition replaces the check for concurrent writes, but only for its own path.
+	mayConflict := func(path int) bool {
+		hasCondition := slices.ContainsFunc(operation.Request.Conditions, func(condition record.Condition) bool { return condition.Path == path })
+		return !hasCondition && slices.ContainsFunc(c.writes[path], isConcurrent)
+	}
 	for _, change := range operation.Request.Changes {
-		if slices.ContainsFunc(c.writes[change.Path], isConcurrent) || change.Kind == record.KindRename && slices.ContainsFunc(c.writes[change.Source], isConcurrent) {
+		if mayConflict(change.Path) || (change.Kind == record.KindRename && mayConflict(change.Source)) {
 			return
 		}
 	}
-	c.addViolation(RuleSpuriousConflict, operation, "no other write to its paths overlaps it")
+	c.addViolation(RuleSpuriousConflict, operation, "no other write overlaps it on a path without a condition")
 }
 
 // checkValues requires each returned file to be the size, ETag and bytes of one put that may have been applied.
