@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// handoverTimeout bounds how long a member stays stopped for a successor that is up but does not finish.
 	// The successor keeps what it has copied, so the next attempt is shorter.
 	handoverTimeout = 20 * time.Second
+	// firstFollowDelay doubles with each poll of the successors, until the regular steps are as frequent.
+	firstFollowDelay = 10 * time.Millisecond
 )
 
 // handoverPeriod is the time since which the leader has seen a handover.
@@ -37,6 +40,49 @@ func (r *reconciler) updateHandoverPeriods(view *topology, now time.Time) (timed
 		r.handovers[id], timedOut[id] = period, now.Sub(period.start) >= handoverTimeout
 	}
 	return timedOut
+}
+
+// followHandovers completes the handovers that begun has started, as soon as their successors are done.
+// It asks only those, so that members are stopped neither for the interval of the regular steps nor for a slow node's report.
+func (r *reconciler) followHandovers(ctx context.Context, begun *membershipStep) error {
+	for delay := firstFollowDelay; delay < minReconcileInterval; delay *= 2 {
+		step := &membershipStep{view: readState(r.mirror, (*state).copyTopology), failed: begun.failed}
+		var groups []*cluster.Group
+		requests := map[cluster.NodeID]*control.ReportRequest{}
+		for id := range begun.updated {
+			if group := step.view.groups[id]; group != nil && group.IsHandingOver() {
+				groups = append(groups, group)
+				requestGroupReport(requests, group.Incoming.Node, id)
+			}
+		}
+		if len(groups) == 0 {
+			return nil
+		}
+		time.Sleep(delay)
+		evidence, err := r.surveyGroups(ctx, step.view, groups, requests)
+		if err != nil {
+			return err
+		}
+		step.planHandoverEnds(evidence)
+		if len(step.updated) == 0 {
+			continue
+		}
+		if err := r.applyStep(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *membershipStep) planHandoverEnds(result *survey) {
+	s.updated = map[cluster.GroupID]*cluster.Group{}
+	for id, evidence := range result.groups {
+		group := *evidence.group
+		s.endHandover(&group, evidence)
+		if !group.IsHandingOver() {
+			s.updated[id] = &group
+		}
+	}
 }
 
 func (e *groupEvidence) getCopyReport() control.CopyReport {

@@ -197,3 +197,22 @@ func TestLostDiskEndsAHandover(t *testing.T) {
 		require.Equal(t, expected, s.groups[1].Members[0])
 	}
 }
+
+func TestGroupWithoutAllocationsNeedsNoVotersForAReplacement(t *testing.T) {
+	step, _ := newStep()
+	step.view.allocationCounts[1] = 0
+	for slot := range cluster.Slot(5) {
+		step.stopMember(slot, true)
+	}
+	require.Equal(t, 5, step.planGroup().Joining.Count())
+}
+
+func TestStepIsNotStoredForAGroupThatHasGainedItsFirstAllocation(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	step := &membershipStep{view: s.copyTopology()}
+	replaced := *step.view.groups[1]
+	replaced.AdmitMember(cluster.SlotHolder{Node: 1, Slot: 0})
+	step.updated, step.view.allocationCounts[1] = map[cluster.GroupID]*cluster.Group{1: &replaced}, 0
+	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, step.store(pending)) })
+	require.Zero(t, s.groups[1].Joining)
+}

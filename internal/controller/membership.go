@@ -95,10 +95,14 @@ func dropFormerMembers(group *cluster.Group, matches func(cluster.SlotHolder) bo
 
 func isAvailable(node *cluster.Node) bool { return node.Up && node.State == cluster.NodeActive }
 
-// replaceMembers needs DataCount other members that vote now. So at most 4 members are
-// non-voting afterwards, and no vote is given up before it is known to be dispensable.
+// mayReplace needs DataCount other members that vote now. So at most 4 members are non-voting afterwards,
+// and no vote is given up before it is known to be dispensable. A group without allocations needs no vote.
+func (t *topology) mayReplace(id cluster.GroupID, failed, voting cluster.SlotSet) bool {
+	return (voting&^failed).Count() >= cluster.DataCount || t.allocationCounts[id] == 0
+}
+
 func (s *membershipStep) replaceMembers(group *cluster.Group, failed cluster.SlotSet, summary groupSummary) {
-	if (summary.voting &^ failed).Count() < cluster.DataCount {
+	if !s.view.mayReplace(group.ID, failed, summary.voting) {
 		return
 	}
 	isVacant := false
@@ -156,7 +160,8 @@ func (s *membershipStep) getPlanner() *placement.Planner {
 func (s *membershipStep) store(t *transaction) error {
 	for id, group := range s.updated {
 		isChanged := func(id cluster.NodeID) bool { return t.nodes.get(id).State != s.view.nodes[id].State }
-		if t.groups.get(id) == s.view.groups[id] && !slices.ContainsFunc(group.GetNodes(), isChanged) {
+		hasFirstAllocation := s.view.allocationCounts[id] == 0 && t.hasAllocations(id)
+		if t.groups.get(id) == s.view.groups[id] && !hasFirstAllocation && !slices.ContainsFunc(group.GetNodes(), isChanged) {
 			t.groups.put(id, *group)
 			t.planner = nil
 		}

@@ -88,11 +88,18 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		return nil
 	}
 	r.planAt = now
+	if err := r.applyStep(ctx, step); err != nil {
+		return err
+	}
+	return r.followHandovers(ctx, step)
+}
+
+func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error {
 	if err := r.writer.write(ctx, step.store); err != nil {
 		return err
 	}
 	for _, event := range step.events {
-		r.logger.Info(event.message, "group", event.group, "slot", event.holder.Slot, "node", view.nodes[event.holder.Node].Name)
+		r.logger.Info(event.message, "group", event.group, "slot", event.holder.Slot, "node", step.view.nodes[event.holder.Node].Name)
 	}
 	return nil
 }

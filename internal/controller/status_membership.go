@@ -93,7 +93,7 @@ func (w *membershipWaits) findWaits(evidence *groupEvidence) map[cluster.NodeID]
 }
 
 func (w *membershipWaits) findReplacementWait(group *cluster.Group, summary groupSummary, failed cluster.SlotSet) membershipWait {
-	if (summary.voting &^ failed).Count() < cluster.DataCount {
+	if !w.view.mayReplace(group.ID, failed, summary.voting) {
 		return w.makeVoterWait(group, cluster.DataCount, cluster.AllSlots&^summary.voting)
 	}
 	return w.findSpareWait(group, summary)

@@ -64,14 +64,18 @@ func (c *controller) surveySubset(ctx context.Context, view *topology, groups []
 	for _, group := range groups {
 		for _, id := range group.GetNodes() {
 			if _, hasReplicas := group.FindReplicaSlot(id); hasReplicas {
-				if requests[id] == nil {
-					requests[id] = &control.ReportRequest{}
-				}
-				requests[id].Groups = append(requests[id].Groups, group.ID)
+				requestGroupReport(requests, id, group.ID)
 			}
 		}
 	}
 	return c.surveyGroups(ctx, view, groups, requests)
+}
+
+func requestGroupReport(requests map[cluster.NodeID]*control.ReportRequest, node cluster.NodeID, group cluster.GroupID) {
+	if requests[node] == nil {
+		requests[node] = &control.ReportRequest{}
+	}
+	requests[node].Groups = append(requests[node].Groups, group)
 }
 
 // requestVerification adds the group to the second round, unless its members were idle or equal.

@@ -16,7 +16,10 @@ const (
 	maxStagedFetchCount = 8
 )
 
-var errHistoryChanged = errors.New("history changed while its fragments were copied")
+var (
+	errHistoryChanged = errors.New("history changed while its fragments were copied")
+	errUnreadable     = errors.New("the disk of the slot's member fails to read a fragment")
+)
 
 // replicaCopy is the part of a pass for one allocation.
 type replicaCopy struct {
@@ -106,7 +109,8 @@ func (c *replicaCopy) copyStagedPages(start protocol.FragmentAddress, done func(
 }
 
 func (c *replicaCopy) hasFragment(address protocol.FragmentAddress) bool {
-	return c.Store.Get(protocol.MakeFragmentKey(c.Allocation, address)) != nil
+	missing := protocol.LoadMissingBlob(c.Store, c.Allocation, address.Blob)
+	return !missing.IsLacking(c.Store, c.Allocation, address)
 }
 
 func (c *replicaCopy) storeStaged(address protocol.FragmentAddress, fragment []byte) error {
@@ -238,6 +242,10 @@ func storeReply(request *protocol.FetchFragments, reply *protocol.FetchFragments
 		if err := store(address, fragment); err != nil {
 			return err
 		}
+	}
+	// The fragment may be intact, and the predecessor erases it after the handover. Repair rebuilds it if it can.
+	if reply.HasUnreadable {
+		return errUnreadable
 	}
 	return nil
 }
