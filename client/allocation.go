@@ -23,6 +23,8 @@ type Allocation struct {
 	key *Key
 	// version is nil unless the handle comes from AtVersion.
 	version *uint64
+	// base is zero unless the handle comes from BeginWrite.
+	base baseVersion
 }
 
 // Allocation returns a handle. It performs no I/O, so a missing allocation shows only when the handle is used.
@@ -73,6 +75,8 @@ func (a *Allocation) runResolved(ctx context.Context, access Access, action func
 type snapshot struct {
 	allocation cluster.AllocationID
 	answer     *history.Answer
+	// base is that of a write which began with the read.
+	base baseVersion
 	// data is the content of a file that is one inline blob, if it was requested.
 	data []byte
 	// isDataShared means that data is in the cache, and must not be modified.
@@ -109,7 +113,7 @@ func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, op
 	if read.Answer.Deleted {
 		return snapshot{}, ErrAllocationNotFound
 	}
-	result := snapshot{allocation: id, answer: &read.Answer, data: read.Data}
+	result := snapshot{allocation: id, answer: &read.Answer, base: baseVersion{id, read.BaseVersion}, data: read.Data}
 	switch blob, isInline := read.Answer.GetInlineBlob(); {
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:
@@ -123,7 +127,12 @@ func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, op
 
 // runQuery returns an answer with StatusOK, or an error.
 func (a *Allocation) runQuery(ctx context.Context, query history.Query) (*history.Answer, error) {
-	result, err := a.readSnapshot(ctx, AccessRead, protocol.ReadOptions{Query: query})
+	return a.runRead(ctx, protocol.ReadOptions{Query: query})
+}
+
+// runRead is runQuery with options.
+func (a *Allocation) runRead(ctx context.Context, options protocol.ReadOptions) (*history.Answer, error) {
+	result, err := a.readSnapshot(ctx, AccessRead, options)
 	if err != nil {
 		return nil, err
 	}

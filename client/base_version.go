@@ -20,6 +20,49 @@ type baseVersion struct {
 	version    uint64
 }
 
+// lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
+func (b *baseVersion) lowerTo(other baseVersion) {
+	if *b == (baseVersion{}) || (b.allocation == other.allocation && other.version < b.version) {
+		*b = other
+	}
+}
+
+// getDecidedBase returns the base version of a write to the paths whose current state the read has queried. Unlike s.base
+// it is decided, so no write can take that version after a rollback, however long this one lasts.
+func (s *snapshot) getDecidedBase() baseVersion {
+	return baseVersion{allocation: s.allocation, version: min(s.base.version, s.answer.Version)}
+}
+
+// readBaseVersion returns the base version of a write that begins now. path is empty for a write to several paths.
+func (a *Allocation) readBaseVersion(ctx context.Context, path string) (baseVersion, error) {
+	// A read of one path does not wait for the undecided writes to others.
+	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true}
+	if path == "" {
+		query.Kind = history.QueryState
+	}
+	// Staged blobs go to the ID that this read finds, so it checks the write grant.
+	result, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: query})
+	if err != nil {
+		return baseVersion{}, err
+	}
+	return result.getDecidedBase(), nil
+}
+
+// BeginWrite is for Ostraka's gateway. It returns a handle whose writes to path, or to any path if that is empty,
+// count as having begun now. The caller may then prepare them for any time without hiding a conflict.
+func (a *Allocation) BeginWrite(ctx context.Context, path string) (*Allocation, error) {
+	if a.base != (baseVersion{}) {
+		return a, nil
+	}
+	base, err := a.readBaseVersion(ctx, path)
+	if err != nil {
+		return nil, a.wrapError("begin write to", path, err)
+	}
+	begun := *a
+	begun.base = base
+	return &begun, nil
+}
+
 // baseTracker finds the base version of a write whose data is not complete yet, by a concurrent quorum read.
 // A version that this process merely knows would not do: an acknowledged write above it would cause a false conflict.
 type baseTracker struct {
@@ -44,16 +87,7 @@ func (a *Allocation) startBaseTracker(ctx context.Context, path string) *baseTra
 
 func (t *baseTracker) readBase() {
 	defer close(t.isRead)
-	// A read of one path does not wait for the undecided writes to others.
-	query := history.Query{Kind: history.QueryFile, Path: t.path, HasRange: true}
-	if t.path == "" {
-		query.Kind = history.QueryState
-	}
-	// Staged blobs go to the ID that this read finds, so it checks the write grant.
-	var result snapshot
-	if result, t.err = t.allocation.readSnapshot(t.ctx, AccessWrite, protocol.ReadOptions{Query: query}); t.err == nil {
-		t.base = baseVersion{allocation: result.allocation, version: result.answer.Version}
-	}
+	t.base, t.err = t.allocation.readBaseVersion(t.ctx, t.path)
 }
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.

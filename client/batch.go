@@ -17,7 +17,7 @@ var errBatchEnded = makeInvalidError("batch is already committed or aborted")
 // Batch collects changes that commit atomically, as one version, in the order in which
 // their calls returned. Its methods are safe for concurrent use. End it with Commit or Abort.
 //
-// A batch without any condition returns ErrConcurrentWrite if another write changes one of its paths after NewBatch.
+// Commit returns ErrConcurrentWrite if, after NewBatch, another write changes one of its paths that has no condition.
 type Batch struct {
 	allocation *Allocation
 	tracker    *baseTracker

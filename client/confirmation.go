@@ -70,14 +70,15 @@ func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*content
 	if !m.hasSharedContent() {
 		return confirmation, nil
 	}
-	answer, err := confirmation.readAnswer(ctx, history.Query{Kind: history.QueryState})
+	state, err := c.readAllocation(ctx, m.allocation, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	if err != nil {
 		return nil, err
 	}
-	confirmation.decided, confirmation.sources = &answer.State.Head, findCopySources(m.operation.Changes)
+	confirmation.decided, confirmation.sources = &state.answer.State.Head, findCopySources(m.operation.Changes)
 	if m.base.allocation != m.allocation {
-		m.base = baseVersion{allocation: m.allocation, version: answer.Version}
+		m.base = baseVersion{}
 	}
+	m.base.lowerTo(state.getDecidedBase())
 	return confirmation, nil
 }
 

@@ -42,6 +42,10 @@ func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation,
 	if a.isSameAllocation(sourceAllocation) {
 		return a.Copy(ctx, source, target, options)
 	}
+	begun, err := a.BeginWrite(ctx, target)
+	if err != nil {
+		return CopyResult{}, err
+	}
 	file, err := sourceAllocation.openIf(ctx, source, 0, MaxFileSize, options.Source)
 	if err != nil {
 		return CopyResult{}, err
@@ -50,7 +54,7 @@ func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation,
 	if options.SourceVersion != 0 && options.SourceVersion != file.info.Version {
 		return CopyResult{}, sourceAllocation.wrapError("open", source, ErrConditionFailed)
 	}
-	result, err := a.putCopy(ctx, file, target, &options)
+	result, err := begun.putCopy(ctx, file, target, &options)
 	return makeCopyResult(&result), a.wrapError("copy to", target, err)
 }
 

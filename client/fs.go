@@ -84,7 +84,7 @@ func (s *fileSystem) checkDirectory(name string) error {
 	if len(name) == history.MaxPathLength {
 		return fs.ErrNotExist
 	}
-	page, err := s.allocation.ListPage(s.ctx, ListOptions{Prefix: getDirectoryPrefix(name), PageSize: 1})
+	page, err := s.allocation.ListPage(s.ctx, ListOptions{Prefix: getDirectoryPrefix(name), PageSize: 1, WithoutVersion: true})
 	if err == nil && len(page.Entries) == 0 && name != "." {
 		return fs.ErrNotExist
 	}

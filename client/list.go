@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // MaxPageSize is the largest page of a listing.
@@ -22,6 +23,8 @@ type ListOptions struct {
 	PageSize int
 	// WithAttributes fills FileInfo.Attributes.
 	WithAttributes bool
+	// WithoutVersion leaves Page.Version 0. The page then does not wait for undecided writes outside Prefix.
+	WithoutVersion bool
 }
 
 // Entry is a file or a common prefix. Of a prefix, only Path is set, and it ends with the delimiter.
@@ -33,6 +36,7 @@ type Entry struct {
 // Page is a part of a listing, at one version of the allocation.
 type Page struct {
 	Entries []Entry
+	// Version includes every write to the allocation that was acknowledged before the call.
 	Version uint64
 	// Next is the StartAfter of the next page, or empty on the last page.
 	Next string
@@ -43,15 +47,18 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 	if options.PageSize <= 0 {
 		options.PageSize = MaxPageSize
 	}
-	answer, err := a.runQuery(ctx, history.Query{
+	query := history.Query{
 		Kind: history.QueryList, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
 		Limit: uint32(min(options.PageSize, MaxPageSize)), WithoutAttributes: !options.WithAttributes,
-	})
+	}
+	answer, err := a.runRead(ctx, protocol.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && a.version == nil})
 	if err != nil {
 		return Page{}, a.wrapError("list", options.Prefix, err)
 	}
 	page := Page{Version: answer.Version, Entries: make([]Entry, len(answer.Entries))}
-	if a.version != nil {
+	if options.WithoutVersion {
+		page.Version = 0
+	} else if a.version != nil {
 		page.Version = *a.version
 	}
 	for index := range answer.Entries {
@@ -71,6 +78,7 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 // List iterates over all pages, and ends after an error. It requests a page while the caller consumes the one before.
 // Each page shows the then current version, so a path that exists throughout the iteration appears exactly once.
 func (a *Allocation) List(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
+	options.WithoutVersion = true
 	return func(yield func(Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -75,7 +75,7 @@ type Upload struct {
 func (a *Allocation) CreateUpload(ctx context.Context, path string, attributes map[string]string) (*Upload, error) {
 	stored := history.Upload{Path: path, ID: a.client.env.IDs.NewID(), Author: a.author, Attributes: encodeAttributes(attributes)}
 	u := &Upload{allocation: a, id: stored.ID, info: UploadInfo{Path: path}}
-	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateUpload, Attributes: stored.Attributes})
+	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateCheckedUpload, Attributes: stored.Attributes})
 	if err != nil {
 		return nil, a.wrapError("create upload", path, err)
 	}
@@ -188,6 +188,8 @@ type CompleteOptions struct {
 
 // Complete makes the concatenation of parts the file's content, atomically, and discards all other parts.
 // It uses only Number, which must ascend, and ETag. After an error, the upload still exists.
+//
+// Without a condition, Complete returns ErrConcurrentWrite if another write has changed the path since CreateUpload began.
 func (u *Upload) Complete(ctx context.Context, parts []PartInfo, options CompleteOptions) (WriteResult, error) {
 	change := history.Change{Kind: history.ChangeCompleteUpload, Attributes: encodeAttributes(options.Attributes)}
 	for _, part := range parts {

@@ -22,18 +22,20 @@ func (a *Allocation) RestorePrefix(ctx context.Context, prefix string, version u
 
 func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (result ChangeResult, err error) {
 	ctx = quorumwait.NewContext(ctx)
-	if err = a.checkVersionGranted(ctx, &change); err == nil {
-		result, err = a.commitChange(ctx, new(mutation), change)
+	base, err := a.checkVersionGranted(ctx, &change)
+	if err == nil {
+		result, err = a.commitChange(ctx, &mutation{base: base}, change)
 	}
 	return result, a.wrapError("restore", change.Path, err)
 }
 
 // checkVersionGranted reads at the version, because only that tells whether the key's grant reaches it.
-func (a *Allocation) checkVersionGranted(ctx context.Context, change *history.Change) error {
+// It returns the base version of a write that began with this read.
+func (a *Allocation) checkVersionGranted(ctx context.Context, change *history.Change) (baseVersion, error) {
 	query := history.Query{Kind: history.QueryList, Path: change.Path, Limit: 1, AtVersion: true, Version: change.Version}
 	result, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: query})
 	if err == nil && result.answer.Status == history.StatusVersionNotGranted {
 		err = convertStatus(result.answer.Status)
 	}
-	return err
+	return result.base, err
 }

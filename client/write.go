@@ -13,7 +13,7 @@ import (
 )
 
 // Condition guards one path. All fields that are set must hold, or the write returns ErrConditionFailed.
-// A write with any condition never returns ErrConcurrentWrite: the conditions replace that check.
+// A condition replaces the check for ErrConcurrentWrite on its path, and leaves it in effect on the write's other paths.
 type Condition struct {
 	IfAbsent bool
 	IfExists bool
@@ -114,6 +114,7 @@ func (m *mutation) addChange(change history.Change) {
 // commitMutation returns a result with StatusOK, or a zero result and an error.
 func (a *Allocation) commitMutation(ctx context.Context, m *mutation) (result history.Result, err error) {
 	m.operation.Author = a.author
+	m.base.lowerTo(a.base)
 	if err = m.operation.Validate(); err != nil {
 		err = makeInvalidError("%v", err)
 	} else if len(m.blobs) > 0 {

@@ -142,9 +142,16 @@ func (w *routedWrite) refreshIdleVersion(ctx context.Context) error {
 		return nil
 	}
 	// Any path gives the version, and a single path waits for no undecided write to another.
-	_, err := w.entry.ReadQuorum(ctx, protocol.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "/"}})
-	w.isVersionCurrent = err == nil
-	return err
+	read, err := w.entry.ReadQuorum(ctx, protocol.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: "/"}})
+	if err != nil {
+		return err
+	}
+	w.isVersionCurrent = true
+	if s := &w.Submission; !s.BaseVersionFixed {
+		// The write began before the read, so it conflicts with those that are acknowledged during the read.
+		s.Operation.BaseVersion, s.BaseVersionFixed = read.BaseVersion, true
+	}
+	return nil
 }
 
 // assignID makes the write a new operation. No copy with an earlier ID may be able to apply.

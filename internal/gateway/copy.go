@@ -51,7 +51,7 @@ func (h *handler) copyObject(r *request) error {
 	if c.source.bucket == r.bucket && !c.options.ReplaceAttributes && c.checksumName == "" && !hasCopyCondition(r) {
 		c.result, err = r.allocation.Copy(r.ctx, c.source.key, r.key, c.options)
 	} else {
-		err = c.source.runOnVersion(r, 0, client.MaxFileSize, func(file *client.File) error { return c.copyVersion(r, file) })
+		err = c.copyAfterReading(r)
 	}
 	if err != nil {
 		return err
@@ -62,7 +62,16 @@ func (h *handler) copyObject(r *request) error {
 	return nil
 }
 
-func (c *objectCopy) copyVersion(r *request, file *client.File) (err error) {
+// copyAfterReading begins the write first, because a checksum of the source or a repetition may take long.
+func (c *objectCopy) copyAfterReading(r *request) error {
+	target, err := r.allocation.BeginWrite(r.ctx, r.key)
+	if err != nil {
+		return err
+	}
+	return c.source.runOnVersion(r, 0, client.MaxFileSize, func(file *client.File) error { return c.copyVersion(r, file, target) })
+}
+
+func (c *objectCopy) copyVersion(r *request, file *client.File, target *client.Allocation) (err error) {
 	info := file.GetInfo()
 	c.checksum = findStoredChecksum(info.Attributes)
 	previousName := c.checksum.name
@@ -88,7 +97,7 @@ func (c *objectCopy) copyVersion(r *request, file *client.File) (err error) {
 	}
 	c.checksum.storeIn(attributes)
 	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
-	c.result, err = r.allocation.CopyFrom(r.ctx, c.source.allocation, c.source.key, r.key, options)
+	c.result, err = target.CopyFrom(r.ctx, c.source.allocation, c.source.key, r.key, options)
 	return err
 }
 

@@ -86,7 +86,13 @@ func (h *handler) deleteObjects(r *request) error {
 }
 
 // deleteKeys returns an error that is not specific to one key. Clients retry those only if the whole request fails.
-func (l *deletionList) deleteKeys(r *request) error {
+func (l *deletionList) deleteKeys(r *request) (err error) {
+	if len(l.Objects) > deleteConcurrency {
+		// Otherwise a later chunk would silently delete a file that was saved during an earlier one.
+		if r.allocation, err = r.allocation.BeginWrite(r.ctx, ""); err != nil {
+			return err
+		}
+	}
 	for objects := range slices.Chunk(l.Objects, deleteConcurrency) {
 		var group errgroup.Group
 		for index := range objects {

@@ -29,8 +29,7 @@ type applier struct {
 	operationIndex int
 	result         *Result
 	workLimit      int
-	// hasWriteCondition replaces the check of BaseVersion.
-	hasWriteCondition bool
+	guarded        guardedPaths
 }
 
 // revertible is the part of an applier that is restored by assignment when an operation fails. Its slices only grow.
@@ -88,7 +87,7 @@ func (a *applier) checkWork() Status {
 // applyOperation sets results[index], and leaves no other effect if the operation fails.
 func (a *applier) applyOperation(index int, operation *Operation, isStale bool) {
 	a.operation, a.operationIndex, a.result, a.workLimit = operation, index, &a.results[index], a.work+maxWork
-	a.hasWriteCondition = operation.hasWriteCondition()
+	a.guarded = operation.findGuardedPaths()
 	result := a.result
 	result.Version, result.Time = a.version, a.state.Time
 	switch {
@@ -138,6 +137,9 @@ func (a *applier) checkConditions() Status {
 func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool) {
 	if condition.Kind == ConditionAllocationVersion {
 		return a.state.LastChangeVersion <= condition.Version && condition.Version < a.version, false
+	}
+	if condition.Kind == ConditionOtherPathsUnchanged {
+		return true, false
 	}
 	if condition.Kind == ConditionPrefixAbsent {
 		return !a.hasPrefix(condition.Path), false
@@ -191,6 +193,8 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeSettings:         (*applier).applySettings,
 	ChangePrune:            (*applier).applyPrune,
 	ChangeDeleteAllocation: (*applier).applyDeleteAllocation,
+
+	ChangeCreateCheckedUpload: (*applier).applyCreateUpload,
 }
 
 func (a *applier) applyChange(change *Change) Status {

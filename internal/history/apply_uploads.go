@@ -18,6 +18,8 @@ type uploadRecord struct {
 	extentCount int
 	// version is the last one that changed the upload.
 	version uint64
+	// base is set by ChangeCreateCheckedUpload.
+	base uploadBase
 }
 
 // Code implements codec.Value.
@@ -27,6 +29,9 @@ func (r *uploadRecord) Code(c *codec.Codec) {
 	codec.Slice(c, &r.attributes, (*Attribute).Code)
 	codec.Int(c, &r.extentCount)
 	codec.Uint(c, &r.version)
+	if c.HasTrailingFields(r.base.isSet) {
+		r.base.Code(c)
+	}
 }
 
 // decodeUploadRecord returns nil for an absent value.
@@ -52,7 +57,11 @@ func (a *applier) applyCreateUpload(change *Change) Status {
 	if a.getUpload(change) != nil {
 		return StatusConflict
 	}
-	a.setUpload(change, &uploadRecord{time: a.state.Time, author: a.operation.Author, attributes: change.Attributes})
+	upload := &uploadRecord{time: a.state.Time, author: a.operation.Author, attributes: change.Attributes}
+	if change.Kind == ChangeCreateCheckedUpload {
+		upload.base = a.makeUploadBase(change.Path)
+	}
+	a.setUpload(change, upload)
 	a.state.UploadCount++
 	return StatusOK
 }
@@ -137,6 +146,9 @@ func (a *applier) applyCompleteUpload(change *Change) Status {
 	file.Attributes = mergeAttributes(upload.attributes, change.Attributes)
 	if file.Size > MaxFileSize || ValidateAttributes(file.Attributes) != nil {
 		return StatusTooLarge
+	}
+	if a.hasUploadConflict(upload.base, change.Path, file) {
+		return StatusConflict
 	}
 	a.retainExtents(file.Extents)
 	a.deleteUpload(change)

@@ -48,6 +48,8 @@ const (
 	ChangePrune
 	// ChangeDeleteAllocation is final. With OnlyIfEmpty it needs an allocation without files.
 	ChangeDeleteAllocation
+	// ChangeCreateCheckedUpload is ChangeCreateUpload for an upload whose completion has this operation's BaseVersion too.
+	ChangeCreateCheckedUpload
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -95,6 +97,8 @@ var changeKinds = [...]struct {
 	ChangeSettings:         {name: "settings", fields: fieldSettings},
 	ChangePrune:            {name: "prune", fields: fieldVersion | fieldWorkLimit},
 	ChangeDeleteAllocation: {name: "delete-allocation", fields: fieldFlags},
+
+	ChangeCreateCheckedUpload: {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }

@@ -107,7 +107,7 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 		coveredKinds[kind] = true
 		assert.Equal(t, step.checksum, computeEffectsChecksum(effects), "batch, writes or state of %s", kind)
 	}
-	require.Len(t, coveredKinds, len(changeKinds)-1, "every change kind needs a step")
+	require.Len(t, coveredKinds, int(ChangeDeleteAllocation), "every change kind of format 1 needs a step")
 }
 
 // computeEffectsChecksum covers the history hash, the state digest, and every key and value that a batch writes.

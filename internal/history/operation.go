@@ -28,6 +28,8 @@ const (
 	ConditionSourceVersion
 	// ConditionPrefixAbsent requires that no path starts with Path.
 	ConditionPrefixAbsent
+	// ConditionOtherPathsUnchanged always holds. It keeps the check of BaseVersion in effect for the paths that no condition names.
+	ConditionOtherPathsUnchanged
 )
 
 // Condition is a precondition, evaluated before any change of its operation.
@@ -62,6 +64,7 @@ type Operation struct {
 	KnownVersion uint64
 	// BaseVersion makes an operation without Conditions fail with StatusConflict if it writes a path that
 	// changed above that version, unless the path already has the same content. Last-writer-wins ignores it.
+	// ConditionOtherPathsUnchanged extends it to an operation with Conditions.
 	BaseVersion uint64
 	// Author is shown in the log.
 	Author     string
@@ -77,10 +80,6 @@ func (o *Operation) Code(c *codec.Codec) {
 	c.String(&o.Author)
 	codeBoundedSlice(c, &o.Conditions, (*Condition).Code, (*Condition).getEncodedSize)
 	codeBoundedSlice(c, &o.Changes, (*Change).Code, (*Change).getEncodedSize)
-}
-
-func (o *Operation) hasWriteCondition() bool {
-	return slices.ContainsFunc(o.Conditions, func(condition Condition) bool { return condition.Kind != ConditionSourceVersion })
 }
 
 // GetEncodedSize returns an upper bound of the encoded size of a valid operation.

@@ -21,14 +21,19 @@ func (a *applier) putFile(path string, file *File) Status {
 	return a.replaceFile(path, a.getFile(path), file)
 }
 
-// replaceFile changes path from current to next, either of which may be nil.
-// It sets next's version and time, and takes over the caller's references to its extents.
-func (a *applier) replaceFile(path string, current, next *File) Status {
+func (a *applier) makePathWrite(path string, current *File) pathWrite {
 	write := pathWrite{path: path, previousWriter: noWriter, replacesFile: current != nil}
 	if index, found := a.lastWriters[path]; found {
 		write.previousWriter = index
 	}
-	if a.hasConflict(write, current, next) {
+	return write
+}
+
+// replaceFile changes path from current to next, either of which may be nil.
+// It sets next's version and time, and takes over the caller's references to its extents.
+func (a *applier) replaceFile(path string, current, next *File) Status {
+	write := a.makePathWrite(path, current)
+	if a.hasConflict(a.operation.BaseVersion, write, current, next) {
 		return StatusConflict
 	}
 	if current != nil {
@@ -63,24 +68,6 @@ func (a *applier) supersedeFile(path string, file *File) (pruneWork int) {
 	a.setValue(key, value)
 	a.state.LastSupersedeVersion = a.version
 	return len(key) + len(value) + 2*keyWork*(1+len(file.Extents))
-}
-
-// hasConflict implements the rule of Operation.BaseVersion.
-func (a *applier) hasConflict(write pathWrite, current, next *File) bool {
-	base := a.operation.BaseVersion
-	switch {
-	case base >= a.version || a.hasWriteCondition || a.state.Settings.LastWriterWins:
-		return false
-	case write.previousWriter == a.operationIndex:
-		return false
-	case current != nil:
-		return current.Version > base && (next == nil || !current.hasSameContent(next))
-	case write.previousWriter != noWriter:
-		return true
-	default:
-		// The last superseded file of an absent path is its tombstone, until it is pruned.
-		return base < a.state.LastDeleteVersion && a.findSupersededFile(write.path, base) != nil
-	}
 }
 
 func (a *applier) findSupersededFile(path string, version uint64) *File {

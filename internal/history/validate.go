@@ -69,10 +69,11 @@ func (o *Operation) Validate() error {
 }
 
 func (n *Condition) validate() error {
-	if n.Kind < ConditionAbsent || n.Kind > ConditionPrefixAbsent {
+	if n.Kind < ConditionAbsent || n.Kind > ConditionOtherPathsUnchanged {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
-	return validatePath(n.Path, n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent)
+	mayBeEmpty := n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent || n.Kind == ConditionOtherPathsUnchanged
+	return validatePath(n.Path, mayBeEmpty)
 }
 
 func (h *Change) validate() error {
