@@ -71,6 +71,7 @@ test("a new cluster is healthy and empty", async () => {
   await waitForText("#health", /^healthy$/);
   await waitForText("#history-summary", "No allocation");
   assert.equal(await page.locator(".node.good").count(), 10);
+  await waitForText("#figures", /Controllers up3 \/ 3controller-\d leads/);
   await saveScreenshot("empty");
 });
 
@@ -93,7 +94,8 @@ test("the histories are equal, and a path stays text", async () => {
 
 test("nodes that are down show in the map, the redundancy and the histories", async () => {
   killProcesses("node-2", "node-7");
-  await waitForText("#causes", "down: node-2, node-7");
+  await waitForText("#findings li.warning", /node node-2: is down.*Next step: start it/);
+  await waitForText("#findings li.warning", "node node-7: is down");
   await waitForText("#health", "degraded");
   assert.deepEqual(await page.locator(".node.critical span").allTextContents(), ["node-2", "node-7"]);
   await waitForText("#redundancy", /^10 of 1009081/);
@@ -113,6 +115,7 @@ test("a member that is behind shows with its last version", async () => {
   assert.equal(await page.locator("#histories td.warning").count(), 10);
   assert.equal(await page.locator("#histories tr:last-child td.good").count(), 9);
   await waitForText("#figures", "repair is paused");
+  await waitForText("#findings li.info", "repair: is paused");
   await saveScreenshot("lagging");
 });
 
@@ -138,9 +141,17 @@ test("a session outlasts a reload, and ends at sign-out or revocation", async ()
   assert.equal(await page.locator(".node").count(), 0);
 });
 
-test("the health is withdrawn when the controller stops answering", async () => {
+test("a controller and a gateway that are down show as findings", async () => {
   await signIn(manifest);
-  await waitForText("#health", "degraded");
+  killProcesses("controller-2", "gateway-0");
+  await waitForText("#health", "unavailable");
+  await waitForText("#findings li.critical", "every gateway is down");
+  await waitForText("#findings li.warning", "controller controller-2: is down");
+  await waitForText("#figures", /Controllers up2 \/ 3.*down: controller-2/);
+  await saveScreenshot("unavailable");
+});
+
+test("the health is withdrawn when the controller stops answering", async () => {
   killProcesses("controller-0");
   await waitForText("#health", "unknown");
   await saveScreenshot("unknown");

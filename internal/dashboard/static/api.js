@@ -6,10 +6,12 @@
  * @typedef {Backlog & {paused: boolean, estimated_seconds: number | null, nodes: (Backlog & {node: string})[]}} Repair
  * @typedef {{name: string, address: string, failure_domain: string, state?: string, capacity_bytes: number, used_bytes: number,
  *   allocations: number, incoming_groups: number, write_latency: Latency}} StorageNode
- * @typedef {{health: "healthy" | "degraded" | "unavailable", causes?: string[], nodes_up: number, nodes_total: number, gateways_up: number,
+ * @typedef {"healthy" | "degraded" | "unavailable"} Health
+ * @typedef {{severity: Health, subject: string, description: string, next_step: string}} Finding
+ * @typedef {{name: string, up: boolean, leader?: boolean}} Controller
+ * @typedef {{health: Health, findings?: Finding[], controllers: Controller[], nodes_up: number, nodes_total: number, gateways_up: number,
  *   gateways_total: number, allocations: number, groups: number, unavailable_allocations: number, used_bytes: number, capacity_bytes: number,
- *   tolerable_losses: number, tolerable_write_losses: number, down_nodes?: string[], slow_nodes?: string[],
- *   unrebuildable_files?: {allocation: string, path: string}[]}} Status
+ *   tolerable_losses: number, tolerable_write_losses: number, down_nodes?: string[], slow_nodes?: string[]}} Status
  * @typedef {{status: Status, repair: Repair, nodes: StorageNode[], redundancy: number[],
  *   s3_latency: Record<string, Latency | undefined>, node_latency: Latency}} Overview
  * @typedef {{node: string, state: string, version: number, history_hash: string, tentative_batches: number, missing_fragments: number,

@@ -5,11 +5,10 @@ import { createElement, createRow, getElement, setChildren } from "./dom.js";
 import { formatBytes, formatCompactCount, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
 import { countItems, renderNodes } from "./nodes.js";
 
-/** @import {Latency, Overview, Repair, Status} from "./api.js" */
+/** @import {Controller, Finding, Latency, Overview, Repair, Status} from "./api.js" */
 
 const HEALTH_TONES = { healthy: "good", degraded: "warning", unavailable: "critical" };
 const CHART_SPAN_MS = 10 * 60_000;
-const MAX_LISTED_NAMES = 12;
 
 /** @type {{label: string, tone: string, getLatency: (overview: Overview) => Latency | undefined}[]} */
 const LATENCY_ROWS = [
@@ -23,26 +22,35 @@ const LATENCY_ROWS = [
 /** @type {{time: number, backlog: number, p99s: (number | null)[]}[]} */
 let samples = [];
 
-/** @type {(label: string, names?: string[]) => string[]} */
-function describeNames(label, names = []) {
-  const suffix = names.length > MAX_LISTED_NAMES ? `, and ${names.length - MAX_LISTED_NAMES} more` : "";
-  return names.length > 0 ? [`${label}: ${names.slice(0, MAX_LISTED_NAMES).join(", ")}${suffix}`] : [];
+/** @param {Finding} finding */
+function createFinding({ severity, subject, description, next_step }) {
+  const isNotice = severity === "healthy";
+  return createElement(
+    "li",
+    isNotice ? "info" : HEALTH_TONES[severity],
+    createElement("span", "badge", isNotice ? "notice" : severity),
+    createElement(
+      "span",
+      "",
+      createElement("strong", "", subject),
+      `: ${description}`,
+      createElement("div", "muted", `Next step: ${next_step}`),
+    ),
+  );
 }
 
 /** @param {Status} status */
 function renderHealth(status) {
-  const tone = HEALTH_TONES[status.health];
-  const lostPaths = status.unrebuildable_files?.map((file) => `${file.allocation}/${file.path}`);
-  const lines = [
-    ...(status.causes ?? []),
-    ...describeNames("cannot be rebuilt", lostPaths),
-    ...describeNames("down", status.down_nodes),
-    ...describeNames("slow", status.slow_nodes),
-  ];
   document.title = `Ostraka: ${status.health}`;
-  Object.assign(getElement("health"), { className: `badge ${tone}`, textContent: status.health });
-  getElement("causes").className = `banner ${tone}`;
-  setChildren("causes", ...lines.map((line) => createElement("li", "", line)));
+  Object.assign(getElement("health"), { className: `badge ${HEALTH_TONES[status.health]}`, textContent: status.health });
+  setChildren("findings", ...(status.findings ?? []).map(createFinding));
+}
+
+/** @param {Controller[]} controllers */
+function describeControllers(controllers) {
+  const listNames = (/** @type {Controller[]} */ selected) => selected.map(({ name }) => name).join(", ");
+  const down = controllers.filter(({ up }) => !up);
+  return `${listNames(controllers.filter(({ leader }) => leader))} leads${down.length > 0 ? `; down: ${listNames(down)}` : ""}`;
 }
 
 /** @param {Repair} repair */
@@ -56,9 +64,16 @@ function describeProgress(repair) {
 function renderFigures({ status, repair }) {
   const getTone = (/** @type {boolean} */ isNormal, tone = "warning") => (isNormal ? "plain" : tone);
   const { nodes_up, nodes_total, gateways_up, gateways_total, unavailable_allocations, tolerable_losses, tolerable_write_losses } = status;
+  const controllersUp = status.controllers.filter(({ up }) => up).length;
   const figures = [
     ["Nodes up", `${nodes_up} / ${nodes_total}`, `${nodes_total - nodes_up} down`, getTone(nodes_up === nodes_total)],
     ["Gateways up", `${gateways_up} / ${gateways_total}`, `${gateways_total - gateways_up} down`, getTone(gateways_up === gateways_total)],
+    [
+      "Controllers up",
+      `${controllersUp} / ${status.controllers.length}`,
+      describeControllers(status.controllers),
+      getTone(controllersUp === status.controllers.length),
+    ],
     [
       "Allocations",
       formatCount(status.allocations),
