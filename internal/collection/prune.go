@@ -2,6 +2,7 @@ package collection
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,12 +21,21 @@ const (
 	maxCheckedVersions = 4096
 )
 
-var errNotReplicated = errors.New("current state is not on all members")
+// The status quotes these as the reasons for which a prune waits.
+var (
+	errMemberUnavailable = errors.New("a member is down, slow or unreachable")
+	errNotReplicated     = errors.New("a member lacks the current version, or fragments of a current file")
+)
 
 // runPrune takes one step: it checks the members, or commits one ChangePrune.
 func (c *Collector) runPrune(allocation cluster.AllocationID, done func(error)) {
 	c.mutex.Lock()
-	step := c.choosePruneStep(allocation, done)
+	step := c.choosePruneStep(allocation, func(err error) {
+		if err != nil {
+			c.recordPruneError(allocation, err)
+		}
+		done(err)
+	})
 	c.mutex.Unlock()
 	step()
 }
@@ -55,6 +65,9 @@ func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, hea
 	change := history.Change{Kind: history.ChangePrune, Version: horizon, WorkLimit: pruneWorkLimit}
 	c.submitChanges(allocation, head, []history.Change{change}, func(version uint64, err error) {
 		c.mutex.Lock()
+		if err == nil {
+			t.progressUptime, t.lastError = c.getUptime(), nil
+		}
 		switch {
 		case err != nil:
 		case t.state.Head.Version < version:
@@ -71,7 +84,7 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *Chec
 	if slices.ContainsFunc(group.Members[:], func(member cluster.Member) bool {
 		return member.Node != c.node && c.env.Transport.GetHealth(member.Node) != protocol.HealthUp
 	}) {
-		done(errNotReplicated)
+		done(errMemberUnavailable)
 		return
 	}
 	callPeers(c, group, request, func(replies []*CheckPruneReply) {
@@ -91,7 +104,7 @@ func (c *Collector) evaluateReplies(allocation cluster.AllocationID, t *tracker,
 	if len(replies) < cluster.MemberCount {
 		// A member that is unreachable may miss many versions before it returns.
 		t.requiredVersion = 0
-		return errNotReplicated
+		return errMemberUnavailable
 	}
 	permitted := observation{t.target, c.getUptime()}
 	for _, reply := range replies {
@@ -121,7 +134,7 @@ func (c *Collector) waiveLostFile(allocation cluster.AllocationID, t *tracker, b
 			"allocation", allocation, "restorable_version", blocked.version-1)
 	}
 	if c.Timeouts.LostFile == 0 || blocked.uptime-t.lostFile.uptime < c.Timeouts.LostFile {
-		return errNotReplicated
+		return fmt.Errorf("too many members lack a current file, whose earlier content is in version %d", blocked.version-1)
 	}
 	c.logger.Warn("pruning earlier versions of a file that cannot be rebuilt", "allocation", allocation, "version", blocked.version)
 	t.waivedVersion = blocked.version

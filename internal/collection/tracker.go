@@ -22,6 +22,9 @@ type tracker struct {
 	state history.State
 	// isPruning is set from the start of a prune until all that had expired is pruned.
 	isPruning bool
+	// progressUptime is when the running prune began, or last committed a step. lastError is that of its last failure since.
+	progressUptime time.Duration
+	lastError      error
 	// target is the horizon that the running prune advances to.
 	target uint64
 	// requiredVersion is the head that all members must have. It stays fixed across
@@ -141,6 +144,8 @@ func (c *Collector) updateTarget(allocation cluster.AllocationID, t *tracker) bo
 	expired := min(t.timeline.findVersion(now-c.getRetention(allocation.Group, t)), t.state.Head.Version)
 	if t.isPruning {
 		expired = min(expired, t.target)
+	} else {
+		t.progressUptime, t.lastError = now, nil
 	}
 	t.target, t.isPruning = expired, expired > 0
 	return t.isPruning

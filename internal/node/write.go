@@ -52,6 +52,10 @@ func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protoc
 	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *protocol.Replica) codec.Value {
 		reply := replica.Accept(request)
 		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		if hasOperations(reply) && !request.Recovery {
+			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
+			n.repairer.ObserveRequest()
+		}
 		if reply.Status == protocol.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
 			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
 		} else if reply.NeedsMember {
@@ -59,6 +63,11 @@ func (n *Node) serveAccept(request *protocol.Accept, responder Responder) protoc
 		}
 		return reply
 	})
+}
+
+// hasOperations is false for the empty batch with which a rollback or an admission ends.
+func hasOperations(reply *protocol.AcceptReply) bool {
+	return len(reply.Outcomes) > 0 && len(reply.Outcomes[len(reply.Outcomes)-1].Results) > 0
 }
 
 func (n *Node) serveCertify(request *protocol.Certify, responder Responder) protocol.Status {

@@ -27,6 +27,8 @@ func (c *catalog) GetGroups() (groups []*cluster.Group) {
 	return groups
 }
 
+func (c *catalog) IsRemoved(id cluster.NodeID) bool { return c.control.GetMap().IsRemoved(id) }
+
 func (c *catalog) ListAllocations(group cluster.GroupID, done func([]cluster.AllocationID, error)) {
 	go func() {
 		ids, err := c.fetchAllocationIDs(group)

@@ -24,6 +24,7 @@ func (s *server) addRepairReport(report *control.NodeReport) {
 		ItemsPerSecond: backlog.ItemRate,
 		ThrottleShare:  backlog.Share,
 	}
+	report.Findings = append(report.Findings, s.listStallFindings()...)
 	for _, file := range repairer.GetUnrebuildableFiles() {
 		report.UnrebuildableFiles = append(report.UnrebuildableFiles, control.UnrebuildableFile{AllocationID: file.Allocation, Path: file.Path, Kind: referenceKindNames[file.Kind]})
 	}

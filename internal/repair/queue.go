@@ -25,6 +25,8 @@ const (
 type outcome struct {
 	repeat, backOff bool
 	delay           time.Duration
+	// err is the optional cause of a backoff.
+	err error
 }
 
 var (
@@ -74,6 +76,9 @@ type task[K comparable] struct {
 	// addedAgain means that add was called during the run, and due is set.
 	addedAgain   bool
 	failureCount int
+	// failingSince and lastError are valid while failureCount is positive.
+	failingSince time.Duration
+	lastError    error
 }
 
 func newQueue[K comparable](env *protocol.Environment, concurrency int, maxBackoff time.Duration, run func(K, func(outcome))) *queue[K] {
@@ -250,7 +255,10 @@ func (q *queue[K]) finishRun(t *task[K], result outcome) {
 	q.runningCount--
 	if t.failureCount > 0 {
 		q.failingCount--
+	} else {
+		t.failingSince = now
 	}
+	t.lastError = result.err
 	if result.backOff {
 		result.delay = drawBackoff(q.env, t.failureCount, q.maxBackoff)
 		t.failureCount++

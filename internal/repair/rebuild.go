@@ -53,7 +53,11 @@ type rebuildPass struct {
 	nextStripe                  uint32
 	isScanned, hasFailed        bool
 	hasRetained, isRetainedScan bool
-	lostBlobs                   []lostBlob
+	// suspects are the blobs that seem lost. After a complete pass, a lossProof turns them into lostBlobs.
+	suspects  []suspectBlob
+	lostBlobs []lostBlob
+	// isUndecided means that the proof failed, because the node could not catch up.
+	isUndecided bool
 }
 
 // scheduleRebuild may be called with any lock but the Repairer's held.
@@ -82,6 +86,8 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 	switch pass := state.pass; {
 	case now < pass.startAt:
 		done(repeatAfter(pass.startAt - now))
+	case pass.isScanned && pass.minVersion == 0 && len(pass.suspects) > 0:
+		r.proveLosses(allocation, group, pass, func() { done(repeatAfter(0)) })
 	case pass.isScanned:
 		done(repeatAfter(r.endPass(allocation, state, entry.version, now)))
 	case now < pass.startAt+metadataGracePeriod && r.catchUps.hasTask(allocation):
@@ -133,8 +139,8 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 	pass, isComplete := state.pass, state.pass.minVersion == 0
 	state.pass = nil
 	state.hasFailedPass.Store(pass.hasFailed || !isComplete)
-	if isComplete && len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
-		// Earlier failures had other causes. A file is named only if a further pass fails, after a catch-up.
+	if len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
+		// Earlier failures had other causes. A file is named only if a further pass agrees, since fragments may be in transit.
 		state.failureCount, state.hasSeenLoss = 0, true
 	}
 	switch {
@@ -147,7 +153,7 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 		state.failedVersion, state.failureCount, state.retryAt, state.hasSeenLoss = 0, 0, 0, false
 	}
 	if isComplete {
-		r.recordFailures(allocation, pass.lostBlobs, state.failureCount)
+		r.recordFailures(allocation, pass, state.failureCount)
 	}
 	if version > pass.maxVersion {
 		return 0
@@ -160,7 +166,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
 	limits := stepLimits{r.throttle.selectLimit(maxStepStripes, loadedStepStripes), r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)}
 	byteCount := 0
-	if !fetch.hasEnoughSources() || !r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
+	if !fetch.isWorthStarting() || !r.replicas.WithReplica(allocation, func(replica *protocol.Replica) {
 		fetch.scanned, fetch.scanPosition = replica, replica.GetSyncPosition()
 		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot, limits)
 	}) {
@@ -249,8 +255,10 @@ func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (positi
 		fragment, err := stripe.rebuildFragment(slot)
 		if err != nil {
 			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob.ID, "stripe", stripe.index, "error", err)
-			if fetch.isLost(stripe) || errors.Is(err, erasure.ErrInconsistent) {
-				pass.addLostBlob(lostBlob{stripe.blob.ID, stripe.blob.IsSuperseded})
+			if errors.Is(err, erasure.ErrInconsistent) {
+				pass.addSuspect(&stripe.blob, 0)
+			} else if possible := fetch.getPossibleSlots(stripe); !canRebuild(possible, slot) {
+				pass.addSuspect(&stripe.blob, possible)
 			}
 			continue
 		}

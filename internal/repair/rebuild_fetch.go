@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -60,6 +61,7 @@ type fragmentFetch struct {
 }
 
 // listSources prefers a present or former member of slot, because a copy moves a sixth of the bytes of a rebuild.
+// The incoming node comes last: it has only copies, but one may outlive its original.
 func (r *Repairer) listSources(group *cluster.Group, slot cluster.Slot) []cluster.SlotHolder {
 	var predecessors, others []cluster.SlotHolder
 	for _, source := range append(r.listPeers(group), group.Former...) {
@@ -69,18 +71,24 @@ func (r *Repairer) listSources(group *cluster.Group, slot cluster.Slot) []cluste
 			others = append(others, source)
 		}
 	}
-	return r.sortByHealth(append(predecessors, others...))
+	sources := r.sortByHealth(append(predecessors, others...))
+	if group.Incoming.Node != 0 && group.Incoming.Node != r.Node {
+		sources = append(sources, group.Incoming)
+	}
+	return slices.DeleteFunc(sources, r.isRemoved)
 }
 
-// hasEnoughSources reports whether the sources that are not known to be down could supply a stripe.
-func (f *fragmentFetch) hasEnoughSources() bool {
-	var slots cluster.SlotSet
+// isWorthStarting is false while the sources that are known to be down are needed for every stripe.
+// If too few sources exist at all, the fetch starts, because its result proves the loss.
+func (f *fragmentFetch) isWorthStarting() bool {
+	var existing, reachable cluster.SlotSet
 	for _, source := range f.sources {
+		existing.Add(source.Slot)
 		if f.repairer.Environment.Transport.GetHealth(source.Node) != protocol.HealthDown {
-			slots.Add(source.Slot)
+			reachable.Add(source.Slot)
 		}
 	}
-	return slots.Has(f.slot) || slots.Count() >= cluster.DataCount
+	return canRebuild(reachable, f.slot) || (reachable != 0 && !canRebuild(existing, f.slot))
 }
 
 // readDamagedFragments takes back the node's own fragments that are readable again. It precedes the first round.
@@ -150,13 +158,16 @@ func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe
 	}
 }
 
-// isLost reports, after the last round, whether the silent sources could not complete stripe either.
-func (f *fragmentFetch) isLost(stripe *missingStripe) bool {
+// getPossibleSlots returns, after the last round, the slots whose fragments of stripe exist or may exist.
+func (f *fragmentFetch) getPossibleSlots(stripe *missingStripe) cluster.SlotSet {
 	possible := f.silent
+	if stripe.isUnreadable {
+		possible.Add(f.slot)
+	}
 	for slot, fragment := range stripe.fragments {
 		if fragment != nil {
 			possible.Add(cluster.Slot(slot))
 		}
 	}
-	return !stripe.isUnreadable && !possible.Has(f.slot) && possible.Count() < cluster.DataCount
+	return possible
 }

@@ -51,6 +51,8 @@ type Replicas interface {
 type Catalog interface {
 	// GetGroups returns the groups of which the node is a member or the incoming node, in order of ID.
 	GetGroups() []*cluster.Group
+	// IsRemoved reports whether the node was removed from the cluster, which is final.
+	IsRemoved(cluster.NodeID) bool
 	// ListAllocations does not block, and later calls done with all of the group's allocations.
 	ListAllocations(group cluster.GroupID, done func([]cluster.AllocationID, error))
 }

@@ -15,7 +15,7 @@ func NewScheduler[K comparable](env *protocol.Environment, concurrency int, maxB
 	return &Scheduler[K]{newQueue(env, concurrency, maxBackoff, func(key K, done func(outcome)) {
 		run(key, func(err error) {
 			if err != nil {
-				done(outcomeFailed)
+				done(outcome{repeat: true, backOff: true, err: err})
 			} else {
 				done(outcomeFinished)
 			}

@@ -105,16 +105,15 @@ func TestOnlyProvablyLostFilesAreNamed(t *testing.T) {
 	runScrub(t, c, 1, 1)
 	require.Empty(t, getRepairer(c, 1).GetUnrebuildableFiles())
 
-	// Peers also lack a blob that a later batch has released, so a catch-up must precede the name.
-	hasCaughtUp := false
+	// Peers also lack a blob that a later batch has released, so a check of their versions must precede the name.
+	hasCheckedVersions := false
 	c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request protocol.Request) bool {
-		batch, isBatch := request.(*repair.FetchBatch)
-		hasCaughtUp = hasCaughtUp || isBatch && from.ID == 1 && len(batch.Histories) > 0
+		hasCheckedVersions = hasCheckedVersions || (from.ID == 1 && request.GetKind() == protocol.KindInspect)
 		return false
 	}
 	corruptFragment(t, c, client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: 4})
 	require.True(t, c.Clock.AdvanceUntil(20*time.Second, func() bool { return len(getRepairer(c, 1).GetUnrebuildableFiles()) > 0 }))
-	require.True(t, hasCaughtUp)
+	require.True(t, hasCheckedVersions)
 	require.Equal(t, []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}, getRepairer(c, 1).GetUnrebuildableFiles())
 
 	client.Put("lost", "again")

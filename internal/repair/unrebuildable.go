@@ -3,9 +3,11 @@ package repair
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // MaxUnrebuildableFiles bounds the files that are named, for each allocation and for the node.
@@ -24,11 +26,18 @@ type lostBlob struct {
 	isSuperseded bool
 }
 
+// suspectBlob has a stripe that the fragments of the possible slots cannot rebuild.
+type suspectBlob struct {
+	lostBlob
+	possible cluster.SlotSet
+}
+
 // stalledRebuild describes an allocation whose last two complete passes have failed.
 type stalledRebuild struct {
 	blobs []lostBlob
 	files []UnrebuildableFile
-	// isOutdated means that a fragment was discarded after the pass.
+	since time.Duration
+	// isOutdated means that a fragment was found damaged after the pass, or that the pass was undecided.
 	isOutdated bool
 }
 
@@ -59,18 +68,16 @@ func (r *Repairer) invalidateStall(allocation cluster.AllocationID) {
 	}
 }
 
-func (p *rebuildPass) addLostBlob(blob lostBlob) {
-	if len(p.lostBlobs) < MaxUnrebuildableFiles && !slices.Contains(p.lostBlobs, blob) {
-		p.lostBlobs = append(p.lostBlobs, blob)
+func (p *rebuildPass) addSuspect(blob *protocol.MissingBlob, possible cluster.SlotSet) {
+	isListed := slices.ContainsFunc(p.suspects, func(suspect suspectBlob) bool { return suspect.id == blob.ID })
+	if len(p.suspects) < MaxUnrebuildableFiles && !isListed {
+		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded}, possible})
 	}
 }
 
 // recordFailures takes the result of a complete pass. failureCount includes that pass.
-func (r *Repairer) recordFailures(allocation cluster.AllocationID, lostBlobs []lostBlob, failureCount int) {
-	if len(lostBlobs) > 0 {
-		// The peers may have released the blobs in a batch that this node has yet to copy.
-		r.requestCatchUp(catchUpKey{allocation: allocation}, catchUpRequest{})
-	}
+func (r *Repairer) recordFailures(allocation cluster.AllocationID, pass *rebuildPass, failureCount int) {
+	lostBlobs := pass.lostBlobs
 	r.mutex.Lock()
 	previous := r.stalledRebuilds[allocation]
 	if failureCount < 2 {
@@ -80,7 +87,10 @@ func (r *Repairer) recordFailures(allocation cluster.AllocationID, lostBlobs []l
 	if failureCount < 2 {
 		return
 	}
-	stalled := &stalledRebuild{blobs: lostBlobs}
+	stalled := &stalledRebuild{blobs: lostBlobs, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided}
+	if previous != nil {
+		stalled.since = previous.since
+	}
 	if previous != nil && slices.Equal(previous.blobs, lostBlobs) {
 		stalled.files = previous.files
 	} else if len(lostBlobs) > 0 {

@@ -147,6 +147,9 @@ func (p *process) GetGroups() []*cluster.Group {
 	return []*cluster.Group{p.group}
 }
 
+// IsRemoved implements repair.Catalog. A simulated node that was replaced may return.
+func (p *process) IsRemoved(cluster.NodeID) bool { return false }
+
 // ListAllocations implements repair.Catalog.
 func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.AllocationID, error)) {
 	p.AfterFunc(p.sim.drawDuration(time.Millisecond, p.sim.profile.listingDelay), func() {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/kv"
@@ -32,7 +33,8 @@ var (
 )
 
 type compactor struct {
-	wakeup chan struct{}
+	wakeup    chan struct{}
+	lastError atomic.Pointer[error]
 	// mutex serializes compactions and guards the fields below.
 	mutex sync.Mutex
 	// lastPack only increases, because reuse of an ID could misdirect a read that is in progress.

@@ -109,10 +109,20 @@ func (s *Store) runCompactor() {
 		if s.rebuildFilter() != nil {
 			return
 		}
-		if err := s.compactSegments(s.choosePolicy); err != nil && !errors.Is(err, errClosed) {
+		err := s.compactSegments(s.choosePolicy)
+		s.compactor.lastError.Store(&err)
+		if err != nil && !errors.Is(err, errClosed) {
 			s.options.Logger.Warn("segment compaction failed", "error", err)
 		}
 	}
+}
+
+// GetCompactionError returns the result of the last background compaction.
+func (s *Store) GetCompactionError() error {
+	if err := s.compactor.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (s *Store) isClosing() bool {

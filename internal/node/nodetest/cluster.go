@@ -36,6 +36,8 @@ type Cluster struct {
 	DropRequest func(from *Process, to cluster.NodeID, request protocol.Request) bool
 	// IsDisconnected, if set, selects the connections that fail.
 	IsDisconnected func(from *Process, to cluster.NodeID) bool
+	// RemovedNodes have left the cluster for good.
+	RemovedNodes []cluster.NodeID
 	// StalledNode, unless it is 0, is the node for which HasRepairStalled is true.
 	StalledNode cluster.NodeID
 	// ExtraLatency delays each request further. ServiceTime is how long a request occupies its node, while later ones queue.

@@ -1,8 +1,10 @@
 package nodetest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -31,6 +33,8 @@ type Process struct {
 	LacksAdminRights bool
 	// OldestVersion is that of the grants of the process.
 	OldestVersion uint64
+	// StaleGroup, if set, is what GetGroup returns in place of the current group.
+	StaleGroup *cluster.Group
 
 	isKilled, isPaused bool
 	// backlog holds the events that arrived during a pause.
@@ -132,7 +136,7 @@ func (p *Process) GetGroup(id cluster.GroupID) *cluster.Group {
 	if id != p.cluster.Group.ID {
 		return nil
 	}
-	return p.cluster.Group
+	return cmp.Or(p.StaleGroup, p.cluster.Group)
 }
 
 // RequestRefresh implements protocol.Directory.
@@ -144,6 +148,11 @@ func (p *Process) GetGroups() []*cluster.Group {
 		return nil
 	}
 	return []*cluster.Group{p.cluster.Group}
+}
+
+// IsRemoved implements repair.Catalog.
+func (p *Process) IsRemoved(id cluster.NodeID) bool {
+	return slices.Contains(p.cluster.RemovedNodes, id)
 }
 
 // ListAllocations implements repair.Catalog.
