@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/blobcache"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // PruneHistory does at once what members do after the retention period.
@@ -32,4 +35,22 @@ func (a *Allocation) ForwardAllWrites(ctx context.Context) {
 func (a *Allocation) IsStaged(ctx context.Context, path string) (bool, error) {
 	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path})
 	return err == nil && !answer.File.Extents[0].Blob.ID.IsInline(), err
+}
+
+// CopyWithHook is one round of Copy that calls afterConfirmation before each submission. It reports whether Copy would repeat it.
+func (a *Allocation) CopyWithHook(ctx context.Context, source, target string, afterConfirmation func()) (isRepeated bool, err error) {
+	var m mutation
+	m.addCopy(source, target, &CopyOptions{})
+	m.allocation, _ = a.resolveID(ctx, AccessWrite)
+	confirmation, err := a.client.prepareConfirmation(ctx, &m)
+	if err != nil {
+		return false, err
+	}
+	write := m.makeWrite()
+	write.Confirm = func(ctx context.Context, submission *protocol.Submission, timeout time.Duration) error {
+		defer afterConfirmation()
+		return confirmation.confirmSubmission(ctx, submission, timeout)
+	}
+	result, err := a.client.router.Commit(ctx, write)
+	return errors.Is(confirmation.convertResult(&result), errSourceChanged), err
 }

@@ -58,7 +58,7 @@ func (c *client) withdrawWrite(o *operation, submission *protocol.Submission) {
 	}
 }
 
-// stageBlob sends the one stripe of o's blob, and calls done a while after W members have acknowledged it.
+// stageBlob sends the one stripe of o's blob, and confirms it a while after W members have acknowledged it.
 func (c *client) stageBlob(o *operation, done func()) {
 	blob, group := o.submission.Operation.Changes[0].Content.Staged[0], c.group
 	fragments := erasure.Encode(blob.ID, 0, o.stagedContent)
@@ -71,13 +71,21 @@ func (c *client) stageBlob(o *operation, done func()) {
 				return
 			}
 			if acknowledged.Add(slot); acknowledged.Count() == cluster.WriteQuorum {
-				c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() {
-					o.submission.ConfirmedEpoch = group.Epoch
-					done()
-				})
+				c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() { c.confirmBlob(o, blob, done) })
 			}
 		})
 	}
+}
+
+// confirmBlob calls done a while after the confirmation has succeeded. Otherwise o is never submitted.
+func (c *client) confirmBlob(o *operation, blob history.Blob, done func()) {
+	request := protocol.ConfirmationRequest{Allocation: c.model.id, Staged: []history.Blob{blob}, Timeout: time.Second}
+	protocol.ConfirmDurability(c.env, request, func(epoch cluster.Epoch, err error) {
+		if err == nil {
+			o.submission.ConfirmedEpoch = epoch
+			c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), done)
+		}
+	})
 }
 
 // startRead runs and checks a read. done may be nil.
