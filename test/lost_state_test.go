@@ -117,7 +117,7 @@ func TestNodesWithLostStateRejoinAndRebuild(t *testing.T) {
 		"node-2": func(name string) { c.Kill(name); damageLog(t, getStore(name)) },
 	}, {
 		"node-3": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/index/") },
-		"node-4": func(name string) { restoreDataDirectory(t, c, name, copyDataDirectory(t, c, "node-9")) },
+		"node-4": func(name string) { c.Kill(name); damageFiles(t, getStore(name), "/FORMAT") },
 		"node-6": func(name string) { restoreDataDirectory(t, c, name, foreignImage) },
 	}} {
 		for name, injectFault := range faults {

@@ -25,6 +25,8 @@ type JoinConfig struct {
 	Name string
 	// JoinToken is the token's text. It may be empty if DataDirectory has the credentials.
 	JoinToken security.Secret
+	// ListStoreOwnerIDs, if set, returns JoinRequest.StoreOwnerIDs for a cluster.
+	ListStoreOwnerIDs func(clusterID string) []uint32
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -36,7 +38,10 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 	logger := cmp.Or(config.Logger, slog.Default())
 	path := filepath.Join(config.DataDirectory, IdentityFileName)
 	credentials, loadErr := security.LoadCredentials(path)
-	if errors.Is(loadErr, security.ErrNewerFormat) {
+	// A file that cannot be read may be intact, and may name another owner of the directory.
+	_, isFileError := errors.AsType[*os.PathError](loadErr)
+	isUnreadable := isFileError && !errors.Is(loadErr, os.ErrNotExist)
+	if isUnreadable || errors.Is(loadErr, security.ErrNewerFormat) {
 		return nil, loadErr
 	}
 	if loadErr == nil && (credentials.Self.Role != config.Role || credentials.Self.Name != config.Name) {
@@ -57,11 +62,11 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 			return credentials, loadErr
 		}
 	}
-	if !errors.Is(loadErr, os.ErrNotExist) {
-		logger.Warn("replacing credentials that are damaged, are outdated, or belong to another process or cluster", "path", path, "error", loadErr)
-	}
 	if credentials, err = requestCredentials(ctx, config, token, logger); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s %q: %w", config.Role, config.Name, err)
+	}
+	if !errors.Is(loadErr, os.ErrNotExist) {
+		logger.Warn("replacing credentials that are damaged, are outdated, or belong to another process or cluster", "path", path, "error", loadErr)
 	}
 	return credentials, credentials.Save(path)
 }
@@ -84,6 +89,9 @@ func requestCredentials(ctx context.Context, config JoinConfig, token security.J
 	defer transport.client.CloseIdleConnections()
 	privateKey := security.GeneratePrivateKey()
 	request := JoinRequest{Secret: token.Secret, Role: config.Role, Name: config.Name, PublicKey: security.GetPublicKey(privateKey)}
+	if config.ListStoreOwnerIDs != nil {
+		request.StoreOwnerIDs = config.ListStoreOwnerIDs(token.ClusterID)
+	}
 	reply, err := callUntilAnswered(ctx, transport, logger, JoinEndpoint, &request)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ type JoinRequest struct {
 	Role      security.Role   `json:"role"`
 	Name      string          `json:"name"`
 	PublicKey []byte          `json:"public_key"`
+	// StoreOwnerIDs, unless it is empty, must include the ID of Name. The first one owns the data directory's active store.
+	StoreOwnerIDs []uint32 `json:"store_owner_ids,omitempty"`
 }
 
 // JoinReply has two certificates in PEM format.

@@ -47,6 +47,9 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *control
 
 // recordJoin binds the name to the request's public key, and returns its ID.
 func (c *controller) recordJoin(t *transaction, request *control.JoinRequest) (uint32, error) {
+	if err := t.checkStoreOwner(request); err != nil {
+		return 0, err
+	}
 	key := formatNameKey(request.Role, request.Name)
 	record := nameRecord{PublicKey: request.PublicKey}
 	if stored := t.names.get(key); stored != nil {

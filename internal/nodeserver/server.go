@@ -29,6 +29,7 @@ const peerIdleTimeout = 15 * time.Second
 // server holds the parts of a running node.
 type server struct {
 	config      Config
+	directory   *dataDirectory
 	disk        *disk
 	credentials *security.Credentials
 	control     *control.NodeClient
@@ -59,7 +60,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// A store that has failed blocks its callers forever, so its error must not wait for the shutdown.
 	results := make(chan error, 2)
-	s := &server{config: config, disk: newDisk(&config, func(err error) { results <- fmt.Errorf("store failed: %w", err) })}
+	onFatal := func(err error) { results <- fmt.Errorf("store failed: %w", err) }
+	s := &server{config: config, disk: &disk{}, directory: newDataDirectory(&config, onFatal)}
 	go func() { results <- s.run(ctx, listener) }()
 	return <-results
 }
@@ -80,11 +82,10 @@ func (c *Config) fillDefaults(listener net.Listener) (err error) {
 }
 
 func (s *server) run(ctx context.Context, listener net.Listener) (err error) {
-	// The store's lock comes first, because it keeps a second process out of the directory.
-	if err := s.disk.open(); err != nil {
+	if err := s.directory.acquireLock(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.disk.close()) }()
+	defer func() { err = errors.Join(err, s.disk.close(), s.directory.releaseLock()) }()
 	if err := s.register(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -93,27 +94,6 @@ func (s *server) run(ctx context.Context, listener net.Listener) (err error) {
 	}
 	defer s.control.Close()
 	return s.serve(ctx, listener)
-}
-
-// register returns once the controllers have confirmed the disk, or have made the node a joining member.
-func (s *server) register(ctx context.Context) (err error) {
-	config := &s.config
-	s.credentials, err = control.LoadOrJoin(ctx, control.JoinConfig{
-		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode,
-		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	if err = s.connect(ctx); errors.Is(err, control.ErrForeignDisk) {
-		if err = s.disk.replaceStore(foreignStoreSuffix, err); err == nil {
-			err = s.connect(ctx)
-		}
-	}
-	if err == nil && s.control.LostState {
-		config.Logger.Warn("the data directory is empty or old; the node rejoins its groups and rebuilds its data")
-	}
-	return err
 }
 
 func (s *server) connect(ctx context.Context) (err error) {
@@ -139,8 +119,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followMap(ctx, s.notifyRepairer) })
 	workers.Go(func() { s.reportPositions(ctx) })
 	workers.Go(func() { s.followMap(ctx, func(*cluster.Map) { s.eraseLeftGroups(ctx) }) })
-	// A shutdown does not wait for the deletion, which the next start resumes.
-	go s.deleteDamagedStores(ctx)
+	s.startSalvages(ctx)
 	s.control.StartReporting(s.collectReport)
 	s.config.Monitor.SetSource(s)
 

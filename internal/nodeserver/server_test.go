@@ -90,7 +90,10 @@ func TestNodesWithLostStateRejoin(t *testing.T) {
 
 	for i, loseState := range []func(name string){
 		func(name string) { replaceDirectory(name, image) }, // its own old disk
-		func(name string) { replaceDirectory(name, image) }, // another node's disk
+		func(name string) {
+			c.Kill(name)
+			require.NoError(t, os.Remove(filepath.Join(getDirectory(name), "store", "FORMAT")))
+		},
 		func(name string) { c.Wipe(name) },
 		func(name string) {
 			c.Kill(name)
@@ -104,7 +107,6 @@ func TestNodesWithLostStateRejoin(t *testing.T) {
 		putFile(name, "written while "+name+" rejoins")
 	}
 	c.WaitHealthy()
-	require.Equal(t, 1, countDirectories(t, c, "node-1", "store.foreign-*"))
 
 	c.Kill("node-6", "node-7", "node-8", "node-9")
 	reader := c.NewClient()

@@ -18,7 +18,6 @@ const (
 	maxDamageReports = 1024
 	// damageSearchInterval bounds the scans that readers of a damaged fragment cause.
 	damageSearchInterval = time.Second
-	readErrorLogInterval = 10 * time.Second
 )
 
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
@@ -31,7 +30,7 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 			r.reportDamage(request.Allocation, address)
 			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
 		} else if err != nil && !kv.NeedsReplacement(err) {
-			r.logReadError(err)
+			r.recordReadError(err)
 			return protocol.FetchFragmentsReply{Status: protocol.StatusNotReady}
 		}
 		if byteCount += len(fragment); byteCount > maxFetchBytes {
@@ -40,14 +39,6 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 		reply.Fragments[i] = fragment
 	}
 	return reply
-}
-
-// logReadError logs at most one error in each readErrorLogInterval, because the cause usually affects every read.
-func (r *Repairer) logReadError(err error) {
-	now, due := int64(r.Environment.Clock.GetElapsed()), r.nextReadErrorLog.Load()
-	if now >= due && r.nextReadErrorLog.CompareAndSwap(due, now+int64(readErrorLogInterval)) {
-		r.Logger.Error("cannot read fragments, which are kept; check the file permissions and the descriptor limit", "error", err)
-	}
 }
 
 // reportDamage leaves the search for the blob to a task, because it scans the allocation.
@@ -104,6 +95,7 @@ func (r *Repairer) requestReplacement(allocation cluster.AllocationID, reference
 	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { isRecorded = replica.ConfirmDamage(referenceKey, blob, address) })
 	if isRecorded {
 		r.invalidateStall(allocation)
+		r.countDamagedFragment()
 		r.Logger.Warn("a fragment is damaged or unreadable, and is kept until it is rebuilt", "allocation", allocation, "blob", blob.ID, "stripe", address.Stripe)
 	}
 	return isRecorded

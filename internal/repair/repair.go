@@ -97,8 +97,7 @@ type Repairer struct {
 	isRanking atomic.Bool
 	// admissionCatchUpCount is the number of admissions that wait for their catch-up.
 	admissionCatchUpCount atomic.Int64
-	// nextReadErrorLog is an elapsed time.
-	nextReadErrorLog atomic.Int64
+	readFailures          readFailures
 
 	comparisons    *queue[cluster.GroupID]
 	announcements  *queue[cluster.NodeID]

@@ -97,7 +97,7 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 		return
 	}
 	if err != nil && !kv.NeedsReplacement(err) {
-		r.logReadError(err)
+		r.recordReadError(err)
 		return
 	}
 	s.CheckedCount++

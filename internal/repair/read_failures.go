@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"sync"
+	"time"
+)
+
+const readErrorLogInterval = 10 * time.Second
+
+// ReadFailures describes the failed reads of fragments since the node started.
+type ReadFailures struct {
+	// DamagedCount fragments were recorded as damaged or unreadable, the last one DamageAge ago.
+	DamagedCount int
+	DamageAge    time.Duration
+	// Err is the last error that concerned the process and not one fragment, ErrAge ago.
+	Err    error
+	ErrAge time.Duration
+}
+
+// readFailures holds elapsed times.
+type readFailures struct {
+	mutex                            sync.Mutex
+	damagedCount                     int
+	err                              error
+	damageTime, errTime, nextLogTime time.Duration
+}
+
+// GetReadFailures reads only memory.
+func (r *Repairer) GetReadFailures() ReadFailures {
+	f, now := &r.readFailures, r.Environment.Clock.GetElapsed()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return ReadFailures{DamagedCount: f.damagedCount, DamageAge: now - f.damageTime, Err: f.err, ErrAge: now - f.errTime}
+}
+
+func (r *Repairer) countDamagedFragment() {
+	f := &r.readFailures
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.damagedCount, f.damageTime = f.damagedCount+1, r.Environment.Clock.GetElapsed()
+}
+
+// recordReadError logs at most one error in each readErrorLogInterval, because the cause usually affects every read.
+func (r *Repairer) recordReadError(err error) {
+	f, now := &r.readFailures, r.Environment.Clock.GetElapsed()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.err, f.errTime = err, now
+	if now >= f.nextLogTime {
+		f.nextLogTime = now + readErrorLogInterval
+		r.Logger.Error("cannot read fragments, which are kept; check the file permissions and the descriptor limit", "error", err)
+	}
+}
