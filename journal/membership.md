@@ -1,5 +1,7 @@
 # Membership
 
+Status: superseded in part by [handover.md](handover.md), for the end of a copy and the release of former members
+
 ## Problem
 
 Slots must follow the nodes: to a new node, away from a draining one, and away from one that is lost. A move by choice must cost 1 byte for each byte and
