@@ -42,7 +42,7 @@ func testWriteDuringAnUpload(t *testing.T, f *fixture) {
 
 // testBegunWrites covers each kind of write to "d/target", also with a condition on another path.
 func testBegunWrites(t *testing.T, f *fixture) {
-	ctx, exists := t.Context(), client.Condition{}
+	ctx, exists := t.Context(), client.Condition{IfExists: true}
 	foreign := newFixture(t, f.cluster, "begunwrites-source")
 	foreign.putFile("source", []byte("foreign"))
 	f.putFile("source", []byte("source"))

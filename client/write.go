@@ -114,6 +114,7 @@ func (m *mutation) addChange(change history.Change) {
 // commitMutation returns a result with StatusOK, or a zero result and an error.
 func (a *Allocation) commitMutation(ctx context.Context, m *mutation) (result history.Result, err error) {
 	m.operation.Author = a.author
+	m.operation.CheckOtherPaths()
 	m.base.lowerTo(a.base)
 	if err = m.operation.Validate(); err != nil {
 		err = makeInvalidError("%v", err)

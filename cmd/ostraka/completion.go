@@ -54,7 +54,7 @@ func findCompletions(command *cobra.Command, partial, allocationSuffix string) (
 			}
 			return nil
 		}
-		page, err := connection.Allocation(name).ListPage(ctx, client.ListOptions{Prefix: prefix, Delimiter: "/"})
+		page, err := connection.Allocation(name).ListPage(ctx, client.ListOptions{Prefix: prefix, Delimiter: "/", WithoutVersion: true})
 		for _, entry := range page.Entries {
 			if isShellSafe(entry.Path) && (entry.Path != prefix || !isDirectoryPath(prefix)) {
 				completions = append(completions, name+"/"+entry.Path)

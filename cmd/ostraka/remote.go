@@ -100,7 +100,7 @@ func hasFile(ctx context.Context, allocation *client.Allocation, path string) (b
 }
 
 func hasDirectory(ctx context.Context, allocation *client.Allocation, path string) (bool, error) {
-	page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: makePrefix(path), PageSize: 1})
+	page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: makePrefix(path), PageSize: 1, WithoutVersion: true})
 	return len(page.Entries) > 0, err
 }
 

@@ -58,10 +58,20 @@ func evaluateConditions(r *request, names *conditionHeaders, info *client.FileIn
 		if containsETag(list, info.ETag, true) {
 			return http.StatusNotModified
 		}
-	} else if limit, found := parseTimeHeader(r, names.modifiedSince); found && info.ModTime.Unix() <= limit.Unix() {
+	} else if limit, found := parseTimeHeader(r, names.modifiedSince); found && isUnmodifiedSince(r, info, limit) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
+}
+
+// isUnmodifiedSince sends a cache the file if its copy dates from the future. A wrong clock gave
+// the copy that time, and a later version has an earlier one.
+func isUnmodifiedSince(r *request, info *client.FileInfo, limit time.Time) bool {
+	isDownload := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if isDownload && limit.After(time.Now()) {
+		return false
+	}
+	return info.ModTime.Unix() <= limit.Unix()
 }
 
 // containsETag also accepts ETags without quotation marks, as S3 does.

@@ -37,6 +37,7 @@ func TestS3(t *testing.T) {
 		{"line-breaks", testLineBreaksStayInTheirHeader},
 		{"headers-without-effect", testHeadersWithoutEffect}, {"xml-characters", testKeysThatXMLCannotExpress},
 		{"signature-variants", testSignatureVariants}, {"optional-parts", testOptionalRequestParts}, {"presigned-checksums", testPresignedChecksums},
+		{"overlapping-uploads", testOverlappingUploads}, {"modified-since-the-future", testModifiedSinceTheFuture},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
 		t.Run(test.name, func(t *testing.T) {

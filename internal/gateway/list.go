@@ -103,6 +103,7 @@ func (h *handler) fetchPage(r *request, options client.ListOptions) (client.Page
 	if options.PageSize == 0 {
 		return client.Page{}, h.headBucket(r)
 	}
+	options.WithoutVersion = true
 	return r.allocation.ListPage(r.ctx, options)
 }
 
