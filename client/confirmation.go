@@ -13,11 +13,11 @@ import (
 	"github.com/picoleta/ostraka/internal/quorumwait"
 )
 
-// maxSourceChanges bounds the repetitions of a copy whose source keeps changing between its confirmation and its commit.
+// maxSourceChanges bounds the repetitions of a copy whose source is replaced by a rename between its confirmation and its commit.
 const maxSourceChanges = 64
 
 // errSourceChanged is a decided operation without effect, which may be repeated as a new one.
-var errSourceChanged = fmt.Errorf("%w: the source of the copy changed after each of %d checks of its content", ErrUnavailable, maxSourceChanges)
+var errSourceChanged = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", ErrUnavailable, maxSourceChanges)
 
 // contentConfirmation confirms the content that one operation makes current: its staged blobs, and the committed content that it shares.
 type contentConfirmation struct {
@@ -28,7 +28,6 @@ type contentConfirmation struct {
 	staged    []history.Blob
 	// decided includes every write that was acknowledged before the operation began. It is nil if no change shares content.
 	decided *history.Head
-	sources []copySource
 }
 
 // sharingKinds are the changes that give committed content another reference. A rename only moves one.
@@ -74,7 +73,7 @@ func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*content
 	if err != nil {
 		return nil, err
 	}
-	confirmation.decided, confirmation.sources = &state.answer.State.Head, findCopySources(m.operation.Changes)
+	confirmation.decided = &state.answer.State.Head
 	if m.base.allocation != m.allocation {
 		m.base = baseVersion{}
 	}
@@ -103,15 +102,10 @@ func (n *contentConfirmation) confirmSubmission(ctx context.Context, submission 
 
 // convertResult is the function of that name for an operation that may have the conditions of resolveSources.
 func (n *contentConfirmation) convertResult(result *history.Result) error {
-	sourceIndex := int(result.Index) - len(n.operation.Conditions)
-	switch {
-	case result.Status != history.StatusConditionFailed || sourceIndex < 0 || sourceIndex >= len(n.sources):
-		return convertResult(n.operation, result)
-	case result.PathAbsent:
-		return convertResult(n.operation, &history.Result{Status: history.StatusNotFound, Index: n.sources[sourceIndex].changeIndex})
-	default:
+	if result.Status == history.StatusConditionFailed && int(result.Index) >= len(n.operation.Conditions) {
 		return errSourceChanged
 	}
+	return convertResult(n.operation, result)
 }
 
 // readAnswer returns an answer with any status.

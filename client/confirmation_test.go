@@ -1,18 +1,16 @@
 package client_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
 )
 
-func TestCopyCommitsOnlyTheSourceThatItConfirmed(t *testing.T) {
+func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.cluster.MustRun("repair", "pause")
@@ -31,19 +29,8 @@ func TestCopyCommitsOnlyTheSourceThatItConfirmed(t *testing.T) {
 	require.True(t, isRepeated)
 	f.requireFile("target", []byte("target"))
 
-	// A source that changes during some of the copies fails none of them.
-	const writeCount = 20
-	f.putFile("source", []byte("source"))
-	var writer errgroup.Group
-	writer.Go(func() (err error) {
-		for i := 0; i < writeCount && err == nil; i++ {
-			_, err = f.PutBytes(t.Context(), "source", fmt.Append(nil, i), client.PutOptions{})
-		}
-		return err
-	})
-	for range writeCount {
-		_, err := f.Copy(t.Context(), "source", "target", client.CopyOptions{})
-		require.NoError(t, err)
-	}
-	require.NoError(t, writer.Wait())
+	isRepeated, err = f.CopyWithHook(t.Context(), "target", "copy", sync.OnceFunc(func() { f.putFile("target", []byte("newer")) }))
+	require.NoError(t, err)
+	require.False(t, isRepeated, "a put confirms its own content")
+	f.requireFile("copy", []byte("newer"))
 }

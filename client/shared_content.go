@@ -12,15 +12,9 @@ import (
 // parallelLookupCount is the number of files whose extents a confirmation reads at a time.
 const parallelLookupCount = 16
 
-// copySource is a file from before an operation, whose content one of its changes copies.
-type copySource struct {
-	query       history.Query
-	changeIndex uint32
-}
-
-// findCopySources follows each source back through the earlier changes of the operation.
+// findCopySources returns a query for each file that the changes copy. It follows each source back through earlier renames.
 // It omits those that the operation itself has put or copied, because their content is confirmed with that change.
-func findCopySources(changes []history.Change) (sources []copySource) {
+func findCopySources(changes []history.Change) (sources []history.Query) {
 	// origins has each path that an earlier change wrote, with the path that its file had before the operation, or "".
 	origins := map[string]string{}
 	findOrigin := func(path string) string {
@@ -29,7 +23,7 @@ func findCopySources(changes []history.Change) (sources []copySource) {
 		}
 		return path
 	}
-	for index, change := range changes {
+	for _, change := range changes {
 		origin := findOrigin(change.Source)
 		switch change.Kind {
 		case history.ChangeRename:
@@ -40,10 +34,10 @@ func findCopySources(changes []history.Change) (sources []copySource) {
 			if change.Length == history.ToEnd {
 				query.Length = history.MaxFileSize
 			}
-			sources = append(sources, copySource{query, uint32(index)})
+			sources = append(sources, query)
 		case history.ChangeCopy:
 			if origin != "" {
-				sources = append(sources, copySource{history.Query{Kind: history.QueryFile, Path: origin}, uint32(index)})
+				sources = append(sources, history.Query{Kind: history.QueryFile, Path: origin})
 			}
 			origins[change.Path] = ""
 		default:
@@ -73,19 +67,16 @@ func (n *contentConfirmation) resolveSharedContent(ctx context.Context, submitte
 }
 
 // resolveSources adds one condition for each source, because a rename could put unconfirmed content there before the commit.
-// The condition of an absent source has version 0, and always fails.
+// Any other write to a source confirms its own content, and must not fail the condition: a copy of a busy file would never commit.
 func (n *contentConfirmation) resolveSources(ctx context.Context, submitted *history.Operation) ([]history.Extent, error) {
-	queries := make([]history.Query, len(n.sources))
-	for i, source := range n.sources {
-		queries[i] = source.query
-	}
+	queries := findCopySources(n.operation.Changes)
 	files, err := n.readFiles(ctx, queries)
 	if err != nil {
 		return nil, err
 	}
 	submitted.Conditions = slices.Clone(n.operation.Conditions)
 	for i, file := range files {
-		condition := history.Condition{Kind: history.ConditionSourceVersion, Path: queries[i].Path, Version: file.Version}
+		condition := history.Condition{Kind: history.ConditionNotRenamedOnto, Path: queries[i].Path, Version: file.Version}
 		submitted.Conditions = append(submitted.Conditions, condition)
 	}
 	if err := submitted.Validate(); err != nil {

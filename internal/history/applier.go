@@ -15,6 +15,8 @@ type applier struct {
 	// version is the batch's. state.Head stays the parent's until buildEffects.
 	version uint64
 	results []Result
+	// operations are the batch's.
+	operations []Operation
 	// work is never reverted, because a failed operation also takes time.
 	work int
 	// lastWriters maps each path that the batch changed to the index of the last operation that did.
@@ -50,7 +52,7 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a := appliers.Get().(*applier)
 	a.keys, a.version, a.results = keyBuilder{allocation}, parent.Head.Version+1, make([]Result, len(batch.Operations))
 	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
-	a.state = parent
+	a.state, a.operations = parent, batch.Operations
 	a.advanceTime(batch)
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
@@ -146,6 +148,8 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	}
 	file := decodeFileHeader(a.getValue(a.keys.makeFileKey(condition.Path)))
 	switch {
+	case condition.Kind == ConditionNotRenamedOnto:
+		return file == nil || file.Version <= condition.Version || !a.mayBeRenamedOnto(condition.Path, file.Version), false
 	case file == nil:
 		return condition.Kind == ConditionAbsent, true
 	case condition.Kind == ConditionVersion || condition.Kind == ConditionSourceVersion:

@@ -23,7 +23,7 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 	guarded := guardedPaths{paths: make(map[string]bool, len(conditions))}
 	for i := range conditions {
 		switch condition := &conditions[i]; condition.Kind {
-		case ConditionSourceVersion, ConditionOtherPathsUnchanged:
+		case ConditionSourceVersion, ConditionNotRenamedOnto, ConditionOtherPathsUnchanged:
 		case ConditionAllocationVersion:
 			guarded.isAll = true
 		case ConditionPrefixAbsent:
@@ -36,7 +36,9 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 }
 
 func (o *Operation) hasWriteCondition() bool {
-	return slices.ContainsFunc(o.Conditions, func(condition Condition) bool { return condition.Kind != ConditionSourceVersion })
+	return slices.ContainsFunc(o.Conditions, func(condition Condition) bool {
+		return condition.Kind != ConditionSourceVersion && condition.Kind != ConditionNotRenamedOnto
+	})
 }
 
 func (o *Operation) findGuardedPaths() guardedPaths {

@@ -30,6 +30,9 @@ const (
 	ConditionPrefixAbsent
 	// ConditionOtherPathsUnchanged always holds. It keeps the check of BaseVersion in effect for the paths that no condition names.
 	ConditionOtherPathsUnchanged
+	// ConditionNotRenamedOnto requires that the file at Path, if any, did not arrive there by a rename above Version.
+	// Like ConditionSourceVersion, it leaves the check of BaseVersion in effect.
+	ConditionNotRenamedOnto
 )
 
 // Condition is a precondition, evaluated before any change of its operation.

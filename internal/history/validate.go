@@ -69,7 +69,7 @@ func (o *Operation) Validate() error {
 }
 
 func (n *Condition) validate() error {
-	if n.Kind < ConditionAbsent || n.Kind > ConditionOtherPathsUnchanged {
+	if n.Kind < ConditionAbsent || n.Kind > ConditionNotRenamedOnto {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
 	mayBeEmpty := n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent || n.Kind == ConditionOtherPathsUnchanged

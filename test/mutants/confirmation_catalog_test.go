@@ -32,6 +32,9 @@ var _ = registerMutants([]mutant{
 	{"substitute-keeps-confirmation", "internal/forward.TestSubstituteGetsANewConfirmation", []edit{
 		{"forward/confirmation.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
 	}},
+	{"rename-confirms-content", "internal/history.TestConditionNotRenamedOnto", []edit{
+		{"history/renames.go", "change.Kind == ChangeRename && change.Path == path", "false"},
+	}},
 	{"replaced-member-keeps-stripes", "TestStagedStripesSurviveTheLossOfEveryDiskInTurn", []edit{
 		{replenisherFile, "blob.heldCounts[slot] = 0", "_ = blob"},
 	}},
