@@ -87,11 +87,6 @@ func TestOverlappingWritesWithoutACondition(t *testing.T) {
 		for _, writer := range pair {
 			require.NoError(t, writer.put(path, []byte("base"), false))
 		}
-		if path == "two clients" {
-			// A ballot holder's Accept could reach all six running members before the other writer's Prepare. The other
-			// could not tell that from a write that was acknowledged before it began, so a third client takes the ballot.
-			putFile(t, allocation, path, []byte("base"))
-		}
 		c.WaitHealthy()
 		// Without a quorum, neither write can end before the other has begun.
 		c.Pause(members[:4]...)
@@ -126,15 +121,8 @@ func TestOverlappingWritesWithABallotHolder(t *testing.T) {
 	}
 
 	requireOneWinner(t, allocation, "holder second", overlapWrites("holder second", 1))
-
-	// Writer 1 finds the holder's write on every member that replies, exactly as if it had been acknowledged.
-	// Both may therefore succeed, but only in the order in which they started.
-	const path = "holder first"
-	if results := overlapWrites(path, 0); results == [2]error{} {
-		requireFiles(t, c, "film", map[string][]byte{path: makeWriterContent(path, 1)})
-	} else {
-		requireOneWinner(t, allocation, path, results)
-	}
+	// Writer 1 finds the holder's write on every member that replies, as if it had been acknowledged.
+	requireOneWinner(t, allocation, "holder first", overlapWrites("holder first", 0))
 }
 
 func TestWriteDuringALargeUploadMakesItConflict(t *testing.T) {

@@ -34,7 +34,9 @@ func (c *client) submitWrite(o *operation, done func(history.Result, error)) *pr
 	if c.sim.trace != nil {
 		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind, submission.Operation.Changes[0].Path)
 	}
+	c.beginAttempt(o, &submission)
 	c.coordinator.Submit(&submission, func(result history.Result, err error) {
+		c.endAttempt(&submission)
 		c.pendingCount--
 		if c.sim.trace != nil {
 			c.sim.logf("%s: write %v returns %q at version %d, error %v", c.name, submission.Operation.ID, result.Status, result.Version, err)
@@ -50,6 +52,7 @@ func (c *client) submitWrite(o *operation, done func(history.Result, error)) *pr
 // withdrawWrite is the cancellation of a caller's context.
 func (c *client) withdrawWrite(o *operation, submission *protocol.Submission) {
 	if c.coordinator.Withdraw(submission) {
+		c.endAttempt(submission)
 		c.pendingCount--
 		c.sim.mark(markWithdrawal)
 		if !submission.MayBeApplied() {
@@ -94,10 +97,11 @@ func (c *client) startRead(query history.Query, done func(*protocol.ReadResult, 
 	c.pendingCount++
 	c.routes[routeRead].expiresAt = 0
 	c.sim.logf("%s reads %q", c.name, query.Path)
-	c.coordinator.Read(protocol.ReadOptions{Query: query, WithData: true}, func(result *protocol.ReadResult, err error) {
+	options := protocol.ReadOptions{Query: query, WithData: true, WithCurrentVersion: query.Kind == history.QueryList && query.Path == prefixes[0]}
+	c.coordinator.Read(options, func(result *protocol.ReadResult, err error) {
 		c.pendingCount--
 		c.sim.logf("%s: read of %q returns error %v", c.name, query.Path, err)
-		c.model.checkReadResult(&query, minVersion, result, err)
+		c.model.checkReadResult(&options, minVersion, result, err)
 		if done != nil {
 			done(result, err)
 		}

@@ -32,6 +32,7 @@ const (
 	markContended
 	markWithdrawal
 	markConflict
+	markBaseBelowRecovery
 	markConditionFailed
 	markQuotaExceeded
 	markNoSpace
@@ -113,6 +114,7 @@ var markNames = [markCount]string{
 	markContended:               "write ended by its preemption limit",
 	markWithdrawal:              "write withdrawn",
 	markConflict:                "conflict",
+	markBaseBelowRecovery:       "write after a takeover keeps an earlier base version",
 	markConditionFailed:         "failed condition",
 	markQuotaExceeded:           "quota exceeded",
 	markNoSpace:                 "write refused for lack of space",

@@ -36,6 +36,7 @@ type call struct {
 	done       func(error)
 	isAnswered bool
 	vote       pendingVote
+	witness    witnessedCall
 	// isToStopped means that the target had stopped for a handover when the request arrived.
 	isToStopped bool
 }
@@ -44,7 +45,7 @@ type call struct {
 func (p *process) Call(to cluster.NodeID, _ protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
 	s := p.sim
 	c := &call{sender: p, target: s.machines[to], kind: request.GetKind(), reply: reply, done: done}
-	c.vote = s.observeRequest(p, to, request)
+	c.vote, c.witness.attempts = s.observeRequest(p, to, request), p.listInformedAttempts(request)
 	if p.sendsUntilCrash > 0 {
 		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
 			p.crashProcess()
@@ -134,6 +135,7 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 			membership, _ := repair.GetMembership(server.group, c.target.id)
 			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
 			c.isToStopped = c.target.isStopped()
+			c.recordMemberState()
 			server.node.Handle(c.sender, c.kind, payload, c)
 		})
 	})
@@ -150,6 +152,7 @@ func (c *call) Reply(reply codec.Value) {
 	}
 	c.isAnswered = true
 	s.observeReply(c, reply)
+	c.recordMemberState()
 	s.observeStop(c, reply)
 	if c.done == nil || c.sender.isDead {
 		return
@@ -176,7 +179,12 @@ func (c *call) Fail(err error) {
 
 func (c *call) finishAfter(delay time.Duration, err error) {
 	if c.done != nil {
-		c.sender.AfterFunc(delay, func() { c.done(err) })
+		c.sender.AfterFunc(delay, func() {
+			if err == nil {
+				c.recordWitness()
+			}
+			c.done(err)
+		})
 	}
 }
 

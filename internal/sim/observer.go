@@ -63,7 +63,11 @@ func (m *allocationModel) observeAccept(p *process, accept *protocol.Accept) pen
 	s := m.sim
 	var batch *history.SealedBatch
 	for _, payload := range accept.Batches {
+		isNew := m.parsed[&payload.Encoded[0]] == nil
 		batch = m.parseBatch(payload.Encoded)
+		if isNew && batch.Ballot == accept.Ballot {
+			m.checkNewBatch(p, batch, accept.Decided)
+		}
 		s.markIf(batch.Ballot != accept.Ballot, markBatchKept)
 		s.markIf(payload.WithoutFragments, markAcceptWithoutFragments)
 	}

@@ -40,6 +40,8 @@ type process struct {
 	routes      [routeCount]route
 	// servedCalls includes each call that the process has received and not answered.
 	servedCalls []*call
+	// attempts are the writes that a client coordinates now.
+	attempts []*attempt
 }
 
 func (s *simulation) newProcess(name string) *process {

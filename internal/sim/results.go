@@ -22,6 +22,10 @@ type operation struct {
 	writtenPaths uint
 	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
 	startedAt, acknowledgedAt int
+	// declaredAtStart is allocationModel.declared at startedAt.
+	declaredAtStart uint64
+	// creation is the operation that created the upload which this one completes, or nil.
+	creation *operation
 	// unresolvedCount counts the attempts that have not been reported as certainly not applied.
 	unresolvedCount int
 	// result is that of the one evaluation, or nil. hasStaleCopy means that a decided copy was too old to be evaluated.
@@ -47,7 +51,9 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 		s.failf("operation %v was reported as not applied, and is decided at version %d", decided.ID, result.Version)
 	case o.result == nil:
 		o.result = &result
+		m.checkBaseVersion(o, decided.BaseVersion)
 		if result.Status == history.StatusOK {
+			m.checkCompletion(o)
 			m.applied = append(m.applied, o)
 		} else if result.Status == history.StatusConflict && o.writtenPaths != 0 {
 			m.checkConflict(o, decided.BaseVersion)
@@ -97,9 +103,13 @@ func (m *allocationModel) getFile(path string, version uint64) *history.File {
 
 // checkConflict requires an earlier write of the same path that was not acknowledged before o began.
 func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
+	startedAt := o.startedAt
+	if o.creation != nil {
+		startedAt, baseVersion = o.creation.startedAt, o.creation.declaredAtStart
+	}
 	overlaps := func(other *operation) bool {
 		return other.writtenPaths&o.writtenPaths != 0 && other.result.Version > baseVersion &&
-			(other.acknowledgedAt == 0 || other.acknowledgedAt > o.startedAt)
+			(other.acknowledgedAt == 0 || other.acknowledgedAt > startedAt)
 	}
 	if !slices.ContainsFunc(m.applied, overlaps) {
 		m.sim.failf("operation %v with base version %d conflicts, but overlaps no write of its paths", o.submission.Operation.ID, baseVersion)
@@ -148,8 +158,8 @@ func (m *allocationModel) checkAcknowledgement(o *operation, submission *protoco
 }
 
 // checkReadResult checks linearizability. minVersion had been declared decided when the read began.
-func (m *allocationModel) checkReadResult(query *history.Query, minVersion uint64, result *protocol.ReadResult, err error) {
-	s := m.sim
+func (m *allocationModel) checkReadResult(options *protocol.ReadOptions, minVersion uint64, result *protocol.ReadResult, err error) {
+	s, query := m.sim, &options.Query
 	if err != nil {
 		if !errors.Is(err, protocol.ErrUnavailable) {
 			s.failf("read of %q fails with an unexpected error: %v", query.Path, err)
@@ -159,6 +169,10 @@ func (m *allocationModel) checkReadResult(query *history.Query, minVersion uint6
 	answer := result.Answer
 	if answer.Version > m.declared {
 		s.failf("read of %q returns version %d, which is not decided", query.Path, answer.Version)
+	}
+	if result.BaseVersion < minVersion || (options.WithCurrentVersion && answer.Version < minVersion) {
+		s.failf("read of %q reports version %d and base version %d, but began after version %d was declared decided",
+			query.Path, answer.Version, result.BaseVersion, minVersion)
 	}
 	// An answer may have a lower version if no later batch changes it.
 	version := &m.versions[max(answer.Version, minVersion)]

@@ -8,7 +8,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
 )
 
 // Few paths make overwrites and conflicts common. Renaming one prefix to the other yields no further path.
@@ -21,7 +20,8 @@ func (s *simulation) drawPath() string { return paths[s.random.IntN(1+s.random.I
 
 // newOperation registers an operation that begins now.
 func (c *client) newOperation(changes ...history.Change) *operation {
-	o := &operation{startedAt: c.sim.eventCount, submission: protocol.Submission{Operation: history.Operation{ID: c.env.IDs.NewID()}}}
+	o := &operation{startedAt: c.sim.eventCount, declaredAtStart: c.model.declared}
+	o.submission.Operation.ID = c.env.IDs.NewID()
 	for _, change := range changes {
 		o.addChange(change)
 	}
@@ -31,7 +31,7 @@ func (c *client) newOperation(changes ...history.Change) *operation {
 
 func (o *operation) addChange(change history.Change) {
 	o.submission.Operation.Changes = append(o.submission.Operation.Changes, change)
-	if change.Path == "" || change.Kind == history.ChangeCreateUpload {
+	if change.Path == "" || change.Kind == history.ChangeCreateCheckedUpload {
 		return
 	}
 	for i, path := range paths {
@@ -131,7 +131,7 @@ func (c *client) startUpload() {
 	part, content := c.sim.drawContent(history.ChangePutPart, c.sim.drawPath())
 	part.Upload, part.PartNumber = cluster.UniqueID{Origin: c.sim.random.Uint64()}, 1
 	create, complete := part, part
-	create.Kind, complete.Kind = history.ChangeCreateUpload, history.ChangeCompleteUpload
+	create.Kind, complete.Kind = history.ChangeCreateCheckedUpload, history.ChangeCompleteUpload
 	create.Content, complete.Content = history.Content{}, history.Content{}
 	complete.Parts = []history.CompletedPart{{Number: 1, ETag: part.Content.ETag}}
 	submitThen := func(o *operation, proceed func()) {
@@ -141,9 +141,15 @@ func (c *client) startUpload() {
 			}
 		})
 	}
-	submitThen(c.newOperation(create), func() {
+	creation := c.newOperation(create)
+	submitCompletion := func() {
+		completion := c.newOperation(complete)
+		completion.creation = creation
+		c.submitWrite(completion, nil)
+	}
+	submitThen(creation, func() {
 		o := c.newStagedOperation(part, content)
-		c.stageBlob(o, func() { submitThen(o, func() { c.submitWrite(c.newOperation(complete), nil) }) })
+		c.stageBlob(o, func() { submitThen(o, submitCompletion) })
 	})
 }
 

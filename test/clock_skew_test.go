@@ -1,0 +1,68 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control/controltest"
+	"github.com/picoleta/ostraka/internal/coordinators"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/realtime"
+	"github.com/picoleta/ostraka/internal/rpc"
+)
+
+type skewedClock struct {
+	realtime.Clock
+	offset time.Duration
+}
+
+func (c skewedClock) GetWallTime() time.Time { return time.Now().Add(c.offset) }
+
+// putWithSkewedClock saves an empty file through a new coordinator whose clock is wrong by offset.
+func putWithSkewedClock(t *testing.T, c *clustertest.Cluster, allocationName, path string, offset time.Duration) {
+	controlClient, err := controltest.Connect(t.Context(), c.GetManifest().Config)
+	require.NoError(t, err)
+	defer controlClient.Close()
+	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode})
+	defer pool.Close()
+	entry, err := controlClient.ResolveAllocation(t.Context(), allocationName)
+	require.NoError(t, err)
+	environment := realtime.NewEnvironment(pool, controlClient)
+	environment.Clock = skewedClock{offset: offset}
+	operation := history.Operation{ID: environment.IDs.NewID(), Changes: []history.Change{{Kind: history.ChangePut, Path: path}}}
+	_, err = coordinators.NewTable(environment, 1).GetEntry(entry.ID).SubmitAndWait(t.Context(), &protocol.Submission{Operation: operation})
+	require.NoError(t, err)
+}
+
+func TestWriterWithASkewedClockFreezesNoTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 1})
+	allocation, manifest := createAllocation(t, c, "film"), c.GetManifest()
+	s3Client := newS3Client(c, 0, manifest.AccessKey, manifest.SecretKey)
+	getModificationTime := func(path string) time.Time {
+		output, err := s3Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String("film"), Key: &path})
+		require.NoError(t, err)
+		return *output.LastModified
+	}
+	putWithSkewedClock(t, c, "film", "unrelated.txt", 20*time.Minute)
+	require.False(t, getModificationTime("unrelated.txt").After(time.Now()))
+
+	firstVersion := putFile(t, allocation, "frame.exr", []byte("render 1")).Version
+	firstTime, betweenWrites := getModificationTime("frame.exr"), time.Now()
+	waitUntilTrue(t, "the next second, which is the resolution of Last-Modified", func() bool { return time.Now().Unix() > betweenWrites.Unix() })
+	putFile(t, allocation, "frame.exr", []byte("render 2"))
+
+	require.True(t, getModificationTime("frame.exr").After(firstTime))
+	_, err := s3Client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String("film"), Key: aws.String("frame.exr"), IfModifiedSince: &firstTime})
+	require.NoError(t, err)
+	foundVersion, err := allocation.FindVersionAtTime(t.Context(), betweenWrites)
+	require.NoError(t, err)
+	require.Equal(t, firstVersion, foundVersion)
+}
