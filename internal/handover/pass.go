@@ -11,7 +11,7 @@ import (
 )
 
 // replicaConcurrency bounds the replicas that one pass copies at once.
-const replicaConcurrency = 32
+const replicaConcurrency = 16
 
 var errMapChanged = errors.New("group changed during the pass")
 

@@ -13,7 +13,7 @@ import (
 // A request fetches at most these numbers of fragments, which is below 3 MiB.
 const (
 	maxInlineFetchCount = 64
-	maxStagedFetchCount = 8
+	maxStagedFetchCount = 4
 )
 
 var (

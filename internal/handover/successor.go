@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// pollInterval separates the checks for the end of the background copy.
-	pollInterval = 100 * time.Millisecond
-	// refreshInterval separates the passes that keep a copy current while the controller waits.
-	refreshInterval = time.Second
+	// The checks for the end of the background copy are a tenth of its duration apart, within these bounds.
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = 2 * time.Second
+	// Further passes keep a copy current while the controller waits. The interval is
+	// at least minRefreshInterval, and refreshFactor times the duration of a pass.
+	minRefreshInterval = time.Second
+	refreshFactor      = 4
 	// A pass of at most shortPassDuration leaves little for the final one.
 	shortPassDuration = 250 * time.Millisecond
 	// maxPassCount ends the wait for a short pass, which never comes if writes are as fast as the copy.
@@ -89,7 +92,8 @@ func (a *Agent) runPass(id cluster.GroupID, done func(error)) {
 		a.runFinalPass(group, c, done)
 	case a.repairer.IsPaused() || a.mustWaitForRepair(group, &before):
 		a.updateCopy(func() { c.IsReady = false })
-		a.passes.Add(id, pollInterval)
+		copyDuration := a.Environment.Clock.GetElapsed() - before.startedAt
+		a.passes.Add(id, min(max(copyDuration/10, minPollInterval), maxPollInterval))
 		done(nil)
 	default:
 		a.runPreliminaryPass(group, c, before.passCount == 0, done)
@@ -114,7 +118,7 @@ func (a *Agent) updateCopy(update func()) {
 func (a *Agent) runPreliminaryPass(group *cluster.Group, c *slotCopy, isFirst bool, done func(error)) {
 	startedAt := a.Environment.Clock.GetElapsed()
 	newPass(a, group, isFirst).start(func(err error) {
-		isShort := a.Environment.Clock.GetElapsed()-startedAt <= shortPassDuration
+		duration := a.Environment.Clock.GetElapsed() - startedAt
 		var delay time.Duration
 		a.updateCopy(func() {
 			if isFirst {
@@ -123,10 +127,10 @@ func (a *Agent) runPreliminaryPass(group *cluster.Group, c *slotCopy, isFirst bo
 			if err == nil {
 				c.passCount++
 			}
-			hasConverged := isShort || c.passCount >= maxPassCount
+			hasConverged := duration <= shortPassDuration || c.passCount >= maxPassCount
 			c.IsReady, c.Err = err == nil && !isFirst && hasConverged, err
 			if c.IsReady {
-				delay = refreshInterval
+				delay = max(minRefreshInterval, refreshFactor*duration)
 			}
 		})
 		if err == nil {

@@ -41,7 +41,20 @@ func (r *Repairer) CatchUpThen(allocation cluster.AllocationID, version uint64, 
 	r.requestCatchUp(catchUpKey{allocation, isUrgent}, catchUpRequest{version: version, waiters: []func(){done}})
 }
 
-// PaceCopy charges the throttle for copied fragments, and calls next when more may be copied.
+// PaceCopy charges the throttle for copied fragments, and calls next when the throttle and any pause allow more.
 func (r *Repairer) PaceCopy(fragments [][]byte, next func()) {
-	r.throttle.runPaced(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(countBytes(fragments))*byteCost, next)
+	r.throttle.charge(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(countBytes(fragments))*byteCost)
+	r.waitForThrottle(next)
+}
+
+func (r *Repairer) waitForThrottle(next func()) {
+	delay := r.throttle.getDelay(roleTarget)
+	if r.IsPaused() {
+		delay = idleTimeout
+	}
+	if delay == 0 {
+		next()
+		return
+	}
+	r.Environment.Clock.AfterFunc(delay, func() { r.waitForThrottle(next) })
 }
