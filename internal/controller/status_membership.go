@@ -137,7 +137,7 @@ func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSum
 		return makeBlockedWait(predecessor+" is up to hand over its state", "start it, or remove it if it is lost")
 	case progress.Error != "":
 		return makeBlockedWait(fmt.Sprintf("%s can copy from %s, which fails: %s", successor, predecessor, progress.Error),
-			"resolve that error, or drain "+successor+" to have another node chosen")
+			"the copy is retried; if the error lasts, resolve it, or drain "+successor+" to have another node chosen")
 	case group.IsHandingOver():
 		return makeRunningWait("the handover, during which it may be stopped")
 	case w.isRepairPaused:

@@ -33,6 +33,8 @@ type Host interface {
 	Stop(group cluster.GroupID, stopEpoch cluster.Epoch, done func())
 	// WithIncomingReplica is WithReplica, but only while the node's map has the Incoming and the StopEpoch of group.
 	WithIncomingReplica(group *cluster.Group, allocation cluster.AllocationID, use func(*protocol.Replica)) bool
+	// IsSalvaging reports whether a store that is set aside may have fragments that the node's replicas lack.
+	IsSalvaging() bool
 	// ObserveStage starts the expiry of a staged blob.
 	ObserveStage(allocation cluster.AllocationID, blob cluster.UniqueID)
 }

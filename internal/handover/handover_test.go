@@ -90,6 +90,17 @@ func TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt(t *testing.T) {
 	c.WaitUntilStoppedStateIsSynced()
 }
 
+func TestHandoverWaitsForASalvage(t *testing.T) {
+	c, _ := startReadyCopy(t)
+	endSalvage := c.Nodes[predecessor].Node.BeginSalvage()
+	c.Clock.Advance(3 * time.Second)
+	progress := c.Nodes[successor].Node.GetCopyProgress(c.Group.ID)
+	require.False(t, progress.IsReady)
+	require.ErrorContains(t, progress.Err, "salvaging")
+	endSalvage()
+	c.WaitUntilCopyIsReady()
+}
+
 // A restarted successor repeats its final pass, and the controller completes the handover on its earlier report.
 func TestLateCopyDoesNotReplaceAcceptedBatches(t *testing.T) {
 	c, client := startReadyCopy(t)

@@ -45,8 +45,10 @@ func (r *ListedReplica) Code(c *codec.Codec) {
 
 // ListReplicasReply answers ListReplicas.
 type ListReplicasReply struct {
-	Status   protocol.Status
-	Replicas []ListedReplica
+	Status protocol.Status
+	// IsSalvaging is the cause of a StatusNotReady.
+	IsSalvaging bool
+	Replicas    []ListedReplica
 	// Next is the Start of the next page, or nil after the last.
 	Next *cluster.AllocationID
 }
@@ -54,6 +56,7 @@ type ListReplicasReply struct {
 // Code implements codec.Value.
 func (r *ListReplicasReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
+	c.Bool(&r.IsSalvaging)
 	codec.Slice(c, &r.Replicas, (*ListedReplica).Code)
 	codec.Optional(c, &r.Next, (*cluster.AllocationID).Code)
 }

@@ -13,7 +13,10 @@ import (
 // replicaConcurrency bounds the replicas that one pass copies at once.
 const replicaConcurrency = 16
 
-var errMapChanged = errors.New("group changed during the pass")
+var (
+	errMapChanged = errors.New("group changed during the pass")
+	errSalvaging  = errors.New("the slot's member is still salvaging a store that it has set aside")
+)
 
 // pass copies what the predecessor has and the successor lacks. It is final if group.IsHandingOver.
 //
@@ -45,6 +48,10 @@ func (p *pass) start(done func(error)) {
 func (p *pass) copyPages(start cluster.AllocationID, done func(error)) {
 	request, reply := &ListReplicas{Start: start, StopEpoch: p.group.StopEpoch}, &ListReplicasReply{}
 	p.Environment.Transport.Call(p.predecessor, protocol.ClassRepair, request, reply, func(err error) {
+		if err == nil && reply.IsSalvaging {
+			done(errSalvaging)
+			return
+		}
 		if err := protocol.GetReplyError(reply.Status, err); err != nil {
 			done(fmt.Errorf("list the replicas of the slot's member: %w", err))
 			return

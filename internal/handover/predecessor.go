@@ -19,6 +19,9 @@ func (a *Agent) serveListReplicas(request *ListReplicas, reply func(codec.Value)
 	case !isPredecessor || request.StopEpoch != 0 && request.StopEpoch != group.StopEpoch:
 		a.Environment.Directory.RequestRefresh()
 		reply(&ListReplicasReply{Status: protocol.StatusNotMember})
+	case a.host.IsSalvaging():
+		// The node deletes that store once it has left its groups, so the last copies of fragments could go with it.
+		reply(&ListReplicasReply{Status: protocol.StatusNotReady, IsSalvaging: true})
 	case request.StopEpoch == 0:
 		reply(a.listReplicas(request.Start, group.Incoming.Slot))
 	case !a.host.IsStopped(group) && a.countReachablePeers(group) < cluster.WriteQuorum:

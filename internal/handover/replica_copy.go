@@ -224,10 +224,6 @@ func (c *replicaCopy) fetchFragments(addresses []protocol.FragmentAddress, store
 }
 
 func storeReply(request *protocol.FetchFragments, reply *protocol.FetchFragmentsReply, store func(protocol.FragmentAddress, []byte) error) error {
-	if reply.HasUnreadable {
-		// The fragment may be intact, and the predecessor's copy is erased after the handover. Its own repair replaces a lost one.
-		return errors.New("the slot's member cannot read a fragment")
-	}
 	if len(reply.Fragments) != len(request.Addresses) {
 		return fmt.Errorf("reply has %d fragments, expected %d", len(reply.Fragments), len(request.Addresses))
 	}

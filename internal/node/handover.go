@@ -84,6 +84,15 @@ func (n *Node) serveFetchHistory(sender Sender, request *protocol.FetchHistory, 
 	return protocol.StatusOK
 }
 
+// BeginSalvage keeps the node from handing over a slot until the first call of end.
+func (n *Node) BeginSalvage() (end func()) {
+	n.salvageCount.Add(1)
+	return sync.OnceFunc(func() { n.salvageCount.Add(-1) })
+}
+
+// IsSalvaging implements handover.Host.
+func (n *Node) IsSalvaging() bool { return n.salvageCount.Load() > 0 }
+
 // ObserveStage implements handover.Host.
 func (n *Node) ObserveStage(allocation cluster.AllocationID, blob cluster.UniqueID) {
 	n.collector.ObserveStage(allocation, blob)

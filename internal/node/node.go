@@ -50,6 +50,7 @@ type Node struct {
 	// isReady is set once the node has compared its histories with its peers.
 	isReady             atomic.Bool
 	pendingRecoverCount atomic.Int64
+	salvageCount        atomic.Int32
 	stagingReports      stagingReports
 }
 

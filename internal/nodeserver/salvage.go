@@ -30,6 +30,8 @@ type salvage struct {
 	hasHistory bool
 	// isRebuilt means that the node also lacks no fragment.
 	isRebuilt bool
+	// allowHandovers is called once the store can supply nothing more.
+	allowHandovers func()
 }
 
 // startSalvages runs in the background. A shutdown does not wait for it, and the next start resumes it.
@@ -37,7 +39,7 @@ func (s *server) startSalvages(ctx context.Context) {
 	node := getStoreOwner(s.credentials)
 	for _, store := range s.directory.setAside {
 		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
-			go (&salvage{server: s, path: store.path, isOwn: isOwn}).run(ctx)
+			go (&salvage{server: s, path: store.path, isOwn: isOwn, allowHandovers: s.node.BeginSalvage()}).run(ctx)
 		}
 	}
 }
@@ -60,6 +62,7 @@ func (v *salvage) run(ctx context.Context) {
 		delay = min(2*delay, maxSalvageDelay)
 		nextPassTime = time.Now().Add(delay)
 	}
+	v.allowHandovers()
 	if !v.isOwn {
 		return
 	}
@@ -90,6 +93,9 @@ func (v *salvage) updateProgress() {
 // runPass deletes each segment as soon as it can, so that the disk needs no room for two stores.
 func (v *salvage) runPass(ctx context.Context) error {
 	segments, err := storage.ListSegmentFiles(v.path)
+	if len(segments) == 0 && (err == nil || errors.Is(err, os.ErrNotExist)) {
+		v.allowHandovers()
+	}
 	for _, segment := range segments {
 		for v.server.control.GetMap().Maintenance.IsRepairPaused && sleep(ctx, rebuildPollInterval) {
 		}

@@ -28,7 +28,7 @@ var _ = registerMutants([]mutant{
 	{"handover-omits-tail-fragments", simulatorTest, []edit{{installFile, "if !payload.WithoutFragments {", "if false {"}}},
 	{"handover-omits-undone", simulatorTest, []edit{{installFile, "state.undone = header.undone", ""}}},
 	{"handover-omits-staged", simulatorTest, []edit{{replicaCopyFile, "if c.HasStagedBlobs {", "if false {"}}},
-	{"handover-joining-predecessor", simulatorTest, []edit{{installFile, "r.header.AdmittedEpoch = state.AdmittedEpoch", "r.header.AdmittedEpoch = 1 << 20"}}},
+	{"handover-joining-predecessor", simulatorTest, []edit{{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"}}},
 	{"handover-votes-before-install", "internal/controller.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
 		{"controller/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
 	}},
@@ -40,6 +40,7 @@ var _ = registerMutants([]mutant{
 
 	{"handover-reports-before-sync", simulatorTest, []edit{{"handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"}}},
 	{"handover-omits-committed-fragments", simulatorTest, []edit{{replicaCopyFile, " || c.isThrottled {\n\t\tdone(err)", " || true {\n\t\tdone(err)"}}},
+	{"handover-omits-unreadable", simulatorTest, []edit{{replicaCopyFile, "if reply.HasUnreadable {", "if false {"}}},
 	{"handover-stops-a-needed-member", "internal/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
 		{"handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
 	}},
