@@ -21,9 +21,9 @@ if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_p
 if [[ " $* " == *" -race "* ]]; then
 	test_set=foreground
 	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
-	# servers as the external clients and the 30-node benchmark do.
+	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures do.
 	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
-	go_test+=('-skip=^TestBenchFindsNoWrongAnswerOn30Nodes$')
+	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHoldDuringOperatorProcedures)$')
 	# The fault test's 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
 	if ((core_count < 8)); then excluded_pattern+='|/test/faults$'; fi
 fi

@@ -25,12 +25,30 @@ func buildFaultTest(t *testing.T) func(arguments ...string) string {
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--recovery-timeout", clustertest.ConvergenceTimeout.String(),
-		"--episodes=minority,lost-commit,quorum-loss,partial-write,old-disk,wipe-four,kill-all",
+// runEpisodes returns the report. The command itself requires each kind of fault and operation to have occurred.
+func runEpisodes(t *testing.T, episodes string) string {
+	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--episodes", episodes,
+		"--recovery-timeout", clustertest.ConvergenceTimeout.String(),
 		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)))
-	require.Regexp(t, `required to succeed on exactly 7 nodes: [1-9]\d*; required to fail: [1-9]`, output)
 	require.Contains(t, output, "read back with 4 members down")
+	return output
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	output := runEpisodes(t, "minority,lost-commit,quorum-loss,partial-write,old-disk,wipe-four,kill-all")
+	require.Regexp(t, `required to succeed on exactly 7 nodes: [1-9]\d*; required to fail: [1-9]`, output)
+}
+
+func TestPromisesHoldDuringOperatorProcedures(t *testing.T) {
+	for name, episodes := range map[string]string{
+		"drains":  "drain,drain-wipe,drain-wipe-four,replace",
+		"uploads": "shared-content,drain-five,replace-two,each-role",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runEpisodes(t, episodes)
+		})
+	}
 }
 
 // TestExistingCluster follows the procedure for real machines, where the faults come from outside.

@@ -39,6 +39,10 @@ func (c *allocationChecker) noteInvocation(operation *record.Operation) {
 	if operation.Request.IsWrite() {
 		state.inspection = nil
 	}
+	// The next allocation of this name starts at version 0.
+	if operation.Request.Kind == record.KindDeleteAllocation || operation.Request.Kind == record.KindCreateAllocation {
+		state.highestVersion, c.minimumVersions[operation] = 0, 0
+	}
 }
 
 func (c *allocationChecker) checkVersion(operation *record.Operation) {
@@ -48,7 +52,7 @@ func (c *allocationChecker) checkVersion(operation *record.Operation) {
 		return
 	}
 	// A write may report minimum itself: one that its own batch overwrote reports the preceding version.
-	if (request.IsWrite() || request.Kind == record.KindGetVersion) && response.Version < minimum {
+	if (request.IsWrite() || request.Kind == record.KindGetVersion || request.Kind == record.KindList) && response.Version < minimum {
 		c.report.addViolation(RuleVersionOrder, operation, "version %d was returned before this operation began", minimum)
 	}
 	state := c.getState(request.Allocation)
@@ -72,9 +76,11 @@ func (c *allocationChecker) noteInspection(inspection *record.Inspection) {
 	c.report.ReadBackDownCounts[downCount]++
 }
 
-func (c *allocationChecker) checkConvergence() {
+// checkConvergence accepts that an allocation has no inspection unless mustExist holds for it.
+func (c *allocationChecker) checkConvergence(mustExist func(allocation string) bool) {
 	for _, name := range slices.Sorted(maps.Keys(c.allocations)) {
 		switch state := c.allocations[name]; {
+		case state.inspection == nil && !mustExist(name):
 		case state.inspection == nil:
 			c.report.addViolation(RuleIncomplete, nil, "allocation %s has no inspection after its last write", name)
 		case !state.inspection.IsConverged():

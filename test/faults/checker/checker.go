@@ -37,8 +37,17 @@ func Check(directory string, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(shards.directory) //nolint:errcheck // The files are temporary.
+	timeline, hasTimeline, err := record.ReadTimeline(directory)
+	if err != nil {
+		return nil, errors.Join(err, shards.closeFiles())
+	}
 	report := newReport(directory)
-	if err := errors.Join(scanRecord(directory, options, shards, report), shards.closeFiles()); err != nil {
+	report.addTimeline(&timeline, hasTimeline)
+	var faults *faultIndex
+	if hasTimeline {
+		faults = newFaultIndex(&timeline)
+	}
+	if err := errors.Join(scanRecord(directory, options, faults, shards, report), shards.closeFiles()); err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
@@ -47,7 +56,7 @@ func Check(directory string, options Options) (*Report, error) {
 		group.Go(func() error {
 			histories, err := shards.readHistories(index)
 			for _, operations := range histories {
-				err = errors.Join(err, checkDirectory(operations, options, report))
+				err = errors.Join(err, checkDirectory(operations, options, faults, report))
 			}
 			return err
 		})
@@ -55,32 +64,34 @@ func Check(directory string, options Options) (*Report, error) {
 	if report.AnswerCount == 0 {
 		report.addViolation(RuleIncomplete, nil, "the record has no operation that the cluster answered")
 	}
-	return report, group.Wait()
+	err = group.Wait()
+	report.checkCoverage(timeline.ExpectedCounts)
+	return report, err
 }
 
-func scanRecord(directory string, options Options, shards *shardSet, report *Report) error {
-	timeline, hasTimeline, err := record.ReadTimeline(directory)
-	if err != nil {
-		return err
-	}
-	report.addTimeline(&timeline, hasTimeline)
-	availability := newAvailabilityChecker(&timeline, report)
-	allocations := newAllocationChecker(report)
-	err = record.Scan(directory, record.Visitor{
+// scanRecord is the first pass. Without faults, it skips the rules on availability and on the status.
+func scanRecord(directory string, options Options, faults *faultIndex, shards *shardSet, report *Report) error {
+	availability, statuses := &availabilityChecker{faults, report}, newStatusChecker(faults, report)
+	allocations, catalog := newAllocationChecker(report), newCatalogChecker(report)
+	err := record.Scan(directory, record.Visitor{
 		OnInvoke: allocations.noteInvocation,
 		OnReturn: func(operation *record.Operation) {
 			report.countOperation(operation)
 			checkResponse(operation, report)
 			allocations.checkVersion(operation)
-			if hasTimeline {
+			catalog.checkOperation(operation)
+			if faults != nil {
 				availability.checkOperation(operation)
+				statuses.checkOperation(operation)
 			}
 			shards.addOperation(operation)
 		},
 		OnInspection: allocations.noteInspection,
 	})
+	statuses.checkUnavailability()
 	if !options.SkipFinal {
-		allocations.checkConvergence()
+		allocations.checkConvergence(catalog.mustExist)
+		statuses.checkRecovery()
 	}
 	return err
 }

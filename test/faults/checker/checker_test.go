@@ -72,6 +72,7 @@ func TestHistories(t *testing.T) {
 		"file changes its version": {RuleLinearizability, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withVersion(7), makeGet(5, 6, 1).withVersion(8)}},
 
 		"write version decreases": {RuleVersionOrder, []call{makePut(1, 2, 1).withVersion(7), makeWrite(3, 4, makePutChange(1, 2)).withVersion(6)}},
+		"page version decreases":  {RuleVersionOrder, []call{getVersion.withVersion(7), makeList(7, 8).withVersion(6)}},
 		"read version decreases":  {RuleVersionOrder, []call{makePut(1, 9, 1).withVersion(7), makeGet(2, 3, 1).withVersion(7), getVersion.withVersion(6)}},
 
 		"conflict after an acknowledgement": {RuleSpuriousConflict, []call{makePut(1, 2, 1), makePut(3, 4, 2).withOutcome(conflict)}},
@@ -197,11 +198,7 @@ func TestAvailability(t *testing.T) {
 		"no listing with 3 down":      {RuleUnavailable, makeList(11000, 11001).withOutcome(unavailable), makeOutages(record.OutageKill, 3)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory, timeline := writeRecord(t, []call{makeGet(1, 2, 0), test.call}), record.Timeline{Outages: test.outages}
-			for index := range record.MemberCount {
-				timeline.Nodes = append(timeline.Nodes, fmt.Sprint("node-", index))
-			}
-			require.NoError(t, record.WriteTimeline(directory, &timeline))
+			directory := writeRecordWithTimeline(t, record.Timeline{Outages: test.outages}, test.call)
 			requireViolation(t, directory, Options{SkipFinal: true}, test.expected)
 		})
 	}

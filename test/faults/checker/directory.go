@@ -25,7 +25,9 @@ type pathWrite struct {
 
 // directoryChecker checks the history of one directory.
 type directoryChecker struct {
-	report     *Report
+	report *Report
+	// faults is nil if the record has no timeline.
+	faults     *faultIndex
 	operations []*record.Operation
 	writes     [record.PathCount][]pathWrite
 	// puts has every write of each value ID, also the refused ones.
@@ -38,9 +40,9 @@ type put struct {
 	value     record.Value
 }
 
-func checkDirectory(operations []*record.Operation, options Options, report *Report) error {
+func checkDirectory(operations []*record.Operation, options Options, faults *faultIndex, report *Report) error {
 	slices.SortStableFunc(operations, func(a, b *record.Operation) int { return cmp.Compare(a.Invoked, b.Invoked) })
-	c := &directoryChecker{report: report, operations: operations, puts: map[uint64][]put{}}
+	c := &directoryChecker{report: report, faults: faults, operations: operations, puts: map[uint64][]put{}}
 	for _, operation := range operations {
 		c.indexWrite(operation)
 	}
@@ -48,6 +50,9 @@ func checkDirectory(operations []*record.Operation, options Options, report *Rep
 		c.checkConflict(operation)
 		c.checkValues(operation)
 		c.checkFreshness(operation)
+		c.checkRetention(operation)
+		c.checkMissedConflict(operation)
+		c.checkRedundancy(operation)
 	}
 	// The search is exponential on an illegal history, and would add nothing to a violation of the rules above.
 	if !c.hasViolation {
@@ -136,7 +141,8 @@ func (c *directoryChecker) checkValues(operation *record.Operation) {
 // getObservations returns which paths a read revealed, and their files. An absent file has the ID 0.
 func getObservations(operation *record.Operation) (isObserved [record.PathCount]bool, files [record.PathCount]record.File) {
 	request, outcome := &operation.Request, operation.Response.Outcome
-	if request.IsWrite() || request.Kind == record.KindGetVersion || outcome != record.OutcomeOK && outcome != record.OutcomeNotFound {
+	isFileRead := !request.IsWrite() && request.Kind != record.KindGetVersion && request.Kind != record.KindCreateAllocation
+	if !isFileRead || (outcome != record.OutcomeOK && outcome != record.OutcomeNotFound) {
 		return isObserved, files
 	}
 	for path := range isObserved {
@@ -148,23 +154,33 @@ func getObservations(operation *record.Operation) (isObserved [record.PathCount]
 	return isObserved, files
 }
 
+// findCurrentWrites returns the last write to path that was acknowledged before read, if any, and the writes whose result read may return.
+func (c *directoryChecker) findCurrentWrites(read *record.Operation, path int) (latest *record.Operation, candidates []pathWrite) {
+	for _, write := range c.writes[path] {
+		if getLatestEffectTime(write.operation) < read.Invoked {
+			latest = write.operation
+		}
+	}
+	for _, write := range c.writes[path] {
+		isReplaced := latest != nil && getLatestEffectTime(write.operation) < latest.Invoked
+		if write.operation.Invoked <= read.Returned && !isReplaced {
+			candidates = append(candidates, write)
+		}
+	}
+	return latest, candidates
+}
+
 // checkFreshness requires a read to return the result of a write that no write acknowledged before the read has certainly replaced.
 func (c *directoryChecker) checkFreshness(read *record.Operation) {
 	isObserved, files := getObservations(read)
-	for path, writes := range c.writes {
+	for path := range c.writes {
 		if !isObserved[path] {
 			continue
 		}
-		var latest *record.Operation
-		for _, write := range writes {
-			if getLatestEffectTime(write.operation) < read.Invoked {
-				latest = write.operation
-			}
-		}
+		latest, candidates := c.findCurrentWrites(read, path)
 		valueID := files[path].ID
-		if latest == nil || slices.ContainsFunc(writes, func(write pathWrite) bool {
-			hasValue := write.hasSource && valueID != 0 || !write.hasSource && write.valueID == valueID
-			return hasValue && write.operation.Invoked <= read.Returned && getLatestEffectTime(write.operation) >= latest.Invoked
+		if latest == nil || slices.ContainsFunc(candidates, func(write pathWrite) bool {
+			return (write.hasSource && valueID != 0) || (!write.hasSource && write.valueID == valueID)
 		}) {
 			continue
 		}

@@ -96,7 +96,7 @@ func convertMilliseconds(count int64) int64 { return count * int64(time.Millisec
 
 // writeRecord returns a directory with the events of calls, followed by lastEvents.
 func writeRecord(t *testing.T, calls []call, lastEvents ...record.Event) string {
-	events := []record.Event{{Header: &record.Header{Client: "client-0"}}}
+	events := []record.Event{{Header: &record.Header{Client: calls[0].Client}}}
 	for index, entry := range calls {
 		events = append(events, record.Event{Time: convertMilliseconds(entry.Invoked), ID: uint64(index + 1), Request: &entry.Request})
 		if entry.Returned != record.Never {
@@ -116,11 +116,35 @@ func writeRecord(t *testing.T, calls []call, lastEvents ...record.Event) string 
 	return directory
 }
 
-// requireViolation requires that the record violates exactly the expected rule, or none if that is empty.
-func requireViolation(t *testing.T, directory string, options Options, expected Rule) {
+// writeRecordWithTimeline adds a first answer to calls, and the names of the servers to timeline.
+func writeRecordWithTimeline(t *testing.T, timeline record.Timeline, calls ...call) string {
+	first := newCall(1, 2, record.Request{Kind: record.KindGetVersion}, record.Response{Outcome: record.OutcomeOK})
+	if len(calls) > 0 {
+		first.Client = calls[0].Client
+	}
+	for index := range record.MemberCount {
+		timeline.Nodes = append(timeline.Nodes, fmt.Sprint("node-", index))
+	}
+	timeline.Controllers, timeline.Gateways = []string{"controller-0", "controller-1", "controller-2"}, []string{"gateway-0", "gateway-1"}
+	directory := writeRecord(t, append([]call{first}, calls...))
+	require.NoError(t, record.WriteTimeline(directory, &timeline))
+	return directory
+}
+
+func makePeriod(start, end int64) record.Period {
+	return record.Period{Begun: convertMilliseconds(start), Ended: convertMilliseconds(end)}
+}
+
+func makeOutage(kind record.OutageKind, process string, start, end int64) *record.Outage {
+	start, end = convertMilliseconds(start), convertMilliseconds(end)
+	return &record.Outage{Kind: kind, Process: process, Begun: start, Injected: start, Healing: end, Recovered: end}
+}
+
+// requireViolation requires that the record violates exactly the expected rules. An empty one stands for none.
+func requireViolation(t *testing.T, directory string, options Options, expected ...Rule) {
 	t.Helper()
 	report, err := Check(directory, options)
 	require.NoError(t, err)
-	require.Equal(t, slices.DeleteFunc([]Rule{expected}, func(rule Rule) bool { return rule == "" }),
+	require.ElementsMatch(t, slices.DeleteFunc(expected, func(rule Rule) bool { return rule == "" }),
 		slices.AppendSeq([]Rule{}, maps.Keys(report.ViolationCounts)), fmt.Sprint(report.Examples))
 }

@@ -91,7 +91,7 @@ func (s *modelState) applyWrite(operation *record.Operation) bool {
 	version := getFileVersion(operation)
 	for _, change := range operation.Request.Changes {
 		switch change.Kind {
-		case record.KindPut:
+		case record.KindPut, record.KindRestore:
 			s.files[change.Path] = modelFile{change.Value.ID, version}
 		case record.KindCopy:
 			s.files[change.Path] = modelFile{s.files[change.Source].valueID, version}
@@ -122,8 +122,14 @@ func getFileVersion(write *record.Operation) uint64 {
 
 // isConstraining reports whether operation reveals or may change the directory's state.
 func isConstraining(operation *record.Operation) bool {
-	outcome := operation.Response.Outcome
-	return mayBeApplied(operation) || outcome.IsAnswer() && outcome != record.OutcomeConflict && operation.Request.Kind != record.KindGetVersion
+	kind, outcome := operation.Request.Kind, operation.Response.Outcome
+	switch outcome {
+	case record.OutcomeConflict, record.OutcomePruned, record.OutcomeNoAllocation:
+		return false
+	default:
+		concernsFiles := kind != record.KindGetVersion && kind != record.KindCreateAllocation
+		return mayBeApplied(operation) || (outcome.IsAnswer() && concernsFiles)
+	}
 }
 
 func (c *directoryChecker) makeHistory() (history []timedOperation) {

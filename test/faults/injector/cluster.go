@@ -18,18 +18,24 @@ import (
 const (
 	controllerCount = 3
 	gatewayCount    = 3
+	// spareCount is the number of nodes that can run beside the 10 members.
+	spareCount = 5
 	// PortCount is the number of ports from Config.PortBase that a cluster uses.
-	PortCount = 2 * (controllerCount + record.MemberCount + gatewayCount + workload.ClientCount)
+	PortCount = 2 * (controllerCount + record.MemberCount + gatewayCount + workload.ClientCount + spareCount)
 )
 
-// cluster is the servers and the clients of a test. With exactly 10 nodes, every node fault hits every allocation.
+// cluster is the servers and the clients of a test. Between episodes it has exactly 10 nodes, so every node fault hits every allocation.
 //
 // It is started with the commands of a real cluster, because `ostraka dev up` cannot put processes on different hosts.
 type cluster struct {
 	// network is nil if all processes share the loopback interface.
 	network                               *network
 	controllers, nodes, gateways, clients []*process
-	clientConfig                          string
+	// spares provide the hosts and addresses for new nodes. A removed node becomes one.
+	spares []*process
+	// removedNodes have exited for good.
+	removedNodes []*process
+	clientConfig string
 	// observer is never subject to a fault.
 	observer *client.Client
 }
@@ -48,28 +54,26 @@ func createCluster(config Config) (c *cluster, err error) {
 	}
 	err = errors.Join(os.MkdirAll(filepath.Join(config.Directory, "logs"), 0o700),
 		c.addProcesses(config, &c.controllers, roleController, controllerCount), c.addProcesses(config, &c.nodes, roleNode, record.MemberCount),
-		c.addProcesses(config, &c.gateways, roleGateway, gatewayCount), c.addProcesses(config, &c.clients, roleClient, workload.ClientCount))
+		c.addProcesses(config, &c.gateways, roleGateway, gatewayCount), c.addProcesses(config, &c.clients, roleClient, workload.ClientCount),
+		c.addProcesses(config, &c.spares, roleNode, spareCount))
 	if err != nil {
 		return nil, err
 	}
-	controllers := joinTexts(c.controllers, func(p *process) string { return p.addresses[0] })
-	initialize := exec.Command(config.Binary, "cluster", "init", "--dir", filepath.Dir(c.clientConfig), "--controllers", controllers)
+	initialize := exec.Command(config.Binary, "cluster", "init", "--dir", filepath.Dir(c.clientConfig),
+		"--controllers", c.joinControllerAddresses())
 	if output, err := initialize.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("ostraka cluster init: %w: %s", err, output)
 	}
 	for _, server := range c.getServers() {
-		server.arguments = append([]string{config.Binary}, c.makeServerArguments(server, controllers)...)
+		server.arguments = append([]string{config.Binary}, c.makeServerArguments(server)...)
 	}
 	return c, c.setClientArguments(config)
 }
 
 func (c *cluster) addProcesses(config Config, processes *[]*process, processRole role, count int) (err error) {
 	for index := range count {
-		name, port := fmt.Sprint(processRole, "-", index), config.PortBase+2*len(c.getProcesses())
-		added := &process{
-			name: name, role: processRole, host: &host{address: "127.0.0.1"},
-			dataDirectory: filepath.Join(config.Directory, "data", name), logPath: filepath.Join(config.Directory, "logs", name+".log"),
-		}
+		port := config.PortBase + 2*(len(c.getProcesses())+len(c.spares))
+		added := newProcess(config, processRole, index)
 		if c.network != nil {
 			if added.host, err = c.network.addHost(); err != nil {
 				return err
@@ -81,6 +85,18 @@ func (c *cluster) addProcesses(config Config, processes *[]*process, processRole
 	return nil
 }
 
+func newProcess(config Config, processRole role, index int) *process {
+	name := fmt.Sprint(processRole, "-", index)
+	return &process{
+		name: name, role: processRole, host: &host{address: "127.0.0.1"},
+		dataDirectory: filepath.Join(config.Directory, "data", name), logPath: filepath.Join(config.Directory, "logs", name+".log"),
+	}
+}
+
+func (c *cluster) joinControllerAddresses() string {
+	return joinTexts(c.controllers, func(p *process) string { return p.addresses[0] })
+}
+
 func joinTexts(processes []*process, format func(*process) string) string {
 	texts := make([]string, len(processes))
 	for index, element := range processes {
@@ -89,7 +105,7 @@ func joinTexts(processes []*process, format func(*process) string) string {
 	return strings.Join(texts, ",")
 }
 
-func (c *cluster) makeServerArguments(server *process, controllers string) []string {
+func (c *cluster) makeServerArguments(server *process) []string {
 	credentials := filepath.Dir(c.clientConfig)
 	arguments := []string{string(server.role), "--name", server.name, "--data-dir", server.dataDirectory, "--listen", server.addresses[0]}
 	if server.role == roleController {
@@ -100,7 +116,7 @@ func (c *cluster) makeServerArguments(server *process, controllers string) []str
 	if server.role == roleGateway {
 		arguments, tokenFileName = append(arguments, "--allow-plain-http", "--forward-listen", server.addresses[1]), "gateway-join-token"
 	}
-	return append(arguments, "--controllers", controllers, "--join-token-file", filepath.Join(credentials, tokenFileName))
+	return append(arguments, "--controllers", c.joinControllerAddresses(), "--join-token-file", filepath.Join(credentials, tokenFileName))
 }
 
 func getEndpoint(gateway *process) string { return "http://" + gateway.addresses[0] }

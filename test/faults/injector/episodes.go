@@ -15,36 +15,6 @@ import (
 // toleratedCount is the number of nodes that writes must work without.
 const toleratedCount = record.MemberCount - record.WriteQuorum
 
-// episode is a sequence of faults. The injector heals those that it leaves active.
-type episode struct {
-	name            string
-	needsPartitions bool
-	run             func(*injector)
-}
-
-var episodes = []episode{
-	{"minority", false, (*injector).disableMinority},
-	{"rotation", false, (*injector).rotateMinority},
-	{"lost-commit", false, (*injector).loseCommits},
-	{"quorum-loss", false, (*injector).disableQuorum},
-	{"frontends", false, (*injector).disableFrontends},
-	{"controllers", false, (*injector).disableControllers},
-	{"split", true, (*injector).splitNetwork},
-	{"partial-write", true, (*injector).interruptWrites},
-	{"wipe", false, (*injector).wipeNode},
-	{"old-disk", false, (*injector).restoreOldDisk},
-	{"wipe-four", false, (*injector).wipeFourNodes},
-	{"kill-all", false, (*injector).killEverything},
-}
-
-// ListEpisodes returns the names that Config.Episodes accepts.
-func ListEpisodes() (names []string) {
-	for _, candidate := range episodes {
-		names = append(names, candidate.name)
-	}
-	return names
-}
-
 func shuffleElements[T any](random *rand.Rand, elements []T) []T {
 	shuffled := slices.Clone(elements)
 	random.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
@@ -54,6 +24,10 @@ func shuffleElements[T any](random *rand.Rand, elements []T) []T {
 // drawProcesses returns between minimum and maximum of candidates.
 func (i *injector) drawProcesses(candidates []*process, minimum, maximum int) []*process {
 	return shuffleElements(i.random, candidates)[:minimum+i.random.IntN(maximum-minimum+1)]
+}
+
+func excludeProcesses(processes []*process, excluded ...*process) []*process {
+	return slices.DeleteFunc(slices.Clone(processes), func(candidate *process) bool { return slices.Contains(excluded, candidate) })
 }
 
 func (i *injector) drawDirection() direction {
@@ -68,8 +42,7 @@ func (i *injector) sleepBetween(minimum, maximum time.Duration) {
 func (i *injector) disableProcesses(targets []*process) (faults []*fault) {
 	for _, target := range targets {
 		if dropped := i.drawDirection(); i.random.IntN(3) == 0 && i.network != nil {
-			others := slices.DeleteFunc(i.getProcesses(), func(other *process) bool { return other == target })
-			faults = append(faults, i.partitionNetwork([]*process{target}, others, dropped))
+			faults = append(faults, i.partitionNetwork([]*process{target}, excludeProcesses(i.getProcesses(), target), dropped))
 		} else {
 			faults = append(faults, i.stopProcesses([]*process{target})...)
 		}
@@ -168,7 +141,7 @@ func (i *injector) disableControllers() {
 // splitNetwork separates some processes of every role from most others. The rest reach both sides.
 func (i *injector) splitNetwork() {
 	side := slices.Concat(i.drawProcesses(i.nodes, 1, 5), i.drawProcesses(i.controllers, 0, 1), i.drawProcesses(i.gateways, 0, 2), i.drawProcesses(i.clients, 1, 2))
-	others := slices.DeleteFunc(i.getProcesses(), func(other *process) bool { return slices.Contains(side, other) })
+	others := excludeProcesses(i.getProcesses(), side...)
 	i.partitionNetwork(side, i.drawProcesses(others, len(others)-4, len(others)), i.drawDirection())
 	i.sleepBetween(time.Second, 4*time.Second)
 }
@@ -186,8 +159,7 @@ func (i *injector) interruptWrites() {
 
 // loseDisk restarts node with image or an empty disk, while up to 3 others are down. P2 covers one such loss before repair.
 func (i *injector) loseDisk(node *process, image string) {
-	others := slices.DeleteFunc(slices.Clone(i.nodes), func(other *process) bool { return other == node })
-	i.stopProcesses(i.drawProcesses(others, 0, toleratedCount))
+	i.stopProcesses(i.drawProcesses(excludeProcesses(i.nodes, node), 0, toleratedCount))
 	i.sleepBetween(0, time.Second)
 	kill := i.killProcess(node)
 	i.replaceDisk(node, image)
@@ -201,13 +173,14 @@ func (i *injector) wipeNode() { i.loseDisk(i.drawProcesses(i.nodes, 1, 1)[0], ""
 
 func (i *injector) restoreOldDisk() {
 	node := i.drawProcesses(i.nodes, 1, 1)[0]
-	image := i.copyDisk(node)
+	i.copyDisks(node)
 	i.sleepBetween(0, 1500*time.Millisecond)
-	i.loseDisk(node, image)
+	i.loseDisk(node, getImagePath(node))
 }
 
-// wipeFourNodes stops the clients first, because P2 covers four losses only once all 10 nodes are up to date.
-func (i *injector) wipeFourNodes() {
+// quiesce stops the load and waits for repair, because P2 covers several lost disks only once all 10 nodes are up to date.
+func (i *injector) quiesce() {
+	i.finishWrites(i.timedUploads)
 	i.runStep(i.stopClients)
 	i.runStep(func(ctx context.Context) error {
 		if _, isConverged := workload.WaitForConvergence(ctx, i.observer); !isConverged {
@@ -215,15 +188,41 @@ func (i *injector) wipeFourNodes() {
 		}
 		return nil
 	})
+	i.isQuiescent = true
+}
+
+func (i *injector) resumeLoad() {
+	i.isQuiescent = false
+	i.runStep(i.startClients)
+}
+
+func (i *injector) wipeFourNodes() {
+	i.quiesce()
 	nodes := shuffleElements(i.random, i.nodes)[:record.MemberCount-record.ReadQuorum]
 	for _, node := range nodes {
 		i.killProcess(node)
 		i.replaceDisk(node, "")
 	}
-	i.runStep(i.startClients)
+	i.resumeLoad()
 	i.sleepBetween(200*time.Millisecond, time.Second)
 	i.healAllFaults()
 	i.waitForRepair()
 }
 
 func (i *injector) killEverything() { i.killTogether(i.getProcesses()) }
+
+// disableEachRole starts each fault from a healthy cluster, and keeps it until the status must have shown it.
+func (i *injector) disableEachRole() {
+	gateways := i.drawProcesses(i.gateways, 1, gatewayCount)
+	for _, targets := range [][]*process{gateways, i.drawProcesses(i.nodes, 1, 1), i.drawProcesses(i.controllers, 1, 1)} {
+		i.waitUntilHealthy()
+		if targets[0].role == roleGateway {
+			i.injectIntoEach(targets, i.killProcess)
+			i.sleep(checker.KilledGatewayDelay)
+		} else {
+			i.stopProcesses(targets)
+		}
+		i.waitForNewStatus()
+		i.healAllFaults()
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +28,31 @@ func (i *injector) runStep(step func(context.Context) error) {
 		ctx, cancel := context.WithTimeout(i.ctx, i.config.RecoveryTimeout)
 		defer cancel()
 		i.err = errors.Join(step(ctx), i.ctx.Err())
+	}
+}
+
+// retryStep repeats step until it succeeds.
+func (i *injector) retryStep(step func(context.Context) error) {
+	i.runStep(func(ctx context.Context) error {
+		var failure error
+		_ = workload.RetryUntilSuccess(ctx, func() error {
+			err := step(ctx)
+			// An attempt that the timeout has interrupted says less than the one before it.
+			if err == nil || failure == nil || ctx.Err() == nil {
+				failure = err
+			}
+			return err
+		})
+		return failure
+	})
+}
+
+// runAction repeats an operator's action until it succeeds, and counts it.
+func (i *injector) runAction(name, subject string, action func(context.Context) error) {
+	i.retryStep(action)
+	if i.err == nil {
+		i.logEvent("  %s %s", name, subject)
+		i.timeline.Actions[name]++
 	}
 }
 
@@ -83,34 +107,53 @@ func (i *injector) killTogether(targets []*process) *fault {
 	})
 }
 
-// replaceDisk gives a killed node the disk in image, or an empty one if image is empty. The fault ends with waitForRepair.
-func (i *injector) replaceDisk(node *process, image string) {
+// replaceDisk gives a killed server the disk in image, or an empty one if image is empty. The fault ends with endDataLosses.
+func (i *injector) replaceDisk(server *process, image string) {
+	i.runStep(func(context.Context) error { return i.checkLossBudget(server) })
 	kind := record.OutageOldDisk
 	if image == "" {
 		kind = record.OutageWipe
 	}
-	loss := i.injectProcessFault(kind, node, func() error {
-		if err := os.RemoveAll(node.dataDirectory); err != nil || image == "" {
+	loss := i.injectProcessFault(kind, server, func() error {
+		if err := os.RemoveAll(server.dataDirectory); err != nil || image == "" {
 			return err
 		}
-		return os.Rename(image, node.dataDirectory)
+		return os.Rename(image, server.dataDirectory)
 	}, nil)
 	i.activeFaults = slices.DeleteFunc(i.activeFaults, func(active *fault) bool { return active == loss })
 	i.dataLosses = append(i.dataLosses, loss.outages...)
 }
 
-// copyDisk returns an image of a node's disk, as of a power cut that loses no write.
-func (i *injector) copyDisk(node *process) (image string) {
-	image = node.dataDirectory + ".image"
-	pause := i.pauseProcess(node)
+// checkLossBudget returns an error if P2 does not cover the loss of the disk of server. The controllers may lose all of theirs.
+func (i *injector) checkLossBudget(server *process) error {
+	budget := record.WriteQuorum - record.ReadQuorum
+	if i.isQuiescent {
+		budget = record.MemberCount - record.ReadQuorum
+	}
+	if server.role == roleNode && len(i.dataLosses) >= budget {
+		return fmt.Errorf("the episode exceeds the fault budget: %s would be lost beside %d unrepaired disks", server.name, len(i.dataLosses))
+	}
+	return nil
+}
+
+func getImagePath(server *process) string { return server.dataDirectory + ".image" }
+
+// copyDisks stores an image of the disk of each of servers at getImagePath, as of a power cut that loses no write.
+func (i *injector) copyDisks(servers ...*process) {
+	pauses := i.injectIntoEach(servers, i.pauseProcess)
 	i.runStep(func(context.Context) error {
-		if output, err := exec.Command("cp", "-a", node.dataDirectory, image).CombinedOutput(); err != nil {
-			return fmt.Errorf("copy %s: %w: %s", node.dataDirectory, err, output)
-		}
-		return nil
+		return applyToAll(servers, func(server *process) error {
+			return runProgram("cp", "-a", server.dataDirectory, getImagePath(server))
+		})
 	})
-	i.healFaults(pause)
-	return image
+	i.healFaults(pauses...)
+}
+
+func runProgram(arguments ...string) error {
+	if output, err := newCommand(nil, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return nil
 }
 
 type direction string
@@ -141,7 +184,7 @@ func (i *injector) partitionNetwork(side, others []*process, dropped direction) 
 			outage := &record.Outage{Kind: record.OutagePartition, Process: member.name}
 			// A client that is cut off from everything has no fault of its own: its writes must still return in time.
 			if len(pair[1]) < len(i.getProcesses())-1 || member.role != roleNode {
-				outage.Peers = strings.Split(joinNames(pair[1]), ",")
+				outage.Peers = listNames(pair[1])
 			}
 			partition.outages = append(partition.outages, outage)
 		}
@@ -150,9 +193,14 @@ func (i *injector) partitionNetwork(side, others []*process, dropped direction) 
 	return i.injectFault(partition, description, func() error { return changeRules("add", priority, links) })
 }
 
-func joinNames(processes []*process) string {
-	return joinTexts(processes, func(p *process) string { return p.name })
+func listNames(processes []*process) (names []string) {
+	for _, element := range processes {
+		names = append(names, element.name)
+	}
+	return names
 }
+
+func joinNames(processes []*process) string { return strings.Join(listNames(processes), ",") }
 
 // undoFaults ends faults, without waiting for their processes.
 func (i *injector) undoFaults(faults ...*fault) {
@@ -195,6 +243,10 @@ func (i *injector) healAllFaults() { i.healFaults(slices.Clone(i.activeFaults)..
 // waitForRepair returns once all 10 nodes have everything that was written so far, so that the promises cover a further lost disk.
 func (i *injector) waitForRepair() {
 	i.runStep(i.waitUntilRepaired)
+	i.endDataLosses()
+}
+
+func (i *injector) endDataLosses() {
 	i.runStep(func(context.Context) error {
 		for _, loss := range i.dataLosses {
 			loss.Healing, loss.Recovered = record.GetTime(), record.GetTime()

@@ -62,6 +62,14 @@ type injector struct {
 	// healingFaults have been undone, but their processes are not known to serve.
 	activeFaults, healingFaults []*fault
 	dataLosses                  []*record.Outage
+	// isQuiescent means that every member had every write when the load stopped.
+	isQuiescent bool
+	statuses    *statusRecorder
+	script      *workload.Script
+	// uploadRandom times the stalled uploads. It is separate, so that they do not alter the faults of a seed.
+	uploadRandom *rand.Rand
+	// timedUploads resume by themselves during the current episode.
+	timedUploads *workload.PendingWrites
 	// recordOffsets has the length of each record file that answerCount covers.
 	recordOffsets map[string]int64
 	answerCount   int
@@ -79,10 +87,22 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer io.Closer(log).Close()
 	i := &injector{cluster: created, config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), log: log, recordOffsets: map[string]int64{}}
+	i.uploadRandom, i.timeline.Actions = rand.New(rand.NewPCG(config.Seed, 1)), map[string]int{}
 	i.runStep(i.start)
+	i.runStep(i.startObservers)
 	i.runEpisodes()
 	i.verifyFinalState()
 	return i.finishRun()
+}
+
+func (i *injector) startObservers(context.Context) (err error) {
+	i.statuses = startStatusRecorder(i.ctx, i.observer)
+	config := workload.Config{ClientConfig: i.clientConfig, RecordDirectory: i.config.GetRecordDirectory()}
+	for _, gateway := range i.gateways {
+		config.Endpoints = append(config.Endpoints, getEndpoint(gateway))
+	}
+	i.script, err = workload.NewScript(config, i.observer)
+	return err
 }
 
 func (i *injector) runEpisodes() {
@@ -92,6 +112,7 @@ func (i *injector) runEpisodes() {
 	if len(selected) == 0 {
 		i.err = errors.New("every selected episode needs partitions")
 	}
+	i.timeline.ExpectedCounts = listExpectedCounts(selected)
 	start := time.Now()
 	for round := 0; i.err == nil; round++ {
 		for _, next := range shuffleElements(i.random, selected) {
@@ -100,15 +121,29 @@ func (i *injector) runEpisodes() {
 				return
 			}
 			fmt.Fprintf(i.config.Progress, "%6.0fs %5d faults %9d answers  %s\n", time.Since(start).Seconds(), i.faultCount, i.answerCount, next.name)
-			i.logEvent("%s", next.name)
-			i.sleepBetween(200*time.Millisecond, time.Second)
-			next.run(i)
-			i.healAllFaults()
-			i.runStep(func(context.Context) error {
-				return errors.Join(applyToAll(i.getProcesses(), (*process).checkRunning), i.countAnswers())
-			})
+			i.runEpisode(next)
 		}
 	}
+}
+
+// runEpisode stalls some uploads until a random time during the faults, and others until they are healed.
+func (i *injector) runEpisode(next episode) {
+	i.logEvent("%s", next.name)
+	i.timedUploads = i.stallUploads(false)
+	heldUploads, overlappedUploads := i.stallUploads(false), i.stallUploads(true)
+	i.sleepBetween(200*time.Millisecond, time.Second)
+	if i.err == nil {
+		time.AfterFunc(time.Duration(i.uploadRandom.Int64N(int64(maxTimedStall))), i.timedUploads.Resume)
+	}
+	next.run(i)
+	i.healAllFaults()
+	for _, uploads := range []*workload.PendingWrites{i.timedUploads, heldUploads, overlappedUploads} {
+		i.finishWrites(uploads)
+		i.readFiles(uploads)
+	}
+	i.runStep(func(context.Context) error {
+		return errors.Join(applyToAll(i.getProcesses(), (*process).checkRunning), i.countAnswers())
+	})
 }
 
 // countAnswers reads what the clients have added to the record since its last call.
@@ -141,6 +176,9 @@ func (i *injector) waitForAnswer(ctx context.Context) error {
 // verifyFinalState records the members' hashes, then reads everything from 6 nodes.
 func (i *injector) verifyFinalState() {
 	i.logEvent("final verification")
+	i.timeline.FaultsEnded = record.GetTime()
+	i.waitUntilHealthy()
+	i.timeline.Statuses = i.statuses.stopRecording()
 	i.runStep(i.stopClients)
 	i.runStep(func(ctx context.Context) error {
 		_, err := workload.RecordConvergence(ctx, i.observer, i.config.GetRecordDirectory())
@@ -171,10 +209,16 @@ func (i *injector) finishRun() error {
 			})
 		}
 	}
-	for _, node := range i.nodes {
-		i.timeline.Nodes = append(i.timeline.Nodes, node.name)
+	i.timeline.Nodes = listNames(slices.Concat(i.nodes, i.removedNodes))
+	i.timeline.Controllers, i.timeline.Gateways = listNames(i.controllers), listNames(i.gateways)
+	failures := []error{i.err}
+	if i.script != nil {
+		failures = append(failures, i.script.Close())
 	}
-	for _, failure := range []error{i.err, applyToAll(i.clients, (*process).kill), applyToAll(i.getServers(), (*process).kill), applyToAll(i.getProcesses(), (*process).checkLog)} {
+	servers := slices.Concat(i.getServers(), i.removedNodes)
+	failures = append(failures, applyToAll(i.clients, (*process).kill), applyToAll(servers, (*process).kill),
+		applyToAll(slices.Concat(servers, i.clients), (*process).checkLog))
+	for _, failure := range failures {
 		if failure != nil {
 			i.timeline.Failures = append(i.timeline.Failures, failure.Error())
 		}

@@ -2,6 +2,7 @@ package injector
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,10 @@ type process struct {
 	role role
 	host *host
 	// addresses has the main address, then a gateway's forwarding address or a controller's peer address.
-	addresses     [2]string
-	arguments     []string
+	addresses [2]string
+	arguments []string
+	// environment has further variables for the next start.
+	environment   []string
 	dataDirectory string
 	logPath       string
 
@@ -58,7 +61,7 @@ func (p *process) start() error {
 	defer io.Closer(log).Close()
 	command := newCommand(p.host.commandPrefix, p.arguments...)
 	// Twenty processes that each size themselves for all cores spend them on spinning threads.
-	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
+	command.Env = slices.Concat([]string{"GOMAXPROCS=2"}, os.Environ(), p.environment)
 	command.Stderr, command.SysProcAttr = log, makeChildAttributes()
 	output, err := command.StdoutPipe()
 	if err != nil {
@@ -117,6 +120,23 @@ func (p *process) terminate(ctx context.Context) error {
 		return fmt.Errorf("%s failed (%w); see %s", p.name, p.exitError, p.logPath)
 	}
 	return nil
+}
+
+// waitForExit requires the process to exit by itself before ctx ends.
+func (p *process) waitForExit(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("%s did not exit; see %s", p.name, p.logPath)
+	case <-p.exited:
+		p.command = nil
+		return nil
+	}
+}
+
+// countInLog returns the number of occurrences of text in the logs of all runs.
+func (p *process) countInLog(text string) int {
+	log, _ := os.ReadFile(p.logPath) // A process that never started has none.
+	return bytes.Count(log, []byte(text))
 }
 
 // pause returns once every thread of the process has stopped.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/test/faults/record"
 	"github.com/picoleta/ostraka/test/faults/workload"
 )
@@ -61,12 +62,48 @@ func (c *cluster) checkVoting(ctx context.Context, nodes []*process) error {
 	}
 	for _, inspection := range inspections {
 		for _, node := range nodes {
-			if !slices.ContainsFunc(inspection.Members, func(member record.Member) bool { return member.Node == node.name && member.State == record.StateVoting }) {
+			index := slices.IndexFunc(inspection.Members, func(member record.Member) bool { return member.Node == node.name })
+			isVoting := index >= 0 && inspection.Members[index].State == record.StateVoting
+			mayBeNoMember := index < 0 && len(c.nodes) > record.MemberCount
+			if !isVoting && !mayBeNoMember {
 				return fmt.Errorf("%s does not vote in %s: %+v", node.name, inspection.Allocation, inspection.Members)
 			}
 		}
 	}
+	if len(c.nodes) > record.MemberCount {
+		return c.checkReporting(ctx, nodes)
+	}
 	return nil
+}
+
+// checkReporting requires that each of nodes is registered and answers a survey. It also applies to a node without any group.
+func (c *cluster) checkReporting(ctx context.Context, nodes []*process) error {
+	for _, node := range nodes {
+		info, err := c.getNodeInfo(ctx, node)
+		if err != nil {
+			return err
+		}
+		if !info.Up {
+			return fmt.Errorf("%s is not up", node.name)
+		}
+	}
+	status, err := c.observer.GetStatus(ctx)
+	if err == nil && slices.ContainsFunc(nodes, func(node *process) bool { return slices.Contains(status.DownNodes, node.name) }) {
+		return fmt.Errorf("the nodes %v do not report", status.DownNodes)
+	}
+	return err
+}
+
+func (c *cluster) getNodeInfo(ctx context.Context, node *process) (client.Node, error) {
+	infos, err := c.observer.ListNodes(ctx)
+	if err != nil {
+		return client.Node{}, err
+	}
+	index := slices.IndexFunc(infos, func(info client.Node) bool { return info.Name == node.name })
+	if index < 0 {
+		return client.Node{}, fmt.Errorf("%s is not registered", node.name)
+	}
+	return infos[index], nil
 }
 
 // waitUntilRepaired returns once every member has had all versions from before the call, with their fragments.
@@ -81,9 +118,14 @@ func (c *cluster) waitUntilRepaired(ctx context.Context) error {
 		}
 		for _, inspection := range inspections {
 			name := inspection.Allocation
-			if requiredVersions[name] == 0 {
-				if requiredVersions[name], err = c.observer.Allocation(name).GetVersion(ctx); err != nil {
+			// A temporary allocation may have been created again, with fewer versions.
+			if required, found := requiredVersions[name]; !found || record.IsTemporary(name) {
+				current, err := c.observer.Allocation(name).GetVersion(ctx)
+				if err != nil {
 					return err
+				}
+				if !found || current < required {
+					requiredVersions[name] = current
 				}
 			}
 			for _, member := range inspection.Members {

@@ -7,6 +7,7 @@ package record
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -19,6 +20,18 @@ const Never = math.MaxInt64
 
 // LastWriterWinsSuffix ends the name of an allocation with the last-writer-wins setting.
 const LastWriterWinsSuffix = "-lww"
+
+// TemporaryPrefix starts the name of an allocation that one worker creates, uses and deletes, one call at a time.
+const TemporaryPrefix = "faults-temporary-"
+
+// ScriptClient names the client in the injector's process. No partition separates it from any server.
+const ScriptClient = "script"
+
+// Retention is that of the permanent allocations. It is short, so that garbage collection runs during a test.
+const Retention = 20 * time.Second
+
+// IsTemporary reports whether allocation has TemporaryPrefix.
+func IsTemporary(allocation string) bool { return strings.HasPrefix(allocation, TemporaryPrefix) }
 
 // Kind is the API call of an operation, or the type of one change of a write.
 type Kind string
@@ -36,6 +49,10 @@ const (
 	KindStat       Kind = "stat"
 	KindList       Kind = "list"
 	KindGetVersion Kind = "get-version"
+	KindRestore    Kind = "restore"
+	// A request with KindDeleteAllocation has a change that deletes each path of the allocation's only directory.
+	KindCreateAllocation Kind = "create-allocation"
+	KindDeleteAllocation Kind = "delete-allocation"
 )
 
 // Value identifies the content of a file.
@@ -69,13 +86,15 @@ type Condition struct {
 	ETag string `json:"-"`
 }
 
-// Change is a put, a delete, a rename or a copy. A multipart upload is one put. The changes of one write have no path in common.
+// Change is a put, a delete, a rename, a copy or a restore. A multipart upload is one put. The changes of one write have no path in common.
 type Change struct {
 	Kind          Kind  `json:"kind"`
 	Path          int   `json:"path"`
 	Source        int   `json:"source,omitempty"`
 	Value         Value `json:"value,omitzero"`
 	IgnoreMissing bool  `json:"ignore_missing,omitempty"`
+	// Version is the argument of a restore. An earlier read has shown that Path had Value at that version.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // HasSource reports whether the change takes its value from the path Source.
@@ -101,6 +120,8 @@ type Request struct {
 	Changes    []Change    `json:"changes,omitempty"`
 	// CancelAfter, unless 0, is the time after which the client gives up on purpose.
 	CancelAfter time.Duration `json:"cancel_after,omitempty"`
+	// IsStalled marks an upload that stops before its last bytes, or before its completion, until the injector resumes it.
+	IsStalled bool `json:"stalled,omitempty"`
 	// IsFinal marks a read of the final verification.
 	IsFinal bool `json:"final,omitempty"`
 }
@@ -110,7 +131,7 @@ func (r *Request) IsWrite() bool { return len(r.Changes) > 0 }
 
 // SharesContent reports whether the request makes stored content current under a further path or version.
 func (r *Request) SharesContent() bool {
-	return slices.ContainsFunc(r.Changes, func(change Change) bool { return change.Kind == KindCopy })
+	return slices.ContainsFunc(r.Changes, func(change Change) bool { return change.Kind == KindCopy || change.Kind == KindRestore })
 }
 
 // Outcome classifies a response. Only a write with OutcomeOK or OutcomeUnknown may take effect.
@@ -124,9 +145,13 @@ const (
 	OutcomeConflict        Outcome = "conflict"
 	// OutcomeInvalidRange is S3's answer to a range that starts at or after the end of the file.
 	OutcomeInvalidRange Outcome = "invalid-range"
-	OutcomeUnavailable  Outcome = "unavailable"
-	OutcomeUnknown      Outcome = "unknown"
-	// OutcomeUnexpected is an error that no fault justifies, such as a missing allocation.
+	// OutcomePruned is the answer to a restore whose version is no longer retained.
+	OutcomePruned           Outcome = "pruned"
+	OutcomeNoAllocation     Outcome = "no-allocation"
+	OutcomeAllocationExists Outcome = "allocation-exists"
+	OutcomeUnavailable      Outcome = "unavailable"
+	OutcomeUnknown          Outcome = "unknown"
+	// OutcomeUnexpected is an error that no fault justifies, such as a denied permission.
 	OutcomeUnexpected Outcome = "unexpected"
 )
 
@@ -149,11 +174,19 @@ type File struct {
 type Response struct {
 	Outcome Outcome `json:"outcome"`
 	Error   string  `json:"error,omitempty"`
-	// Version is the result of a write or of KindGetVersion. It is 0 through S3.
+	// Version is the result of a write, of KindList or of KindGetVersion. It is 0 through S3.
 	Version uint64 `json:"version,omitempty"`
 	Files   []File `json:"files,omitempty"`
 	// Corruption describes a response that contradicts itself, such as bytes of two values.
 	Corruption string `json:"corruption,omitempty"`
+	// Stall is the time for which a request with IsStalled sent nothing. It is zero if the request failed earlier.
+	Stall Period `json:"stall,omitzero"`
+}
+
+// Period is a closed range of times.
+type Period struct {
+	Begun int64 `json:"begun"`
+	Ended int64 `json:"ended"`
 }
 
 // Operation is a request with its response.

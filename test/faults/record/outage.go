@@ -39,11 +39,40 @@ type Outage struct {
 	Recovered int64    `json:"recovered"`
 }
 
+// The values of Status.Health.
+const (
+	HealthHealthy     = "healthy"
+	HealthDegraded    = "degraded"
+	HealthUnavailable = "unavailable"
+)
+
+// Status is one call for the cluster's status.
+type Status struct {
+	Period
+	// Health is empty if the call failed.
+	Health string `json:"health,omitempty"`
+	// Causes has the error of a call that failed.
+	Causes []string `json:"causes,omitempty"`
+	// LostFiles has the files that the status names as impossible to rebuild.
+	LostFiles []string `json:"lost_files,omitempty"`
+}
+
 // Timeline is what the fault injector knows. A record of faults from outside has none.
 type Timeline struct {
-	// Nodes are the members of every allocation.
-	Nodes   []string  `json:"nodes"`
-	Outages []*Outage `json:"outages"`
+	// Nodes has each node that ever ran. Outside MembershipChanges exactly 10 exist, and they are the members of every allocation.
+	Nodes             []string  `json:"nodes"`
+	Controllers       []string  `json:"controllers"`
+	Gateways          []string  `json:"gateways"`
+	Outages           []*Outage `json:"outages"`
+	MembershipChanges []Period  `json:"membership_changes"`
+	// Statuses is sorted by time, and its calls do not overlap.
+	Statuses []Status `json:"statuses"`
+	// FaultsEnded is the time from which a healthy status must follow.
+	FaultsEnded int64 `json:"faults_ended"`
+	// Actions counts the operator's completed actions, such as drains, by name.
+	Actions map[string]int `json:"actions"`
+	// ExpectedCounts names the faults, actions, successful operations and applied rules that the run must contain.
+	ExpectedCounts []string `json:"expected_counts"`
 	// Failures describes each process that crashed or did not recover.
 	Failures []string `json:"failures"`
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,16 +14,26 @@ import (
 const (
 	verifierName        = "verifier"
 	readBackConcurrency = 8
+	// inspectionConcurrency is high, because an inspection waits 2 s for a member that is down.
+	inspectionConcurrency = 256
 )
 
 // InspectAllocations asks the members of each of the workload's allocations for their state.
 func InspectAllocations(ctx context.Context, connection *client.Client) ([]*record.Inspection, error) {
-	names := ListAllocations()
+	temporaryNames, err := listTemporaryAllocations(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	names := append(ListAllocations(), temporaryNames...)
 	inspections := make([]*record.Inspection, len(names))
 	var group errgroup.Group
+	group.SetLimit(inspectionConcurrency)
 	for index, name := range names {
 		group.Go(func() error {
 			inspection, err := connection.Allocation(name).Inspect(ctx)
+			if record.IsTemporary(name) && isDeleted(ctx, connection.Allocation(name), err) {
+				return nil
+			}
 			inspections[index] = &record.Inspection{Allocation: name}
 			for _, member := range inspection.Members {
 				inspections[index].Members = append(inspections[index].Members, record.Member{
@@ -33,7 +44,8 @@ func InspectAllocations(ctx context.Context, connection *client.Client) ([]*reco
 			return err
 		})
 	}
-	return inspections, group.Wait()
+	err = group.Wait()
+	return slices.DeleteFunc(inspections, func(inspection *record.Inspection) bool { return inspection == nil }), err
 }
 
 // WaitForConvergence returns the first inspections in which all members agree, or the last ones before ctx ends.

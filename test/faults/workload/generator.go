@@ -26,7 +26,7 @@ var (
 	s3Reads      = []record.Kind{record.KindGet, record.KindGet, record.KindGet, record.KindGetRange, record.KindStat, record.KindList}
 	nativeReads  = append([]record.Kind{record.KindGetVersion, record.KindList}, s3Reads...)
 	s3Writes     = []record.Kind{record.KindPut, record.KindPut, record.KindPut, record.KindPut, record.KindDelete, record.KindCopy}
-	nativeWrites = append([]record.Kind{record.KindRename, record.KindBatch, record.KindBatch}, s3Writes...)
+	nativeWrites = append([]record.Kind{record.KindRename, record.KindBatch, record.KindBatch, record.KindRestore}, s3Writes...)
 )
 
 // generator draws the requests of one worker.
@@ -119,6 +119,14 @@ func (g *generator) drawWrite(request *record.Request) {
 			paths[0], paths[index] = firstPath, paths[0]
 		}
 	}
+	if request.Kind == record.KindRestore {
+		// Other workers have usually replaced the file that this one last read.
+		if known := g.knownFiles[firstPath]; known.Version != 0 {
+			request.Changes = []record.Change{makeRestoreChange(known)}
+			return
+		}
+		request.Kind = record.KindPut
+	}
 	request.Changes = []record.Change{g.drawChange(request.Kind, paths)}
 	conditionPaths := paths[:1]
 	switch request.Kind {
@@ -139,6 +147,10 @@ func (g *generator) drawWrite(request *record.Request) {
 	if !g.isS3 && g.drawChance(0.005) {
 		request.CancelAfter = time.Duration(1+g.random.IntN(3000)) * time.Microsecond
 	}
+}
+
+func makeRestoreChange(file record.File) record.Change {
+	return record.Change{Kind: record.KindRestore, Path: file.Path, Value: file.Value, Version: file.Version}
 }
 
 // drawChange returns a change of paths[0]. The source of a rename or a copy is paths[1].

@@ -28,7 +28,13 @@ func (nativeFrontend) classifyError(err error) record.Outcome {
 		return record.OutcomeConditionFailed
 	case errors.Is(err, client.ErrConcurrentWrite):
 		return record.OutcomeConflict
-	case errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrAllocationNotFound):
+	case errors.Is(err, client.ErrAllocationExists):
+		return record.OutcomeAllocationExists
+	case errors.Is(err, client.ErrAllocationNotFound):
+		return record.OutcomeNoAllocation
+	case errors.Is(err, client.ErrVersionPruned):
+		return record.OutcomePruned
+	case errors.Is(err, client.ErrNotFound):
 		return record.OutcomeNotFound
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return record.OutcomeUnavailable
@@ -39,6 +45,10 @@ func (nativeFrontend) classifyError(err error) record.Outcome {
 
 func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Request) (response record.Response, err error) {
 	allocation := f.client.Allocation(request.Allocation)
+	if request.Kind == record.KindCreateAllocation {
+		_, err := f.client.CreateAllocation(ctx, request.Allocation)
+		return record.Response{Outcome: record.OutcomeOK}, err
+	}
 	if !request.IsWrite() {
 		return executeNativeRead(ctx, allocation, request)
 	}
@@ -57,6 +67,12 @@ func (f nativeFrontend) executeRequest(ctx context.Context, request *record.Requ
 		result, err := allocation.Copy(ctx, formatPath(request.Directory, change.Source), path, options)
 		response.Version = result.Version
 		return response, err
+	case record.KindRestore:
+		result, err := allocation.Restore(ctx, path, change.Version)
+		response.Version = result.Version
+		return response, err
+	case record.KindDeleteAllocation:
+		err = f.client.DeleteAllocation(ctx, request.Allocation, client.DeleteAllocationOptions{Force: true})
 	case record.KindDelete:
 		response.Version, err = allocation.Delete(ctx, path, client.DeleteOptions{Condition: condition, IgnoreMissing: change.IgnoreMissing})
 	case record.KindRename:
@@ -76,6 +92,9 @@ func makePutOptions(value record.Value, condition client.Condition) client.PutOp
 func putValue(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
 	content := makeContent(value.Seed, 0, value.Size)
 	defer clear(content)
+	if gate := getStallGate(ctx); gate != nil {
+		return allocation.Put(ctx, path, gate.wrapBody(bytes.NewReader(content)), makePutOptions(value, condition))
+	}
 	if value.Size%2 == 0 {
 		return allocation.PutBytes(ctx, path, content, makePutOptions(value, condition))
 	}
@@ -103,6 +122,7 @@ func uploadParts(ctx context.Context, allocation *client.Allocation, path string
 		}
 		parts = append(parts, part)
 	}
+	getStallGate(ctx).waitForResumption()
 	result, err := upload.Complete(ctx, parts, client.CompleteOptions{Condition: condition})
 	if errors.Is(err, client.ErrConflict) {
 		_ = upload.Abort(ctx) // It only frees space.
@@ -167,6 +187,7 @@ func executeNativeRead(ctx context.Context, allocation *client.Allocation, reque
 		return addAttributes(response, metadataPrefix, info.Attributes), err
 	case record.KindList:
 		page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: request.Name + "/"})
+		response.Version = page.Version
 		for _, entry := range page.Entries {
 			addListedFile(&response, request.Directory, entry.Path, convertInfo(entry.FileInfo))
 		}

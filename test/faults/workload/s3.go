@@ -23,6 +23,7 @@ import (
 // s3Outcomes maps S3's error codes. A response to HEAD has no body, so the SDK derives its code from the status.
 var s3Outcomes = map[string]record.Outcome{
 	"NoSuchKey": record.OutcomeNotFound, "NotFound": record.OutcomeNotFound,
+	"NoSuchBucket":       record.OutcomeNoAllocation,
 	"PreconditionFailed": record.OutcomeConditionFailed,
 	"OperationAborted":   record.OutcomeConflict,
 	"InvalidRange":       record.OutcomeInvalidRange,
@@ -102,7 +103,7 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 	output, err := f.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &request.Allocation, Key: key, Body: newContentReader(change.Value), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
 		Metadata: makeAttributes("", change.Value),
-	})
+	}, getStallGate(ctx).wrapHTTPClient)
 	if err != nil {
 		return record.Response{}, err
 	}
@@ -125,6 +126,7 @@ func (f s3Frontend) uploadParts(ctx context.Context, value record.Value, complet
 		}
 		completion.MultipartUpload.Parts = append(completion.MultipartUpload.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
+	getStallGate(ctx).waitForResumption()
 	output, err := f.client.CompleteMultipartUpload(ctx, completion)
 	if err == nil {
 		return makePutResponse(value, aws.ToString(output.ETag), 0), nil

@@ -27,8 +27,6 @@ const (
 	burstLength      = 8
 	operationTimeout = 30 * time.Second
 	retryDelay       = 100 * time.Millisecond
-	// retention is short, so that garbage collection runs during a test.
-	retention = 20 * time.Second
 )
 
 // Config describes a workload.
@@ -90,7 +88,8 @@ func CreateAllocations(ctx context.Context, connection *client.Client) error {
 			if _, err := connection.CreateAllocation(ctx, name); err != nil && !errors.Is(err, client.ErrAllocationExists) {
 				return err
 			}
-			update := client.SettingsUpdate{Retention: new(retention), LastWriterWins: new(strings.HasSuffix(name, record.LastWriterWinsSuffix))}
+			isLastWriterWins := strings.HasSuffix(name, record.LastWriterWinsSuffix)
+			update := client.SettingsUpdate{Retention: new(record.Retention), LastWriterWins: &isLastWriterWins}
 			return connection.Allocation(name).UpdateSettings(ctx, update)
 		})
 		if err != nil {
@@ -153,6 +152,7 @@ func RunClient(ctx context.Context, config Config, index int, onReady func()) er
 	for workerIndex := range workerCount {
 		group.Go(func() error { return shared.runWorker(ctx, workerIndex) })
 	}
+	group.Go(func() error { return shared.runAllocationWorker(ctx) })
 	return errors.Join(group.Wait(), writer.Close())
 }
 
@@ -208,14 +208,19 @@ func recordRequest(writer *record.Writer, target frontend, request *record.Reque
 	return writer.Record(request, func() record.Response {
 		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(request.CancelAfter, operationTimeout))
 		defer cancel()
-		response, err := target.executeRequest(ctx, request)
-		if err == nil {
-			return response
-		}
-		response = record.Response{Outcome: target.classifyError(err)}
-		if !response.Outcome.IsAnswer() {
-			response.Error = err.Error()
-		}
-		return response
+		return sendRequest(ctx, target, request)
 	})
+}
+
+// sendRequest converts an error of the cluster to a response.
+func sendRequest(ctx context.Context, target frontend, request *record.Request) record.Response {
+	response, err := target.executeRequest(ctx, request)
+	if err == nil {
+		return response
+	}
+	response = record.Response{Outcome: target.classifyError(err)}
+	if !response.Outcome.IsAnswer() {
+		response.Error = err.Error()
+	}
+	return response
 }
