@@ -27,7 +27,8 @@ type CopyResult struct {
 }
 
 // Copy sets target to the content, ETag and attributes of source, atomically. The two share their
-// fragments, so the time does not depend on the size. target may equal source, to replace its attributes.
+// fragments, so no data moves unless a stripe needs repair. target may equal source, to replace its attributes.
+// It returns ErrUnavailable if the content of source is unreadable.
 func (a *Allocation) Copy(ctx context.Context, source, target string, options CopyOptions) (CopyResult, error) {
 	var m mutation
 	m.addCopy(source, target, &options)
