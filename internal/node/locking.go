@@ -61,7 +61,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group) bool {
 	} else {
 		// A parked read must not be answered from a replica that the new membership has erased.
 		for _, read := range entry.parkedReads {
-			read.finishReply(entry.replica)
+			n.finishParkedRead(entry.replica, &read)
 		}
 		entry.parkedReads = nil
 		entry.replica.SetMembership(membership)

@@ -24,9 +24,15 @@ type parkedRead struct {
 	deadline  time.Duration
 }
 
-func (p *parkedRead) finishReply(replica *protocol.Replica) {
-	replica.FinishRead(p.request, p.reply)
-	p.responder.Reply(p.reply)
+func (n *Node) finishParkedRead(replica *protocol.Replica, parked *parkedRead) {
+	n.finishRead(replica, parked.request, parked.reply)
+	parked.responder.Reply(parked.reply)
+}
+
+func (n *Node) finishRead(replica *protocol.Replica, request *protocol.Read, reply *protocol.ReadReply) {
+	if err := replica.FinishRead(request, reply); err != nil {
+		n.repairer.ObserveReadFailure(request.Allocation, err)
+	}
 }
 
 func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Responder) protocol.Status {
@@ -45,7 +51,7 @@ func (n *Node) serveRead(sender Sender, request *protocol.Read, responder Respon
 		n.unlockReplica(entry)
 		return protocol.StatusOK
 	}
-	entry.replica.FinishRead(request, reply)
+	n.finishRead(entry.replica, request, reply)
 	n.unlockReplica(entry)
 	responder.Reply(reply)
 	return protocol.StatusOK
@@ -73,7 +79,7 @@ func (n *Node) answerParkedReads(entry *cacheEntry) {
 	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read parkedRead) bool {
 		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
-			read.finishReply(entry.replica)
+			n.finishParkedRead(entry.replica, &read)
 		}
 		return isDue
 	})

@@ -32,31 +32,38 @@ func (r *Replica) BeginRead(request *Read) *ReadReply {
 	return reply
 }
 
-// FinishRead adds the answer from the present committed state.
-func (r *Replica) FinishRead(request *Read, reply *ReadReply) {
+// FinishRead adds the answer from the present committed state. It returns the error of a fragment that it cannot add.
+// A damaged one is returned only when it is first recorded for replacement.
+func (r *Replica) FinishRead(request *Read, reply *ReadReply) error {
 	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
 		reply.Status = StatusNotReady
 	}
 	reply.AnswerVersion = r.GetCommitted().Version
 	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
 	if reply.Status != StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
-		return
+		return nil
 	}
 	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
 	reply.Answer = codec.Encode(answer)
 	blob, inline := answer.GetInlineBlob()
 	if !inline || !request.WithFragment {
-		return
+		return nil
 	}
 	var err error
 	if blob.ID != request.CachedBlob {
 		reply.Fragment, err = ReadFragment(r.store, r.allocation, FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		reply.Blob = blob.ID
-	} else if errors.Is(err, kv.ErrFragmentDamaged) {
-		r.RequestReplacement(blob, 0)
+	case errors.Is(err, kv.ErrFragmentAbsent):
+		return nil
+	case errors.Is(err, kv.ErrFragmentDamaged):
+		if isRecorded := r.RequestReplacement(blob, 0); !isRecorded {
+			return nil
+		}
 	}
+	return err
 }
 
 // FetchHistory returns a page of committed batches. A joining member answers too, because they are decided.

@@ -293,7 +293,7 @@ func (c *testClient) deliverMessage(message *testMessage) {
 			member.replica.Commit(*request.Decided)
 		}
 		readReply := member.replica.BeginRead(request)
-		member.replica.FinishRead(request, readReply)
+		_ = member.replica.FinishRead(request, readReply) // The reply then has no fragment.
 		reply = readReply
 	case KindFetchFragments:
 		fragment, _ := ReadFragment(member.store, testAllocation, decodeRequest[FetchFragments](t, message).Addresses[0])

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ func (r *Repairer) ReadFragments(request *protocol.FetchFragments) protocol.Fetc
 			r.reportDamage(request.Allocation, address)
 			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
 		} else if err != nil && !kv.NeedsReplacement(err) {
-			r.recordReadError(err)
+			r.ObserveReadFailure(request.Allocation, err)
 			return protocol.FetchFragmentsReply{Status: protocol.StatusNotReady}
 		}
 		if byteCount += len(fragment); byteCount > maxFetchBytes {
@@ -95,8 +96,7 @@ func (r *Repairer) requestReplacement(allocation cluster.AllocationID, reference
 	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { isRecorded = replica.ConfirmDamage(referenceKey, blob, address) })
 	if isRecorded {
 		r.invalidateStall(allocation)
-		r.countDamagedFragment()
-		r.Logger.Warn("a fragment is damaged or unreadable, and is kept until it is rebuilt", "allocation", allocation, "blob", blob.ID, "stripe", address.Stripe)
+		r.ObserveReadFailure(allocation, fmt.Errorf("%w: stripe %d of blob %v", kv.ErrFragmentDamaged, address.Stripe, blob.ID))
 	}
 	return isRecorded
 }

@@ -73,11 +73,12 @@ func TestFileWithSevenFragmentsSurvivesReadErrorsOnTwoMembers(t *testing.T) {
 	}
 }
 
-func TestUnreadableFragmentOfASixthHolderIsTakenBack(t *testing.T) {
+// The other members have too few fragments for a rebuild.
+func TestFragmentIsTakenBackOnceItIsReadable(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("inline", "content")
 	c.RequireConverged(time.Second)
-	for slot := cluster.Slot(cluster.DataCount); slot < cluster.MemberCount; slot++ {
+	for slot := cluster.Slot(cluster.DataCount - 1); slot < cluster.MemberCount; slot++ {
 		corruptFragment(t, c, client.Allocation, protocol.FragmentAddress{Blob: client.GetBlob("inline").ID, Slot: slot})
 	}
 	scrubWithReadErrors(t, c, 1)

@@ -3,6 +3,9 @@ package repair
 import (
 	"sync"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/kv"
 )
 
 const readErrorLogInterval = 10 * time.Second
@@ -33,18 +36,17 @@ func (r *Repairer) GetReadFailures() ReadFailures {
 	return ReadFailures{DamagedCount: f.damagedCount, DamageAge: now - f.damageTime, Err: f.err, ErrAge: now - f.errTime}
 }
 
-func (r *Repairer) countDamagedFragment() {
-	f := &r.readFailures
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.damagedCount, f.damageTime = f.damagedCount+1, r.Environment.Clock.GetElapsed()
-}
-
-// recordReadError logs at most one error in each readErrorLogInterval, because the cause usually affects every read.
-func (r *Repairer) recordReadError(err error) {
+// ObserveReadFailure takes the error of a fragment that is newly recorded for replacement, or one that concerns the whole process.
+// Of the latter it logs one in each readErrorLogInterval, because the cause usually affects every read.
+func (r *Repairer) ObserveReadFailure(allocation cluster.AllocationID, err error) {
 	f, now := &r.readFailures, r.Environment.Clock.GetElapsed()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if kv.NeedsReplacement(err) {
+		f.damagedCount, f.damageTime = f.damagedCount+1, now
+		r.Logger.Warn("a fragment is damaged or unreadable, and is kept until it is rebuilt", "allocation", allocation, "error", err)
+		return
+	}
 	f.err, f.errTime = err, now
 	if now >= f.nextLogTime {
 		f.nextLogTime = now + readErrorLogInterval

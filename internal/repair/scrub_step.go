@@ -97,7 +97,7 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 		return
 	}
 	if err != nil && !kv.NeedsReplacement(err) {
-		r.recordReadError(err)
+		r.ObserveReadFailure(allocation, err)
 		return
 	}
 	s.CheckedCount++

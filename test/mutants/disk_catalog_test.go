@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 	{"unreadable-fragment-is-deleted", simulatorTest, []edit{
 		{damageFile, "	r.updateMissing(t, missing, fragmentCount)\n", "	r.updateMissing(t, missing, fragmentCount)\nt.deleteKey(r.makeFragmentKey(blob.ID, stripe))\n"},
 	}},
-	{"readable-fragment-stays-missing", "internal/repair.TestUnreadableFragmentOfASixthHolderIsTakenBack", []edit{
+	{"readable-fragment-stays-missing", "internal/repair.TestFragmentIsTakenBackOnceItIsReadable", []edit{
 		{"repair/rebuild_fetch.go", "stripe.fragments[f.slot] = fragment", "_ = fragment"},
 	}},
 	{"unreadable-member-counts-as-joining", "TestReadErrorsDoNotRollBackAnAcknowledgedWrite", []edit{{recoveryFile, "!v.hasUnreadable", "true"}}},
