@@ -30,6 +30,9 @@ func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationI
 	if errors.Is(err, control.ErrAlreadyExists) && c.finishInterruptedDeletion(ctx, name) {
 		entry, err = c.control.CreateAllocation(ctx, name)
 	}
+	if err == nil {
+		c.sendNameToMembers(ctx, entry)
+	}
 	return makeAllocationInfo(entry), c.Allocation(name).wrapError("create allocation", "", err)
 }
 

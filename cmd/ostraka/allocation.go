@@ -23,6 +23,7 @@ func newAllocationCommand() *cobra.Command {
 		&cobra.Command{Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1), ValidArgsFunction: completeAllocation, RunE: inspectAllocation},
 		newAllocationDeleteCommand(),
 		newAllocationSetCommand(),
+		newAllocationAdoptCommand(),
 	)
 }
 

@@ -28,7 +28,10 @@ func newControllerCommand() *cobra.Command {
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
 	flags.Var((*byteSize)(&config.DatabaseQuota), "database-quota", "size at which the controller's database refuses changes")
 	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
-	flags.BoolVar(&config.AcceptsLostChanges, "accept-lost-changes", false, "let nodes run after --sole-survivor restored an older state than they have seen; this can lose data")
+	flags.StringVar(&config.RestoreFrom, "restore-from", "", "`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
+	// Release 0.1.0 documented this flag, so it stays valid.
+	flags.Bool("accept-lost-changes", false, "no effect: the controllers recover lost changes from the nodes")
+	flags.Lookup("accept-lost-changes").Hidden = true
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")

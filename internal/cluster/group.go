@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 )
@@ -63,7 +64,7 @@ type SlotHolder struct {
 }
 
 // Group is one epoch of a placement group. A published Group is immutable.
-// Only a change of Members raises Epoch.
+// Only a change of Members, or a recovery of the controllers, raises Epoch.
 type Group struct {
 	ID      GroupID             `json:"id"`
 	Epoch   Epoch               `json:"epoch"`
@@ -76,6 +77,13 @@ type Group struct {
 	StopEpoch Epoch `json:"stop_epoch,omitempty"`
 	// Joining has the slots whose members have not yet reported that they vote on every allocation.
 	Joining SlotSet `json:"joining,omitempty"`
+	// Serial is the controllers' change serial at which they wrote this record.
+	Serial uint64 `json:"serial,omitempty"`
+}
+
+// IsNewerThan orders two records of one group.
+func (g *Group) IsNewerThan(other *Group) bool {
+	return cmp.Or(cmp.Compare(g.Epoch, other.Epoch), cmp.Compare(g.Serial, other.Serial)) > 0
 }
 
 // FindReplicaSlot returns the slot that node keeps up to date, as its member or as the incoming node.

@@ -42,12 +42,18 @@ func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation,
 	if err != nil {
 		return nil, err
 	}
-	if !c.hasGroupOf(allocation.ID) {
-		if err := c.Refresh(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.LoadGroupOf(ctx, allocation.ID); err != nil {
+		return nil, err
 	}
 	return allocation, nil
+}
+
+// LoadGroupOf refreshes the map if that is older than the allocation.
+func (c *Client) LoadGroupOf(ctx context.Context, allocation cluster.AllocationID) error {
+	if c.hasGroupOf(allocation) {
+		return nil
+	}
+	return c.Refresh(ctx)
 }
 
 func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {

@@ -40,12 +40,14 @@ type Client struct {
 	view atomic.Pointer[mapView]
 	// gatewayReport is nil except in a gateway.
 	gatewayReport atomic.Pointer[GatewayReport]
-	// deltaMutex serializes applyDelta, and guards revision and changeSerial, which are those of the last applied delta.
-	deltaMutex         sync.Mutex
-	revision           int64
-	changeSerial       uint64
-	changeSerialRaised chan struct{}
-	refreshRequests    chan struct{}
+	// deltaMutex serializes applyDelta, and guards historyPosition, which is that of the last applied delta.
+	deltaMutex      sync.Mutex
+	historyPosition HistoryPosition
+	// observeDelta, if set, gets each delta that is applied, before its map is published.
+	observeDelta func(*MapDelta)
+	// incarnation is set once, when a node has registered.
+	incarnation     uint64
+	refreshRequests chan struct{}
 	// supersededCause is set before superseded is closed.
 	superseded      chan struct{}
 	supersededCause error
@@ -60,7 +62,7 @@ func newClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default())}
-	c.refreshRequests, c.changeSerialRaised, c.superseded = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
+	c.refreshRequests, c.superseded = make(chan struct{}, 1), make(chan struct{})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
@@ -90,11 +92,22 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 	if err != nil {
 		return nil, err
 	}
-	if _, err := register(ctx, c, RegisterGatewayEndpoint, &GatewayRegistration{Address: forwardingAddress}); err != nil {
+	registration := &GatewayRegistration{Address: forwardingAddress}
+	if _, err := register(ctx, c, RegisterGatewayEndpoint, registration); err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.startWatching(func() error { return c.pollMap(c.lifetime, HeartbeatEndpoint) })
+	c.startWatching(func() error {
+		if err := c.pollMap(c.lifetime, HeartbeatEndpoint); err != nil {
+			return err
+		}
+		// Controllers that have recovered may lack the registration.
+		if address, _ := c.GetMap().FindGatewayAddress(cluster.GatewayID(c.credentials.Self.ID)); address == forwardingAddress {
+			return nil
+		}
+		_, err := call(c.lifetime, c.transport, RegisterGatewayEndpoint, registration)
+		return err
+	})
 	return c, nil
 }
 
@@ -107,7 +120,9 @@ func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpo
 	if err != nil {
 		return nil, err
 	}
-	delta, err := callUntilAnswered(ctx, c.transport, c.logger, GetMapEndpoint, &MapRequest{})
+	mapRequest := &MapRequest{NeedsFullMap: true}
+	mapRequest.SetPosition(c.getPosition())
+	delta, err := callUntilAnswered(ctx, c.transport, c.logger, GetMapEndpoint, mapRequest)
 	if err != nil {
 		return nil, err
 	}

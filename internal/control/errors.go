@@ -22,9 +22,10 @@ const (
 	ErrOutcomeUnknown ErrorCode = "outcome unknown"
 	// ErrTooFewNodes means that an allocation was not created, or a node not drained, because fewer than 10 nodes could hold the data.
 	ErrTooFewNodes ErrorCode = "too few nodes"
-	// ErrSuperseded means that the node or gateway was removed, that another process has registered as this node,
-	// or that the controllers have lost a change that this node has seen.
+	// ErrSuperseded means that the node or gateway was removed, or that another process has registered as this node.
 	ErrSuperseded ErrorCode = "superseded"
+	// ErrWitnessRequired means that the controllers may lack changes that this node has seen, and that it must submit its Witness first.
+	ErrWitnessRequired ErrorCode = "witness required"
 	// ErrCertificateReplaced means that the caller's name has since obtained another certificate.
 	ErrCertificateReplaced ErrorCode = "certificate replaced"
 )

@@ -42,15 +42,18 @@ func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
 func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
 
 func (c *Client) newMapRequest() *MapRequest {
+	request := &MapRequest{Incarnation: c.incarnation, GatewayReport: c.gatewayReport.Load()}
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	return &MapRequest{Revision: c.revision, ChangeSerial: c.changeSerial, Latencies: c.latencies.GetRates(), GatewayReport: c.gatewayReport.Load()}
+	request.Latencies = c.latencies.GetRates()
+	request.SetPosition(c.historyPosition)
+	return request
 }
 
-func (c *Client) getChangeSerial() uint64 {
+func (c *Client) getPosition() HistoryPosition {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	return c.changeSerial
+	return c.historyPosition
 }
 
 func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
@@ -100,7 +103,10 @@ func (c *Client) runPolls(poll func() error) {
 func (c *Client) applyDelta(delta *MapDelta) {
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
-	if cmp.Or(cmp.Compare(delta.ChangeSerial, c.changeSerial), cmp.Compare(delta.Revision, c.revision)) <= 0 {
+	own := c.historyPosition
+	isLater := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision)) > 0
+	isReplacement := delta.Replaces != nil && *delta.Replaces == own
+	if !isLater && !isReplacement {
 		return
 	}
 	if delta.ClearCaches {
@@ -109,18 +115,27 @@ func (c *Client) applyDelta(delta *MapDelta) {
 	}
 	c.allocations.invalidate(delta.DeletedAllocations...)
 	c.keys.invalidate(delta.ChangedKeys...)
+	if c.observeDelta != nil {
+		c.observeDelta(delta)
+	}
 	if delta.HasMapChanges() {
 		previous := c.view.Swap(&mapView{clusterMap: mergeDelta(c.GetMap(), delta), replaced: make(chan struct{})})
 		close(previous.replaced)
 	}
-	if delta.ChangeSerial > c.changeSerial {
-		signal(c.changeSerialRaised)
-	}
-	c.revision, c.changeSerial = delta.Revision, delta.ChangeSerial
+	c.historyPosition = delta.GetPosition()
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
-	if delta.IsFull {
+	groups := delta.Groups
+	if delta.IsRecovering {
+		groups = slices.DeleteFunc(slices.Clone(groups), func(group *cluster.Group) bool {
+			own := base.Groups[group.ID]
+			return own != nil && own.IsNewerThan(group)
+		})
+		if delta.IsFull {
+			base = &cluster.Map{Nodes: base.Nodes, Groups: base.Groups, ReplacedKeys: base.ReplacedKeys}
+		}
+	} else if delta.IsFull {
 		base = &cluster.Map{}
 	}
 	gateways := slices.Concat(delta.Gateways, base.Gateways)
@@ -129,7 +144,7 @@ func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
 		Revision:     delta.Revision,
 		Maintenance:  *cmp.Or(delta.Maintenance, &base.Maintenance),
 		Nodes:        mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
-		Groups:       mergeEntries(base.Groups, delta.Groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		Groups:       mergeEntries(base.Groups, groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
 		ReplacedKeys: mergeEntries(base.ReplacedKeys, delta.ReplacedKeys, func(key []byte) string { return string(key) }),
 		Gateways:     slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
 	}

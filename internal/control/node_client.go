@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/cluster"
 )
 
 // positionInterval, plus the controller's batching delay, stays below the 1 s
@@ -27,6 +29,10 @@ type Disk interface {
 	LoadIncarnationRecord() []byte
 	// StoreIncarnationRecord returns once record is durable.
 	StoreIncarnationRecord(record []byte) error
+	// LoadWitnessRecord returns the stored record of that name, or nil.
+	LoadWitnessRecord(name string) []byte
+	// WriteWitnessRecords writes records atomically, by name, and returns the position of the disk's last write. It waits for no sync.
+	WriteWitnessRecords(records map[string][]byte) uint64
 }
 
 // NodeConfig describes a starting node.
@@ -38,6 +44,8 @@ type NodeConfig struct {
 	CapacityBytes int64
 	// Disk must not have been written since it was opened.
 	Disk Disk
+	// ListCatalog, if set, returns the node's copy of the catalog, for a recovery of the controllers.
+	ListCatalog func() []CatalogEntry
 }
 
 // NodeClient is the Client of a node. Its map has only the node's groups and their nodes.
@@ -47,8 +55,16 @@ type NodeClient struct {
 	// the JoinEpoch of the node's slots in the map is what keeps it from voting.
 	LostState bool
 
-	incarnation     uint64
-	record          incarnationRecord
+	// registrationSerial is the DiskPosition.Serial of this incarnation.
+	registrationSerial uint64
+	isEmptyDisk        bool
+	witness            *witnessKeeper
+	witnessChanged     chan struct{}
+	listCatalog        func() []CatalogEntry
+	// catalogDigests is that of the last delta.
+	catalogDigests        atomic.Pointer[map[cluster.GroupID]uint64]
+	catalogDigestsChanged chan struct{}
+
 	position        atomic.Uint64
 	positionChanged chan struct{}
 	reportRound     atomic.Uint64
@@ -60,10 +76,12 @@ type incarnationRecord struct {
 	ClusterID string `json:"cluster_id"`
 	Node      uint32 `json:"node"`
 	Confirmed uint64 `json:"confirmed"`
+	// ConfirmedSerial is the DiskPosition.Serial of Confirmed.
+	ConfirmedSerial uint64 `json:"confirmed_serial,omitempty"`
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
 	Pending *DiskPosition `json:"pending,omitempty"`
-	// ChangeSerial makes the node a witness of the controllers' state.
+	// ChangeSerial was written by release 0.1.0, in place of a Witness.
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
 }
 
@@ -77,15 +95,16 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 		return nil, err
 	}
 	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount)}
+	n.listCatalog, n.witnessChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
 	owner := incarnationRecord{ClusterID: config.Credentials.GetClusterID(), Node: config.Credentials.Self.ID}
 	if err := n.proveDisk(ctx, node, owner); err != nil {
 		client.Close()
 		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)
 	}
 	n.NotifyPosition(node.Disk.GetSyncedPosition())
-	n.startWatching(n.sendHeartbeat)
+	n.startWatching(func() error { return n.callWithWitness(n.lifetime, n.sendHeartbeat) })
 	n.workers.Go(n.runPositionReports)
-	n.workers.Go(func() { n.storeChangeSerials(node.Disk) })
+	n.workers.Go(n.storeWitness)
 	return n, nil
 }
 
@@ -105,29 +124,32 @@ func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner incar
 			return err
 		}
 	}
-	reply, err := register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
-		Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes,
-		Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending}, ChangeSerial: record.ChangeSerial,
+	return n.registerDisk(ctx, node, record)
+}
+
+// registerDisk follows the storing of record.Pending, because the witness writes to the disk.
+func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record incarnationRecord) (err error) {
+	n.witness, err = loadWitness(node.Disk, record.ChangeSerial)
+	if err != nil {
+		return err
+	}
+	n.historyPosition, n.observeDelta, n.isEmptyDisk = n.witness.copyWitness().Progress.Position, n.witnessDelta, record.Confirmed == 0
+	var reply *RegistrationReply
+	err = n.callWithWitness(ctx, func() (err error) {
+		reply, err = register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
+			Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes, Position: n.getPosition(),
+			Proof: StartupProof{Previous: record.Confirmed, PreviousSerial: record.ConfirmedSerial, DiskPosition: *record.Pending},
+		})
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	n.LostState, n.incarnation = reply.LostState, record.Pending.Incarnation
-	record.Confirmed, record.Pending, record.ChangeSerial = n.incarnation, nil, n.getChangeSerial()
-	n.record = record
+	// A disk never has an incarnation without the position at which the controllers knew it.
+	n.witness.store()
+	n.LostState, n.incarnation, n.registrationSerial, n.isEmptyDisk = reply.LostState, record.Pending.Incarnation, reply.Serial, false
+	record.Confirmed, record.ConfirmedSerial, record.Pending, record.ChangeSerial = n.incarnation, reply.Serial, nil, 0
 	return storeRecord(node.Disk, record)
-}
-
-// storeChangeSerials runs beside the heartbeat, which a slow disk must not delay.
-func (n *NodeClient) storeChangeSerials(disk Disk) {
-	for receiveSignal(n.lifetime, n.changeSerialRaised) {
-		if serial := n.getChangeSerial(); serial != n.record.ChangeSerial {
-			n.record.ChangeSerial = serial
-			if err := storeRecord(disk, n.record); err != nil {
-				n.logger.Warn("cannot store the controllers' change serial", "error", err)
-			}
-		}
-	}
 }
 
 func storeRecord(disk Disk, record incarnationRecord) error {
@@ -184,7 +206,7 @@ func (n *NodeClient) Close() {
 
 func (n *NodeClient) sendHeartbeat() error {
 	heartbeat := n.newMapRequest()
-	heartbeat.Incarnation, heartbeat.ReportRound = n.incarnation, n.reportRound.Load()
+	heartbeat.ReportRound = n.reportRound.Load()
 	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, heartbeat)
 	if err != nil {
 		return err

@@ -70,12 +70,16 @@ type DiskPosition struct {
 	// Incarnation is random, and drawn anew for each start.
 	Incarnation uint64 `json:"incarnation"`
 	Position    uint64 `json:"position"`
+	// Serial is the controllers' change serial at the registration. It orders the incarnations of one node.
+	Serial uint64 `json:"serial,omitempty"`
 }
 
 // StartupProof is a node's claim that its disk is current.
 type StartupProof struct {
 	// Previous is the last confirmed incarnation on the disk, or 0 on an empty disk.
 	Previous uint64 `json:"previous"`
+	// PreviousSerial is the DiskPosition.Serial of Previous.
+	PreviousSerial uint64 `json:"previous_serial,omitempty"`
 	// DiskPosition has the new incarnation, and the position at which the previous one ended.
 	DiskPosition
 }
@@ -86,14 +90,16 @@ type NodeRegistration struct {
 	FailureDomain string       `json:"failure_domain"`
 	CapacityBytes int64        `json:"capacity_bytes"`
 	Proof         StartupProof `json:"proof"`
-	// ChangeSerial is the last MapDelta.ChangeSerial that the disk has recorded.
-	ChangeSerial uint64 `json:"change_serial,omitempty"`
+	// Position is that of the last map that the disk has recorded.
+	Position HistoryPosition `json:"position"`
 }
 
 // RegistrationReply is the verdict on a StartupProof.
 type RegistrationReply struct {
 	// LostState means that the node's slots were given new epochs.
 	LostState bool `json:"lost_state"`
+	// Serial is the DiskPosition.Serial of the new incarnation.
+	Serial uint64 `json:"serial"`
 }
 
 // GatewayRegistration publishes a gateway's forwarding address.
@@ -111,9 +117,12 @@ type ReportSubmission struct {
 // MapRequest asks for the changes after Revision.
 type MapRequest struct {
 	Revision int64 `json:"revision"`
-	// ChangeSerial is that of the delta that gave Revision.
+	// Branch and ChangeSerial are those of the delta that gave Revision.
+	Branch       uint64 `json:"branch,omitempty"`
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
-	// Incarnation and ReportRound, the last round received, are set in a node's heartbeat.
+	// NeedsFullMap is set by a node that has a stored position, and no map yet.
+	NeedsFullMap bool `json:"needs_full_map,omitempty"`
+	// Incarnation is set by a node that has registered. ReportRound, the last round received, is set in its heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
 	// Latencies is set in the heartbeat of a process that was not idle.
@@ -122,11 +131,27 @@ type MapRequest struct {
 	GatewayReport *GatewayReport `json:"gateway_report,omitempty"`
 }
 
+// GetPosition returns the state of the controllers that the client has seen.
+func (r *MapRequest) GetPosition() HistoryPosition {
+	return HistoryPosition{r.Branch, r.Revision, r.ChangeSerial}
+}
+
+// SetPosition is the inverse of GetPosition.
+func (r *MapRequest) SetPosition(position HistoryPosition) {
+	r.Branch, r.Revision, r.ChangeSerial = position.Branch, position.Revision, position.ChangeSerial
+}
+
 // MapDelta brings a client's map and caches from the requested revision to Revision.
 type MapDelta struct {
-	Revision int64 `json:"revision"`
-	// ChangeSerial also orders the states before and after a restoration of the controllers, which reuses revisions.
+	Revision     int64  `json:"revision"`
+	Branch       uint64 `json:"branch,omitempty"`
 	ChangeSerial uint64 `json:"change_serial"`
+	// Replaces is the requested position, if this delta applies to a client at that position even though it may not follow it.
+	Replaces *HistoryPosition `json:"replaces,omitempty"`
+	// IsRecovering means that the controllers may lack groups or epochs, so the client keeps any later ones that it has.
+	IsRecovering bool `json:"is_recovering,omitempty"`
+	// ForNode is set in each delta for a node.
+	ForNode *NodeDelta `json:"for_node,omitempty"`
 	// IsFull means that Nodes and Groups replace the client's, and do not add to them.
 	IsFull   bool              `json:"is_full,omitempty"`
 	Nodes    []*cluster.Node   `json:"nodes,omitempty"`
@@ -142,6 +167,11 @@ type MapDelta struct {
 	ChangedKeys        []string `json:"changed_keys,omitempty"`
 	// ReportRequests is in order of round.
 	ReportRequests []*ReportRequest `json:"report_requests,omitempty"`
+}
+
+// GetPosition returns the state of the controllers that the delta describes.
+func (d *MapDelta) GetPosition() HistoryPosition {
+	return HistoryPosition{d.Branch, d.Revision, d.ChangeSerial}
 }
 
 // HasMapChanges reports whether the delta changes a client's cluster.Map.

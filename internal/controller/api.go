@@ -73,6 +73,14 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, control.StatusEndpoint, admins, leaderOnly, c.getStatus)
 	addRoute(c, mux, control.WaitForRepairEndpoint, admins, leaderOnly, c.waitForRepair)
 	addRoute(c, mux, control.OverviewEndpoint, admins, leaderOnly, c.getOverview)
+	addRoute(c, mux, control.BackupEndpoint, admins, linearizable, c.encodeBackup)
+	addRoute(c, mux, control.SubmitWitnessEndpoint, nodes, leaderOnly, c.mergeWitness)
+	addRoute(c, mux, control.SubmitCatalogEndpoint, nodes, leaderOnly, c.mergeCatalog)
+	addRoute(c, mux, control.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
+	addRoute(c, mux, control.LookUpGroupEndpoint, nodes, linearizable, c.lookUpGroup)
+	addRoute(c, mux, control.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
+	addRoute(c, mux, control.ForceRecoveryEndpoint, admins, leaderOnly, c.forceRecovery)
+	addRoute(c, mux, control.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
 	return mux
 }
 
@@ -144,6 +152,9 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		}
 	}
 	from, err := c.authenticatePeer(peer)
+	if from.kind&(gateways|users) != 0 && !readState(c.mirror, (*state).hasHeardRevocations) {
+		return caller{}, errRecovering
+	}
 	if err == nil && from.kind&allowed == 0 {
 		err = control.NewError(control.ErrPermission, "%s may not call %s", peer, r.URL.Path)
 	}
@@ -169,6 +180,7 @@ var statusCodes = map[control.ErrorCode]int{
 	control.ErrOutcomeUnknown:      http.StatusInternalServerError,
 	control.ErrTooFewNodes:         http.StatusServiceUnavailable,
 	control.ErrCertificateReplaced: http.StatusForbidden,
+	control.ErrWitnessRequired:     http.StatusConflict,
 	control.ErrSuperseded:          http.StatusConflict,
 }
 

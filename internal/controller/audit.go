@@ -53,6 +53,10 @@ func (c *controller) describeRequest(request any) []any {
 		return []any{"node", request.Name, "cancel", request.Cancel}
 	case *control.RemovalRequest:
 		return []any{"node", request.Name, "force", request.Force}
+	case *control.AllocationAdoption:
+		return []any{"allocation", request.ProvisionalName, "name", request.Name}
+	case *cluster.GroupID:
+		return []any{"group", *request}
 	case *string:
 		return []any{"subject", *request}
 	case *bool:

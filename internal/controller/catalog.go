@@ -20,6 +20,9 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *co
 }
 
 func (t *transaction) createAllocation(request *control.AllocationCreation) (control.Allocation, error) {
+	if t.header.isRecovering() {
+		return control.Allocation{}, errRecovering
+	}
 	if existing := t.allocations.get(request.Name); existing != nil {
 		if existing.RequestID == request.RequestID {
 			return existing.Allocation, nil
@@ -31,6 +34,11 @@ func (t *transaction) createAllocation(request *control.AllocationCreation) (con
 		return control.Allocation{}, control.NewError(control.ErrTooFewNodes, "%v, and %d have registered", err, len(t.base.nodes))
 	}
 	if formed != nil {
+		// A lost change may have issued the group's ID.
+		if err := t.base.checkVerified(t.term); err != nil {
+			t.planner = nil
+			return control.Allocation{}, err
+		}
 		t.groups.put(groupID, *formed)
 	}
 	t.header.LastSerial++
@@ -49,6 +57,9 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 		if from.kind == nodes && t.base.groupsByNode[cluster.NodeID(from.ID)][id.Group] == nil {
 			return control.NewError(control.ErrPermission, "%s is not in group %d", from.Peer, id.Group)
 		}
+		if group := t.groups.get(id.Group); group != nil && !t.header.isConfirmed(group) {
+			return errRecovering
+		}
 		t.deleteAllocation(*id)
 		return nil
 	})
@@ -56,19 +67,20 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 
 func (t *transaction) deleteAllocation(id cluster.AllocationID) {
 	// An earlier operation of this batch may have deleted the name, and another created it again.
-	stored := t.base.getAllocationByID(id)
-	if stored == nil || t.allocations.get(stored.Name) != stored {
+	if t.findAllocation(id) == nil {
 		return
 	}
-	t.allocations.remove(stored.Name)
-	if t.planner != nil {
-		t.planner.RemoveAllocation(id.Group)
-	}
+	t.removeAllocation(id)
 	t.replaceGroupIfLost(id.Group)
 }
 
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*control.Allocation, error) {
-	record := readState(c.mirror, func(s *state) *allocationRecord { return s.getAllocation(*name) })
+	c.mirror.mutex.RLock()
+	defer c.mirror.mutex.RUnlock()
+	record, err := c.mirror.state.lookUpName(*name, c.member.getTerm())
+	if err != nil {
+		return nil, err
+	}
 	if record != nil && (from.kind != users || from.key.Allows(record.ID, control.AccessRead)) {
 		return &record.Allocation, nil
 	}
@@ -77,6 +89,14 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 		return nil, control.NewError(control.ErrPermission, "allocation %.80q does not exist, or access key %s has no grant on it", *name, from.Name)
 	}
 	return nil, control.NewError(control.ErrNotFound, "allocation %.80q", *name)
+}
+
+// lookUpName returns nil for a name that is free, and an error while a lost change could make the answer wrong.
+func (s *state) lookUpName(name string, term uint64) (*allocationRecord, error) {
+	if record := s.getAllocation(name); record != nil {
+		return record, s.checkGroupIsConfirmed(record.ID.Group)
+	}
+	return nil, s.checkCurrent(term)
 }
 
 func (c *controller) listAllocations(_ context.Context, from caller, query *control.AllocationQuery) (*control.Page[control.Allocation], error) {
@@ -88,6 +108,10 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *cont
 	s := c.mirror.state
 	if from.kind == nodes && s.groupsByNode[cluster.NodeID(from.ID)][query.Group] == nil {
 		return nil, control.NewError(control.ErrPermission, "%s is not in group %d", from.Peer, query.Group)
+	}
+	// Group 0 is never confirmed, so a listing of all groups waits for the end of a recovery.
+	if err := s.checkGroupIsConfirmed(query.Group); err != nil {
+		return nil, err
 	}
 	var key *control.Key
 	if query.VisibleTo != "" {

@@ -46,9 +46,8 @@ type Config struct {
 	// data directories. It is off by default, because that state may lack the last changes.
 	// Turn it on for one start after a majority of the controllers have lost their data: journal/control-plane.md.
 	IsSoleSurvivor bool
-	// AcceptsLostChanges lets nodes run although they have seen changes that such a state lacks. It is off by default,
-	// because they then erase the data of lost allocations and slots. Turn it on if no later copy exists: journal/control-plane.md.
-	AcceptsLostChanges bool
+	// RestoreFrom, if set, is the backup from which controllers with empty data directories start.
+	RestoreFrom string
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// DatabaseQuota is the size in bytes at which the database refuses changes. The default is DefaultDatabaseQuota.
@@ -91,21 +90,22 @@ func (c *Config) validate() error {
 }
 
 type controller struct {
-	secrets     *security.ControllerSecrets
-	credentials *security.Credentials
-	logger      *slog.Logger
-	member      *etcdMember
-	peers       *peerPort
-	mirror      *mirror
-	writer      *writer
-	liveness    *liveness
-	reports     *reportCollector
-	repairing   repairingNodes
-	scans       scanLimiter
-	// replaceAfter and acceptsLostChanges are those of Config.
-	acceptsLostChanges bool
-	replaceAfter       time.Duration
-	removalMutex       sync.Mutex
+	secrets       *security.ControllerSecrets
+	credentials   *security.Credentials
+	logger        *slog.Logger
+	member        *etcdMember
+	peers         *peerPort
+	mirror        *mirror
+	writer        *writer
+	liveness      *liveness
+	reports       *reportCollector
+	repairing     repairingNodes
+	scans         scanLimiter
+	verifiers     verifiers
+	recoveryTimer recoveryTimer
+	// replaceAfter is that of Config.
+	replaceAfter time.Duration
+	removalMutex sync.Mutex
 	// failedNodes marks the nodes that the reconciler found to be removed or past the timeout in its last step.
 	failedNodes atomic.Pointer[map[cluster.NodeID]bool]
 	overview    overviewState
@@ -146,6 +146,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	source, err := prepareRestore(&config, positions, credentials.GetClusterID())
+	if err != nil {
+		return err
+	}
 	peers, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, positions)
 	if err != nil {
 		return err
@@ -156,11 +160,14 @@ func Run(ctx context.Context, config Config) error {
 		return ignoreIfCanceled(ctx, err)
 	}
 	defer member.close()
+	if err := peers.finishRestore(ctx, member, source); err != nil {
+		return ignoreIfCanceled(ctx, err)
+	}
 	mirror := newMirror(member)
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(), scans: newScanLimiter(),
-		replaceAfter: config.ReplaceAfter, acceptsLostChanges: config.AcceptsLostChanges,
+		replaceAfter: config.ReplaceAfter,
 	}
 	config.Monitor.SetSource(c)
 	return ignoreIfCanceled(ctx, c.serve(ctx, listener))
@@ -196,6 +203,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return c.writer.run(ctx) })
 	tasks.Go(func() error { return c.monitorLiveness(ctx) })
 	tasks.Go(func() error { return c.runReconciler(ctx) })
+	tasks.Go(func() error { return c.runRecoveries(ctx) })
 	c.logger.Info("controller started", "address", listener.Addr().String())
 	return tasks.Wait()
 }

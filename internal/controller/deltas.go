@@ -48,8 +48,14 @@ func (l *changeLog) listAfter(revision int64) []change {
 
 // buildDelta returns what the caller may see of the changes above request.Revision.
 func (s *state) buildDelta(from caller, request *control.MapRequest) *control.MapDelta {
-	delta := &control.MapDelta{Revision: s.revision, ChangeSerial: s.header.ChangeSerial}
-	if request.Revision < s.changes.startRevision || s.header.wasRestoredAfter(request.ChangeSerial) {
+	delta := &control.MapDelta{Branch: s.header.Branch, Revision: s.revision, ChangeSerial: s.header.ChangeSerial}
+	// A node gets a map only once the state has everything that the node has.
+	delta.IsRecovering = s.header.isRecovering() && from.kind != nodes
+	if request.NeedsFullMap || !s.includesPosition(request.GetPosition()) {
+		delta.Replaces = new(request.GetPosition())
+	}
+	// A restore from a backup reuses revisions.
+	if delta.Replaces != nil || request.Revision < s.changes.startRevision || request.ChangeSerial < s.header.getRecoverySerial() {
 		delta.ClearCaches = true
 		s.addFullMap(delta, from)
 		return delta
@@ -130,11 +136,29 @@ func addInvalidations(delta *control.MapDelta, from caller, changes []change) {
 	}
 }
 
-func (c *controller) getMap(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
-	if err := c.checkNoChangeIsLost(ctx, from, request.ChangeSerial); err != nil {
+// buildDelta is state.buildDelta for a caller that may have the map. The mirror must be synchronized if it lacks the caller's position.
+func (c *controller) buildDelta(from caller, request *control.MapRequest, isFinal bool) (*control.MapDelta, error) {
+	c.mirror.mutex.RLock()
+	defer c.mirror.mutex.RUnlock()
+	s := c.mirror.state
+	if err := s.checkPosition(from, request.GetPosition(), c.member.getTerm()); err != nil {
 		return nil, err
 	}
-	return readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, request) }), nil
+	// A recovery can reveal that a registration was accepted on an old record, and then adds the node's groups to its map.
+	if from.kind == nodes && request.Incarnation != 0 {
+		if err := checkIncarnation(from, s.disks[cluster.NodeID(from.ID)], request.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	delta := s.buildDelta(from, request)
+	if isFinal || !delta.IsEmpty() {
+		s.addNodeDelta(delta, from)
+	}
+	return delta, nil
+}
+
+func (c *controller) getMap(_ context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
+	return c.buildDelta(from, request, true)
 }
 
 func (c *controller) watchMap(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
@@ -153,12 +177,15 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request cont
 			roundStarted = c.reports.roundStarted.getChannel()
 			reportRequests, requestReleased = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
 		}
-		delta := readState(c.mirror, func(s *state) *control.MapDelta { return s.buildDelta(from, &request) })
+		delta, err := c.buildDelta(from, &request, isFinal || len(reportRequests) > 0)
+		if err != nil {
+			return nil, err
+		}
 		delta.ReportRequests = reportRequests
 		if isFinal || !delta.IsEmpty() {
 			return delta, nil
 		}
-		request.Revision = max(request.Revision, delta.Revision)
+		request.SetPosition(delta.GetPosition())
 		select {
 		case <-changed:
 		case <-roundStarted:

@@ -150,6 +150,8 @@ func (c *testCluster) waitUntilHealthy() *control.Status {
 type memoryDisk struct {
 	position uint64
 	record   []byte
+	// witnessRecords is replaced at each write, so that images do not share later ones.
+	witnessRecords map[string][]byte
 }
 
 // diskMutex guards every memoryDisk, which a running node writes in the background.
@@ -170,6 +172,18 @@ func (d *memoryDisk) StoreIncarnationRecord(record []byte) error {
 	d.record = record
 	d.position++
 	return nil
+}
+
+func (d *memoryDisk) LoadWitnessRecord(name string) []byte { return d.copyImage().witnessRecords[name] }
+
+func (d *memoryDisk) WriteWitnessRecords(records map[string][]byte) uint64 {
+	diskMutex.Lock()
+	defer diskMutex.Unlock()
+	updated := map[string][]byte{}
+	maps.Copy(updated, d.witnessRecords)
+	maps.Copy(updated, records)
+	d.witnessRecords = updated
+	return d.position
 }
 
 // testNode is the control-plane side of a node. Nothing dials its address.

@@ -36,6 +36,13 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *control
 	if err := validateLabel("name", request.Name); err != nil {
 		return nil, err
 	}
+	// A node that has lost its disk has no position to show. It counts all the same, or five of them would keep each other out.
+	known := readState(c.mirror, func(s *state) *nameRecord { return s.names[formatNameKey(security.RoleNode, request.Name)] })
+	if request.Role == security.RoleNode && known != nil {
+		if err := c.addVerifier(ctx, cluster.NodeID(known.ID)); err != nil {
+			return nil, err
+		}
+	}
 	id, err := writeWithReply(ctx, c.writer, func(t *transaction) (uint32, error) { return c.recordJoin(t, request) })
 	if err != nil {
 		return nil, err
@@ -47,6 +54,9 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *control
 
 // recordJoin binds the name to the request's public key, and returns its ID.
 func (c *controller) recordJoin(t *transaction, request *control.JoinRequest) (uint32, error) {
+	if err := t.checkCurrent(); err != nil {
+		return 0, err
+	}
 	if err := t.checkStoreOwner(request); err != nil {
 		return 0, err
 	}
@@ -63,6 +73,9 @@ func (c *controller) recordJoin(t *transaction, request *control.JoinRequest) (u
 			record.ReplacedKeys = stored.ReplacedKeys
 		case c.isRunning(t, process{request.Role, stored.ID}):
 			return 0, control.NewError(control.ErrUnavailable, "%s %q is running with another certificate", request.Role, request.Name)
+		case stored.PublicKey == nil:
+			// A recovery has learned the name from the node's peers.
+			record.ID, record.ReplacedKeys = stored.ID, stored.ReplacedKeys
 		default:
 			record.ID, record.ReplacedKeys = stored.ID, append(slices.Clip(stored.ReplacedKeys), stored.PublicKey)
 		}
@@ -120,14 +133,17 @@ func (t *transaction) assignID(role security.Role) uint32 {
 	return uint32(t.header.LastGatewayID)
 }
 
-// checkJoined refuses a certificate from an earlier state of the controllers, whose ID may now be another's.
+// checkJoined accepts a certificate that the state has no record of only once the nodes have had their say on who holds its name and ID.
 func (t *transaction) checkJoined(peer security.Peer) error {
 	record := t.names.get(formatNameKey(peer.Role, peer.Name))
-	if record == nil || record.ID != peer.ID {
-		return control.NewError(control.ErrPermission, "controllers have no record of %s with ID %d; their data directories may have been lost", peer, peer.ID)
+	if record != nil && record.ID == peer.ID && bytes.Equal(record.PublicKey, peer.PublicKey[:]) {
+		return nil
 	}
-	if !bytes.Equal(record.PublicKey, peer.PublicKey[:]) {
-		return newReplacedError(peer.Role, peer.Name)
+	if len(t.base.nodes) == 0 {
+		return control.NewError(control.ErrUnavailable, "the controllers have no record of %s or of any node, and wait for a node that has its data", peer)
 	}
-	return nil
+	if err := t.checkCurrent(); err != nil {
+		return err
+	}
+	return t.adoptCertificate(peer)
 }

@@ -107,9 +107,13 @@ func (c *controller) revokeKey(ctx context.Context, _ caller, id *string) (*cont
 		if stored.Admin && !t.hasOtherAdmin(*id) {
 			return control.NewError(control.ErrInvalidArgument, "access key %s is the last admin key; create another first", *id)
 		}
-		t.keys.put(*id, keyRecord{Key: control.Key{ID: *id, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
+		t.revokeKey(stored)
 		return nil
 	})
+}
+
+func (t *transaction) revokeKey(stored *keyRecord) {
+	t.keys.put(stored.ID, keyRecord{Key: control.Key{ID: stored.ID, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
 }
 
 func (t *transaction) hasOtherAdmin(id string) bool {

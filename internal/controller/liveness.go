@@ -138,7 +138,7 @@ func (c *controller) updateLiveness(t *transaction, now time.Time) map[string]bo
 
 // handleHeartbeat is a long poll of the map, whose arrival proves that the process is up.
 func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *control.MapRequest) (*control.MapDelta, error) {
-	if err := c.checkNoChangeIsLost(ctx, from, request.ChangeSerial); err != nil {
+	if err := c.admitPosition(ctx, from, request.GetPosition()); err != nil {
 		return nil, err
 	}
 	if from.kind == nodes {

@@ -38,14 +38,13 @@ func (t *transaction) replaceGroupIfLost(id cluster.GroupID) {
 	if t.getNonVotingSlots(lost).Count() <= maxReplacedCount || t.hasAllocations(id) {
 		return
 	}
-	successor := cluster.Group{Epoch: 1}
+	successor := cluster.Group{ID: t.header.LastGroupID + 1, Epoch: 1}
 	for group := range t.groups.scan(t.base.groups) {
 		successor.ID = max(successor.ID, group.ID+1)
 	}
 	for slot, member := range lost.Members {
 		successor.Members[slot] = cluster.Member{Node: member.Node, JoinEpoch: successor.Epoch}
 	}
-	t.groups.remove(id)
-	t.groups.put(successor.ID, successor)
-	t.planner = nil
+	t.deleteGroup(id)
+	t.putGroup(successor)
 }

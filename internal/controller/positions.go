@@ -27,6 +27,9 @@ type positions struct {
 	IsLost bool `json:"is_lost,omitempty"`
 	// IsRestoring is set from a start as the sole survivor until the header records it.
 	IsRestoring bool `json:"is_restoring,omitempty"`
+	// PendingBackup is the checksum of the backup that the controllers start from, until it is in etcd. Then WasRestored is set.
+	PendingBackup string `json:"pending_backup,omitempty"`
+	WasRestored   bool   `json:"was_restored,omitempty"`
 }
 
 // positionFile is safe for concurrent use.

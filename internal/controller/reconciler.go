@@ -95,7 +95,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 }
 
 func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error {
-	if err := r.writer.write(ctx, step.store); err != nil {
+	if err := r.writer.write(ctx, step.storeConfirmed); err != nil {
 		return err
 	}
 	for _, event := range step.events {

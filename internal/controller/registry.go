@@ -33,7 +33,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *con
 	if err := validateRegistration(request); err != nil {
 		return nil, err
 	}
-	if err := c.checkNoChangeIsLost(ctx, from, request.ChangeSerial); err != nil {
+	if err := c.admitPosition(ctx, from, request.Position); err != nil {
 		return nil, err
 	}
 	node := cluster.Node{
@@ -49,7 +49,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *con
 			c.liveness.recordHeartbeat(getProcess(from))
 			c.repairing.addNode(node.ID)
 		}
-		return control.RegistrationReply{LostState: lostState}, err
+		return control.RegistrationReply{LostState: lostState, Serial: t.getChangeSerial()}, err
 	})
 	if err == nil && reply.LostState {
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
@@ -73,11 +73,14 @@ func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupP
 	if t.isRemoved(node.ID) {
 		return false, newRemovedError(security.RoleNode, node.Name)
 	}
-	if recorded := t.disks.get(node.ID); recorded == nil && proof.Previous != 0 {
-		// The node would take the absence of its groups from the map as permission to erase them.
-		return false, control.NewError(control.ErrPermission, "controllers have no record of the disk of node %q; their data directories may have been lost", node.Name)
-	} else if recorded != nil {
-		node.State = t.nodes.get(node.ID).State
+	if err := t.checkDiskCanBeJudged(node.ID); err != nil {
+		return false, err
+	}
+	if stored := t.nodes.get(node.ID); stored != nil {
+		node.State = stored.State
+	}
+	// After a recovery, the record is the latest that any peer has seen. A disk of a later incarnation is newer than all they know.
+	if recorded := t.disks.get(node.ID); recorded != nil && proof.PreviousSerial <= recorded.Serial {
 		isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
 		lostState = !isSameDisk || proof.Position < recorded.Position
 	}
@@ -92,6 +95,7 @@ func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupP
 		t.raiseJoinEpochs(node.ID)
 	}
 	t.putNode(node)
+	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
 	t.disks.put(node.ID, proof.DiskPosition)
 	return lostState, nil
 }
@@ -135,7 +139,7 @@ func (c *controller) recordPosition(ctx context.Context, from caller, request *c
 			return err
 		}
 		if request.Position > recorded.Position {
-			t.disks.put(id, *request)
+			t.disks.put(id, control.DiskPosition{Incarnation: recorded.Incarnation, Position: request.Position, Serial: recorded.Serial})
 		}
 		return nil
 	})

@@ -102,6 +102,11 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	if len(answers) < (otherCount+1)/2 || (isEmpty || isSoleSurvivor) && len(answers) < otherCount {
 		return nil, errTooFewAnswers
 	}
+	if isEmpty {
+		if err := p.agreeOnBackup(answers); err != nil {
+			return nil, err
+		}
+	}
 	if own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 {
 		member, err := p.rejoin(ctx, etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
 		if !errors.Is(err, errNotAdmitted) {

@@ -13,7 +13,7 @@ import (
 func (c *controller) updateMaintenance(ctx context.Context, update func(*cluster.Maintenance)) (*control.Empty, error) {
 	return &control.Empty{}, c.writer.write(ctx, func(t *transaction) error {
 		update(&t.header.Maintenance)
-		t.addWrite(headerKey, encodeRecord(t.header))
+		t.putHeader()
 		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/security"
 )
@@ -23,7 +24,7 @@ func (c *testCluster) restoreFromFirstController() {
 	c.connectKey(c.secrets.AdminKey, c.addresses...)
 }
 
-func TestStaleSurvivorIsRefusedAndReusesNoID(t *testing.T) {
+func TestStaleSurvivorRecoversAndReusesNoID(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	nodes := c.startNodes(10)
@@ -44,23 +45,18 @@ func TestStaleSurvivorIsRefusedAndReusesNoID(t *testing.T) {
 	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "lost")))
 
 	c.restoreFromFirstController()
-	<-running.WatchSuperseded()
-	require.ErrorContains(t, running.GetSupersededCause(), "--accept-lost-changes")
-	require.ErrorContains(t, c.startNode(t.Context(), stopped), "--accept-lost-changes")
+	waitUntil(t, c.isCurrent)
+	require.NoError(t, c.startNode(t.Context(), stopped))
+	require.False(t, stopped.LostState)
+	require.NotNil(t, stopped.GetGroup(kept.ID.Group))
+	require.NotNil(t, running.GetGroup(lost.ID.Group))
+	// These nodes keep no copy of the catalog.
 	require.NoError(t, c.admin.Refresh(t.Context()))
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "lost")), control.ErrNotFound, "a running client clears its caches")
-	require.Greater(t, c.createAllocation("new").ID.Serial, lost.ID.Serial)
+	require.NotEqual(t, lost.ID.Serial, c.createAllocation("new").ID.Serial)
 	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
 	require.NoError(t, err)
 	require.Greater(t, newNode.Credentials.Self.ID, lostNode.Credentials.Self.ID)
-
-	c.stopAllControllers()
-	for index := range c.configs {
-		c.configs[index].IsSoleSurvivor, c.configs[index].AcceptsLostChanges = false, true
-	}
-	c.startAllControllers()
-	require.NoError(t, c.startNode(t.Context(), stopped))
-	require.NotNil(t, stopped.GetGroup(kept.ID.Group))
 }
 
 // updatePositions changes the positions file of a stopped controller.
@@ -123,10 +119,15 @@ func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 	c.interruptRestoration()
 
 	c.startAllControllers()
+	waitUntil(t, func() bool {
+		status, err := c.admin.GetStatus(t.Context())
+		return err == nil && slices.ContainsFunc(status.Findings, func(finding control.Finding) bool { return finding.Kind == findingRecovering })
+	})
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	for _, address := range c.addresses {
 		require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, address).ResolveAllocation(t.Context(), "kept")))
 	}
-	require.Greater(t, c.createAllocation("new").ID.Serial, uint64(restoredSerialGap))
+	require.Greater(t, c.createAllocation("new").ID.Group, cluster.GroupID(restoredIDGap))
 }
 
 func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {

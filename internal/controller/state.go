@@ -2,7 +2,6 @@ package controller
 
 import (
 	"encoding/json"
-	"fmt"
 	"iter"
 	"maps"
 	"strconv"
@@ -35,14 +34,23 @@ type header struct {
 	LastGatewayID cluster.GatewayID   `json:"last_gateway_id"`
 	LastSerial    uint64              `json:"last_serial"`
 	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
+	LastGroupID   cluster.GroupID     `json:"last_group_id,omitempty"`
+	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.
+	Branch       uint64 `json:"branch,omitempty"`
+	VerifiedTerm uint64 `json:"verified_term,omitempty"`
 	// ChangeSerial rises with every transaction that writes more than disk positions.
-	ChangeSerial uint64        `json:"change_serial"`
-	Restorations []restoration `json:"restorations,omitempty"`
+	ChangeSerial uint64           `json:"change_serial"`
+	Restorations []restoration    `json:"restorations,omitempty"`
+	Recovery     recoveryProgress `json:"recovery,omitzero"`
+	// RevivedAdminKey is a revoked key that a recovery has left valid, because it was the last admin key.
+	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
 }
 
 type allocationRecord struct {
 	control.Allocation
 	RequestID uint64 `json:"request_id"`
+	// OriginalName is set on a recovered allocation that has a provisional name because another has this one.
+	OriginalName string `json:"original_name,omitempty"`
 }
 
 // keyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
@@ -71,6 +79,7 @@ type state struct {
 	allocations        *btree.BTreeG[*allocationRecord]
 	allocationsByGroup index[cluster.GroupID, cluster.AllocationID, *allocationRecord]
 	keys               *btree.BTreeG[*keyRecord]
+	recoveryTables
 
 	changes changeLog
 }
@@ -95,6 +104,7 @@ func newState() *state {
 		allocations:        btree.NewG(btreeDegree, func(a, b *allocationRecord) bool { return a.Name < b.Name }),
 		allocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *allocationRecord]{},
 		keys:               btree.NewG(btreeDegree, func(a, b *keyRecord) bool { return a.ID < b.ID }),
+		recoveryTables:     newRecoveryTables(),
 	}
 }
 
@@ -179,7 +189,7 @@ func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	case keyTable:
 		return decodeRecord(value, s.applyKey)
 	default:
-		return fmt.Errorf("table %q is unknown", table)
+		return s.applyRecoveryRecord(table, name, value)
 	}
 }
 
@@ -200,6 +210,9 @@ func (s *state) applyHeader(value []byte, revision int64) error {
 	if next.Maintenance != s.header.Maintenance {
 		s.changes.append(change{revision: revision, isMaintenance: true})
 	}
+	if next.getRecoverySerial() != s.header.getRecoverySerial() || next.isRecovering() != s.header.isRecovering() {
+		s.changes.append(change{revision: revision}) // It wakes the held polls.
+	}
 	s.header, s.headerRevision = next, revision
 	return nil
 }
@@ -207,10 +220,14 @@ func (s *state) applyHeader(value []byte, revision int64) error {
 func (s *state) applyName(name string, record *nameRecord) {
 	s.names[name] = record
 	for _, key := range record.ReplacedKeys {
-		if !s.replacedKeys[string(key)] {
-			s.replacedKeys[string(key)] = true
-			s.changes.append(change{revision: s.revision, replacedKey: key})
-		}
+		s.applyReplacedKey(key)
+	}
+}
+
+func (s *state) applyReplacedKey(key []byte) {
+	if !s.replacedKeys[string(key)] {
+		s.replacedKeys[string(key)] = true
+		s.changes.append(change{revision: s.revision, replacedKey: key})
 	}
 }
 
@@ -262,18 +279,29 @@ func (s *state) removeGroup(id cluster.GroupID) (groupNodes []cluster.NodeID) {
 func (s *state) insertAllocation(record *allocationRecord) {
 	s.allocations.ReplaceOrInsert(record)
 	s.allocationsByGroup.insert(record.ID.Group, record.ID, record)
+	s.toggleCatalogDigest(record.Allocation)
+	delete(s.provisionalAllocations, record.ID)
+	if record.HasProvisionalName() {
+		s.provisionalAllocations[record.ID] = record
+	}
 }
 
 func (s *state) removeAllocation(name string) {
 	if record, isFound := s.allocations.Delete(newAllocationPivot(name)); isFound {
-		delete(s.allocationsByGroup[record.ID.Group], record.ID)
+		// The keys of one revision arrive in any order, so a renamed allocation may have its new record already.
+		if s.getAllocationByID(record.ID) == record {
+			delete(s.allocationsByGroup[record.ID.Group], record.ID)
+			delete(s.provisionalAllocations, record.ID)
+		}
+		s.toggleCatalogDigest(record.Allocation)
 		s.changes.append(change{revision: s.revision, deletedAllocation: &record.Allocation})
 	}
 }
 
 func (s *state) applyKey(record *keyRecord) {
-	// Clients cache no negative results, so a new key invalidates nothing.
-	if _, isReplaced := s.keys.ReplaceOrInsert(record); isReplaced {
+	// Clients cache no negative results, so a new key invalidates nothing. Nodes witness each revocation.
+	_, isReplaced := s.keys.ReplaceOrInsert(record)
+	if isReplaced || record.IsRevoked {
 		s.changes.append(change{revision: s.revision, keyID: record.ID})
 	}
 }

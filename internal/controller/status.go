@@ -75,5 +75,6 @@ func (c *controller) listFindings(view *topology, evidence *survey) []control.Fi
 		c.listReportedFindings(view, evidence.first),
 		c.listMembershipFindings(view, evidence),
 		c.member.listDatabaseFindings(),
+		readState(c.mirror, (*state).listRecoveryFindings),
 	)
 }

@@ -16,6 +16,8 @@ import (
 type transaction struct {
 	base   *state
 	header header
+	// term is the Raft term of the writer.
+	term uint64
 	// writes maps etcd keys to values. An empty value is a deletion.
 	writes    map[string]string
 	byteCount int
@@ -29,6 +31,7 @@ type transaction struct {
 	groups      overlay[cluster.GroupID, cluster.Group]
 	allocations overlay[string, allocationRecord]
 	keys        overlay[string, keyRecord]
+	recoveryOverlays
 }
 
 // overlay is one table of a transaction.
@@ -37,6 +40,8 @@ type overlay[Key comparable, Record any] struct {
 	table       string
 	getStored   func(Key) *Record
 	pending     map[Key]*Record
+	// stamp, if set, completes each record that put gets.
+	stamp func(*Record)
 }
 
 func newTransaction(base *state, planner *placement.Planner) *transaction {
@@ -48,6 +53,7 @@ func newTransaction(base *state, planner *placement.Planner) *transaction {
 	t.groups = newOverlay(t, groupTable, newMapGetter(base.groups))
 	t.allocations = newOverlay(t, allocationTable, base.getAllocation)
 	t.keys = newOverlay(t, keyTable, base.getKeyRecord)
+	t.recoveryOverlays, t.groups.stamp = newRecoveryOverlays(t), t.stampGroup
 	return t
 }
 
@@ -68,6 +74,13 @@ func (o *overlay[Key, Record]) get(key Key) *Record {
 }
 
 func (o *overlay[Key, Record]) put(key Key, record Record) {
+	if o.stamp != nil {
+		o.stamp(&record)
+	}
+	o.putUnchanged(key, record)
+}
+
+func (o *overlay[Key, Record]) putUnchanged(key Key, record Record) {
 	o.pending[key] = &record
 	o.addWrite(key, encodeRecord(record))
 }
@@ -82,9 +95,17 @@ func (o *overlay[Key, Record]) addWrite(key Key, value string) {
 	t.addWrite(fmt.Sprintf("%s/%v", o.table, key), value)
 	// Nodes store the serial, which moves their positions. If those raised it, an idle cluster would never stop writing.
 	if o.table != diskTable {
-		t.header.ChangeSerial = t.base.header.ChangeSerial + 1
+		t.header.ChangeSerial = t.getChangeSerial()
 	}
 }
+
+// getChangeSerial returns the serial of this transaction's changes.
+func (t *transaction) getChangeSerial() uint64 {
+	return max(t.header.ChangeSerial, t.base.header.ChangeSerial+1)
+}
+
+// putHeader makes a transaction that changes only the header commit.
+func (t *transaction) putHeader() { t.addWrite(headerKey, encodeRecord(t.header)) }
 
 // scan iterates over the pending records, and over those in stored that they do not replace.
 func (o *overlay[Key, Record]) scan(stored map[Key]*Record) iter.Seq[*Record] {
@@ -125,6 +146,10 @@ func (t *transaction) putNode(node cluster.Node) {
 func (t *transaction) getPlanner() *placement.Planner {
 	if t.planner == nil {
 		t.planner = newPlanner(t.nodes.scan(t.base.nodes), t.groups.scan(t.base.groups), t.base.countAllocations)
+		t.planner.SkipGroupIDs(t.header.LastGroupID)
+		if !t.base.isVerified(t.term) {
+			t.planner.StopFormingGroups()
+		}
 	}
 	return t.planner
 }

@@ -40,6 +40,8 @@ type writer struct {
 	// planner describes the state whose header has plannerRevision.
 	planner         *placement.Planner
 	plannerRevision int64
+	// branch is the last one that this writer began, or 0.
+	branch uint64
 }
 
 func newWriter(mirror *mirror, adminKey security.AccessKey) *writer {
@@ -150,7 +152,11 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 		t.keys.put(w.adminKey.ID, newKeyRecord(w.adminKey, control.KeyOptions{Name: "admin", Admin: true}))
 	}
 	// The header is part of every commit, so the version rises with the first record that may need it.
-	t.header.FormatVersion = formatVersion
+	t.header.FormatVersion, t.term = formatVersion, w.mirror.member.getTerm()
+	if w.branch == 0 || w.branch != t.header.Branch {
+		t.startBranch()
+		w.branch = t.header.Branch
+	}
 	for ; appliedCount < len(batch) && t.byteCount < maxBatchBytes; appliedCount++ {
 		batch[appliedCount].err = batch[appliedCount].apply(t)
 	}
@@ -162,10 +168,23 @@ func (w *writer) commit(ctx context.Context, t *transaction, baseRevision int64)
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	if len(t.writes) > 0 {
-		t.addWrite(headerKey, encodeRecord(t.header))
+		t.putHeader()
 	}
-	requests := make([]clientv3.Op, 0, len(t.writes))
-	for key, value := range t.writes {
+	response, err := w.mirror.member.commitWrites(ctx, t.writes, clientv3.Compare(clientv3.ModRevision(headerKey), "=", baseRevision))
+	if err != nil {
+		return false, err
+	}
+	if response.Succeeded {
+		// Every revision writes the header, so the store's revision is the header's.
+		w.planner, w.plannerRevision = t.planner, response.Header.Revision
+	}
+	return response.Succeeded, w.mirror.waitForRevision(ctx, response.Header.Revision)
+}
+
+// commitWrites applies writes if the conditions hold. An empty value is a deletion.
+func (m *etcdMember) commitWrites(ctx context.Context, writes map[string]string, conditions ...clientv3.Cmp) (*clientv3.TxnResponse, error) {
+	requests := make([]clientv3.Op, 0, len(writes))
+	for key, value := range writes {
 		if value == "" {
 			requests = append(requests, clientv3.OpDelete(key))
 		} else {
@@ -176,16 +195,7 @@ func (w *writer) commit(ctx context.Context, t *transaction, baseRevision int64)
 		// etcd evaluates a transaction without any operation on the local member, even one that has lost its majority.
 		requests = append(requests, clientv3.OpGet(headerKey, clientv3.WithCountOnly()))
 	}
-	isCurrent := clientv3.Compare(clientv3.ModRevision(headerKey), "=", baseRevision)
-	response, err := w.mirror.member.client.Txn(ctx).If(isCurrent).Then(requests...).Commit()
-	if err != nil {
-		return false, err
-	}
-	if response.Succeeded {
-		// Every revision writes the header, so the store's revision is the header's.
-		w.planner, w.plannerRevision = t.planner, response.Header.Revision
-	}
-	return response.Succeeded, w.mirror.waitForRevision(ctx, response.Header.Revision)
+	return m.client.Txn(ctx).If(conditions...).Then(requests...).Commit()
 }
 
 func (op *operation) isCanceled() bool {

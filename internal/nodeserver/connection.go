@@ -40,7 +40,9 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		if kind == protocol.KindStage {
 			s.disk.store.WaitForUploadRoom(len(payload))
 		}
-		if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
+		if kind == protocol.KindNameAllocation {
+			sender.serveNaming(payload, responder)
+		} else if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
 			handleForwarded(kind, payload, responder)
 		} else if s.node.Handle(sender, kind, payload, responder) {
 			bufferpool.Release(payload)

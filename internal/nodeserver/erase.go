@@ -1,25 +1,80 @@
 package nodeserver
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
 	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-// erasureRetryDelay outlasts the reads that are parked on a replica.
-const erasureRetryDelay = 200 * time.Millisecond
+const (
+	// erasureRetryDelay outlasts the reads that are parked on a replica.
+	erasureRetryDelay = 200 * time.Millisecond
+	// verdictRetryDelay paces the questions about a group on which the controllers have no verdict yet.
+	verdictRetryDelay = 2 * time.Second
 
-// eraseLeftGroups deletes the replicas of each group that has left the node's map.
-// The controllers keep a former member in the map until its group is back at 10 of 10.
-func (s *server) eraseLeftGroups(ctx context.Context) {
-	for _, id := range listStoredGroups(s.disk.store) {
-		if s.node.HasLeft(id) {
-			s.eraseGroup(ctx, id)
+	findingUnknownGroup control.FindingKind = "unknown_group"
+)
+
+// runErasures calls eraseLeftGroups after each change of the map, until ctx ends.
+func (s *server) runErasures(ctx context.Context) {
+	for {
+		_, replaced := s.control.WatchMap()
+		var retry <-chan time.Time
+		if isFinished := s.eraseLeftGroups(ctx); !isFinished {
+			retry = time.After(verdictRetryDelay)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-replaced:
+		case <-retry:
 		}
 	}
+}
+
+// eraseLeftGroups deletes the replicas of each group that the controllers say is deleted, or goes on without this node.
+// A group's absence from the map proves neither. The controllers keep a former member in a group until that is back at 10 of 10.
+func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
+	stored := listStoredGroups(s.disk.store)
+	candidates := slices.Concat(stored, s.control.ListWitnessedGroups())
+	slices.Sort(candidates)
+	var unknown []cluster.GroupID
+	for _, id := range slices.Compact(candidates) {
+		if !s.node.HasLeft(id) {
+			continue
+		}
+		verdict, err := s.control.LookUpGroup(ctx, id)
+		if err != nil {
+			s.config.Logger.Debug("cannot look up a group that is not in the map", "group", id, "error", err)
+			return false
+		}
+		if verdict.PermitsErasure(s.getID()) {
+			s.catalog.eraseGroup(id)
+			s.eraseGroup(ctx, id)
+		} else if verdict.Group == nil && slices.Contains(stored, id) {
+			unknown = append(unknown, id)
+		}
+	}
+	s.unknownGroups.Store(&unknown)
+	return len(unknown) == 0
+}
+
+func (s *server) listUnknownGroupFindings() (findings []control.Finding) {
+	for _, id := range *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID)) {
+		findings = append(findings, control.Finding{
+			Kind: findingUnknownGroup, Severity: control.HealthDegraded,
+			Description: fmt.Sprintf("keeps data of group %d, which the controllers do not know", id),
+			NextStep:    fmt.Sprintf("restore controllers that know it, or erase it with `ostraka cluster discard-group %d --force`", id),
+		})
+	}
+	return findings
 }
 
 func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID) {
@@ -34,7 +89,7 @@ func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID) {
 			time.Sleep(erasureRetryDelay)
 		}
 	}
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && len(slots) > 0 {
 		s.config.Logger.Info("erased the replicas of a group that the node has left", "group", id, "replica_count", len(slots))
 	}
 }

@@ -43,6 +43,7 @@ func (s *server) collectReport(request *control.ReportRequest) (report control.N
 		if request.BaselineRound == 0 {
 			report.Groups = s.takeBaseline(request)
 			s.addRepairReport(&report)
+			report.Findings = append(report.Findings, s.listUnknownGroupFindings()...)
 			report.Findings = append(report.Findings, s.listDiskFindings()...)
 			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {

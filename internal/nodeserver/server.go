@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -34,8 +35,11 @@ type server struct {
 	credentials *security.Credentials
 	control     *control.NodeClient
 	node        *node.Node
-	peers       *rpc.Pool[cluster.NodeID]
-	gate        callbackGate
+	catalog     *catalogCopy
+	// unknownGroups has the groups whose replicas the node stores, and that the controllers do not know.
+	unknownGroups atomic.Pointer[[]cluster.GroupID]
+	peers         *rpc.Pool[cluster.NodeID]
+	gate          callbackGate
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *forward.Router
 	// baselines maps the round of a recent report to its *repair.Baseline.
@@ -98,9 +102,13 @@ func (s *server) run(ctx context.Context, listener net.Listener) (err error) {
 
 func (s *server) connect(ctx context.Context) (err error) {
 	latencies := latency.NewSampler(map[string]*latency.Histogram{control.NodeWriteLatency: &s.writeLatency})
+	s.catalog = newCatalogCopy(s.disk.store)
 	s.control, err = control.ConnectNode(ctx,
 		control.Config{Controllers: s.config.Controllers, Credentials: s.credentials, Latencies: latencies, Logger: s.config.Logger},
-		control.NodeConfig{Address: s.config.AdvertiseAddress, FailureDomain: s.config.FailureDomain, CapacityBytes: s.disk.store.GetUsage().Capacity, Disk: s.disk})
+		control.NodeConfig{
+			Address: s.config.AdvertiseAddress, FailureDomain: s.config.FailureDomain, CapacityBytes: s.disk.store.GetUsage().Capacity,
+			Disk: s.disk, ListCatalog: s.catalog.listAllEntries,
+		})
 	return err
 }
 
@@ -118,7 +126,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
 	workers.Go(func() { s.followMap(ctx, s.notifyRepairer) })
 	workers.Go(func() { s.reportPositions(ctx) })
-	workers.Go(func() { s.followMap(ctx, func(*cluster.Map) { s.eraseLeftGroups(ctx) }) })
+	workers.Go(func() { s.runErasures(ctx) })
+	workers.Go(func() { s.followCatalog(ctx) })
 	s.startSalvages(ctx)
 	s.control.StartReporting(s.collectReport)
 	s.config.Monitor.SetSource(s)
@@ -145,7 +154,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) {
-	id := cluster.NodeID(s.credentials.Self.ID)
+	id := s.getID()
 	env := realtime.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
 	env.Clock = gatedClock{env.Clock, &s.gate}
 	s.node = node.Start(node.Config{WriteLatency: &s.writeLatency, Collection: s.makeCollectionOptions(ctx, env), Config: repair.Config{

@@ -25,6 +25,7 @@ const (
 	KindInspect
 	KindRenewStaging
 	KindCheckStripes
+	KindNameAllocation
 	KindReportStaging
 )
 

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func newRecoveryCommands() []*cobra.Command {
+	return []*cobra.Command{
+		{
+			Use: "backup FILE", Short: "Write the controllers' state, with every key's secret, to a file that only you can read",
+			Args: cobra.ExactArgs(1), RunE: backUpControllers,
+		},
+		newForcedCommand("finish-recovery", "End a recovery of the controllers without the nodes that it waits for",
+			"a group can lose data if one of those nodes knows of later members", cobra.NoArgs, finishRecovery),
+		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown",
+			"the data cannot be recovered afterwards", cobra.ExactArgs(1), discardGroup),
+	}
+}
+
+// newForcedCommand returns a command that runs only with --force, and otherwise names its risk.
+func newForcedCommand(use, short, risk string, validate cobra.PositionalArgs, run func(*cobra.Command, []string) error) *cobra.Command {
+	var isForced bool
+	command := &cobra.Command{Use: use, Short: short, Args: validate, RunE: func(command *cobra.Command, arguments []string) error {
+		if !isForced {
+			return newUsageError("--force is required, because %s", risk)
+		}
+		return run(command, arguments)
+	}}
+	command.Flags().BoolVar(&isForced, forceFlag, false, "accept that "+risk)
+	return command
+}
+
+func backUpControllers(command *cobra.Command, arguments []string) error {
+	path := arguments[0]
+	if path == "" || path == "-" {
+		return newUsageError("FILE is %q, expected the path of a file", path)
+	}
+	return useClient(command, func(connection *client.Client) error {
+		if err := connection.BackUpControllers(command.Context(), path); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"file": path}, func(output io.Writer) {
+			fmt.Fprintf(output, "wrote %s; it holds the secret of every access key\n", escapeText(path))
+		})
+	})
+}
+
+func finishRecovery(command *cobra.Command, _ []string) error {
+	return useClient(command, func(connection *client.Client) error { return connection.ForceRecovery(command.Context()) })
+}
+
+func discardGroup(command *cobra.Command, arguments []string) error {
+	id, err := strconv.ParseUint(arguments[0], 10, 32)
+	if err != nil {
+		return newUsageError("group ID %q is not a number", arguments[0])
+	}
+	return useClient(command, func(connection *client.Client) error {
+		return connection.DiscardGroup(command.Context(), client.GroupID(id))
+	})
+}
+
+func newAllocationAdoptCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "adopt PROVISIONAL_NAME NAME", Short: "Name an allocation that was recovered without its name", Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return useClient(command, func(connection *client.Client) error {
+				return connection.AdoptAllocation(command.Context(), arguments[0], arguments[1])
+			})
+		},
+	}
+}

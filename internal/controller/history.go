@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+)
+
+// The controllers cannot tell by themselves that their state is old, so the nodes witness it. Each leader writes on a branch
+// with a random ID, and each node keeps the position of the last map that it saw. A position that the state does not
+// include proves that changes are lost, and starts a recovery. Until enough nodes have shown their positions to a new
+// leader, the state is unverified, and nothing is issued or denied that a lost change could contradict.
+
+// maxSerialLeap bounds the random leap of the allocation serial at each branch. It keeps serials exact in JavaScript for thousands of leaders.
+const maxSerialLeap = 1 << 40
+
+// branchRecord is a branch that is no longer written.
+type branchRecord struct {
+	// End is the last position of the branch that this history includes.
+	End control.HistoryPosition `json:"end"`
+	// IsTruncated means that a node has shown a position after End, and that this has started a recovery.
+	IsTruncated bool `json:"is_truncated,omitempty"`
+}
+
+func (s *state) getPosition() control.HistoryPosition {
+	return control.HistoryPosition{Branch: s.header.Branch, Revision: s.revision, ChangeSerial: s.header.ChangeSerial}
+}
+
+// includesPosition reports whether the state has every change up to position.
+func (s *state) includesPosition(position control.HistoryPosition) bool {
+	var end control.HistoryPosition
+	if position.Branch == s.header.Branch {
+		end = s.getPosition()
+	} else if branch := s.branches[position.Branch]; branch != nil {
+		end = branch.End
+	}
+	return position.Revision <= end.Revision && position.ChangeSerial <= end.ChangeSerial
+}
+
+// startBranch makes the transaction the first of a new branch. The serial leaps because allocations are
+// created before the state is verified, and a lost branch may have continued from the same serial.
+func (t *transaction) startBranch() {
+	t.branches.put(t.header.Branch, branchRecord{End: t.base.getPosition()})
+	t.header.Branch = rand.Uint64() | 1
+	t.header.LastSerial += rand.Uint64N(maxSerialLeap)
+	// Release 0.1.0 did not count the groups.
+	for id := range t.base.groups {
+		t.header.LastGroupID = max(t.header.LastGroupID, id)
+	}
+}
+
+// countRequiredWitnesses returns how many nodes it takes to verify the state, or to know its revocations.
+func (s *state) countRequiredWitnesses() int {
+	return min(cluster.DataCount, len(s.nodes)-len(s.removedNodes))
+}
+
+// isVerified takes the Raft term, which every start of a majority raises.
+func (s *state) isVerified(term uint64) bool {
+	return s.header.VerifiedTerm == term || s.countRequiredWitnesses() == 0
+}
+
+// checkVerified refuses a request whose answer a lost change could contradict.
+func (s *state) checkVerified(term uint64) error {
+	if s.isVerified(term) {
+		return nil
+	}
+	return control.NewError(control.ErrUnavailable,
+		"the controllers wait for %d nodes to verify that their state is current; start the nodes, or remove those that are lost",
+		s.countRequiredWitnesses())
+}
+
+// checkCurrent is checkVerified for a request that also needs a recovery to be finished.
+func (s *state) checkCurrent(term uint64) error {
+	if s.header.isRecovering() {
+		return errRecovering
+	}
+	return s.checkVerified(term)
+}
+
+func (m *etcdMember) getTerm() uint64 { return m.etcd.Server.Term() }
+
+// verifiers has the nodes that have contacted this leader without contradicting its state.
+type verifiers struct {
+	mutex sync.Mutex
+	term  uint64
+	nodes map[cluster.NodeID]bool
+}
+
+func (v *verifiers) addNode(term uint64, id cluster.NodeID) (nodeCount int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.term != term {
+		v.term, v.nodes = term, map[cluster.NodeID]bool{}
+	}
+	v.nodes[id] = true
+	return len(v.nodes)
+}
+
+// addVerifier runs on the leader, for a node whose position the state includes.
+func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID) error {
+	term := c.member.getTerm()
+	isDue := readState(c.mirror, func(s *state) bool {
+		return s.header.VerifiedTerm != term && c.verifiers.addNode(term, id) >= s.countRequiredWitnesses()
+	})
+	if !isDue {
+		return nil
+	}
+	return c.writer.write(ctx, func(t *transaction) error {
+		t.header.VerifiedTerm, t.planner = term, nil
+		t.putHeader()
+		return nil
+	})
+}
+
+// checkPosition keeps a map from a process that has seen a later state. With an earlier
+// map, a node could erase groups that it has joined, vote in groups that it has left, and honour revoked keys.
+func (s *state) checkPosition(from caller, position control.HistoryPosition, term uint64) error {
+	isIncluded := s.includesPosition(position)
+	if from.kind == nodes {
+		isAwaited := s.header.isRecovering() && s.getWitness(cluster.NodeID(from.ID)) == nil
+		if isAwaited || !isIncluded {
+			return control.NewError(control.ErrWitnessRequired, "the controllers may lack changes that %s has seen", from.Peer)
+		}
+		return nil
+	}
+	// A client has no records to offer. It keeps its map until the nodes have been heard.
+	hasHeardNodes := s.isVerified(term) && len(s.nodes) > 0
+	if isIncluded || hasHeardNodes {
+		return nil
+	}
+	return control.NewError(control.ErrUnavailable, "the controllers lack changes that this client has seen, and wait for the nodes")
+}
+
+// admitPosition runs on the leader, before a node's registration or heartbeat.
+func (c *controller) admitPosition(ctx context.Context, from caller, position control.HistoryPosition) error {
+	err := c.mirror.verify(ctx, func(s *state) error { return s.checkPosition(from, position, c.member.getTerm()) })
+	if err != nil || from.kind != nodes {
+		return err
+	}
+	return c.addVerifier(ctx, cluster.NodeID(from.ID))
+}

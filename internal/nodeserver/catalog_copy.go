@@ -1,0 +1,188 @@
+package nodeserver
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/cluster"
+	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/kv"
+	"github.com/picoleta/ostraka/internal/protocol"
+)
+
+const (
+	catalogRetryDelay = time.Second
+	// catalogPauseFactor times the duration of one pass precedes the next, so a burst of creations costs a bounded share of time.
+	catalogPauseFactor = 10
+)
+
+var catalogPrefix = append([]byte{byte(kv.SpaceNode)}, "allocation/"...)
+
+// catalogCopy keeps the names and tombstones of the allocations in the node's groups, for a recovery of the controllers.
+type catalogCopy struct {
+	store kv.Store
+	// mutex orders the writes, and guards digests.
+	mutex sync.Mutex
+	// digests has the groups that have been compared with the controllers since the start.
+	digests map[cluster.GroupID]uint64
+}
+
+func newCatalogCopy(store kv.Store) *catalogCopy {
+	return &catalogCopy{store: store, digests: map[cluster.GroupID]uint64{}}
+}
+
+func makeCatalogKey(id cluster.AllocationID) []byte { return id.AppendKey(slices.Clone(catalogPrefix)) }
+
+// readStoredEntries reads the entries of group, or of all groups if it is 0.
+func readStoredEntries(reader kv.Reader, group cluster.GroupID) map[cluster.AllocationID]control.CatalogEntry {
+	prefix, entries := catalogPrefix, map[cluster.AllocationID]control.CatalogEntry{}
+	if group != 0 {
+		prefix = binary.BigEndian.AppendUint32(slices.Clone(prefix), uint32(group))
+	}
+	for key, value := range kv.ScanPrefix(reader, prefix) {
+		var entry control.CatalogEntry
+		if err := json.Unmarshal(value, &entry); err != nil {
+			panic(fmt.Sprintf("stored catalog entry %x: %v", key, err)) // The store has verified its checksum.
+		}
+		entries[entry.ID] = entry
+	}
+	return entries
+}
+
+// readEntries is readStoredEntries with what the replicas prove: that an allocation exists, or that its deletion is committed.
+func (c *catalogCopy) readEntries(group cluster.GroupID) map[cluster.AllocationID]control.CatalogEntry {
+	snapshot := c.store.NewSnapshot()
+	defer snapshot.Close()
+	entries := readStoredEntries(snapshot, group)
+	for id, header := range protocol.ScanReplicas(snapshot, group) {
+		_, isStored := entries[id]
+		hasHistory := header.State.Head.Version > 0 || len(header.TailWithoutFragments) > 0
+		if header.State.Deleted || hasHistory && !isStored {
+			entries[id] = control.CatalogEntry{Allocation: control.Allocation{ID: id}, IsDeleted: header.State.Deleted}
+		}
+	}
+	return entries
+}
+
+func (c *catalogCopy) listAllEntries() []control.CatalogEntry {
+	return slices.Collect(maps.Values(c.readEntries(0)))
+}
+
+// updateGroup stores the changes that update makes to the group's entries.
+func (c *catalogCopy) updateGroup(group cluster.GroupID, update func(entries map[cluster.AllocationID]control.CatalogEntry)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	snapshot := c.store.NewSnapshot()
+	stored := readStoredEntries(snapshot, group)
+	snapshot.Close()
+	updated := maps.Clone(stored)
+	update(updated)
+	var mutations []kv.Mutation
+	for id := range stored {
+		if _, isKept := updated[id]; !isKept {
+			mutations = append(mutations, kv.Mutation{Key: makeCatalogKey(id)})
+		}
+	}
+	c.digests[group] = 0
+	for id, entry := range updated {
+		c.digests[group] ^= entry.GetFingerprint()
+		if previous, isStored := stored[id]; !isStored || previous.Name != entry.Name {
+			mutations = append(mutations, encodeCatalogEntry(entry))
+		}
+	}
+	for page := range slices.Chunk(mutations, 1024) {
+		c.store.Write(page)
+	}
+}
+
+func encodeCatalogEntry(entry control.CatalogEntry) kv.Mutation {
+	value, _ := json.Marshal(entry) // The time was decoded from JSON or from Unix milliseconds.
+	return kv.Mutation{Key: makeCatalogKey(entry.ID), Value: value}
+}
+
+// addEntry leaves a known allocation as it is, because that may be deleted or renamed by now.
+func (c *catalogCopy) addEntry(entry control.CatalogEntry) kv.Position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.store.Get(makeCatalogKey(entry.ID)) != nil {
+		return c.store.Write(nil)
+	}
+	if digest, isCompared := c.digests[entry.ID.Group]; isCompared {
+		c.digests[entry.ID.Group] = digest ^ entry.GetFingerprint()
+	}
+	return c.store.Write([]kv.Mutation{encodeCatalogEntry(entry)})
+}
+
+// eraseGroup follows the erasure of the group's replicas.
+func (c *catalogCopy) eraseGroup(group cluster.GroupID) {
+	c.updateGroup(group, func(entries map[cluster.AllocationID]control.CatalogEntry) { clear(entries) })
+}
+
+func (c *catalogCopy) hasDigest(group cluster.GroupID, expected uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	digest, isCompared := c.digests[group]
+	return isCompared && digest == expected
+}
+
+// synchronizeGroup gives the controllers the entries that they lack, and then stores theirs. Absence on either side never deletes.
+func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *control.NodeClient, group cluster.GroupID) error {
+	// The local entries are read first, so that the listing has each that the controllers know.
+	unknown, listed := c.readEntries(group), map[cluster.AllocationID]control.CatalogEntry{}
+	for entry, err := range client.ScanCatalog(ctx, group) {
+		if err != nil {
+			return err
+		}
+		own, isOwn := unknown[entry.ID]
+		isDeletionNew := own.IsDeleted && !entry.IsDeleted
+		isNameNew := entry.HasProvisionalName() && own.Name != "" && own.Name != entry.Name
+		if !isOwn || !isDeletionNew && !isNameNew {
+			delete(unknown, entry.ID)
+		}
+		if !isDeletionNew {
+			listed[entry.ID] = entry
+		}
+	}
+	if err := client.SubmitCatalog(ctx, slices.Collect(maps.Values(unknown))); err != nil {
+		return err
+	}
+	c.updateGroup(group, func(entries map[cluster.AllocationID]control.CatalogEntry) { maps.Copy(entries, listed) })
+	return nil
+}
+
+// followCatalog synchronizes each group whose digest differs from the controllers', until ctx ends.
+func (s *server) followCatalog(ctx context.Context) {
+	for {
+		digests, changed := s.control.WatchCatalogDigests()
+		start := time.Now()
+		var retry <-chan time.Time
+		for group, digest := range digests {
+			if s.catalog.hasDigest(group, digest) {
+				continue
+			}
+			if err := s.catalog.synchronizeGroup(ctx, s.control, group); err != nil {
+				s.config.Logger.Debug("cannot copy the catalog of a group", "group", group, "error", err)
+				retry, start = time.After(catalogRetryDelay), time.Now()
+				break
+			}
+		}
+		pause := time.After(min(catalogPauseFactor*time.Since(start), time.Minute))
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-retry:
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-pause:
+		}
+	}
+}

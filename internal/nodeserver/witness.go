@@ -1,0 +1,19 @@
+package nodeserver
+
+import "github.com/picoleta/ostraka/internal/kv"
+
+func makeWitnessKey(name string) []byte {
+	return append([]byte{byte(kv.SpaceNode)}, "witness/"+name...)
+}
+
+// LoadWitnessRecord implements control.Disk.
+func (d *disk) LoadWitnessRecord(name string) []byte { return d.store.Get(makeWitnessKey(name)) }
+
+// WriteWitnessRecords implements control.Disk.
+func (d *disk) WriteWitnessRecords(records map[string][]byte) uint64 {
+	var mutations []kv.Mutation
+	for name, record := range records {
+		mutations = append(mutations, kv.Mutation{Key: makeWitnessKey(name), Value: record})
+	}
+	return uint64(d.store.Write(mutations))
+}

@@ -1,0 +1,365 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+)
+
+const recoveredMessage = "recovered the controllers' state from the nodes"
+
+var controllerNames = []string{"controller-0", "controller-1", "controller-2"}
+
+func listNodeNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("node-", index))
+	}
+	return names
+}
+
+func countAllLogMatches(t *testing.T, c *clustertest.Cluster, names []string, text string) (count int) {
+	for _, name := range names {
+		count += countLogMatches(t, c, name, text)
+	}
+	return count
+}
+
+// waitUntilRecovered waits for the end of the recovery with that ordinal number, and then for a healthy cluster.
+func waitUntilRecovered(t *testing.T, c *clustertest.Cluster, ordinal int) {
+	t.Helper()
+	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) >= ordinal })
+	c.WaitHealthy()
+}
+
+func copyControllerDisks(t *testing.T, c *clustertest.Cluster) map[string]string {
+	images := map[string]string{}
+	// Images of one instant do not reveal each other as old.
+	c.Pause(controllerNames...)
+	for _, name := range controllerNames {
+		images[name] = filepath.Join(t.TempDir(), "image")
+		waitUntilTrue(t, "the directory is copied", func() bool {
+			return os.RemoveAll(images[name]) == nil && os.CopyFS(images[name], os.DirFS(c.GetProcess(name).DataDirectory)) == nil
+		})
+	}
+	c.Resume(controllerNames...)
+	return images
+}
+
+func findFinding(c *clustertest.Cluster, kind client.FindingKind) *client.Finding {
+	findings := getClusterStatus(c).Findings
+	if index := slices.IndexFunc(findings, func(finding client.Finding) bool { return finding.Kind == kind }); index >= 0 {
+		return &findings[index]
+	}
+	return nil
+}
+
+// tenantLoad creates allocations, writes to them and deletes some, and records what was acknowledged.
+type tenantLoad struct {
+	mutex        sync.Mutex
+	contents     allocationContents
+	deletedNames []string
+}
+
+func (l *tenantLoad) countAllocations() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.contents)
+}
+
+// runTenant stops using an allocation at its first error, because the outcome of that request is unknown.
+func (l *tenantLoad) runTenant(ctx context.Context, t *testing.T, connection *client.Client, name string, isDeleted bool) {
+	if _, err := connection.CreateAllocation(ctx, name); err != nil {
+		return
+	}
+	files := map[string][]byte{}
+	for index := range 3 {
+		path := fmt.Sprint("file-", index)
+		content := makeContent(name+path, inlineSize)
+		if _, err := connection.Allocation(name).PutBytes(ctx, path, content, client.PutOptions{}); err != nil {
+			assert.NotErrorIs(t, err, client.ErrAllocationNotFound, "an outage may cost time, but not a right answer")
+			break
+		}
+		files[path] = content
+	}
+	isGone := isDeleted && connection.DeleteAllocation(ctx, name, client.DeleteAllocationOptions{Force: true}) == nil
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isGone {
+		l.deletedNames = append(l.deletedNames, name)
+	} else if !isDeleted {
+		l.contents[name] = files
+	}
+}
+
+func (l *tenantLoad) start(t *testing.T, c *clustertest.Cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	for worker := range 4 {
+		connection := c.NewClient()
+		workers.Go(func() {
+			for index := 0; ctx.Err() == nil; index++ {
+				l.runTenant(ctx, t, connection, fmt.Sprintf("tenant-%d-%d", worker, index), index%4 == 3)
+				time.Sleep(pollInterval) // The pace keeps the number of allocations small.
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		workers.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func requireAllocationsAreGone(t *testing.T, c *clustertest.Cluster, names []string) {
+	connection := c.NewClient()
+	for _, name := range names {
+		_, err := connection.StatAllocation(t.Context(), name)
+		require.ErrorIs(t, err, client.ErrAllocationNotFound, name)
+	}
+}
+
+func openWithKey(t *testing.T, c *clustertest.Cluster, key *client.Key) error {
+	config := c.GetClientConfig()
+	config.AccessKey, config.SecretKey = key.ID, key.Secret
+	connection, err := client.Open(t.Context(), config)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+// The test follows "All controllers have lost their disks" in docs/operations.md.
+func TestEveryAcknowledgedFileSurvivesTheLossOfAllControllers(t *testing.T) {
+	t.Parallel()
+	for name, hasBackup := range map[string]bool{"with an older backup": true, "without a backup": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkLossOfAllControllers(t, hasBackup)
+		})
+	}
+}
+
+func checkLossOfAllControllers(t *testing.T, hasBackup bool) {
+	c := clustertest.Start(t, clustertest.Options{Nodes: 11, Gateways: 1})
+	admin, load := c.NewClient(), &tenantLoad{contents: fillAllocations(t, c, 4), deletedNames: []string{"project-0"}}
+	keptKey, err := admin.CreateKey(t.Context(), client.KeyOptions{Grants: map[string]client.Access{"project-2": client.AccessRead}})
+	require.NoError(t, err)
+	revokedKey, err := admin.CreateKey(t.Context(), client.KeyOptions{Admin: true})
+	require.NoError(t, err)
+	backupPath := filepath.Join(t.TempDir(), "controllers.backup")
+	c.MustRun("cluster", "backup", backupPath)
+	info, err := os.Stat(backupPath)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+
+	// Since the backup, allocations are deleted and created again, and slots move from a removed node to a new one.
+	require.NoError(t, admin.RevokeKey(t.Context(), revokedKey.ID))
+	c.MustRun("allocation", "delete", "--force", "project-0")
+	c.MustRun("allocation", "delete", "--force", "project-1")
+	delete(load.contents, "project-0")
+	load.contents["project-1"] = map[string][]byte{"successor": makeContent("successor", stagedSize)}
+	putFile(t, createAllocation(t, c, "project-1"), "successor", load.contents["project-1"]["successor"])
+	c.MustRun("dev", "up", "--detach", "--dir", c.Directory, "--nodes=12")
+	c.MustRun("nodes", "remove", "node-0")
+	stopLoad := load.start(t, c)
+	waitUntilTrue(t, "the load has created allocations", func() bool { return load.countAllocations() > 40 })
+
+	c.Wipe(controllerNames...)
+	// Half of the nodes restart during the outage, so the controllers hear both running and starting ones.
+	restarted := []string{"node-1", "node-2", "node-3", "node-4", "node-11"}
+	c.Kill(restarted...)
+	c.Start(restarted...)
+	for _, name := range controllerNames {
+		if hasBackup {
+			startWithVariable(t, c, name, "OSTRAKA_RESTORE_FROM="+backupPath)
+		} else {
+			c.Start(name)
+		}
+	}
+	waitUntilRecovered(t, c, 1)
+	recoveredCount := load.countAllocations()
+	waitUntilTrue(t, "the same clients create allocations again", func() bool { return load.countAllocations() > recoveredCount+10 })
+	stopLoad()
+	c.WaitHealthy()
+
+	load.contents.requireReadable(t, c)
+	requireAllocationsAreGone(t, c, load.deletedNames)
+	status := getClusterStatus(c)
+	assert.Equal(t, [2]int{11, 1}, [2]int{status.NodesTotal, status.GatewaysUp}, "the removed node stays removed, and the gateway registers again")
+	assert.Nil(t, findFinding(c, "provisional_allocation"))
+	assert.Contains(t, findFinding(c, "controllers_recovered").Description, "keys and grants are as in")
+	assert.Zero(t, countAllLogMatches(t, c, listNodeNames(12), "the node rejoins its groups"))
+	assert.ErrorIs(t, openWithKey(t, c, revokedKey), client.ErrPermission)
+	assert.Equal(t, hasBackup, openWithKey(t, c, keptKey) == nil, "whether a key of the backup works")
+}
+
+func TestNodesKeepDataAfterControllersReturnWithOldDisks(t *testing.T) {
+	t.Parallel()
+	for name, oldDiskCount := range map[string]int{"three old disks": 3, "two old disks and one stopped controller": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, clustertest.Options{})
+			contents := fillAllocations(t, c, 1)
+			images := copyControllerDisks(t, c)
+			contents["later"] = map[string][]byte{"master.mov": makeContent("master", stagedSize)}
+			putFile(t, createAllocation(t, c, "later"), "master.mov", contents["later"]["master.mov"])
+
+			c.Kill(controllerNames...)
+			for _, name := range controllerNames[:oldDiskCount] {
+				restoreDataDirectory(t, c, name, images[name])
+			}
+			c.Start(controllerNames[:oldDiskCount]...)
+			waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
+			contents.requireReadable(t, c)
+			assert.Zero(t, countAllLogMatches(t, c, listNodeNames(10), "erased the replicas of a group"))
+			assert.Equal(t, 10, countAllLogMatches(t, c, listNodeNames(10), "node is serving"), "no node restarts")
+		})
+	}
+}
+
+// The old controllers create allocations in the same groups while no node runs, so nothing can tell them that they are old.
+func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T) {
+	t.Parallel()
+	const allocationCount = 200
+	c := clustertest.Start(t, clustertest.Options{})
+	createAllocations := func(connection *client.Client, prefix string, count int) (names []string) {
+		for index := range count {
+			names = append(names, fmt.Sprint(prefix, index))
+			_, err := connection.CreateAllocation(t.Context(), names[index])
+			require.NoError(t, err)
+		}
+		return names
+	}
+	connection, contents := c.NewClient(), allocationContents{}
+	createAllocations(connection, "before-", 24)
+	images := copyControllerDisks(t, c)
+	for _, name := range createAllocations(connection, "tenant-a-", allocationCount) {
+		contents[name] = map[string][]byte{"contract.pdf": []byte("content of " + name)}
+		putFile(t, connection.Allocation(name), "contract.pdf", contents[name]["contract.pdf"])
+	}
+	c.Kill(slices.Concat(controllerNames, listNodeNames(10))...)
+	for _, name := range controllerNames {
+		restoreDataDirectory(t, c, name, images[name])
+	}
+	c.Start(controllerNames...)
+	waitUntilTrue(t, "the controllers answer", func() bool { return c.Run("nodes", "list").ExitCode == 0 })
+	laterNames := createAllocations(c.NewClient(), "tenant-b-", allocationCount)
+
+	c.Start(listNodeNames(10)...)
+	waitUntilRecovered(t, c, 1)
+	connection = c.NewClient()
+	for _, name := range laterNames {
+		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
+		require.ErrorIs(t, err, client.ErrNotFound, "the new allocation %s returned %q", name, content)
+	}
+	for name, files := range contents {
+		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
+		require.NoError(t, err, name)
+		require.Equal(t, files["contract.pdf"], content)
+	}
+}
+
+// The test follows "Two controllers have lost their disks" in docs/operations.md. The survivor lacks only restarts of nodes.
+func TestStaleSoleSurvivorKeepsDataOfRestartedNodes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	contents := fillAllocations(t, c, 1)
+	c.WaitHealthy()
+	c.Kill("controller-0")
+	for _, name := range listNodeNames(5) {
+		process := c.GetProcess(name)
+		require.NoError(t, process.Signal(syscall.SIGTERM))
+		require.NoError(t, process.WaitForExit(t.Context()))
+		c.Start(name)
+		waitUntilTrue(t, name+" serves again", func() bool { return countLogMatches(t, c, name, "node is serving") == 2 })
+	}
+	c.Wipe(controllerNames[1:]...)
+	// Two of them must also prove their disks to the survivor.
+	c.Kill("node-0", "node-1")
+
+	c.Start("controller-1", "controller-2", "node-0", "node-1")
+	startWithVariable(t, c, "controller-0", "OSTRAKA_SOLE_SURVIVOR=true", "OSTRAKA_ACCEPT_LOST_CHANGES=true")
+	waitUntilRecovered(t, c, 1)
+	contents.requireReadable(t, c)
+	assert.Zero(t, countAllLogMatches(t, c, listNodeNames(10), "the node rejoins its groups"))
+}
+
+// The node's image is later than the backup, so only its peers know that it is old.
+func TestOldNodeDiskDoesNotVoteAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	contents := fillAllocations(t, c, 1)
+	backupPath := filepath.Join(t.TempDir(), "controllers.backup")
+	c.MustRun("cluster", "backup", backupPath)
+	c.Kill("node-0")
+	c.Start("node-0")
+	c.WaitHealthy()
+	image := copyDataDirectory(t, c, "node-0")
+	contents["project-0"]["inline"] = makeContent("overwritten", inlineSize)
+	putFile(t, c.NewClient().Allocation("project-0"), "inline", contents["project-0"]["inline"])
+	time.Sleep(positionReportDelay)
+	// Each survey brings the nodes their peers' positions, and the next one syncs them.
+	c.WaitHealthy()
+	c.WaitHealthy()
+
+	c.Wipe(controllerNames...)
+	c.Kill(listNodeNames(10)...)
+	restoreDataDirectory(t, c, "node-0", image)
+	c.Start("node-0", "controller-1", "controller-2")
+	// One controller with the option suffices.
+	startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backupPath)
+	waitUntilTrue(t, "the status names the group that waits", func() bool {
+		return strings.Contains(c.Run("status").Stdout, "the recovery needs 6 members")
+	})
+	require.Equal(t, 2, countLogMatches(t, c, "node-0", "node is serving"), "node-0 serves before its peers are heard")
+	c.Start(listNodeNames(10)...)
+	waitUntilRecovered(t, c, 1)
+	assert.Equal(t, 1, countLogMatches(t, c, "node-0", "the node rejoins its groups"))
+	assert.Equal(t, 1, countAllLogMatches(t, c, listNodeNames(10), "the node rejoins its groups"))
+	contents.requireReadable(t, c)
+
+	// A supervisor restarts the controller with the same option.
+	c.Kill("controller-0")
+	require.NoError(t, os.Remove(backupPath))
+	startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backupPath)
+	c.WaitHealthy()
+}
+
+func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createAllocation(t, c, "first")
+	images := copyControllerDisks(t, c)
+	putFile(t, createAllocation(t, c, "film"), "master.mov", []byte("original"))
+	c.Kill(slices.Concat(controllerNames, listNodeNames(10))...)
+	for _, name := range controllerNames {
+		restoreDataDirectory(t, c, name, images[name])
+	}
+	c.Start(controllerNames...)
+	waitUntilTrue(t, "the name is given again", func() bool { return c.Run("allocation", "create", "film").ExitCode == 0 })
+	c.Start(listNodeNames(10)...)
+	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
+
+	finding := findFinding(c, "provisional_allocation")
+	require.NotNil(t, finding)
+	require.Equal(t, client.HealthDegraded, finding.Severity)
+	provisionalName := strings.TrimPrefix(finding.Subject, "allocation ")
+	require.ErrorIs(t, c.NewClient().AdoptAllocation(t.Context(), provisionalName, "film"), client.ErrAllocationExists)
+	c.MustRun("allocation", "adopt", provisionalName, "film-original")
+	c.WaitHealthy()
+	requireFiles(t, c, "film-original", map[string][]byte{"master.mov": []byte("original")})
+}
