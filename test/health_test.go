@@ -3,7 +3,10 @@ package test
 import (
 	"fmt"
 	"net"
+	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -151,4 +154,54 @@ func TestStatusNamesAnExpiredS3Certificate(t *testing.T) {
 	require.Equal(t, client.HealthDegraded, waitForSubjects(t, c, "certificate_invalid", subject).Health)
 	c.Kill("gateway-0")
 	require.Equal(t, client.HealthUnavailable, waitForSubjects(t, c, "no_gateway", "S3").Health)
+}
+
+func TestAlertsNameExportedMetrics(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	c.MustRun("repair", "pause") // A cluster without findings has no sample of their metric.
+	var exported strings.Builder
+	for _, name := range []string{"controller-0", "node-0", "gateway-0"} {
+		waitForReadiness(t, c.GetProcess(name), http.StatusOK)
+		_, body := fetchMonitoring(c.GetProcess(name), "/metrics")
+		exported.WriteString(body)
+	}
+	rules, err := os.ReadFile("../deploy/prometheus/alerts.yml")
+	require.NoError(t, err)
+	selectors := regexp.MustCompile(`(ostraka_\w+)(?:\{(\w+))?`).FindAllStringSubmatch(string(rules), -1)
+	require.GreaterOrEqual(t, len(selectors), strings.Count(string(rules), "- alert:"))
+	for _, selector := range selectors {
+		metric, label := selector[1], selector[2]
+		require.Regexp(t, `(?m)^`+metric+`\b.*`+label, exported.String())
+	}
+}
+
+func TestLostHostIsReplaced(t *testing.T) {
+	t.Parallel()
+	const hostCount, nodesPerHost = 4, 5
+	c := clustertest.Start(t, clustertest.Options{
+		Nodes: hostCount * nodesPerHost, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=2s"},
+	})
+	names := make([][]string, hostCount)
+	for index := range hostCount * nodesPerHost {
+		name, host := fmt.Sprint("node-", index), index/nodesPerHost
+		c.Kill(name)
+		startWithVariable(t, c, name, fmt.Sprint("OSTRAKA_FAILURE_DOMAIN=host-", host))
+		names[host] = append(names[host], name)
+	}
+	c.WaitHealthy()
+	contents := fillAllocations(t, c, 8)
+	for _, name := range names[0] {
+		require.Positive(t, listNodesByName(c)[name].Groups)
+	}
+
+	c.Kill(names[0]...)
+	waitUntilTrue(t, "every allocation has 10 complete members again", func() bool {
+		status := getClusterStatus(c)
+		require.Empty(t, listSubjects(&status, "mass_outage"))
+		return len(status.DownNodes) == nodesPerHost && status.TolerableLosses == 4
+	})
+	for name, files := range contents {
+		requireFiles(t, c, name, files)
+	}
 }

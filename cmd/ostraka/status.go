@@ -76,6 +76,17 @@ func waitUntilHealthy(command *cobra.Command) (last *client.Status, _ error) {
 	}
 }
 
+func describeTolerableLosses(status *client.Status) string {
+	switch {
+	case status.Health != client.HealthUnavailable:
+		return fmt.Sprintf("every allocation stays readable after %d, and writable after %d", status.TolerableLosses, status.TolerableWriteLosses)
+	case status.TolerableLosses > 0:
+		return fmt.Sprintf("every allocation stays readable after %d, but saves already fail", status.TolerableLosses)
+	default:
+		return "none, and saves already fail"
+	}
+}
+
 func writeStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "health:\t%s\n", status.Health)
 	for _, finding := range status.Findings {
@@ -101,7 +112,7 @@ func writeStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "controllers:\t%d of %d up\n", len(controllersUp), len(status.Controllers))
 	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
 	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
-	fmt.Fprintf(output, "further losses:\tevery allocation stays readable after %d, and writable after %d\n", status.TolerableLosses, status.TolerableWriteLosses)
+	fmt.Fprintf(output, "further losses:\t%s\n", describeTolerableLosses(status))
 	if status.MovingGroups > 0 {
 		fmt.Fprintf(output, "moving:\t%d of %d groups\n", status.MovingGroups, status.Groups)
 	}

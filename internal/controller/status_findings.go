@@ -49,6 +49,9 @@ func (b *statusBuilder) finishStatus() *control.Status {
 	if len(findings) > 0 {
 		b.Health = findings[0].Severity
 	}
+	if b.Health == control.HealthUnavailable {
+		b.TolerableWriteLosses = 0
+	}
 	for len(findings) > 0 {
 		class := control.FindingCount{Kind: findings[0].Kind, Severity: findings[0].Severity}
 		for class.Count < len(findings) && compareClasses(findings[0], findings[class.Count]) == 0 {

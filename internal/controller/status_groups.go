@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
@@ -69,7 +70,17 @@ func (b *statusBuilder) addBacklog(totals *groupTotals, group *cluster.Group, su
 }
 
 func (b *statusBuilder) checkBacklog(totals *groupTotals) {
-	if b.LaggingAllocations+b.TentativeAllocations+b.MissingFragments+totals.unverifiedCount == 0 {
+	var items []string
+	addItem := func(count int, noun string) {
+		if count > 0 {
+			items = append(items, formatCount(count, noun))
+		}
+	}
+	addItem(b.LaggingAllocations, "lagging allocation")
+	addItem(b.TentativeAllocations, "undecided write")
+	addItem(b.MissingFragments, "missing fragment")
+	addItem(totals.unverifiedCount, "unverified group")
+	if len(items) == 0 {
 		return
 	}
 	nextStep := "the nodes repair this themselves, and `ostraka repair status` shows the progress"
@@ -77,11 +88,9 @@ func (b *statusBuilder) checkBacklog(totals *groupTotals) {
 		nextStep = "run `ostraka repair resume`"
 	}
 	b.addFindings(control.Finding{
-		Kind: findingRepairPending, Severity: control.HealthDegraded, Subject: "nodes " + formatNames(slices.Collect(maps.Keys(totals.incompleteNodes))),
-		Description: fmt.Sprintf("repair is pending for %s, %s, %s and %s",
-			formatCount(b.LaggingAllocations, "lagging allocation"), formatCount(b.TentativeAllocations, "undecided write"),
-			formatCount(b.MissingFragments, "missing fragment"), formatCount(totals.unverifiedCount, "unverified group")),
-		NextStep: nextStep,
+		Kind: findingRepairPending, Severity: control.HealthDegraded, NextStep: nextStep,
+		Subject:     "repair on " + formatNames(slices.Collect(maps.Keys(totals.incompleteNodes))),
+		Description: "is pending for " + strings.Join(items, ", "),
 	})
 }
 

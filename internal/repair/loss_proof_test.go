@@ -54,6 +54,19 @@ func TestLostFileIsNamedOnceItsHoldersAreRemoved(t *testing.T) {
 	}
 }
 
+func TestScrubEndsOnlyOnceALostFileIsNamed(t *testing.T) {
+	c, client := startCluster(t)
+	c.KillNodes(1, 2, 3)
+	client.Put("lost", "content")
+	c.Clock.Advance(time.Second)
+	c.KillNodes(4, 5)
+	c.RestartNodes(1, 2, 3)
+	c.Clock.Advance(time.Minute)
+	c.RemovedNodes = []cluster.NodeID{4, 5}
+	runScrub(t, c, 1, 1)
+	require.Len(t, getRepairer(c, 1).GetUnrebuildableFiles(), 1)
+}
+
 func TestReleasedFileIsNotNamedByAMemberThatLags(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "earlier")

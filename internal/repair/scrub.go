@@ -132,6 +132,7 @@ func (r *Repairer) runScrub(_ struct{}, done func(outcome)) {
 	if r.needsNewPass(&state, requestedSerial) {
 		state = scrubState{ScrubStatus: ScrubStatus{IsRunning: true, Serial: requestedSerial}, period: r.getScrubPeriod()}
 		s.allocations = nil
+		r.invalidateStalls()
 		r.updateScrubState(state, true)
 		// The comparison finds the replicas whose state differs from that of the other members.
 		r.CompareAll()

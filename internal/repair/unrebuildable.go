@@ -68,6 +68,15 @@ func (r *Repairer) invalidateStall(allocation cluster.AllocationID) {
 	}
 }
 
+// invalidateStalls makes a scrub wait for new passes, because nodes may have returned or been removed since the last ones.
+func (r *Repairer) invalidateStalls() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, stalled := range r.stalledRebuilds {
+		stalled.isOutdated = true
+	}
+}
+
 func (p *rebuildPass) addSuspect(blob *protocol.MissingBlob, possible cluster.SlotSet) {
 	isListed := slices.ContainsFunc(p.suspects, func(suspect suspectBlob) bool { return suspect.id == blob.ID })
 	if len(p.suspects) < MaxUnrebuildableFiles && !isListed {
