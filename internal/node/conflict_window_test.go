@@ -85,9 +85,17 @@ func runForEachPairOfWriters(t *testing.T, run func(t *testing.T, c *nodetest.Cl
 }
 
 func TestOnlyTravelTimesHideAConflict(t *testing.T) {
-	const step = 70 * time.Microsecond
-	for offset := time.Duration(0); offset < 10*oneWayDelay; offset += step {
+	requireConflictWindow(t)
+	requireConflictWindow(t, 1)
+	requireConflictWindow(t, 1, 2, 3)
+}
+
+// requireConflictWindow starts the second write at each stage of the first, while downNodes are down.
+func requireConflictWindow(t *testing.T, downNodes ...cluster.NodeID) {
+	const step = 90 * time.Microsecond
+	for offset := time.Duration(0); offset < 12*oneWayDelay; offset += step {
 		runForEachPairOfWriters(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *protocol.Submission) {
+			c.KillNodes(downNodes...)
 			first := startTimedWrite(t, writers[0], submission)
 			c.Clock.Advance(offset)
 			second := startTimedWrite(t, writers[1], writers[1].MakePut("file", "second"))

@@ -33,6 +33,18 @@ func TestOldDiskCausesNoConflict(t *testing.T) {
 	secondWrite.requireApplied()
 }
 
+func TestFastPathEndsAtItsLimit(t *testing.T) {
+	s := newScenario(t)
+	client := s.newClient()
+	client.health[0] = HealthSlow
+	write := client.put("x", "content")
+	client.prepare(allMembers)
+	client.deliver(KindAccept, allMembers)
+	require.False(t, write.isDone, "members report this batch as unacknowledged until they have its certificate")
+	client.certify(allMembers)
+	write.requireApplied()
+}
+
 func TestContendedWriteLeavesWithItsBaseVersion(t *testing.T) {
 	s := newScenario(t)
 	loser := s.decideWrite(allMembers, "x", "base")

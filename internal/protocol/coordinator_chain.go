@@ -56,7 +56,7 @@ func (c *Coordinator) advanceChain(t *term) {
 	}
 	health := getGroupHealth(c.env.Transport, t.group)
 	hasQuorum := (cluster.AllSlots &^ (health.down | t.fenced | t.errors.getDenied())).Count() >= cluster.WriteQuorum
-	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.isBatchDue(t) && c.appendBatch(t) {
+	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.isBatchDue(t) && c.appendBatch(t, health) {
 		continue
 	}
 	if hasQuorum {
@@ -118,7 +118,7 @@ func (c *Coordinator) isBatchDue(t *term) bool {
 }
 
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
-func (c *Coordinator) appendBatch(t *term) bool {
+func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	writes, recoveries := c.dequeueSubmissions(t)
 	if len(writes)+len(recoveries) == 0 && (len(c.queue) == 0 || !t.needsEmptyBatch()) {
 		return false
@@ -142,7 +142,7 @@ func (c *Coordinator) appendBatch(t *term) bool {
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
 		batch.Operations[i] = s.Operation
 	}
-	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)
+	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now, health.down|health.slow == 0)
 	for _, s := range writes {
 		s.exposures = append(s.exposures, entry.exposure)
 	}
@@ -197,8 +197,10 @@ func (c *Coordinator) decideBatches(t *term) {
 	c.extendCertifiable(t)
 	undecided := t.getUndecided()
 	for ; len(undecided) > 0; undecided = undecided[:len(undecided)-1] {
-		version := undecided[len(undecided)-1].batch.Version
-		if t.getAcceptors(version) == cluster.AllSlots || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
+		entry := undecided[len(undecided)-1]
+		version := entry.batch.Version
+		isAcceptedByAll := t.getAcceptors(version) == cluster.AllSlots
+		if (entry.allowsFastPath && isAcceptedByAll) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
 			break
 		}
 	}

@@ -183,9 +183,10 @@ func (c *Coordinator) activateTerm(t *term) {
 	plan := t.prepare.plan
 	t.prepare = nil
 	t.head, t.decided, t.certifiable = plan.base, plan.base, plan.covered
+	t.fastPathLimit = plan.base.Version
 	c.ObserveVersion(plan.base.Version)
 	for _, kept := range plan.kept {
-		t.appendEntry(kept, c.now)
+		t.appendEntry(kept, c.now, true)
 	}
 	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
 	for _, s := range c.queue {
@@ -195,7 +196,7 @@ func (c *Coordinator) activateTerm(t *term) {
 			s.confirmedBase = min(s.confirmedBase, s.termBase)
 		}
 	}
-	if t.hasPipelineCapacity() && !c.appendBatch(t) {
+	if t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
 		c.endTerm()
 	}
 }

@@ -42,12 +42,13 @@ func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
 func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEntry) {
 	m := &t.members[slot]
 	request := &Accept{
-		Allocation: c.allocation,
-		Ballot:     t.ballot,
-		Decided:    t.decided,
-		Certified:  t.certifiable,
-		Recovery:   t.certifiable+1 < t.recoveryVersion,
-		Batches:    make([]BatchPayload, len(entries)),
+		Allocation:    c.allocation,
+		Ballot:        t.ballot,
+		Decided:       t.decided,
+		Certified:     t.certifiable,
+		FastPathLimit: t.fastPathLimit,
+		Recovery:      t.certifiable+1 < t.recoveryVersion,
+		Batches:       make([]BatchPayload, len(entries)),
 	}
 	for i, entry := range entries {
 		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)

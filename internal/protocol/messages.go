@@ -169,6 +169,8 @@ type Accept struct {
 	Decided history.Head
 	// Certified is the version of the certificate, which every Accept carries.
 	Certified uint64
+	// FastPathLimit is the highest of the versions up to the last batch that a fast path may have decided, or may yet decide.
+	FastPathLimit uint64
 	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
 	Recovery bool
 	Batches  []BatchPayload
@@ -185,6 +187,7 @@ func (m *Accept) Code(c *codec.Codec) {
 	m.Ballot.Code(c)
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Certified)
+	codec.Uint(c, &m.FastPathLimit)
 	c.Bool(&m.Recovery)
 	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
 }

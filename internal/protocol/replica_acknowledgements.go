@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/codec"
+	"github.com/picoleta/ostraka/internal/history"
 	"github.com/picoleta/ostraka/internal/kv"
 )
 
@@ -48,6 +49,21 @@ type replyTracker struct {
 	// sentPosition is the highest kv.Position whose reply may have been sent.
 	sentPosition atomic.Uint64
 	abandonment  Abandonment
+	fastPath     fastPathLimit
+}
+
+// fastPathLimit is the Accept.FastPathLimit of ballot for the history that ends with head.
+type fastPathLimit struct {
+	ballot  cluster.Ballot
+	head    history.Head
+	version uint64
+}
+
+// recordFastPathLimit ignores a late Accept, whose last batch is no longer the head.
+func (r *Replica) recordFastPathLimit(request *Accept, last history.Head) {
+	if last == r.GetHead() {
+		r.replies.fastPath = fastPathLimit{ballot: request.Ballot, head: last, version: request.FastPathLimit}
+	}
 }
 
 type unsentReply struct {
@@ -69,7 +85,12 @@ func (r *Replica) GetStoredAcknowledgements() Acknowledgements {
 	if !r.IsVoting() || r.header.Installing {
 		return Acknowledgements{}
 	}
-	return Acknowledgements{IsValid: true, Accepted: r.GetHead().Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version)}
+	head := r.GetHead()
+	stored := Acknowledgements{IsValid: true, Accepted: head.Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version)}
+	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
+		stored.Accepted = min(head.Version, max(limit.version, r.GetCommitted().Version))
+	}
+	return stored
 }
 
 // getAcknowledgements leaves out the replies that are not sent yet, and those to an abandoned ballot.

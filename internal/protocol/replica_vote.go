@@ -63,6 +63,7 @@ func (r *Replica) Accept(request *Accept) *AcceptReply {
 			reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
 		}
 		r.storeCertificate(Certificate{Ballot: request.Ballot, Version: request.Certified})
+		r.recordFastPathLimit(request, batches[len(batches)-1].GetHead())
 		if batches[len(batches)-1].Ballot.Epoch >= r.joinEpoch {
 			r.header.AdmittedEpoch = r.joinEpoch
 		}

@@ -31,6 +31,8 @@ type term struct {
 	head, decided history.Head
 	// certifiable is the version up to which each batch has had its fragments on W members.
 	certifiable uint64
+	// fastPathLimit is the last version that is kept from an earlier ballot, or has chainEntry.allowsFastPath.
+	fastPathLimit uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
 	// undone is the rollback record, until that batch takes it.
@@ -51,6 +53,9 @@ type chainEntry struct {
 	submissions []*Submission
 	exposure    *exposure
 	byteCount   int
+	// allowsFastPath is false if a member was down or slow when the batch was created. Only a certificate then decides it, so
+	// another coordinator can tell from the other members that it is not acknowledged yet.
+	allowsFastPath bool
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration
@@ -120,9 +125,12 @@ func (t *term) getCertifiers(version uint64) (slots cluster.SlotSet) {
 	return slots
 }
 
-func (t *term) appendEntry(kept keptBatch, now time.Duration) *chainEntry {
+func (t *term) appendEntry(kept keptBatch, now time.Duration, allowsFastPath bool) *chainEntry {
 	entry := &chainEntry{keptBatch: kept, exposure: new(exposure), byteCount: estimateBatchBytes(kept.batch), createdAt: now}
 	t.chain, t.head = append(t.chain, entry), kept.batch.GetHead()
+	if allowsFastPath {
+		entry.allowsFastPath, t.fastPathLimit = true, t.head.Version
+	}
 	return entry
 }
 
