@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/erasure"
 )
 
 func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
@@ -33,4 +36,35 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isRepeated, "a put confirms its own content")
 	f.requireFile("copy", []byte("newer"))
+}
+
+// Each lost ballot and each failed home costs these writes a new confirmation.
+func TestContendingUploadsAndCopiesSurviveFailedGateways(t *testing.T) {
+	t.Parallel()
+	const clientCount, writeCount = 6, 12
+	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 2}), "film")
+	content, ifAbsent := makeContent("content", erasure.InlineLimit+1), client.Condition{IfAbsent: true}
+	var group errgroup.Group
+	for clientIndex := range clientCount {
+		allocation := f.openOtherHandle()
+		group.Go(func() (err error) {
+			for writeIndex := 0; writeIndex < writeCount && err == nil; writeIndex++ {
+				if clientIndex == 0 && writeIndex == writeCount/2 {
+					f.cluster.Pause("gateway-0")
+					f.cluster.Kill("gateway-1")
+				}
+				// A write that applied twice would fail its own condition.
+				path := fmt.Sprint(clientIndex, "/", writeIndex)
+				_, err = allocation.PutBytes(t.Context(), path, content, client.PutOptions{Condition: ifAbsent})
+				if err == nil {
+					_, err = allocation.Copy(t.Context(), path, path+".copy", client.CopyOptions{Target: ifAbsent})
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	summary, err := f.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 2*clientCount*writeCount, summary.FileCount)
 }

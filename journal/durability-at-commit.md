@@ -91,5 +91,6 @@ and `TestStalledUploadSurvivesTheRemovalOfItsFirstHolders` an unreadable file. F
 - With `last-writer-wins` and fewer than 7 complete members, the restore of a prefix does not confirm a file that is overwritten between its listing and its commit. That content was current when the call began.
 - A source that renames replace without pause still starves a copy, while fewer than 7 members are complete.
 - The replenisher does not slow an upload, so a member that is always slower than the upload falls further behind, as it would under committed writes.
+- The origin of a copy or a completion must reach a write quorum itself, also if it forwards the write.
 - A stripe is unreported for its first 1 to 1.5 s.
 - A small put that is staged for a congested home pays the round too, although its `Stage` replies follow the end of its content.

@@ -93,7 +93,8 @@ func (u *stalledUploads) finish() {
 func waitForIncompleteUpload(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
 	waitUntilTrue(t, "the status names an incomplete upload", func() bool {
-		return slices.ContainsFunc(getClusterStatus(c).Findings, func(finding client.Finding) bool { return finding.Kind == "upload_incomplete" })
+		findings := getClusterStatus(c).Findings
+		return slices.ContainsFunc(findings, func(finding client.Finding) bool { return finding.Kind == "upload_incomplete" })
 	})
 }
 

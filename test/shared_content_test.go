@@ -41,8 +41,9 @@ func makeSharingWrites(t *testing.T, c *clustertest.Cluster, allocation *client.
 			upload := createUpload(target)
 			part, err := upload.PutPart(ctx, 1, bytes.NewReader(content), client.PutOptions{ComputeMD5: true})
 			require.NoError(t, err)
+			uploadID := upload.GetInfo().ID
 			parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: &part.ETag}}}
-			input := &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &target, UploadId: new(upload.GetInfo().ID), MultipartUpload: parts}
+			input := &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &target, UploadId: &uploadID, MultipartUpload: parts}
 			return func() error {
 				_, err := sdk.CompleteMultipartUpload(ctx, input)
 				return convertS3Error(err)

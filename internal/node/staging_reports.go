@@ -60,9 +60,11 @@ func (n *Node) FindIncompleteStaging(id cluster.GroupID) (incomplete cluster.Slo
 	if staging == nil || group == nil {
 		return 0
 	}
+	if now < staging.epochUntil {
+		incomplete = cluster.AllSlots &^ group.GetSlotsJoinedBy(staging.epoch)
+	}
 	for slot := range cluster.AllSlots.All() {
-		hasJoinedSince := now < staging.epochUntil && group.Members[slot].JoinEpoch > staging.epoch
-		if hasJoinedSince || now < staging.incompleteUntil[slot] {
+		if now < staging.incompleteUntil[slot] {
 			incomplete.Add(slot)
 		}
 	}

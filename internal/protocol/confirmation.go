@@ -122,7 +122,7 @@ func (c *confirmation) finishPage(result checkResult) (isFinished bool, err erro
 	case isPassComplete && !c.mustRepeat:
 		return true, nil
 	case isPassComplete && c.passCount == maxConfirmationPasses:
-		return true, fmt.Errorf("%w: the members or their fragments changed in each of %d checks of the content", ErrUnavailable, c.passCount)
+		return true, fmt.Errorf("%w: members or fragments changed in each of %d checks of the content", ErrUnavailable, c.passCount)
 	default:
 		return false, nil
 	}

@@ -123,9 +123,13 @@ func TestConfirmationWithoutAQuorumFailsInTime(t *testing.T) {
 		"killed": {func(f *stagingFixture, id cluster.NodeID) { f.KillNodes(id) }, protocol.ErrUnavailable, 2 * time.Second},
 		"paused": {func(f *stagingFixture, id cluster.NodeID) { f.Nodes[id].Pause() }, protocol.ErrUnavailable, 5 * time.Second},
 		"full": {
-			func(f *stagingFixture, id cluster.NodeID) { f.Nodes[id].Store.SetSpaceLevel(kv.SpaceLow) }, protocol.ErrNoSpace, 2 * time.Second,
+			func(f *stagingFixture, id cluster.NodeID) { f.Nodes[id].Store.SetSpaceLevel(kv.SpaceLow) },
+			protocol.ErrNoSpace, 2 * time.Second,
 		},
-		"denied": {func(f *stagingFixture, _ cluster.NodeID) { f.client.Grants[node.AccessWrite] = false }, protocol.ErrPermission, time.Second},
+		"denied": {
+			func(f *stagingFixture, _ cluster.NodeID) { f.client.Grants[node.AccessWrite] = false },
+			protocol.ErrPermission, time.Second,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStagingFixture(t)
