@@ -132,6 +132,9 @@ func checkConflictLeavesBothSides(p *copyPair) {
 	require.Equal(p, local, readTree(p.T, p.second))
 	p.requireStored(map[string]string{"a": "a1", "b": "b2", "new": "n1", "sub/c": "c0"})
 
+	// A put or get of one file resolves its conflict.
+	p.runCommand(0, "put", p.second+"/a", p.remote+"/a")
+	require.NotContains(p, p.put(exitConflict, p.second).Stderr, p.second+"/a:")
 	p.put(0, p.second, "--force")
 	p.requireStored(local)
 	p.writeFile(p.first, "sub/c", "c1")
@@ -252,6 +255,13 @@ func checkDirectoryBecomesLink(p *copyPair) {
 	p.put(exitConflict, edited)
 	require.Equal(p, "edited", readTree(p.T, edited)["sub/c"])
 
+	// Release 0.1.0 left the directory beside the link.
+	putFile(p.T, p.allocation, "tree/sub/c", []byte("left"))
+	p.get(exitFailure, p.second)
+	require.Equal(p, readTree(p.T, p.first), readTree(p.T, p.second))
+	p.put(0, p.first, "--force")
+	p.get(0, p.second)
+
 	// In the reverse change, no file is written through the old link.
 	require.NoError(p, errors.Join(os.Remove(p.first+"/sub"), os.Mkdir(p.first+"/sub", 0o755)))
 	p.writeFile(p.first, "sub/c", "c1")
@@ -357,7 +367,7 @@ func checkRecreatedDestination(p *copyPair) {
 }
 
 func checkRecursiveReadsSeeOneVersion(p *copyPair) {
-	const fileCount = 50
+	const fileCount = 600 // A command transfers 256 at a time.
 	publishRound := func(round int) error {
 		batch := p.allocation.NewBatch()
 		for index := range fileCount {
@@ -367,6 +377,12 @@ func checkRecursiveReadsSeeOneVersion(p *copyPair) {
 		return err
 	}
 	require.NoError(p, publishRound(0))
+	// This copy replaces busy/z/0 long before it reaches that file as a source.
+	putFile(p.T, p.allocation, "busy/z/0", []byte("earlier"))
+	p.cluster.MustRun("cp", "-r", "snapshot/busy", "snapshot/busy/z")
+	require.Equal(p, "earlier", p.cluster.MustRun("get", "snapshot/busy/z/z/0", "-"))
+	p.cluster.MustRun("rm", "-r", "snapshot/busy/z")
+
 	p.cluster.MustRun("allocation", "create", "snapshot-target")
 	var isStopped atomic.Bool
 	var writer sync.WaitGroup
@@ -377,14 +393,13 @@ func checkRecursiveReadsSeeOneVersion(p *copyPair) {
 	})
 	defer writer.Wait()
 	defer isStopped.Store(true)
-	for attempt := range 3 {
-		for _, remote := range []string{"snapshot/busy", fmt.Sprint("snapshot/copy", attempt), fmt.Sprint("snapshot-target/copy", attempt)} {
-			if remote != "snapshot/busy" {
-				p.cluster.MustRun("cp", "-r", "snapshot/busy", remote)
-			}
-			contents := slices.Sorted(maps.Values(fetchTree(p.T, p.cluster, remote)))
-			require.Equal(p, slices.Repeat(contents[:1], fileCount), contents, remote)
+	for _, remote := range []string{"snapshot/busy", "snapshot/copy", "snapshot-target/copy"} {
+		if remote != "snapshot/busy" {
+			p.cluster.MustRun("cp", "-r", "snapshot/busy", remote)
 		}
+		contents := slices.Sorted(maps.Values(fetchTree(p.T, p.cluster, remote)))
+		require.Len(p, contents, fileCount)
+		require.Len(p, slices.Compact(contents), 1, remote)
 	}
 }
 
