@@ -30,7 +30,7 @@ func (a *Allocation) AtVersion(version uint64) *Allocation {
 	return &pinned
 }
 
-// FindVersionAtTime returns the version that was current at instant, by the clocks of the writers, or ErrVersionPruned.
+// FindVersionAtTime returns the version that was current at instant, by the clocks of the allocation's members, or ErrVersionPruned.
 func (a *Allocation) FindVersionAtTime(ctx context.Context, instant time.Time) (uint64, error) {
 	// Sub saturates, whereas UnixNano overflows outside the years 1678 to 2262.
 	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryVersionAtTime, Time: int64(instant.Sub(time.Unix(0, 0)))})

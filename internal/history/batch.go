@@ -41,7 +41,7 @@ type Batch struct {
 	ID      cluster.UniqueID
 	// Ballot is the one under which the batch was created.
 	Ballot cluster.Ballot
-	// Time is the coordinator's clock in Unix nanoseconds. No safety rule depends on it.
+	// Time is the coordinator's estimate of the time, in Unix nanoseconds. No safety rule depends on it.
 	Time int64
 	// Undone names the batches that a recovery rolled back. If it is set, the batch is a rollback record.
 	Undone     []cluster.UniqueID
