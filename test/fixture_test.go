@@ -69,13 +69,17 @@ func TestDataOfEachReleaseOpens(t *testing.T) {
 	}
 }
 
-// startFixture runs the archive's cluster on free ports.
-func startFixture(t *testing.T, archivePath string) *clustertest.Cluster {
+// startFixture runs the archive's cluster on free ports, without the data directories of wipedProcesses.
+func startFixture(t *testing.T, archivePath string, wipedProcesses ...string) *clustertest.Cluster {
 	_, err := os.Stat(archivePath) // This also makes the archive an input of the test cache.
 	require.NoError(t, err)
 	return clustertest.Start(t, clustertest.Options{Controllers: 1, PrepareDirectory: func(directory string, settings devcluster.Settings) {
 		output, err := exec.Command("tar", "-xzf", archivePath, "-C", directory).CombinedOutput()
 		require.NoError(t, err, "%s", output)
+		for _, name := range wipedProcesses {
+			require.DirExists(t, filepath.Join(directory, "data", name))
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, "data", name)))
+		}
 		manifest, err := json.Marshal(devcluster.Manifest{FormatVersion: 1, Settings: settings})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), manifest, 0o600))

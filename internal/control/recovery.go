@@ -43,6 +43,8 @@ type Counters struct {
 
 // NodeDelta is the part of a MapDelta that only a node gets, for its Witness.
 type NodeDelta struct {
+	// Origin is drawn at random when controllers start without any state. It is 0 if those were of release 0.1.0.
+	Origin   uint64   `json:"origin,omitempty"`
 	Counters Counters `json:"counters"`
 	// Disks has the recorded disk of each node in the map.
 	Disks map[cluster.NodeID]DiskPosition `json:"disks"`

@@ -32,6 +32,7 @@ type Witness struct {
 
 // Progress is the part of a Witness that changes with most heartbeats.
 type Progress struct {
+	Origin   uint64                          `json:"origin,omitempty"`
 	Position HistoryPosition                 `json:"position"`
 	Counters Counters                        `json:"counters"`
 	Disks    map[cluster.NodeID]DiskPosition `json:"disks"`
@@ -114,7 +115,8 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (hasGroupChanged bool) {
 	if position.Branch != previous.Branch || position.ChangeSerial != previous.ChangeSerial {
 		k.isDirty[progressRecord] = true
 	}
-	k.witness.Progress, k.hasNewPositions = Progress{position, delta.ForNode.Counters, delta.ForNode.Disks}, true
+	k.witness.Progress = Progress{Origin: delta.ForNode.Origin, Position: position, Counters: delta.ForNode.Counters, Disks: delta.ForNode.Disks}
+	k.hasNewPositions = true
 	revocations := &k.witness.Revocations
 	for _, id := range delta.ForNode.RevokedKeys {
 		setEntry(k, revocationsRecord, revocations.Keys, id, true)

@@ -99,7 +99,8 @@ func (s *state) addNodeDelta(delta *control.MapDelta, from caller) {
 	}
 	id := cluster.NodeID(from.ID)
 	extra := &control.NodeDelta{
-		Counters: s.header.getCounters(), Disks: map[cluster.NodeID]control.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
+		Origin: s.header.Origin, Counters: s.header.getCounters(),
+		Disks: map[cluster.NodeID]control.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
 	}
 	for peer := range s.getPeers(id) {
 		if disk := s.disks[peer]; disk != nil && s.removedNodes[peer] == nil {

@@ -45,6 +45,9 @@ func (s *state) includesPosition(position control.HistoryPosition) bool {
 func (t *transaction) startBranch() {
 	t.branches.put(t.header.Branch, branchRecord{End: t.base.getPosition()})
 	t.header.Branch = rand.Uint64() | 1
+	if t.base.header.FormatVersion == 0 {
+		t.header.Origin = t.header.Branch
+	}
 	t.header.LastSerial += rand.Uint64N(maxSerialLeap)
 	// Release 0.1.0 did not count the groups.
 	for id := range t.base.groups {

@@ -119,15 +119,15 @@ func (c *controller) storeLiveness(ctx context.Context, now time.Time) error {
 // updateLiveness returns the new liveness of each process that it changed.
 func (c *controller) updateLiveness(t *transaction, now time.Time) map[string]bool {
 	changes := map[string]bool{}
-	for id := range t.base.nodes {
-		node := *t.nodes.get(id)
+	for stored := range t.nodes.scan(t.base.nodes) {
+		node, id := *stored, stored.ID
 		if isUp := c.liveness.isUp(process{security.RoleNode, uint32(id)}, node.Up, now); isUp != node.Up && node.State != cluster.NodeRemoved {
 			node.Up, changes[formatNameKey(security.RoleNode, node.Name)] = isUp, isUp
 			t.putNode(node)
 		}
 	}
-	for id := range t.base.gateways {
-		gateway := *t.gateways.get(id)
+	for stored := range t.gateways.scan(t.base.gateways) {
+		gateway, id := *stored, stored.ID
 		if isUp := c.liveness.isUp(process{security.RoleGateway, uint32(id)}, gateway.Up, now); isUp != gateway.Up && !gateway.IsRemoved {
 			gateway.Up, changes[formatNameKey(security.RoleGateway, gateway.Name)] = isUp, isUp
 			t.gateways.put(id, gateway)

@@ -21,6 +21,9 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 	}
 	id, hasBegun, isWaiting := cluster.NodeID(from.ID), false, false
 	err := c.writer.write(ctx, func(t *transaction) error {
+		if err := t.mergeOrigin(from, submission.Progress); err != nil {
+			return err
+		}
 		hasBegun = t.mergePosition(submission.Progress)
 		t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
 		t.mergeNodes(id, submission)
@@ -240,9 +243,9 @@ func (t *transaction) adoptCertificate(peer security.Peer) error {
 	if record.ID > peer.ID || hasOtherCertificate || t.isReplaced(peer.PublicKey[:]) {
 		return newReplacedError(peer.Role, peer.Name)
 	}
-	for other, id := range t.base.scanJoined(peer.Role) {
-		if id == peer.ID && other != peer.Name {
-			return control.NewError(control.ErrPermission, "ID %d of %s belongs to %q; start it with an empty data directory", id, peer, other)
+	for other := range t.base.scanJoined(peer.Role) {
+		if holder := t.names.get(formatNameKey(peer.Role, other)); holder != nil && holder.ID == peer.ID && other != peer.Name {
+			return control.NewError(control.ErrPermission, "ID %d of %s belongs to %q; start it with an empty data directory", peer.ID, peer, other)
 		}
 	}
 	record.ID, record.PublicKey = peer.ID, peer.PublicKey[:]

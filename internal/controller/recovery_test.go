@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -280,4 +281,35 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 		require.Equal(t, expectedDigest^tombstone.GetFingerprint(), s.catalogDigests[1], "seed %d", seed)
 		require.Len(t, s.listProvisionalNameFindings(), 2, "seed %d", seed)
 	}
+}
+
+func TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film := c.createAllocation("film")
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	// The wiped node is the first to join, and so gets the ID of another.
+	slices.SortFunc(nodes, func(a, b *testNode) int { return cmp.Compare(b.getID(), a.getID()) })
+	wiped, expectedID := nodes[0], nodes[0].getID()
+	for _, node := range nodes {
+		node.Close()
+	}
+	c.wipeAllControllers()
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	wiped.disk, wiped.directory = memoryDisk{}, t.TempDir()
+	require.NoError(t, c.startNode(t.Context(), wiped))
+	require.NotEqual(t, expectedID, wiped.getID())
+
+	c.restartNodes(nodes[1:]...)()
+	<-wiped.WatchSuperseded()
+	require.Nil(t, wiped.GetGroup(film.ID.Group))
+	wiped.Close()
+	wiped.disk = memoryDisk{}
+	require.NoError(t, c.startNode(t.Context(), wiped))
+	require.Equal(t, expectedID, wiped.getID())
+	require.True(t, wiped.LostState)
 }

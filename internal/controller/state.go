@@ -35,6 +35,8 @@ type header struct {
 	LastSerial    uint64              `json:"last_serial"`
 	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
 	LastGroupID   cluster.GroupID     `json:"last_group_id,omitempty"`
+	// Origin is control.NodeDelta.Origin.
+	Origin uint64 `json:"origin,omitempty"`
 	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.
 	Branch       uint64 `json:"branch,omitempty"`
 	VerifiedTerm uint64 `json:"verified_term,omitempty"`
@@ -161,10 +163,14 @@ func (s *state) getPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
 	return peers
 }
 
-// applyRecord applies one etcd key. An empty value is a deletion, which only allocations and groups have.
+// applyRecord applies one etcd key. An empty value is a deletion.
 func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	s.revision = max(s.revision, revision)
-	switch table, name, _ := strings.Cut(key, "/"); table {
+	table, name, _ := strings.Cut(key, "/")
+	if len(value) == 0 && table != groupTable && table != allocationTable {
+		return s.removeRegistryRecord(table, name)
+	}
+	switch table {
 	case headerKey:
 		return s.applyHeader(value, revision)
 	case nameTable:

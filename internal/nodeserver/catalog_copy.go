@@ -20,6 +20,9 @@ const (
 	catalogRetryDelay = time.Second
 	// catalogPauseFactor times the duration of one pass precedes the next, so a burst of creations costs a bounded share of time.
 	catalogPauseFactor = 10
+	maxCatalogPause    = 30 * time.Second
+	// catalogWriteLength bounds the entries of one write.
+	catalogWriteLength = 1024
 )
 
 var catalogPrefix = append([]byte{byte(kv.SpaceNode)}, "allocation/"...)
@@ -96,7 +99,7 @@ func (c *catalogCopy) updateGroup(group cluster.GroupID, update func(entries map
 			mutations = append(mutations, encodeCatalogEntry(entry))
 		}
 	}
-	for page := range slices.Chunk(mutations, 1024) {
+	for page := range slices.Chunk(mutations, catalogWriteLength) {
 		c.store.Write(page)
 	}
 }
@@ -156,23 +159,33 @@ func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *control.Node
 	return nil
 }
 
-// followCatalog synchronizes each group whose digest differs from the controllers', until ctx ends.
+// synchronizeCatalog synchronizes each group whose digest differs from the controllers'.
+func (s *server) synchronizeCatalog(ctx context.Context, digests map[cluster.GroupID]uint64) error {
+	for group, digest := range digests {
+		if s.catalog.hasDigest(group, digest) {
+			continue
+		}
+		if err := s.catalog.synchronizeGroup(ctx, s.control, group); err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+	}
+	return nil
+}
+
+// followCatalog calls synchronizeCatalog after each heartbeat, until ctx ends.
 func (s *server) followCatalog(ctx context.Context) {
+	logCompletion := sync.OnceFunc(func() { s.config.Logger.Info("the node has a copy of the catalog of its groups") })
 	for {
 		digests, changed := s.control.WatchCatalogDigests()
 		start := time.Now()
 		var retry <-chan time.Time
-		for group, digest := range digests {
-			if s.catalog.hasDigest(group, digest) {
-				continue
-			}
-			if err := s.catalog.synchronizeGroup(ctx, s.control, group); err != nil {
-				s.config.Logger.Debug("cannot copy the catalog of a group", "group", group, "error", err)
-				retry, start = time.After(catalogRetryDelay), time.Now()
-				break
-			}
+		if err := s.synchronizeCatalog(ctx, digests); err != nil {
+			s.config.Logger.Debug("cannot copy the catalog", "error", err)
+			retry, start = time.After(catalogRetryDelay), time.Now()
+		} else {
+			logCompletion()
 		}
-		pause := time.After(min(catalogPauseFactor*time.Since(start), time.Minute))
+		pause := time.After(min(catalogPauseFactor*time.Since(start), maxCatalogPause))
 		select {
 		case <-ctx.Done():
 			return

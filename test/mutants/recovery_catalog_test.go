@@ -1,0 +1,33 @@
+//go:build !race
+
+package mutants
+
+const (
+	historyFile            = "controller/history.go"
+	controllerRecoveryFile = "controller/recovery.go"
+	mergeFile              = "controller/recovery_merge.go"
+
+	oldControllerTest = "internal/controller.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
+	oldNodeDiskTest   = "internal/controller.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
+	confirmationTest  = "internal/controller.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
+)
+
+var _ = registerMutants([]mutant{
+	{"history-by-counters", oldControllerTest, []edit{{historyFile, "position.Branch == s.header.Branch", "true"}}},
+	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "rand.Uint64N(maxSerialLeap)", "0"}}},
+	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.revokeKey(stored)", "_ = stored"}}},
+	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.base.checkVerified(t.term)", "error(nil)"}}},
+	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
+	{"newer-disk-is-lost", oldNodeDiskTest, []edit{{"controller/registry.go", " && proof.PreviousSerial <= recorded.Serial", ""}}},
+	{"five-members-confirm", confirmationTest, []edit{
+		{controllerRecoveryFile, "(group)) <= cluster.MemberCount-cluster.DataCount", "(group)) <= cluster.MemberCount-5"},
+	}},
+	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += restoredEpochGap", "confirmed.Epoch++"}}},
+	{"forgotten-member-votes", confirmationTest, []edit{{mergeFile, "t.putGroup(demoted)", ""}}},
+	{"tombstone-forgotten", "internal/controller.TestCatalogEntriesMergeInAnyOrder", []edit{
+		{"controller/recovery_catalog.go", "t.tombstones.get(entry.ID) != nil", "false"},
+	}},
+	{"unknown-group-is-erased", "internal/controller.TestOnlyAKnownFateOfAGroupPermitsItsErasure", []edit{
+		{"control/recovery.go", "v.Group != nil && !slices", "v.Group == nil || !slices"},
+	}},
+})
