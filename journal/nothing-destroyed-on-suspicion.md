@@ -40,7 +40,7 @@ Found by searching a node's packages for removals, renames, file creations, dele
 | `RESERVE`, `TEMPORARY` | No data | |
 | `identity.toml` (changed) | The credentials | Not after a failed read, and not if the store is another node's of that cluster. A join token obtains new ones. |
 | Setting a store aside (changed) | Its name | Reversible: each start, and a waiting registration, takes back the node's latest usable store. |
-| Deleting such a store (changed) | One segment at a time | Each fragment in it is synced in the active store, or not needed. It used to go whole when space was low, with fragments still missing. |
+| Deleting such a store (changed) | One segment at a time | Each fragment in it is synced in the active store, is not named by the history that the node has caught up with, or is of a group that the controllers release. It used to go whole when space was low, with fragments still missing. |
 
 ## Decisions
 
@@ -79,6 +79,7 @@ and serves the next attempt. Without that step, the test of a busy allocation ne
 ## What went wrong
 
 - The first version of the status counted only the damage that the scrub and fetches found. The test on real processes read a small file, and waited for a finding that never came.
+- The first salvage deleted the whole store, unread, once the node lacked nothing. With controllers that have forgotten a group, a node lacks nothing at once. Every segment is now read before it is deleted.
 - The first test of taking a fragment back passed without that code: the other members rebuilt theirs from the readable fragment, and then served the rebuild. Its mutant showed that.
 
 ## Limits

@@ -156,6 +156,21 @@ func TestLastFragmentsAreSalvagedFromDamagedStores(t *testing.T) {
 	requireFiles(t, c, "film", files)
 }
 
+// The node has no group, and so lacks nothing.
+func TestDamagedStoreIsKeptWhileTheControllersDoNotKnowItsGroup(t *testing.T) {
+	t.Parallel()
+	const name = "node-0"
+	c := startMembershipCluster(t, 10, time.Hour)
+	image := copyDataDirectory(t, c, "controller-0")
+	fillAllocations(t, c, 1)
+	c.Kill(c.GetManifest().GetNames()...)
+	restoreDataDirectory(t, c, "controller-0", image)
+	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, name), "index")))
+	c.Start("controller-0", name)
+	waitUntilTrue(t, "a pass keeps the segment", func() bool { return countLogMatches(t, c, name, "is_rebuilt=true segment_count=1") > 0 })
+	require.Len(t, listSetAsideStores(t, c), 1)
+}
+
 // invertStoredByte changes the first byte of pattern in the node's log, and returns the function that restores it.
 func invertStoredByte(t *testing.T, c *clustertest.Cluster, name string, pattern []byte) (restore func()) {
 	paths, err := filepath.Glob(filepath.Join(getStorePath(c, name), "segments", "*"))

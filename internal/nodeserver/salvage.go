@@ -26,9 +26,9 @@ type salvage struct {
 	path   string
 	// isOwn allows deletions.
 	isOwn bool
-	// hasHistory means that the node has caught up, so that a fragment which it does not record as missing is not needed.
-	hasHistory bool
-	// isRebuilt means that the node also lacks no fragment.
+	// caughtUp has the groups whose history the node has obtained. There, a fragment that it does not record as missing is not needed.
+	caughtUp map[cluster.GroupID]bool
+	// isRebuilt means that the node lacks nothing of the groups in its map.
 	isRebuilt bool
 	// allowHandovers is called once the store can supply nothing more.
 	allowHandovers func()
@@ -39,7 +39,8 @@ func (s *server) startSalvages(ctx context.Context) {
 	node := getStoreOwner(s.credentials)
 	for _, store := range s.directory.setAside {
 		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
-			go (&salvage{server: s, path: store.path, isOwn: isOwn, allowHandovers: s.node.BeginSalvage()}).run(ctx)
+			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}, allowHandovers: s.node.BeginSalvage()}
+			go v.run(ctx)
 		}
 	}
 }
@@ -47,94 +48,125 @@ func (s *server) startSalvages(ctx context.Context) {
 func (v *salvage) run(ctx context.Context) {
 	logger := v.server.config.Logger.With("path", v.path)
 	delay, nextPassTime := rebuildPollInterval, time.Now()
-	for !v.isRebuilt {
-		hadHistory := v.hasHistory
-		if !sleep(ctx, rebuildPollInterval) {
+	// passProgress is the progress at the start of the last pass. Further progress ends the delay.
+	var passProgress salvageProgress
+	for sleep(ctx, rebuildPollInterval) {
+		v.updateProgress()
+		if v.isRebuilt && !v.isOwn {
 			return
 		}
-		v.updateProgress()
-		if v.hasHistory == hadHistory && time.Now().Before(nextPassTime) {
+		progress := salvageProgress{len(v.caughtUp), v.isRebuilt || passProgress.wasRebuilt}
+		if progress == passProgress && time.Now().Before(nextPassTime) {
 			continue
 		}
-		if err := v.runPass(ctx); err != nil && ctx.Err() == nil {
+		passProgress = progress
+		keptCount, err := v.runPass(ctx)
+		if err == nil && keptCount == 0 && v.isRebuilt && v.isOwn {
+			if err = v.deletePath(v.path); err == nil {
+				logger.Info("deleted a store that was set aside")
+				return
+			}
+		}
+		if err == nil {
+			logger.Info("keeping a store that is set aside", "is_rebuilt", v.isRebuilt, "segment_count", keptCount)
+		} else if ctx.Err() == nil {
 			logger.Warn("cannot salvage a store that is set aside", "error", err)
 		}
 		delay = min(2*delay, maxSalvageDelay)
 		nextPassTime = time.Now().Add(delay)
 	}
-	v.allowHandovers()
-	if !v.isOwn {
-		return
-	}
-	if err := v.deletePath(v.path); err != nil {
-		logger.Warn("cannot delete a store that is set aside", "error", err)
-	} else {
-		logger.Info("deleted a store that was set aside")
-	}
+}
+
+type salvageProgress struct {
+	caughtUpCount int
+	wasRebuilt    bool
 }
 
 func (v *salvage) updateProgress() {
 	s := v.server
+	v.isRebuilt = false
 	s.gate.run(func() {
-		hasHistory, isComplete := true, true
-		for _, group := range s.control.GetMap().Groups {
-			// The group of a former member is not yet complete.
-			_, hasSlot := group.FindReplicaSlot(cluster.NodeID(s.credentials.Self.ID))
-			hasHistory = hasHistory && hasSlot
-		}
+		groups := s.control.GetMap().Groups
+		completeCount := 0
+		// A former member has no status of its group, which is not yet complete without it.
 		for _, status := range s.node.GetRepairer().GetStatus() {
-			hasHistory = hasHistory && !status.IsUnverified && status.LaggingCount == 0 && status.JoiningCount == 0
-			isComplete = isComplete && status.MissingFragmentCount == 0
+			if !status.IsUnverified && status.LaggingCount == 0 && status.JoiningCount == 0 {
+				v.caughtUp[status.Group] = true
+			}
+			if v.caughtUp[status.Group] && status.LaggingCount == 0 && status.MissingFragmentCount == 0 {
+				completeCount++
+			}
 		}
-		v.hasHistory, v.isRebuilt = v.hasHistory || hasHistory, hasHistory && isComplete
+		v.isRebuilt = completeCount == len(groups)
 	})
-}
-
-// runPass deletes each segment as soon as it can, so that the disk needs no room for two stores.
-func (v *salvage) runPass(ctx context.Context) error {
-	segments, err := storage.ListSegmentFiles(v.path)
-	if len(segments) == 0 && (err == nil || errors.Is(err, os.ErrNotExist)) {
+	if v.isRebuilt {
 		v.allowHandovers()
 	}
+}
+
+// runPass deletes each segment as soon as it can, so that the disk needs no room for two stores. It counts those that remain.
+func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
+	segments, err := storage.ListSegmentFiles(v.path)
 	for _, segment := range segments {
 		for v.server.control.GetMap().Maintenance.IsRepairPaused && sleep(ctx, rebuildPollInterval) {
 		}
-		v.updateProgress()
-		if v.isRebuilt || ctx.Err() != nil {
-			break
+		if ctx.Err() != nil {
+			return keptCount, ctx.Err()
 		}
+		v.updateProgress()
 		start := time.Now()
-		if isCopied := v.copySegment(segment); isCopied && v.isOwn && v.hasHistory {
+		if isDispensable := v.copySegment(ctx, segment); isDispensable && v.isOwn {
 			err = errors.Join(err, v.deletePath(segment.Path))
+		} else {
+			keptCount++
 		}
 		sleep(ctx, time.Since(start)*salvagePauseFactor)
 	}
-	return err
+	if err == nil && keptCount == 0 {
+		v.allowHandovers()
+	}
+	return keptCount, err
 }
 
-// copySegment reports whether the node now has each fragment of the segment that it needs.
-func (v *salvage) copySegment(segment storage.SegmentFile) bool {
-	s, hasSpace, hasSkipped := v.server, false, false
+// copySegment reports whether the node now has each fragment of the segment that anyone needs from it.
+func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) (isDispensable bool) {
+	s, hasSpace, hasDamage := v.server, false, false
 	s.gate.run(func() { hasSpace = s.disk.store.GetUsage().Available > segment.Size })
-	if !hasSpace {
+	// unsettled has the groups of the fragments that may be needed, and are not in the active store.
+	unsettled := map[cluster.GroupID]bool{}
+	isIntact := segment.ScanFragments(func(key, fragment []byte) {
+		if !verifyFragment(key, fragment) {
+			hasDamage = true
+			return
+		}
+		allocation, address := protocol.ParseFragmentKey(key)
+		isSettled := false
+		s.gate.run(func() {
+			if hasSpace || !protocol.IsBlobMissing(s.disk.store, allocation, address.Blob) {
+				s.node.WithReplica(allocation, func(replica *protocol.Replica) { isSettled = replica.StoreSalvaged(address, fragment) })
+			}
+		})
+		if !isSettled || !v.caughtUp[allocation.Group] {
+			unsettled[allocation.Group] = true
+		}
+	})
+	for group := range unsettled {
+		if !v.isReleased(ctx, group) {
+			return false
+		}
+	}
+	// The next read of damaged bytes may yield a fragment.
+	return isIntact && !hasDamage || v.isRebuilt
+}
+
+// isReleased reports whether the controllers confirm that the group needs nothing from the node. Its absence from the map is no proof.
+func (v *salvage) isReleased(ctx context.Context, group cluster.GroupID) bool {
+	s := v.server
+	if !s.node.HasLeft(group) {
 		return false
 	}
-	isIntact := segment.ScanFragments(func(key, fragment []byte) {
-		isHandled := false
-		if verifyFragment(key, fragment) {
-			s.gate.run(func() { isHandled = s.offerFragment(key, fragment) })
-		}
-		hasSkipped = hasSkipped || !isHandled
-	})
-	return isIntact && !hasSkipped
-}
-
-// offerFragment reports whether the node has the fragment now, or does not need it.
-func (s *server) offerFragment(key, fragment []byte) bool {
-	allocation, address := protocol.ParseFragmentKey(key)
-	isHandled := s.node.HasLeft(allocation.Group)
-	s.node.WithReplica(allocation, func(replica *protocol.Replica) { isHandled = replica.StoreSalvaged(address, fragment) })
-	return isHandled
+	verdict, err := s.control.LookUpGroup(ctx, group)
+	return err == nil && verdict.PermitsErasure(s.getID())
 }
 
 // deletePath first syncs the copies.
