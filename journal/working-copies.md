@@ -64,6 +64,7 @@ One dev cluster, the CLI before and after in alternation, three runs each, at a 
 | `put -r --delete` from an empty mount point | New | Needs `--force` |
 | `put -r --delete` from a wrong directory | New | Deletes only recorded files. With `--force`, `film/` is refused |
 | `put -r --delete` with an unreadable directory or a device | New | Nothing under a skipped name is deleted |
+| `put -r --delete` after an interrupted `get -r` into an emptied directory | New | `get -r` first drops the entries of the absent files |
 | `get -r` into a wrong directory | Overwrites files | Keeps newer ones. Even `--force` removes no directory with unrecorded files |
 | `get FILE ""` | An obscure error | A usage error |
 | `get` or `put` of one file; `mv` and `cp` with an empty last component | Replace a file of that name | As `cp` and `mv` do. The stored side has `--if-absent`, and the history |

@@ -101,7 +101,8 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 	requireExitCode(t, exitConflict, c.Run("get", "-r", "links/second", output))
 	require.Empty(t, readTree(t, output))
 	requireExitCode(t, exitFailure, c.Run("get", "-r", "--force", "links/second", output))
-	require.Equal(t, map[string]string{"file": "downloaded", "directory/file": "downloaded", "relative/new/file": "downloaded"}, readTree(t, output))
+	downloaded := map[string]string{"file": "downloaded", "directory/file": "downloaded", "relative/new/file": "downloaded"}
+	require.Equal(t, downloaded, readTree(t, output))
 
 	// One download has both the links and the files below their names.
 	c.MustRun("cp", "-r", "links/first", "links/second")

@@ -162,6 +162,13 @@ func checkUploadDeletions(p *copyPair) {
 	require.Equal(p, version+1, p.getVersion())
 	p.requireStored(map[string]string{"b": "b2", "new": "n2", "renamed": "a0"})
 
+	// A file that a download failed to fetch is not gone.
+	require.NoError(p, errors.Join(os.Remove(p.second+"/b"), syscall.Mkfifo(p.second+"/b", 0o600)))
+	p.get(exitConflict, p.second)
+	require.NoError(p, os.Remove(p.second+"/b"))
+	require.Contains(p, p.put(0, p.second, "--delete").Stderr, "never had tree/b")
+	p.get(0, p.second)
+
 	// A skipped name is not gone, and neither is the content of an empty mount point.
 	require.NoError(p, errors.Join(os.Remove(p.second+"/b"), syscall.Mkfifo(p.second+"/b", 0o600)))
 	p.put(exitFailure, p.second, "--delete")
@@ -406,7 +413,8 @@ func checkRecursiveReadsSeeOneVersion(p *copyPair) {
 func checkGuardsOfDestructiveCommands(p *copyPair) {
 	version := p.getVersion()
 	for _, commandLine := range []string{
-		"rm -r guards/", "rm -r guards", "restore guards --to-time 2001-01-01", "restore guards/tree --to-time 30d", "restore guards/tree/a --to-version 0",
+		"rm -r guards/", "rm -r guards",
+		"restore guards --to-time 2001-01-01", "restore guards/tree --to-time 30d", "restore guards/tree/a --to-version 0",
 		fmt.Sprint("restore guards/ --to-version ", version), "allocation set guards --retention 0", "allocation set guards --retention 0d",
 		"allocation set guards --quota 1,5TB", "put -r --delete --force " + p.first + " guards/", "rm -r guards/tree --config=",
 	} {

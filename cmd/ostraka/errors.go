@@ -49,8 +49,8 @@ var errorClasses = []struct {
 	{client.ErrConditionFailed, exitConflict, "The write was not applied. 'ostraka stat' shows the file's current version."},
 	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
 	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files and its history."},
-	{errWorkingCopyConflict, exitConflict, "Both sides of each named file are as they were. 'ostraka get' without -r fetches the stored one " +
-		"for a merge. With --force, put -r replaces all stored files that differ, and get -r all local ones."},
+	{errWorkingCopyConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
+		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones."},
 	{client.ErrConflict, exitConflict, ""},
 	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
 	{client.ErrAllocationNotFound, exitNotFound, "'ostraka allocation list' shows the allocations, and 'ostraka allocation create NAME' creates one."},

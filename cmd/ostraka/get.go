@@ -24,7 +24,8 @@ func newGetCommand() *cobra.Command {
 		Long: `Fetch a file, to standard output if LOCAL is "-". A LOCAL that is a directory gets the file's name appended.
 With -r, one version of the tree under REMOTE is written under the directory LOCAL, with its modification times, permissions,
 symbolic links and empty directories. A file appears under its name only when it is complete. Only files that changed in the
-allocation since the last get -r or put -r are fetched. A file that also changed locally is named and left as it is, and the exit code is 3.`,
+allocation since the last get -r or put -r are fetched. A file that also changed locally is named and left as it is,
+and the exit code is 3.`,
 		Example:           "  ostraka get film/shots/scene.blend .\n  ostraka get -r film/renders renders --at-time 2h",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeLocal),

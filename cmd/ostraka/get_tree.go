@@ -50,6 +50,7 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 		d.previewFiles(files, "fetch")
 		return nil
 	}
+	d.deleteBasesOfAbsentFiles(files)
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}
@@ -72,6 +73,16 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 		d.group.recordResult(fs.ModeDir, 0, d.finishDirectory(directory))
 	}
 	return d.group.waitForTasks()
+}
+
+// deleteBasesOfAbsentFiles keeps a later put -r --delete from taking a file that this command fails to fetch for a local deletion.
+func (d *treeDownload) deleteBasesOfAbsentFiles(files []*workingcopy.File) {
+	for _, file := range files {
+		if file.Action == workingcopy.Transfer && file.Local == nil && file.Base != nil {
+			d.record.DeleteBase(file)
+			file.Base = nil
+		}
+	}
 }
 
 // isValidLocalName differs from fs.ValidPath in that it allows bytes that are not UTF-8, as a Linux file name does.
@@ -105,7 +116,8 @@ func getDirectoryMetadata(directory *workingcopy.File) fileMetadata {
 
 // prepareDirectories creates the selected stored directories, and returns them.
 // It makes a private directory private before it has content, and a read-only one writable.
-func (d *treeDownload) prepareDirectories(files []*workingcopy.File, isSelected func(*workingcopy.File) bool) (prepared []*workingcopy.File) {
+func (d *treeDownload) prepareDirectories(files []*workingcopy.File, isSelected func(*workingcopy.File) bool) []*workingcopy.File {
+	var prepared []*workingcopy.File
 	for _, file := range files {
 		if !file.Type.IsDir() || file.Stored == nil || !isSelected(file) {
 			continue

@@ -70,7 +70,8 @@ func (u *treeUpload) checkPlan(files []*workingcopy.File) error {
 	hasLocalContent := slices.ContainsFunc(files, func(file *workingcopy.File) bool { return file.Local != nil && file.Name != "" })
 	switch {
 	case !hasLocalContent && !u.policy.Force && slices.ContainsFunc(files, isDeletion):
-		return newUsageError("%s is empty, as the mount point of a missing disk would be; --delete needs --force to delete the whole tree", u.directory)
+		return newUsageError("%s is empty, as the mount point of a missing disk would be; --delete needs --force to delete the whole tree",
+			u.directory)
 	case !u.isAtomic:
 		return nil
 	case u.group.conflictCount > 0:

@@ -64,8 +64,8 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	// Undoing the creation of one file is an ordinary use. Version 0 is what any time before the allocation's first write selects.
 	isOrdinary := r.hasExisted || (r.isFile && r.version > 0)
 	if !isOrdinary && !r.isForced {
-		return newUsageError("%s had no file at version %d, so the restore would only delete; --force does that, and 'ostraka log' shows the versions",
-			remote, r.version)
+		return newUsageError("%s had no file at version %d, so the restore would only delete; "+
+			"--force does that, and 'ostraka log' shows the versions", remote, r.version)
 	}
 	restore, path := r.allocation.RestorePrefix, makePrefix(r.path)
 	if r.isFile {
@@ -127,7 +127,8 @@ func (r *restoreRequest) printChanges(command *cobra.Command) error {
 	slices.SortFunc(changes, func(a, b plannedChange) int { return strings.Compare(a.Path, b.Path) })
 	return printResult(command, map[string]any{"dry_run": true, "files": len(changes), "changes": changes}, func(output io.Writer) {
 		writePlannedChanges(output, changes)
-		fmt.Fprintf(output, "would have restored %s to version %d: %d files changed\n", formatRemote(r.allocation, r.path), r.version, len(changes))
+		fmt.Fprintf(output, "would have restored %s to version %d: %d files changed\n",
+			formatRemote(r.allocation, r.path), r.version, len(changes))
 	})
 }
 

@@ -57,7 +57,8 @@ func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
 	}
 	var saveErr error
 	w.recordDirectory, saveErr = workingcopy.FindRecordDirectory()
-	w.record, err = workingcopy.NewRecord(w.recordDirectory, workingcopy.Location{Allocation: identity, Prefix: w.prefix, Directory: w.directory})
+	location := workingcopy.Location{Allocation: identity, Prefix: w.prefix, Directory: w.directory}
+	w.record, err = workingcopy.NewRecord(w.recordDirectory, location)
 	if err != nil {
 		return err
 	}

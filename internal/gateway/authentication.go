@@ -58,7 +58,9 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	if r.signingKey, isCached = h.signingKeys.findKey(r.accessKey.ID, authorization.Scope); !isCached {
 		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
 	}
-	signed := sigv4.Request{Method: r.Method, Path: r.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp}
+	signed := sigv4.Request{
+		Method: r.Method, Path: r.Path, Query: r.query, Headers: headers, PayloadHash: r.payloadHash, Timestamp: r.timestamp,
+	}
 	r.signature = r.signingKey.SignRequest(&signed)
 	if !r.signature.Matches(authorization.Signature) {
 		// The SDK for Go signs a tab as it is. Those for Python and JavaScript sign it as a space.
@@ -88,7 +90,8 @@ func parseTimestamp(r *request, scope string) (string, error) {
 	signedTime, err := time.Parse(sigv4.TimestampLayout, timestamp)
 	switch {
 	case err != nil:
-		return "", newError(http.StatusForbidden, "AccessDenied", "x-amz-date or Date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
+		return "", newError(http.StatusForbidden, "AccessDenied",
+			"x-amz-date or Date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
 	case r.startTime.Sub(signedTime).Abs() > maxClockSkew:
 		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v", timestamp, maxClockSkew)
 	case scope[:sigv4.DateLength] != timestamp[:sigv4.DateLength]:

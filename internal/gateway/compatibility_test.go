@@ -37,7 +37,8 @@ func testHeadersWithoutEffect(f *fixture) {
 	}
 	f.mustPut("file", []byte("kept"))
 	for _, name := range []string{
-		"x-amz-write-offset-bytes", "x-amz-rename-source", "x-amz-if-match-size", "x-amz-object-lock-mode", "x-amz-grant-read", "x-amz-expected-bucket-owner",
+		"x-amz-write-offset-bytes", "x-amz-rename-source", "x-amz-if-match-size", "x-amz-object-lock-mode",
+		"x-amz-grant-read", "x-amz-expected-bucket-owner",
 		"x-amz-server-side-encryption-customer-key", "x-amz-website-redirect-location", "x-amz-copy-source-range", "if-unmodified-since",
 	} {
 		_, err := f.withHeader(name, "1").put("file", nil, s3.PutObjectInput{})
@@ -84,7 +85,8 @@ func (f *fixture) putWithSignedHeaders(now time.Time, signed []sigv4.Field, sent
 	endpoint, path := *f.s3.Options().BaseEndpoint, "/"+*f.bucket+"/file"
 	request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, endpoint+path, http.NoBody)
 	require.NoError(f, err)
-	signed = append(signed, sigv4.Field{Name: "host", Value: request.Host}, sigv4.Field{Name: "x-amz-content-sha256", Value: sigv4.EmptyPayloadHash})
+	signed = append(signed, sigv4.Field{Name: "host", Value: request.Host},
+		sigv4.Field{Name: "x-amz-content-sha256", Value: sigv4.EmptyPayloadHash})
 	slices.SortFunc(signed, func(a, b sigv4.Field) int { return strings.Compare(a.Name, b.Name) })
 	for _, field := range signed {
 		request.Header.Set(field.Name, field.Value)
@@ -146,7 +148,8 @@ func testPresignedChecksums(f *fixture) {
 		request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, target, nil)
 		require.NoError(f, err)
 		put := &v4.PresignedHTTPRequest{Method: http.MethodPut}
-		put.URL, put.SignedHeader, err = v4.NewSigner().PresignHTTP(f.ctx, credentials, request, sigv4.UnsignedPayload, "s3", "ostraka", time.Now())
+		put.URL, put.SignedHeader, err = v4.NewSigner().PresignHTTP(f.ctx, credentials, request,
+			sigv4.UnsignedPayload, "s3", "ostraka", time.Now())
 		require.NoError(f, err)
 		status, _, body := f.sendPresigned(put, "content")
 		require.Equal(f, expected, status, "%s: %s", put.URL, body)

@@ -7,7 +7,7 @@ import (
 )
 
 // XML 1.0 cannot express most control characters, U+FFFE, U+FFFF or bytes that are not UTF-8, not even as references.
-// Each byte of those becomes the private-use character substituteBase + byte, so that one such key does not make a whole listing unreadable.
+// Each byte of those becomes the private-use character substituteBase + byte, so that one such key leaves a listing readable.
 // The substitutes themselves are substituted too. That makes the mapping reversible, which paging and listing by prefix need.
 const substituteBase = 0x10FF00
 

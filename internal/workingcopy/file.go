@@ -3,7 +3,7 @@
 // The record has a Base for each file: a local state and a stored version that had the same content. A side that differs from the
 // Base has changed. A change is transferred only to a side that has not changed, so no transfer destroys an edit.
 // A Base stays true when it is outdated: both sides then seem changed, and their contents are compared.
-// Therefore the record is written after the transfer, and an update that a crash loses causes at most a conflict.
+// Therefore the record is written after the transfer, and an update that a crash loses destroys no content.
 package workingcopy
 
 import (

@@ -25,7 +25,8 @@ func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.Command(GetBinary(t), arguments...)
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "OSTRAKA_") })
-	command.Env = append(command.Env, "HOME=/nonexistent", "XDG_STATE_HOME="+filepath.Join(filepath.Dir(command.Path), "state"), "GORACE=atexit_sleep_ms=0")
+	stateDirectory := filepath.Join(filepath.Dir(command.Path), "state")
+	command.Env = append(command.Env, "HOME=/nonexistent", "XDG_STATE_HOME="+stateDirectory, "GORACE=atexit_sleep_ms=0")
 	return command
 }
 
