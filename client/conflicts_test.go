@@ -35,7 +35,8 @@ func testWriteDuringAnUpload(t *testing.T, f *fixture) {
 	require.ErrorIs(t, err, client.ErrConcurrentWrite)
 	f.requireFile("file", []byte("concurrent"))
 
-	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, client.CompleteOptions{Condition: client.Condition{IfVersion: written.Version}})
+	options := client.CompleteOptions{Condition: client.Condition{IfVersion: written.Version}}
+	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, options)
 	require.NoError(t, err)
 	f.requireFile("file", []byte("upload"))
 }

@@ -56,11 +56,13 @@ func TestWriterWithASkewedClockFreezesNoTime(t *testing.T) {
 
 	firstVersion := putFile(t, allocation, "frame.exr", []byte("render 1")).Version
 	firstTime, betweenWrites := getModificationTime("frame.exr"), time.Now()
-	waitUntilTrue(t, "the next second, which is the resolution of Last-Modified", func() bool { return time.Now().Unix() > betweenWrites.Unix() })
+	// Last-Modified has a resolution of one second.
+	waitUntilTrue(t, "the next second", func() bool { return time.Now().Unix() > betweenWrites.Unix() })
 	putFile(t, allocation, "frame.exr", []byte("render 2"))
 
 	require.True(t, getModificationTime("frame.exr").After(firstTime))
-	_, err := s3Client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String("film"), Key: aws.String("frame.exr"), IfModifiedSince: &firstTime})
+	input := &s3.GetObjectInput{Bucket: aws.String("film"), Key: aws.String("frame.exr"), IfModifiedSince: &firstTime}
+	_, err := s3Client.GetObject(t.Context(), input)
 	require.NoError(t, err)
 	foundVersion, err := allocation.FindVersionAtTime(t.Context(), betweenWrites)
 	require.NoError(t, err)

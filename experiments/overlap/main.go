@@ -61,7 +61,11 @@ func newS3Saver(config client.Config, endpoint, name string) saveFunc {
 	url := must(presigner.PresignPutObject(context.Background(), &s3.PutObjectInput{Bucket: &name, Key: aws.String(path)})).URL
 	httpClient := &http.Client{Transport: new(http.Transport)}
 	return func(content string) bool {
-		response := must(httpClient.Do(must(http.NewRequestWithContext(context.Background(), http.MethodPut, url, strings.NewReader(content)))))
+		request := must(http.NewRequestWithContext(context.Background(), http.MethodPut, url, strings.NewReader(content)))
+		response, err := httpClient.Do(request)
+		if err != nil {
+			log.Fatal(err)
+		}
 		_, _ = io.Copy(io.Discard, response.Body)
 		_ = response.Body.Close()
 		if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusConflict {

@@ -63,6 +63,7 @@ func TestFirstCompletionOfOverlappingUploadsWins(t *testing.T) {
 
 func TestConditionReplacesTheCheckOnlyForItsPath(t *testing.T) {
 	rename := Change{Kind: ChangeRename, Source: "source", Path: "d/target"}
+	copying := Change{Kind: ChangeCopy, Source: "source", Path: "d/target"}
 	makePresent := func(path string) Condition { return Condition{Kind: ConditionPresent, Path: path} }
 	for name, test := range map[string]struct {
 		change    Change
@@ -71,7 +72,7 @@ func TestConditionReplacesTheCheckOnlyForItsPath(t *testing.T) {
 	}{
 		"rename with a source condition": {rename, makePresent("source"), StatusConflict},
 		"rename with a target condition": {rename, makePresent("d/target"), StatusOK},
-		"copy with a source condition":   {Change{Kind: ChangeCopy, Source: "source", Path: "d/target"}, makePresent("source"), StatusConflict},
+		"copy with a source condition":   {copying, makePresent("source"), StatusConflict},
 		"put with another's condition":   {makePut("d/target", "new"), makePresent("source"), StatusConflict},
 		"put with its own condition":     {makePut("d/target", "new"), makePresent("d/target"), StatusOK},
 		"condition on the allocation":    {rename, Condition{Kind: ConditionAllocationVersion, Version: 2}, StatusOK},

@@ -30,21 +30,21 @@ func TestOnlyAVerifiedTimeStepsBackWithinAnHour(t *testing.T) {
 func TestVersionAtTimeAfterStepsBack(t *testing.T) {
 	r := newTestReplica(t)
 	// Index i has the time of version i+1.
-	minutes := []time.Duration{1, 2, 50, 50, 50, 50, 50, 50, 50, 50, 50, 50, 5, 6, 40, 40, 40, 40, 8, 9}
+	minutes := []int{1, 2, 50, 50, 50, 50, 50, 50, 50, 50, 50, 50, 5, 6, 40, 40, 40, 40, 8, 9}
 	for _, minute := range minutes {
-		r.commitAtTime(minute*time.Minute, true)
+		r.commitAtTime(time.Duration(minute)*time.Minute, true)
 	}
-	requireVersions := func(expected map[time.Duration]uint64) {
+	requireVersions := func(expected map[int]uint64) {
 		t.Helper()
 		for minute, version := range expected {
-			answer := r.runQuery(Query{Kind: QueryVersionAtTime, Time: int64(minute * time.Minute)})
+			answer := r.runQuery(Query{Kind: QueryVersionAtTime, Time: int64(time.Duration(minute) * time.Minute)})
 			require.Equal(t, StatusOK, answer.Status, "minute %d", minute)
 			require.Equal(t, version, answer.FoundVersion, "minute %d", minute)
 		}
 	}
-	requireVersions(map[time.Duration]uint64{0: 0, 1: 1, 4: 2, 5: 13, 7: 14, 8: 19, 9: 20, 45: 20, 60: 20})
+	requireVersions(map[int]uint64{0: 0, 1: 1, 4: 2, 5: 13, 7: 14, 8: 19, 9: 20, 45: 20, 60: 20})
 
 	r.commitAtTime(10*time.Minute, true, Change{Kind: ChangePrune, Version: 5})
-	requireVersions(map[time.Duration]uint64{5: 13, 7: 14, 9: 20})
+	requireVersions(map[int]uint64{5: 13, 7: 14, 9: 20})
 	require.Equal(t, StatusVersionPruned, r.runQuery(Query{Kind: QueryVersionAtTime, Time: int64(4 * time.Minute)}).Status)
 }

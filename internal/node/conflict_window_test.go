@@ -71,7 +71,9 @@ var firstWrites = map[string]func(*nodetest.Client) *protocol.Submission{
 	},
 }
 
-func runForEachPairOfWriters(t *testing.T, run func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, first *protocol.Submission)) {
+type overlapTest func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, firstWrite *protocol.Submission)
+
+func runForEachPairOfWriters(t *testing.T, run overlapTest) {
 	for writerName, makeSecondWriter := range secondWriters {
 		for writeName, makeFirstWrite := range firstWrites {
 			t.Run(fmt.Sprint(writerName, ", ", writeName), func(t *testing.T) {
@@ -132,7 +134,8 @@ func TestWriteConflictsWithOneThatWaitsForAQuorum(t *testing.T) {
 				c.Clock.Advance(20 * time.Millisecond)
 			}
 			waitForWrites(t, c, first, second)
-			require.ElementsMatch(t, []history.Status{history.StatusOK, history.StatusConflict}, []history.Status{first.status, second.status})
+			statuses := []history.Status{first.status, second.status}
+			require.ElementsMatch(t, []history.Status{history.StatusOK, history.StatusConflict}, statuses)
 		})
 	}
 }

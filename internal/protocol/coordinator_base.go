@@ -96,7 +96,9 @@ func (b *baseTracker) addReport(serial uint64, epoch cluster.Epoch, slot cluster
 		if group.serial > serial {
 			continue
 		}
-		if isNew := group.addReport(epoch, slot, promised, report); !isNew {
+		isNew := group.addReport(epoch, slot, promised, report)
+		if !isNew {
+			// The earlier groups already have this report, or a lower one.
 			return
 		}
 	}
@@ -123,7 +125,7 @@ func (c *Coordinator) sendProbes() {
 	// A stalled term learns from a probe that it is fenced, and a stalled Prepare that the holder has abandoned its batches.
 	if c.hasReached(max(c.findOldestSubmission().submittedAt, c.progressAt, c.bases.lastStallProbe) + stallProbeInterval) {
 		c.bases.lastStallProbe = c.now
-		c.hasReached(c.now + stallProbeInterval)
+		c.wakeAt = min(c.wakeAt, c.now+stallProbeInterval)
 		slots |= c.getIdleMembers()
 	}
 	slots &^= c.bases.probed
@@ -159,7 +161,8 @@ func (c *Coordinator) getIdleMembers() cluster.SlotSet {
 func (c *Coordinator) sendProbe(group *cluster.Group, slot cluster.Slot) {
 	c.bases.probed.Add(slot)
 	serial, reply := c.bases.recordRequest(slot), new(ReadReply)
-	c.env.Transport.Call(group.Members[slot].Node, ClassForeground, &Read{Allocation: c.allocation, Query: probeQuery}, reply, func(err error) {
+	request := &Read{Allocation: c.allocation, Query: probeQuery}
+	c.env.Transport.Call(group.Members[slot].Node, ClassForeground, request, reply, func(err error) {
 		c.beginEvent()
 		defer c.endEvent()
 		c.bases.probed.Remove(slot)
@@ -194,7 +197,8 @@ func (c *Coordinator) announceAbandonment(t *term) {
 	if !t.isActive() || t.head.Version <= t.getAcknowledgedVersion() {
 		return
 	}
-	request := &Commit{Allocation: c.allocation, Decided: t.decided, Abandoned: &Abandonment{Ballot: t.ballot, Version: t.getAcknowledgedVersion()}}
+	abandonment := &Abandonment{Ballot: t.ballot, Version: t.getAcknowledgedVersion()}
+	request := &Commit{Allocation: c.allocation, Decided: t.decided, Abandoned: abandonment}
 	for slot := range (cluster.AllSlots &^ getGroupHealth(c.env.Transport, t.group).down).All() {
 		c.env.Transport.Send(t.group.Members[slot].Node, ClassForeground, request)
 	}

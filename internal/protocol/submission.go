@@ -38,7 +38,8 @@ type Submission struct {
 	preemptionCount int
 	// arrival is nil for a submission that needs no base version.
 	arrival *arrivalGroup
-	// confirmedBase is a base version under any ballot, and termBase one under the present ballot. Each is history.NoBaseVersion until known.
+	// confirmedBase is a base version under any ballot, and termBase one under the present ballot.
+	// Each is history.NoBaseVersion until known.
 	confirmedBase, termBase uint64
 	// exposures has one element for each batch that the operation entered.
 	exposures []*exposure

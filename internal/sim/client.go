@@ -97,7 +97,8 @@ func (c *client) startRead(query history.Query, done func(*protocol.ReadResult, 
 	c.pendingCount++
 	c.routes[routeRead].expiresAt = 0
 	c.sim.logf("%s reads %q", c.name, query.Path)
-	options := protocol.ReadOptions{Query: query, WithData: true, WithCurrentVersion: query.Kind == history.QueryList && query.Path == prefixes[0]}
+	options := protocol.ReadOptions{Query: query, WithData: true}
+	options.WithCurrentVersion = query.Kind == history.QueryList && query.Path == prefixes[0]
 	c.coordinator.Read(options, func(result *protocol.ReadResult, err error) {
 		c.pendingCount--
 		c.sim.logf("%s: read of %q returns error %v", c.name, query.Path, err)
