@@ -69,7 +69,8 @@ type DeleteAllocationOptions struct {
 	// It also deletes an allocation that has permanently lost its quorum.
 	Force bool
 	// OnlyIfNoHistory also returns ErrAllocationNotEmpty while the allocation retains earlier versions of files.
-	// It is off by default, because S3 clients expect to delete a bucket that they have just emptied. The CLI sets it: journal/working-copies.md.
+	// It is off by default, because S3 clients expect to delete a bucket that they have just emptied.
+	// The CLI sets it: journal/working-copies.md.
 	OnlyIfNoHistory bool
 }
 
