@@ -15,7 +15,7 @@ const (
 	// handoverTimeout bounds how long a member stays stopped for a successor that is up but does not finish.
 	// The successor keeps what it has copied, so the next attempt is shorter.
 	handoverTimeout = 20 * time.Second
-	// firstFollowDelay doubles with each poll of the successors, until the regular steps are as frequent.
+	// firstFollowDelay doubles with each poll of the successors, until the next regular step is due.
 	firstFollowDelay = 10 * time.Millisecond
 )
 
@@ -45,7 +45,8 @@ func (r *reconciler) updateHandoverPeriods(view *topology, now time.Time) (timed
 // followHandovers completes the handovers that begun has started, as soon as their successors are done.
 // It asks only those, so that members are stopped neither for the interval of the regular steps nor for a slow node's report.
 func (r *reconciler) followHandovers(ctx context.Context, begun *membershipStep) error {
-	for delay := firstFollowDelay; delay < minReconcileInterval; delay *= 2 {
+	start := time.Now()
+	for delay := firstFollowDelay; time.Since(start) < minReconcileInterval; delay *= 2 {
 		step := &membershipStep{view: readState(r.mirror, (*state).copyTopology), failed: begun.failed}
 		var groups []*cluster.Group
 		requests := map[cluster.NodeID]*control.ReportRequest{}

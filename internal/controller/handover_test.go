@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -215,4 +216,9 @@ func TestStepIsNotStoredForAGroupThatHasGainedItsFirstAllocation(t *testing.T) {
 	step.updated, step.view.allocationCounts[1] = map[cluster.GroupID]*cluster.Group{1: &replaced}, 0
 	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, step.store(pending)) })
 	require.Zero(t, s.groups[1].Joining)
+}
+
+func TestFormatOfAHandover(t *testing.T) {
+	members := strings.Repeat(`,{"node":1,"join_epoch":2,"handover_epoch":3}`, 10)[1:]
+	requireRoundTrip[cluster.Group](t, `{"id":1,"epoch":4,"members":[`+members+`],"incoming":{"node":5,"slot":6},"stop_epoch":4}`)
 }

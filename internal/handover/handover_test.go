@@ -13,6 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/erasure"
 	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/kv"
 	"github.com/picoleta/ostraka/internal/kv/memstore"
 	"github.com/picoleta/ostraka/internal/node/nodetest"
 	"github.com/picoleta/ostraka/internal/protocol"
@@ -99,6 +100,27 @@ func TestHandoverWaitsForASalvage(t *testing.T) {
 	require.ErrorContains(t, progress.Err, "salvaging")
 	endSalvage()
 	c.WaitUntilCopyIsReady()
+}
+
+// A successor that installed the batch without its fragment would commit it, and never know that it lacks one.
+func TestTentativeBatchIsNotCopiedWithoutItsFragment(t *testing.T) {
+	c, client := startReadyCopy(t)
+	c.DropRequest = dropCommits
+	client.Put("file", "tentative")
+	c.Clock.Advance(10 * time.Millisecond)
+	store := c.Nodes[predecessor].Store
+	for key := range kv.ScanPrefix(store.NewSnapshot(), []byte{byte(kv.SpaceFragment)}) {
+		store.CorruptFragment(key)
+	}
+	c.ChangeGroup((*cluster.Group).BeginHandover)
+	c.Clock.Advance(time.Second)
+	require.ErrorContains(t, c.Nodes[successor].Node.GetCopyProgress(c.Group.ID).Err, "lacks a fragment")
+
+	c.DropRequest = nil
+	c.ChangeGroup((*cluster.Group).CancelHandover)
+	c.Clock.Advance(10 * time.Second)
+	c.HandOverSlot()
+	client.RequireFragments(slot, client.GetBlob("file"), []byte("tentative"))
 }
 
 // A restarted successor repeats its final pass, and the controller completes the handover on its earlier report.

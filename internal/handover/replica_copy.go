@@ -61,7 +61,11 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 		done(nil)
 		return
 	}
-	blobs, err := c.State.ListBlobs()
+	var blobs []cluster.UniqueID
+	err := c.withReplica(func(replica *protocol.Replica) (err error) {
+		blobs, err = c.State.ListBlobs(replica.GetCommitted().Version)
+		return err
+	})
 	if err != nil {
 		done(err)
 		return
@@ -76,6 +80,10 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 		return nil
 	}
 	c.fetchFragments(addresses, collect, func(err error) {
+		// The fragment is damaged, or the predecessor has lost its disk. Once it resumes, the batch is decided or dropped.
+		if err == nil && slices.ContainsFunc(blobs, func(blob cluster.UniqueID) bool { return fragments[blob] == nil }) {
+			err = fmt.Errorf("allocation %v: the slot's member lacks a fragment of an undecided write", c.Allocation)
+		}
 		if err == nil {
 			err = c.withReplica(func(replica *protocol.Replica) error { return replica.InstallVotingState(&c.State, fragments) })
 		}

@@ -47,19 +47,21 @@ func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *
 	return state
 }
 
-// ListBlobs returns the inline blobs of the tentative and undone batches of which the member stored a fragment.
-func (s *VotingState) ListBlobs() (blobs []cluster.UniqueID, err error) {
+// ListBlobs returns the inline blobs of the tentative and undone batches above version of which the member stored a fragment.
+func (s *VotingState) ListBlobs(version uint64) (blobs []cluster.UniqueID, err error) {
 	for _, payload := range s.Tail {
 		batch, err := history.ParseBatch(payload.Encoded)
 		if err != nil {
 			return nil, err
 		}
-		if !payload.WithoutFragments {
+		if batch.Version > version && !payload.WithoutFragments {
 			blobs = appendBlobIDs(blobs, batch)
 		}
 	}
 	for _, undone := range s.undone {
-		blobs = append(blobs, undone.blobs...)
+		if undone.head.Version > version {
+			blobs = append(blobs, undone.blobs...)
+		}
 	}
 	return blobs, nil
 }
@@ -85,7 +87,8 @@ func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
 }
 
 // InstallVotingState replaces the replica's voting state by that of its stopped predecessor, in one write.
-// fragments has the verified fragments of state.ListBlobs, apart from damaged ones.
+// fragments must have the verified fragment of each of state.ListBlobs above the committed version,
+// because a commit takes it to be present and records no need for repair.
 //
 // The replica may have committed more than the predecessor. The result is then the predecessor's
 // state after CopyCommitted: only the batches that are above the committed history and extend it remain.
@@ -129,9 +132,7 @@ func (r *Replica) replaceUncommittedFragments(t *transaction, previousBlobs []cl
 	isNeeded := map[cluster.UniqueID]bool{}
 	for _, blob := range r.listUncommittedBlobs() {
 		isNeeded[blob] = true
-		if fragment := fragments[blob]; fragment != nil {
-			t.setKey(r.makeFragmentKey(blob, 0), fragment)
-		}
+		t.setKey(r.makeFragmentKey(blob, 0), fragments[blob])
 	}
 	for _, blob := range previousBlobs {
 		if !isNeeded[blob] {

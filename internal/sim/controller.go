@@ -113,6 +113,7 @@ func (s *simulation) admitMember(m *machine) {
 func (s *simulation) restartWithLostState(m *machine, store *memstore.Store) {
 	s.admitMember(m)
 	s.startNode(m, store)
+	s.recordStoredFragments(m, s.getGroup().Epoch)
 }
 
 // drawSpareMachine returns a running machine for slot: a new one, or one that has left

@@ -18,7 +18,22 @@ import (
 func (s *simulation) changeGroup(change func(*cluster.Group)) {
 	group := *s.getGroup()
 	change(&group)
+	for slot, member := range group.Members {
+		if member.Node != s.getGroup().Members[slot].Node {
+			s.recordStoredFragments(s.machines[member.Node], member.JoinEpoch)
+		}
+	}
 	s.publishGroup(&group)
+}
+
+// recordStoredFragments counts the fragments with which m begins a membership, because it may confirm them.
+// They are from an old disk, an earlier membership, or a handover that did not complete.
+func (s *simulation) recordStoredFragments(m *machine, joinEpoch cluster.Epoch) {
+	for _, key := range listKeys(m.disk, kv.SpaceFragment) {
+		if allocation, address := protocol.ParseFragmentKey(key); address.Slot == m.slot {
+			s.getModel(allocation).getBlob(address.Blob).joinEpochs[m.slot] |= 1 << joinEpoch
+		}
+	}
 }
 
 // getSuccessor returns the incoming node's machine, or nil.

@@ -173,6 +173,10 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	if mutation.Value != nil {
 		membership, _ := repair.GetMembership(p.group, p.machine.id)
 		blob.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
+		// An incoming node may not know yet that it has become the member.
+		if member := s.getGroup().Members[address.Slot]; member.Node == p.machine.id && p.group.Incoming.Node == member.Node {
+			blob.joinEpochs[address.Slot] |= 1 << member.JoinEpoch
+		}
 		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
 		s.markIf(d.Get(mutation.Key) != nil && !d.hasFragment(allocation, address), markCorruptFragmentFound)
 		return

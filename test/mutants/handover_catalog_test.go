@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{replicaCopyFile, " || replica.GetCommitted().Version < c.State.Committed", ""},
 		{installFile, " || committed.Version < state.Committed", ""},
 	}},
-	{"handover-omits-tail-fragments", simulatorTest, []edit{{installFile, "if !payload.WithoutFragments {", "if false {"}}},
+	{"handover-omits-tail-fragments", simulatorTest, []edit{{installFile, "batch.Version > version && !payload.WithoutFragments", "false"}}},
 	{"handover-omits-undone", simulatorTest, []edit{{installFile, "state.undone = header.undone", ""}}},
 	{"handover-omits-staged", simulatorTest, []edit{{replicaCopyFile, "if c.HasStagedBlobs {", "if false {"}}},
 	{"handover-joining-predecessor", simulatorTest, []edit{{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"}}},
@@ -41,6 +41,9 @@ var _ = registerMutants([]mutant{
 	{"handover-reports-before-sync", simulatorTest, []edit{{"handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"}}},
 	{"handover-omits-committed-fragments", simulatorTest, []edit{{replicaCopyFile, " || c.isThrottled {\n\t\tdone(err)", " || true {\n\t\tdone(err)"}}},
 	{"handover-omits-unreadable", simulatorTest, []edit{{replicaCopyFile, "if reply.HasUnreadable {", "if false {"}}},
+	{"handover-hides-a-missing-fragment", "internal/handover.TestTentativeBatchIsNotCopiedWithoutItsFragment", []edit{
+		{replicaCopyFile, "return fragments[blob] == nil", "return false"},
+	}},
 	{"handover-stops-a-needed-member", "internal/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
 		{"handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
 	}},
