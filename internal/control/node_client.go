@@ -55,12 +55,10 @@ type NodeClient struct {
 	// the JoinEpoch of the node's slots in the map is what keeps it from voting.
 	LostState bool
 
-	// registrationSerial is the DiskPosition.Serial of this incarnation.
-	registrationSerial uint64
-	isEmptyDisk        bool
-	witness            *witnessKeeper
-	witnessChanged     chan struct{}
-	listCatalog        func() []CatalogEntry
+	isEmptyDisk    bool
+	witness        *witnessKeeper
+	witnessChanged chan struct{}
+	listCatalog    func() []CatalogEntry
 	// catalogDigests is that of the last delta.
 	catalogDigests        atomic.Pointer[map[cluster.GroupID]uint64]
 	catalogDigestsChanged chan struct{}
@@ -76,8 +74,6 @@ type incarnationRecord struct {
 	ClusterID string `json:"cluster_id"`
 	Node      uint32 `json:"node"`
 	Confirmed uint64 `json:"confirmed"`
-	// ConfirmedSerial is the DiskPosition.Serial of Confirmed.
-	ConfirmedSerial uint64 `json:"confirmed_serial,omitempty"`
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
 	Pending *DiskPosition `json:"pending,omitempty"`
@@ -138,17 +134,17 @@ func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record i
 	err = n.callWithWitness(ctx, func() (err error) {
 		reply, err = register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
 			Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes, Position: n.getPosition(),
-			Proof: StartupProof{Previous: record.Confirmed, PreviousSerial: record.ConfirmedSerial, DiskPosition: *record.Pending},
+			Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending},
 		})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	// A disk never has an incarnation without the position at which the controllers knew it.
+	// The witness now has this incarnation. Controllers that lose it learn it from there, and so do not take this disk for an old one.
 	n.witness.store()
-	n.LostState, n.incarnation, n.registrationSerial, n.isEmptyDisk = reply.LostState, record.Pending.Incarnation, reply.Serial, false
-	record.Confirmed, record.ConfirmedSerial, record.Pending, record.ChangeSerial = n.incarnation, reply.Serial, nil, 0
+	n.LostState, n.incarnation, n.isEmptyDisk = reply.LostState, record.Pending.Incarnation, false
+	record.Confirmed, record.Pending, record.ChangeSerial = n.incarnation, nil, 0
 	return storeRecord(node.Disk, record)
 }
 

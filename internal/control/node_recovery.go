@@ -50,7 +50,7 @@ func (n *NodeClient) callWithWitness(ctx context.Context, send func() error) err
 func (n *NodeClient) submitWitness(ctx context.Context) error {
 	submission := WitnessSubmission{Witness: n.witness.copyWitness(), IsEmptyDisk: n.isEmptyDisk}
 	if n.incarnation != 0 {
-		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load(), Serial: n.registrationSerial}
+		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
 	}
 	if _, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission); err != nil {
 		return err

@@ -78,8 +78,6 @@ type DiskPosition struct {
 type StartupProof struct {
 	// Previous is the last confirmed incarnation on the disk, or 0 on an empty disk.
 	Previous uint64 `json:"previous"`
-	// PreviousSerial is the DiskPosition.Serial of Previous.
-	PreviousSerial uint64 `json:"previous_serial,omitempty"`
 	// DiskPosition has the new incarnation, and the position at which the previous one ended.
 	DiskPosition
 }
@@ -98,8 +96,6 @@ type NodeRegistration struct {
 type RegistrationReply struct {
 	// LostState means that the node's slots were given new epochs.
 	LostState bool `json:"lost_state"`
-	// Serial is the DiskPosition.Serial of the new incarnation.
-	Serial uint64 `json:"serial"`
 }
 
 // GatewayRegistration publishes a gateway's forwarding address.

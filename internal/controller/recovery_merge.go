@@ -184,8 +184,12 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *control.Witn
 // mergeDisk keeps the latest state that anyone has seen the node's disk in. Every earlier image of that disk then fails its proof.
 func (t *transaction) mergeDisk(id cluster.NodeID, seen control.DiskPosition) {
 	recorded := t.disks.get(id)
-	isFurther := recorded != nil && seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position
-	if t.nodes.get(id) != nil && (recorded == nil || seen.Serial > recorded.Serial || isFurther) {
+	switch {
+	case t.nodes.get(id) == nil:
+	case recorded == nil || seen.Serial > recorded.Serial:
+		t.disks.put(id, seen)
+	case seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position:
+		seen.Serial = recorded.Serial
 		t.disks.put(id, seen)
 	}
 }

@@ -49,7 +49,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *con
 			c.liveness.recordHeartbeat(getProcess(from))
 			c.repairing.addNode(node.ID)
 		}
-		return control.RegistrationReply{LostState: lostState, Serial: t.getChangeSerial()}, err
+		return control.RegistrationReply{LostState: lostState}, err
 	})
 	if err == nil && reply.LostState {
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
@@ -79,8 +79,8 @@ func (t *transaction) startIncarnation(node cluster.Node, proof control.StartupP
 	if stored := t.nodes.get(node.ID); stored != nil {
 		node.State = stored.State
 	}
-	// After a recovery, the record is the latest that any peer has seen. A disk of a later incarnation is newer than all they know.
-	if recorded := t.disks.get(node.ID); recorded != nil && proof.PreviousSerial <= recorded.Serial {
+	// After a recovery, the record is the latest that the node or any of its peers has witnessed.
+	if recorded := t.disks.get(node.ID); recorded != nil {
 		isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
 		lostState = !isSameDisk || proof.Position < recorded.Position
 	}

@@ -18,7 +18,6 @@ var _ = registerMutants([]mutant{
 	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.revokeKey(stored)", "_ = stored"}}},
 	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.base.checkVerified(t.term)", "error(nil)"}}},
 	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
-	{"newer-disk-is-lost", oldNodeDiskTest, []edit{{"controller/registry.go", " && proof.PreviousSerial <= recorded.Serial", ""}}},
 	{"five-members-confirm", confirmationTest, []edit{
 		{controllerRecoveryFile, "(group)) <= cluster.MemberCount-cluster.DataCount", "(group)) <= cluster.MemberCount-5"},
 	}},
