@@ -24,5 +24,6 @@ func (t *transaction) checkStoreOwner(request *control.JoinRequest) error {
 		}
 	}
 	return control.NewError(control.ErrInvalidArgument,
-		"data directory has the store of node %d, which is removed or unknown, and is unchanged; a new node needs an empty directory", ownerID)
+		"data directory has the store of node %d, which is removed or unknown, and is unchanged; a new node needs an empty directory",
+		ownerID)
 }

@@ -65,11 +65,8 @@ type dataDirectory struct {
 }
 
 func newDataDirectory(config *Config, onFatal func(error)) *dataDirectory {
-	return &dataDirectory{
-		path:              config.DataDirectory,
-		options:           storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger},
-		unreadableTimeout: defaultUnreadableTimeout,
-	}
+	options := storage.Options{Capacity: config.CapacityBytes, OnFatal: onFatal, VerifyFragment: verifyFragment, Logger: config.Logger}
+	return &dataDirectory{path: config.DataDirectory, options: options, unreadableTimeout: defaultUnreadableTimeout}
 }
 
 func (d *dataDirectory) acquireLock() (err error) {
@@ -170,7 +167,8 @@ func (d *dataDirectory) selectStore(node control.StoreOwner) error {
 		return nil
 	}
 	if ids := d.listOwnerIDs(node.ClusterID); ids != nil && !slices.Contains(ids, node.Node) {
-		return fmt.Errorf("data directory has the store of %s, expected %s, and is unchanged; check --name and --data-dir", d.active.owner, node)
+		return fmt.Errorf("data directory has the store of %s, expected %s, and is unchanged; check --name and --data-dir",
+			d.active.owner, node)
 	}
 	index := slices.IndexFunc(d.setAside, func(store inspectedStore) bool { return store.isUsableBy(node) })
 	// An empty store stays unless a better one exists, because a registration with it may be under way.

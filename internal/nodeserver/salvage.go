@@ -39,7 +39,8 @@ func (s *server) startSalvages(ctx context.Context) {
 	node := getStoreOwner(s.credentials)
 	for _, store := range s.directory.setAside {
 		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
-			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}, allowHandovers: s.node.BeginSalvage()}
+			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
+			v.allowHandovers = s.node.BeginSalvage()
 			go v.run(ctx)
 		}
 	}

@@ -57,7 +57,8 @@ func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
 // ConfirmDamage is RequestReplacement for a caller that found the damage without the replica's lock.
 // referenceKey is that of a history.Reference to blob.
 func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address FragmentAddress) bool {
-	if address.Slot != r.header.Slot || r.header.Installing || r.header.State.Deleted || !history.HasReference(r.store, referenceKey, blob) {
+	hasFiles := !r.header.Installing && !r.header.State.Deleted
+	if address.Slot != r.header.Slot || !hasFiles || !history.HasReference(r.store, referenceKey, blob) {
 		return false
 	}
 	_, err := ReadFragment(r.store, r.allocation, address)

@@ -34,7 +34,8 @@ func (r *Replica) OpenSnapshot() *Snapshot {
 	return &Snapshot{State: r.header.State, allocation: r.allocation, base: base, view: kv.NewOverlay(base)}
 }
 
-// AdvanceTo applies the batches up to version, which the replica must have committed in store. It reports whether the snapshot is then at version.
+// AdvanceTo applies the batches up to version, which the replica must have committed in store.
+// It reports whether the snapshot is then at version.
 func (s *Snapshot) AdvanceTo(version uint64, store kv.Reader) bool {
 	machine := history.NewMachine(s.allocation)
 	for s.State.Head.Version < version && version-s.State.Head.Version <= maxAdvanceLength {

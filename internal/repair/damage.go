@@ -91,7 +91,9 @@ func (r *Repairer) visitReferences(allocation cluster.AllocationID, visit func(h
 }
 
 // requestReplacement reports whether the fragment failed a second read, and is newly recorded as missing.
-func (r *Repairer) requestReplacement(allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address protocol.FragmentAddress) bool {
+func (r *Repairer) requestReplacement(
+	allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address protocol.FragmentAddress,
+) bool {
 	isRecorded := false
 	r.replicas.WithReplica(allocation, func(replica *protocol.Replica) { isRecorded = replica.ConfirmDamage(referenceKey, blob, address) })
 	if isRecorded {

@@ -60,7 +60,8 @@ func TestFileWithSevenFragmentsSurvivesReadErrorsOnTwoMembers(t *testing.T) {
 	c.Clock.Advance(time.Second)
 	scrubWithReadErrors(t, c, 2)
 
-	check := &protocol.CheckStripes{Allocation: client.Allocation, Epoch: c.Group.Epoch, Ranges: []protocol.StripeRange{{Blob: blob, Count: 2}}}
+	ranges := []protocol.StripeRange{{Blob: blob, Count: 2}}
+	check := &protocol.CheckStripes{Allocation: client.Allocation, Epoch: c.Group.Epoch, Ranges: ranges}
 	reply := &protocol.CheckStripesReply{}
 	require.NoError(t, client.CallNode(1, check, reply))
 	require.Equal(t, &protocol.CheckStripesReply{Held: []byte{0}}, reply, "an unreadable fragment confirms no write")

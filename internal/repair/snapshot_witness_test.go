@@ -48,7 +48,8 @@ func TestSnapshotWithWrongContentIsRefused(t *testing.T) {
 			c.Clock.Advance(10 * time.Minute)
 			require.NotZero(t, c.RequestCounts[repair.KindFetchPageDigest])
 			require.NotEqual(t, c.Inspect(2, client.Allocation).Committed, c.Inspect(10, client.Allocation).Committed)
-			require.NotNil(t, c.Nodes[10].Store.Get(protocol.MakeFragmentKey(client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: 9})))
+			fragmentKey := protocol.MakeFragmentKey(client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: 9})
+			require.NotNil(t, c.Nodes[10].Store.Get(fragmentKey))
 
 			c.DropRequest = nil
 			c.RequireConverged(10 * time.Minute)
@@ -69,5 +70,6 @@ func TestSnapshotOfABusyAllocationIsConfirmed(t *testing.T) {
 	}
 	writeNext(0)
 	c.RestartNodes(10)
-	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.Inspect(10, client.Allocation).Committed.Version > firstVersion }))
+	isInstalled := func() bool { return c.Inspect(10, client.Allocation).Committed.Version > firstVersion }
+	require.True(t, c.Clock.AdvanceUntil(time.Second, isInstalled))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Inspect returns the value of key in the store at path, or nil if the key or the store does not exist. It changes no stored byte,
-// and finds all damage that Open would, or that has stopped an earlier run. With such an error, it still returns the value if it is readable.
+// and finds all damage that Open would, or that has stopped an earlier run. With such an error, it still returns a readable value.
 func Inspect(path string, options Options, key []byte) ([]byte, error) {
 	options = options.fillDefaults()
 	if _, err := options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {

@@ -114,7 +114,8 @@ func TestShortReadErrorOfTheIndexOnlyDelaysReads(t *testing.T) {
 func TestStoreOpensWholeAfterLongReadErrorOfTheIndex(t *testing.T) {
 	image, model := makeStoreImage(t, uncachedFragmentCount)
 	var isFailing atomic.Bool
-	options := newTestOptions(injectReadErrors(image, func(path string) bool { return isFailing.Load() && strings.HasSuffix(path, ".sst") }), manualLimits)
+	filesystem := injectReadErrors(image, func(path string) bool { return isFailing.Load() && strings.HasSuffix(path, ".sst") })
+	options := newTestOptions(filesystem, manualLimits)
 	fatalErrors := make(chan error)
 	options.OnFatal = func(err error) { fatalErrors <- err }
 	store, err := Open(testPath, options)

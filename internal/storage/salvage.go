@@ -64,7 +64,7 @@ func (f SegmentFile) readContent() (content []byte, isComplete bool) {
 	if err != nil {
 		return nil, false
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // It was only read.
 	content, isComplete = make([]byte, f.Size), true
 	for offset := 0; offset < len(content); {
 		length, err := file.ReadAt(content[offset:], int64(offset))
