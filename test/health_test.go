@@ -123,6 +123,10 @@ func TestStatusNamesNodesWithDeadAddresses(t *testing.T) {
 	require.Equal(t, client.HealthUnavailable, status.Health)
 	require.Equal(t, []int{10, 1, 0}, []int{status.NodesUp, status.UnavailableAllocations, status.TolerableWriteLosses})
 	require.Contains(t, strings.Join(status.Causes, "\n"), addresses[0])
+
+	waitUntilTrue(t, "the gateway reports the nodes too", func() bool {
+		return strings.Contains(c.MustRun("status"), "runs, but gateway gateway-0")
+	})
 }
 
 func TestStatusIsUnavailableWhileFullDisksRefuseSaves(t *testing.T) {

@@ -64,9 +64,24 @@ func (b *statusBuilder) addBacklog(totals *groupTotals, group *cluster.Group, su
 	if summary.isUnverified {
 		totals.unverifiedCount++
 	}
-	for slot := range (b.evidence.groups[group.ID].up &^ summary.complete).All() {
+	for slot := range b.evidence.groups[group.ID].findIncompleteMembers(summary).All() {
 		totals.incompleteNodes[b.view.nodes[group.Members[slot].Node].Name] = true
 	}
+}
+
+// findIncompleteMembers returns members that answered. If too few are complete to prove that any is,
+// it prefers those that report work of their own.
+func (e *groupEvidence) findIncompleteMembers(summary *groupSummary) cluster.SlotSet {
+	var repairing cluster.SlotSet
+	for slot := range e.up.All() {
+		if report := e.members[slot]; report == nil || report.Unverified || hasPendingWork(report) {
+			repairing.Add(slot)
+		}
+	}
+	if summary.complete == 0 && repairing != 0 {
+		return repairing
+	}
+	return e.up &^ summary.complete
 }
 
 func (b *statusBuilder) checkBacklog(totals *groupTotals) {
@@ -86,6 +101,8 @@ func (b *statusBuilder) checkBacklog(totals *groupTotals) {
 	nextStep := "the nodes repair this themselves, and `ostraka repair status` shows the progress"
 	if b.IsRepairPaused {
 		nextStep = "run `ostraka repair resume`"
+	} else if len(b.UnrebuildableFiles) > 0 {
+		nextStep = "resolve the lost files, and the nodes repair the rest themselves"
 	}
 	b.addFindings(control.Finding{
 		Kind: findingRepairPending, Severity: control.HealthDegraded, NextStep: nextStep,

@@ -69,7 +69,7 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 	}
 	if isConnected {
 		b.SlowNodes = append(b.SlowNodes, node.Name)
-		finding.Description, finding.NextStep = "is connected but did not report in time", "check its process and its disk"
+		finding.Description, finding.NextStep = "did not report in time, and its last heartbeat is recent", "check its process and its disk"
 	}
 	b.addFindings(finding)
 }
