@@ -124,6 +124,7 @@ func TestStatusNamesNodesWithDeadAddresses(t *testing.T) {
 	require.Equal(t, []int{10, 1, 0}, []int{status.NodesUp, status.UnavailableAllocations, status.TolerableWriteLosses})
 	require.Contains(t, strings.Join(status.Causes, "\n"), addresses[0])
 
+	require.Error(t, newS3Frontend(t, c, "film", 0).put("scene", []byte("refused"), false))
 	waitUntilTrue(t, "the gateway reports the nodes too", func() bool {
 		return strings.Contains(c.MustRun("status"), "runs, but gateway gateway-0")
 	})
