@@ -76,6 +76,11 @@ The first design salvaged only when the rebuild stalled, and moved segments only
 A busy allocation's members are never at one version. A witness keeps a snapshot of its store, and applies committed batches to an overlay until it reaches the source's version. One that is already ahead refuses,
 and serves the next attempt. Without that step, the test of a busy allocation never installs a snapshot. Deleted allocations needed canonical pages, because each member collects them at its own pace.
 
+## Checks
+
+- The reproductions with `strace` and with the old disk pass. Five of the tests on real processes were run on release 0.1.0, and fail there.
+- Release 0.1.0 was started twice on six exchanged directories, which left the file unreadable. After the upgrade the cluster was healthy and the file equal, with no file operation.
+
 ## What went wrong
 
 - The first version of the status counted only the damage that the scrub and fetches found. The test on real processes read a small file, and waited for a finding that never came.

@@ -162,7 +162,10 @@ func TestDamagedStoreIsKeptWhileTheControllersDoNotKnowItsGroup(t *testing.T) {
 	const name = "node-0"
 	c := startMembershipCluster(t, 10, time.Hour)
 	image := copyDataDirectory(t, c, "controller-0")
-	fillAllocations(t, c, 1)
+	// A client that stayed connected would tell the controller that its disk is old.
+	c.MustRun("allocation", "create", "film")
+	requireExitCode(t, 0, c.RunWithInput("content", "put", "-", "film/file"))
+	c.WaitHealthy()
 	c.Kill(c.GetManifest().GetNames()...)
 	restoreDataDirectory(t, c, "controller-0", image)
 	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, name), "index")))

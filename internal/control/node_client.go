@@ -84,7 +84,7 @@ type incarnationRecord struct {
 // ConnectNode performs the start-up proof, and keeps the node live until Close.
 // It waits for the controllers until ctx ends. The node must not vote before it
 // returns; by then the map has any epochs that were raised for lost state.
-// After ErrForeignDisk, nothing has changed, and the node may retry with an empty store.
+// After ErrForeignDisk, nothing has changed.
 func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClient, error) {
 	client, err := newClient(config)
 	if err != nil {
