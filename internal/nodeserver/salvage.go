@@ -115,13 +115,12 @@ func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 			return keptCount, ctx.Err()
 		}
 		v.updateProgress()
-		start := time.Now()
-		if isDispensable := v.copySegment(ctx, segment); isDispensable && v.isOwn {
+		isDispensable := v.copySegment(ctx, segment)
+		if isDispensable && v.isOwn {
 			err = errors.Join(err, v.deletePath(segment.Path))
 		} else {
 			keptCount++
 		}
-		sleep(ctx, time.Since(start)*salvagePauseFactor)
 	}
 	if err == nil && keptCount == 0 {
 		v.allowHandovers()
@@ -135,6 +134,7 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 	s.gate.run(func() { hasSpace = s.disk.store.GetUsage().Available > segment.Size })
 	// unsettled has the groups of the fragments that may be needed, and are not in the active store.
 	unsettled := map[cluster.GroupID]bool{}
+	start := time.Now()
 	isIntact := segment.ScanFragments(func(key, fragment []byte) {
 		if !verifyFragment(key, fragment) {
 			hasDamage = true
@@ -151,6 +151,7 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 			unsettled[allocation.Group] = true
 		}
 	})
+	sleep(ctx, time.Since(start)*salvagePauseFactor)
 	for group := range unsettled {
 		if !v.isReleased(ctx, group) {
 			return false
