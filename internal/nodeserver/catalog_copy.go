@@ -110,16 +110,16 @@ func encodeCatalogEntry(entry control.CatalogEntry) kv.Mutation {
 }
 
 // addEntry leaves a known allocation as it is, because that may be deleted or renamed by now.
-func (c *catalogCopy) addEntry(entry control.CatalogEntry) kv.Position {
+func (c *catalogCopy) addEntry(entry control.CatalogEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.store.Get(makeCatalogKey(entry.ID)) != nil {
-		return c.store.Write(nil)
+		return
 	}
 	if digest, isCompared := c.digests[entry.ID.Group]; isCompared {
 		c.digests[entry.ID.Group] = digest ^ entry.GetFingerprint()
 	}
-	return c.store.Write([]kv.Mutation{encodeCatalogEntry(entry)})
+	c.store.Write([]kv.Mutation{encodeCatalogEntry(entry)})
 }
 
 // eraseGroup follows the erasure of the group's replicas.

@@ -2,7 +2,6 @@ package nodeserver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -23,33 +22,42 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		reply(protocol.StatusInvalid)
 		return
 	}
-	id := request.Allocation
-	// A goroutine keeps the wait for the map and the store's index off the connection's reader.
+	id, client := request.Allocation, s.server.control
+	// The reply waits for no sync. The store keeps writes in order, so the sync of the first save covers the name.
+	storeName := func() {
+		if client.GetCachedRights(s.peer, id).IsUser {
+			reply(protocol.StatusDenied)
+			return
+		}
+		s.server.catalog.addEntry(control.CatalogEntry{Allocation: control.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}})
+		reply(protocol.StatusOK)
+	}
+	if s.HasCachedGrant(id, node.AccessWrite) && !s.server.node.HasLeft(id.Group) {
+		storeName()
+		return
+	}
 	s.authorizations <- struct{}{}
 	go func() {
 		defer func() { <-s.authorizations }()
-		if status := s.admitNaming(id); status != protocol.StatusOK {
+		if status := s.waitForNamingAdmission(id); status != protocol.StatusOK {
 			reply(status)
 			return
 		}
-		s.server.gate.run(func() {
-			position := s.server.catalog.addEntry(control.CatalogEntry{Allocation: control.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}})
-			s.server.disk.store.AfterSync(position, func() { reply(protocol.StatusOK) })
-		})
+		s.server.gate.run(storeName)
 	}()
 }
 
-// admitNaming waits for the allocation's group to be in the map, because a name can be recovered only with the group's record.
-func (s *sender) admitNaming(id cluster.AllocationID) protocol.Status {
+// waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be recovered only with the group's record.
+func (s *sender) waitForNamingAdmission(id cluster.AllocationID) protocol.Status {
 	ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
 	defer cancel()
 	client := s.server.control
-	if client.AuthorizePeer(ctx, s.peer, id, controlAccess[node.AccessWrite]) != nil || client.GetCachedRights(s.peer, id).IsUser {
+	if client.AuthorizePeer(ctx, s.peer, id, control.AccessWrite) != nil || client.GetCachedRights(s.peer, id).IsUser {
 		return protocol.StatusDenied
 	}
 	for {
-		clusterMap, replaced := client.WatchMap()
-		if group := clusterMap.Groups[id.Group]; group != nil && slices.Contains(group.GetNodes(), s.server.getID()) {
+		_, replaced := client.WatchMap()
+		if !s.server.node.HasLeft(id.Group) {
 			return protocol.StatusOK
 		}
 		client.RequestRefresh()

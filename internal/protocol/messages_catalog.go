@@ -6,7 +6,7 @@ import (
 )
 
 // NameAllocation gives a member the catalog entry of a new allocation, so that the name survives a loss
-// of the controllers from the first write on. The StatusReply follows the sync.
+// of the controllers from the first write on. The reply is a StatusReply.
 type NameAllocation struct {
 	Allocation cluster.AllocationID
 	Name       string
