@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -123,6 +124,8 @@ func (c *Client) applyDelta(delta *MapDelta) {
 		close(previous.replaced)
 	}
 	c.historyPosition = delta.GetPosition()
+	encoded, _ := json.Marshal(c.historyPosition) // It has only integers.
+	c.transport.position.Store(new(string(encoded)))
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {

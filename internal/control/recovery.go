@@ -33,6 +33,9 @@ type HistoryPosition struct {
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
 }
 
+// PositionHeader has the HistoryPosition of the caller's map in each request, as JSON. No answer then comes from an earlier state.
+const PositionHeader = "Ostraka-Position"
+
 // Counters has the last values that the controllers have issued.
 type Counters struct {
 	Node    cluster.NodeID    `json:"node"`

@@ -34,6 +34,8 @@ type transport struct {
 	addresses []string
 	preferred atomic.Pointer[string]
 	client    *http.Client
+	// position is the value of PositionHeader, or nil before the first map.
+	position atomic.Pointer[string]
 }
 
 func newTransport(addresses []string, tlsConfig *tls.Config) (*transport, error) {
@@ -121,6 +123,9 @@ func (t *transport) post(ctx context.Context, url string, timeout time.Duration,
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return false, NewError(ErrInvalidArgument, "%v", err)
+	}
+	if position := t.position.Load(); position != nil {
+		request.Header.Set(PositionHeader, *position)
 	}
 	response, err := t.client.Do(request)
 	if err != nil {

@@ -151,6 +151,12 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 			return caller{}, err
 		}
 	}
+	// This precedes the authentication, because an earlier state may lack the caller's key.
+	if peer.Role != security.RoleNode {
+		if err := c.checkClientPosition(r); err != nil {
+			return caller{}, err
+		}
+	}
 	from, err := c.authenticatePeer(peer)
 	if from.kind&(gateways|users) != 0 && !readState(c.mirror, (*state).hasHeardRevocations) {
 		return caller{}, errRecovering

@@ -96,6 +96,9 @@ func (s *state) lookUpName(name string, term uint64) (*allocationRecord, error) 
 	if record := s.getAllocation(name); record != nil {
 		return record, s.checkGroupIsConfirmed(record.ID.Group)
 	}
+	if len(s.nodes) == 0 {
+		return nil, control.NewError(control.ErrUnavailable, "no node has registered with the controllers yet")
+	}
 	return nil, s.checkCurrent(term)
 }
 
@@ -111,6 +114,9 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *cont
 	}
 	// Group 0 is never confirmed, so a listing of all groups waits for the end of a recovery.
 	if err := s.checkGroupIsConfirmed(query.Group); err != nil {
+		return nil, err
+	}
+	if err := s.checkVerified(c.member.getTerm()); err != nil && from.kind != nodes {
 		return nil, err
 	}
 	var key *control.Key

@@ -2,7 +2,9 @@ package controller
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/cluster"
@@ -121,20 +123,40 @@ func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID) error {
 // checkPosition keeps a map from a process that has seen a later state. With an earlier
 // map, a node could erase groups that it has joined, vote in groups that it has left, and honour revoked keys.
 func (s *state) checkPosition(from caller, position control.HistoryPosition, term uint64) error {
-	isIncluded := s.includesPosition(position)
-	if from.kind == nodes {
-		isAwaited := s.header.isRecovering() && s.getWitness(cluster.NodeID(from.ID)) == nil
-		if isAwaited || !isIncluded {
-			return control.NewError(control.ErrWitnessRequired, "the controllers may lack changes that %s has seen", from.Peer)
-		}
-		return nil
+	if from.kind != nodes {
+		return s.checkClientPosition(position, term)
 	}
-	// A client has no records to offer. It keeps its map until the nodes have been heard.
-	hasHeardNodes := s.isVerified(term) && len(s.nodes) > 0
-	if isIncluded || hasHeardNodes {
+	isAwaited := s.header.isRecovering() && s.getWitness(cluster.NodeID(from.ID)) == nil
+	if isAwaited || !s.includesPosition(position) {
+		return control.NewError(control.ErrWitnessRequired, "the controllers may lack changes that %s has seen", from.Peer)
+	}
+	return nil
+}
+
+// checkClientPosition makes a client that has seen a later state keep it until the nodes have been heard, since it has no records to offer.
+func (s *state) checkClientPosition(position control.HistoryPosition, term uint64) error {
+	hasHeardNodes := s.isVerified(term) && !s.mayHaveLostEverything()
+	if hasHeardNodes || s.includesPosition(position) {
 		return nil
 	}
 	return control.NewError(control.ErrUnavailable, "the controllers lack changes that this client has seen, and wait for the nodes")
+}
+
+// mayHaveLostEverything is true while the state is that of a new cluster, to which the nodes with data may have yet to call.
+func (s *state) mayHaveLostEverything() bool {
+	return s.header.LastGroupID == 0 && len(s.nodes) < cluster.MemberCount
+}
+
+func (c *controller) checkClientPosition(r *http.Request) error {
+	encoded := r.Header.Get(control.PositionHeader)
+	if encoded == "" {
+		return nil
+	}
+	var position control.HistoryPosition
+	if err := json.Unmarshal([]byte(encoded), &position); err != nil {
+		return control.NewError(control.ErrInvalidArgument, "decode header %s: %v", control.PositionHeader, err)
+	}
+	return c.mirror.verify(r.Context(), func(s *state) error { return s.checkClientPosition(position, c.member.getTerm()) })
 }
 
 // admitPosition runs on the leader, before a node's registration or heartbeat.

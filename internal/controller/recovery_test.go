@@ -297,12 +297,18 @@ func TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData(t *tes
 	for _, node := range nodes {
 		node.Close()
 	}
+	running := c.admin
+	require.NoError(t, running.Refresh(t.Context()))
 	c.wipeAllControllers()
 	c.startAllControllers()
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	require.False(t, c.isCurrent(), "a name is denied before any node has called")
 	wiped.disk, wiped.directory = memoryDisk{}, t.TempDir()
 	require.NoError(t, c.startNode(t.Context(), wiped))
 	require.NotEqual(t, expectedID, wiped.getID())
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(running.ListAllocations(ctx, control.AllocationQuery{})), control.ErrUnavailable, "the client has seen an allocation")
 
 	c.restartNodes(nodes[1:]...)()
 	<-wiped.WatchSuperseded()

@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	}},
 	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += restoredEpochGap", "confirmed.Epoch++"}}},
 	{"forgotten-member-votes", confirmationTest, []edit{{mergeFile, "t.putGroup(demoted)", ""}}},
+	{"client-gets-earlier-state", "internal/controller.TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData", []edit{
+		{historyFile, `encoded == ""`, "true"},
+	}},
 	{"tombstone-forgotten", "internal/controller.TestCatalogEntriesMergeInAnyOrder", []edit{
 		{"controller/recovery_catalog.go", "t.tombstones.get(entry.ID) != nil", "false"},
 	}},
