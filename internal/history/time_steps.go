@@ -42,7 +42,8 @@ func (a *applier) advanceTime(batch *SealedBatch) {
 	}
 	// The unsigned difference cannot overflow.
 	lag := uint64(a.state.Time - batch.Time)
-	if batch.IsTimeVerified && lag > uint64(maxVerifiedClockSkew) {
+	// Each member collects the keys of a deleted allocation at its own pace, so reading the steps would make the digests differ.
+	if batch.IsTimeVerified && !a.state.Deleted && lag > uint64(maxVerifiedClockSkew) {
 		steps := append(loadTimeSteps(a.effects.Writes, a.keys, a.state.Horizon), timeStep{version: a.version, time: batch.Time})
 		steps = steps[max(0, len(steps)-maxTimeSteps):]
 		a.setValue(a.keys.makeTimeStepsKey(), codec.Encode(&steps))

@@ -48,3 +48,11 @@ func TestVersionAtTimeAfterStepsBack(t *testing.T) {
 	requireVersions(map[int]uint64{5: 13, 7: 14, 9: 20})
 	require.Equal(t, StatusVersionPruned, r.runQuery(Query{Kind: QueryVersionAtTime, Time: int64(4 * time.Minute)}).Status)
 }
+
+// Each member collects the keys of a deleted allocation at its own pace, so a digest must not depend on them.
+func TestDeletedAllocationRecordsNoTimeStep(t *testing.T) {
+	r := newTestReplica(t)
+	r.commitAtTime(30*time.Minute, true, Change{Kind: ChangeDeleteAllocation})
+	r.commitAtTime(10*time.Minute, true)
+	require.Empty(t, loadTimeSteps(r.store, keyBuilder{r.machine.allocation}, 0))
+}
