@@ -173,12 +173,14 @@ func (s *membershipStep) startCopy(group *cluster.Group, target cluster.SlotHold
 }
 
 // cancelDrainCopies keeps the slots of a draining node with it.
+// It leaves out a group whose next epoch may have been issued before a restore. That copy runs to its end.
 func (t *transaction) cancelDrainCopies(node *cluster.Node) {
-	if !isDraining(node) {
+	if !isDraining(node) || t.base.checkVerified(t.term) != nil {
 		return
 	}
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[node.ID])) {
-		if group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == node.ID {
+		isPredecessor := group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == node.ID
+		if isPredecessor && t.header.isConfirmed(group) {
 			canceled := *group
 			canceled.CancelCopy()
 			t.groups.put(canceled.ID, canceled)

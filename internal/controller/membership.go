@@ -38,7 +38,8 @@ func isDraining(node *cluster.Node) bool { return node.State == cluster.NodeDrai
 func (s *membershipStep) listUnsettledGroups() (groups []*cluster.Group) {
 	mustLeave := func(node *cluster.Node) bool { return s.isFailed(node) || isDraining(node) }
 	for _, id := range slices.Sorted(maps.Keys(s.view.groups)) {
-		if group := s.view.groups[id]; group.Joining != 0 || len(group.Former) > 0 || group.Incoming.Node != 0 || s.view.selectSlots(group, mustLeave) != 0 {
+		group := s.view.groups[id]
+		if group.Joining != 0 || len(group.Former) > 0 || group.Incoming.Node != 0 || s.view.selectSlots(group, mustLeave) != 0 {
 			groups = append(groups, group)
 		}
 	}

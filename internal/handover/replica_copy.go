@@ -202,8 +202,11 @@ func (c *replicaCopy) scanMissing(start protocol.FragmentAddress) (addresses []p
 	return addresses
 }
 
+// fragmentSink takes one verified fragment.
+type fragmentSink func(protocol.FragmentAddress, []byte) error
+
 // fetchFragments passes each of the fragments that the predecessor has intact to store.
-func (c *replicaCopy) fetchFragments(addresses []protocol.FragmentAddress, store func(protocol.FragmentAddress, []byte) error, done func(error)) {
+func (c *replicaCopy) fetchFragments(addresses []protocol.FragmentAddress, store fragmentSink, done func(error)) {
 	if len(addresses) == 0 {
 		done(nil)
 		return
@@ -231,7 +234,7 @@ func (c *replicaCopy) fetchFragments(addresses []protocol.FragmentAddress, store
 	})
 }
 
-func storeReply(request *protocol.FetchFragments, reply *protocol.FetchFragmentsReply, store func(protocol.FragmentAddress, []byte) error) error {
+func storeReply(request *protocol.FetchFragments, reply *protocol.FetchFragmentsReply, store fragmentSink) error {
 	if len(reply.Fragments) != len(request.Addresses) {
 		return fmt.Errorf("reply has %d fragments, expected %d", len(reply.Fragments), len(request.Addresses))
 	}

@@ -11,7 +11,9 @@ const (
 
 // The first fifteen violate the rules of "Handing over a slot" in docs/protocol.md, in their order.
 var _ = registerMutants([]mutant{
-	{"handover-successor-joins", simulatorTest, []edit{{groupChangeFile, "JoinEpoch: g.Members[successor.Slot].JoinEpoch", "JoinEpoch: g.Epoch"}}},
+	{"handover-successor-joins", simulatorTest, []edit{
+		{groupChangeFile, "JoinEpoch: g.Members[successor.Slot].JoinEpoch", "JoinEpoch: g.Epoch"},
+	}},
 	{"handover-read-before-stop", simulatorTest, []edit{{"handover/predecessor.go", "case request.StopEpoch == 0:", "case true:"}}},
 	{"handover-volatile-stop", "internal/handover.TestStopOutlastsRestartsAndOtherEpochsUntilItIsCanceled", []edit{
 		{hostFile, "	t.epochs.Store(&epochs)\n}", "	clear(epochs)\n	t.epochs.Store(&epochs)\n}"},
@@ -20,26 +22,40 @@ var _ = registerMutants([]mutant{
 		{"node/read.go", "entry, status := n.lockReplica(request.Allocation, 0)", "entry, status := n.lockMemberOrIncoming(request.Allocation, 0)"},
 	}},
 	{"handover-omits-tail", simulatorTest, []edit{{installFile, "if getParent(batch) == r.GetHead() {", "if false {"}}},
-	{"handover-omits-certificate", simulatorTest, []edit{{installFile, "min(state.Certificate.Version, agreedVersion)", "min(0, agreedVersion)"}}},
+	{"handover-omits-certificate", simulatorTest, []edit{
+		{installFile, "min(state.Certificate.Version, agreedVersion)", "min(0, agreedVersion)"},
+	}},
 	{"handover-omits-committed", simulatorTest, []edit{
 		{replicaCopyFile, " || replica.GetCommitted().Version < c.State.Committed", ""},
 		{installFile, " || committed.Version < state.Committed", ""},
 	}},
-	{"handover-omits-tail-fragments", simulatorTest, []edit{{installFile, "batch.Version > version && !payload.WithoutFragments", "false"}}},
+	{"handover-omits-tail-fragments", simulatorTest, []edit{
+		{installFile, "batch.Version > version && !payload.WithoutFragments", "false"},
+	}},
 	{"handover-omits-undone", simulatorTest, []edit{{installFile, "state.undone = header.undone", ""}}},
 	{"handover-omits-staged", simulatorTest, []edit{{replicaCopyFile, "if c.HasStagedBlobs {", "if false {"}}},
-	{"handover-joining-predecessor", simulatorTest, []edit{{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"}}},
+	{"handover-joining-predecessor", simulatorTest, []edit{
+		{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"},
+	}},
 	{"handover-votes-before-install", "internal/controller.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
 		{"controller/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
 	}},
-	{"handover-ignores-replacement", simulatorTest, []edit{{groupChangeFile, "if g.Incoming.Slot == holder.Slot {", "if g.Incoming == holder {"}}},
-	{"handover-accepts-old-epoch", simulatorTest, []edit{{replicaFile, "max(membership.JoinEpoch, membership.HandoverEpoch)", "membership.JoinEpoch"}}},
+	{"handover-ignores-replacement", simulatorTest, []edit{
+		{groupChangeFile, "if g.Incoming.Slot == holder.Slot {", "if g.Incoming == holder {"},
+	}},
+	{"handover-accepts-old-epoch", simulatorTest, []edit{
+		{replicaFile, "max(membership.JoinEpoch, membership.HandoverEpoch)", "membership.JoinEpoch"},
+	}},
 	{"handover-installs-after-epoch", "internal/handover.TestLateCopyDoesNotReplaceAcceptedBatches", []edit{
 		{hostFile, "entry.group.Incoming != group.Incoming || entry.group.StopEpoch != group.StopEpoch", "false"},
 	}},
 
-	{"handover-reports-before-sync", simulatorTest, []edit{{"handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"}}},
-	{"handover-omits-committed-fragments", simulatorTest, []edit{{replicaCopyFile, " || c.isThrottled {\n\t\tdone(err)", " || true {\n\t\tdone(err)"}}},
+	{"handover-reports-before-sync", simulatorTest, []edit{
+		{"handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"},
+	}},
+	{"handover-omits-committed-fragments", simulatorTest, []edit{
+		{replicaCopyFile, " || c.isThrottled {\n\t\tdone(err)", " || true {\n\t\tdone(err)"},
+	}},
 	{"handover-omits-unreadable", simulatorTest, []edit{{replicaCopyFile, "if reply.HasUnreadable {", "if false {"}}},
 	{"handover-hides-a-missing-fragment", "internal/handover.TestTentativeBatchIsNotCopiedWithoutItsFragment", []edit{
 		{replicaCopyFile, "return fragments[blob] == nil", "return false"},
