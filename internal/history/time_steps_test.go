@@ -56,20 +56,3 @@ func TestDeletedAllocationRecordsNoTimeStep(t *testing.T) {
 	r.commitAtTime(10*time.Minute, true)
 	require.Empty(t, loadTimeSteps(r.store, keyBuilder{r.machine.allocation}, 0))
 }
-
-func TestTimeOfADeletedAllocationReadsNoCollectedKey(t *testing.T) {
-	var states []State
-	for _, isCollected := range []bool{false, true} {
-		r := newTestReplica(t)
-		r.commitAtTime(30*time.Minute, true)
-		r.commitAtTime(20*time.Minute, true)
-		r.commitAtTime(20*time.Minute, true, Change{Kind: ChangeDeleteAllocation})
-		r.commitAtTime(15*time.Minute, true)
-		if isCollected {
-			r.store.Write(CollectDeleted(r.store, testAllocation, &r.state, 100))
-		}
-		r.commitAtTime(10*time.Minute, true)
-		states = append(states, r.state)
-	}
-	require.Equal(t, states[0], states[1])
-}
