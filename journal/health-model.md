@@ -86,6 +86,10 @@ The old rule was "5 slots answered without the fragment, twice". It was wrong in
 Now the node asks every member for its version after the fetches. An absence counts if that member answers as a member, and if the node reaches its version and still needs the blob.
 A scrub waits for a new pass, because it could otherwise end on a verdict from before a removal.
 
+Repeated drains under writes, with a retention of 1 s and a throttle of 0.01, made release 0.1.0 name an intact file 13 times in 80 s, and this release never.
+That load also stopped showing the fault with the new handover of slots alone, so a cluster test of it passed without the proof, and was dropped.
+`TestReleasedFileIsNotNamedByAMemberThatLags` forces the same race in virtual time.
+
 ### Severities that were a choice
 
 - One gateway or controller down is `degraded`, so that `--wait-healthy` paces a rolling restart. All gateways down is `unavailable`; a cluster without gateways is healthy.

@@ -79,7 +79,8 @@ func waitUntilHealthy(command *cobra.Command) (last *client.Status, _ error) {
 func describeTolerableLosses(status *client.Status) string {
 	switch {
 	case status.Health != client.HealthUnavailable:
-		return fmt.Sprintf("every allocation stays readable after %d, and writable after %d", status.TolerableLosses, status.TolerableWriteLosses)
+		return fmt.Sprintf("every allocation stays readable after %d, and writable after %d",
+			status.TolerableLosses, status.TolerableWriteLosses)
 	case status.TolerableLosses > 0:
 		return fmt.Sprintf("every allocation stays readable after %d, but saves already fail", status.TolerableLosses)
 	default:

@@ -56,15 +56,18 @@ func (s statusSource) WriteMetrics(w monitoring.Writer) { writeStatusMetrics(w, 
 
 func TestEachFindingFiresAnAlert(t *testing.T) {
 	// A rule of this form fires for each positive sample that has the label.
-	selectors := findSubmatches(t, "deploy/prometheus/alerts.yml", `(?m)expr: max by \(kind\) \(ostraka_cluster_findings\{(\w+="\w+")\}\) > 0$`)
+	selectors := findSubmatches(t, "deploy/prometheus/alerts.yml",
+		`(?m)expr: max by \(kind\) \(ostraka_cluster_findings\{(\w+="\w+")\}\) > 0$`)
 	for _, kind := range listFindingKinds(t) {
 		for _, severity := range severities {
 			b := &statusBuilder{Status: &control.Status{}}
 			b.addFindings(control.Finding{Kind: control.FindingKind(kind), Severity: severity})
 			monitor, response := new(monitoring.Monitor), httptest.NewRecorder()
 			monitor.SetSource(statusSource{b.finishStatus()})
-			monitor.NewHandler("controller", "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
-			sample := regexp.MustCompile(fmt.Sprintf(`(?m)^ostraka_cluster_findings\{kind=%q,.*\} 1$`, kind)).FindString(response.Body.String())
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil)
+			monitor.NewHandler("controller", "").ServeHTTP(response, request)
+			pattern := regexp.MustCompile(fmt.Sprintf(`(?m)^ostraka_cluster_findings\{kind=%q,.*\} 1$`, kind))
+			sample := pattern.FindString(response.Body.String())
 			isFiring := slices.ContainsFunc(selectors, func(selector string) bool { return strings.Contains(sample, selector) })
 			assert.True(t, isFiring, "no alert fires for the kind %s with the severity %s", kind, severity)
 		}

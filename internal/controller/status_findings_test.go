@@ -26,7 +26,8 @@ type statusScenario struct {
 func newStatusScenario(t testing.TB, domainCount, nodesPerDomain, allocationCount int) *statusScenario {
 	s := &statusScenario{
 		view: &topology{
-			nodes: map[cluster.NodeID]*cluster.Node{}, groups: map[cluster.GroupID]*cluster.Group{}, allocationCounts: map[cluster.GroupID]int{},
+			nodes: map[cluster.NodeID]*cluster.Node{}, groups: map[cluster.GroupID]*cluster.Group{},
+			allocationCounts: map[cluster.GroupID]int{},
 		},
 		reports: &round{reports: map[cluster.NodeID]timedReport{}}, confirmation: &round{reports: map[cluster.NodeID]timedReport{}},
 		gatewayReports: map[string]control.GatewayReport{},
@@ -168,7 +169,8 @@ func TestHealthFollowsWhatUsersExperience(t *testing.T) {
 		}, control.HealthUnavailable, 0, counts{findingNodeUnreachable: 4, findingNoQuorum: 1}},
 		{"OnlyGatewayDown", func(s *statusScenario) { s.addGateway(false, 0) }, control.HealthUnavailable, 0,
 			counts{findingGatewayDown: 1, findingNoGateway: 1}},
-		{"UnusedFailureDomain", func(s *statusScenario) { s.addNode("host-1") }, control.HealthDegraded, 3, counts{findingDomainOverloaded: 1}},
+		{"UnusedFailureDomain", func(s *statusScenario) { s.addNode("host-1") }, control.HealthDegraded, 3,
+			counts{findingDomainOverloaded: 1}},
 	} {
 		t.Run(example.name, func(t *testing.T) {
 			s := newStatusScenario(t, 1, cluster.MemberCount, 1)

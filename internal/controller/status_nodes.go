@@ -96,8 +96,9 @@ func (b *statusBuilder) addReportingNode(node *cluster.Node, report *control.Nod
 		observers := slices.Sorted(maps.Keys(failures))
 		b.addFindings(control.Finding{
 			Kind: findingNodeUnreachable, Severity: control.HealthDegraded, Subject: "node " + node.Name,
-			Description: fmt.Sprintf("runs, but %s cannot connect to it at %s (%s)", formatNames(observers), node.Address, failures[observers[0]]),
-			NextStep:    "check its --advertise address, and the network between them",
+			Description: fmt.Sprintf("runs, but %s cannot connect to it at %s (%s)",
+				formatNames(observers), node.Address, failures[observers[0]]),
+			NextStep: "check its --advertise address, and the network between them",
 		})
 	}
 }
@@ -113,7 +114,8 @@ func (b *statusBuilder) checkNodeCount(usableCount int) {
 			finding.Severity = control.HealthDegraded
 		}
 	case usableCount < cluster.WriteQuorum:
-		finding.Description = fmt.Sprintf("has %s that can store new data, and a save needs %d", formatCount(usableCount, "node"), cluster.WriteQuorum)
+		finding.Description = fmt.Sprintf("has %s that can store new data, and a save needs %d",
+			formatCount(usableCount, "node"), cluster.WriteQuorum)
 		finding.NextStep = "resolve the findings about the nodes"
 	default:
 		return
@@ -127,7 +129,8 @@ func (b *statusBuilder) checkMassOutage() {
 	}
 	downCounts := b.view.countDownMembersByDomain()
 	b.addFindings(control.Finding{
-		Kind: findingMassOutage, Severity: control.HealthDegraded, Subject: "failure domains " + formatNames(slices.Collect(maps.Keys(downCounts))),
+		Kind: findingMassOutage, Severity: control.HealthDegraded,
+		Subject:     "failure domains " + formatNames(slices.Collect(maps.Keys(downCounts))),
 		Description: fmt.Sprintf("%d nodes are down; this is a mass outage, so none is replaced", sumCounts(downCounts)),
 		NextStep:    "start them, or run `ostraka nodes remove` on those that are lost for good",
 	})

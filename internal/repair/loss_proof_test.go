@@ -49,7 +49,8 @@ func TestLostFileIsNamedOnceItsHoldersAreRemoved(t *testing.T) {
 
 			c.RemovedNodes = example.holders
 			require.True(t, namesFileWithin(c, time.Minute))
-			require.Equal(t, []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}, getRepairer(c, 1).GetUnrebuildableFiles())
+			expected := []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}
+			require.Equal(t, expected, getRepairer(c, 1).GetUnrebuildableFiles())
 		})
 	}
 }
@@ -119,7 +120,8 @@ func TestFragmentOnAnIncomingNodeIsNotLost(t *testing.T) {
 	c.StartCopy(cluster.SlotHolder{Node: 11, Slot: 4})
 	c.RequireConverged(3 * time.Second)
 	for slot := range cluster.Slot(5) {
-		c.Nodes[cluster.NodeID(slot+1)].Store.DamageFragment(protocol.MakeFragmentKey(client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: slot}))
+		key := protocol.MakeFragmentKey(client.Allocation, protocol.FragmentAddress{Blob: blob.ID, Slot: slot})
+		require.True(t, c.Nodes[cluster.NodeID(slot+1)].Store.DamageFragment(key))
 	}
 	runScrub(t, c, 1, 1)
 	require.False(t, namesFileWithin(c, time.Minute))
