@@ -231,7 +231,7 @@ func TestNodesKeepDataAfterControllersReturnWithOldDisks(t *testing.T) {
 	}
 }
 
-// The old controllers create allocations in the same groups while no node runs, so nothing can tell them that they are old.
+// The later allocations are in groups that the old state has too.
 func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T) {
 	t.Parallel()
 	const allocationCount = 200
@@ -257,12 +257,15 @@ func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T)
 	}
 	c.Start(controllerNames...)
 	waitUntilTrue(t, "the controllers answer", func() bool { return c.Run("nodes", "list").ExitCode == 0 })
-	laterNames := createAllocations(c.NewClient(), "tenant-b-", allocationCount)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := c.NewClient().CreateAllocation(ctx, "tenant-a-0")
+	require.Error(t, err, "no node runs, so nothing can tell the controllers that they are old")
 
 	c.Start(listNodeNames(10)...)
 	waitUntilRecovered(t, c, 1)
 	connection = c.NewClient()
-	for _, name := range laterNames {
+	for _, name := range createAllocations(connection, "tenant-b-", allocationCount) {
 		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
 		require.ErrorIs(t, err, client.ErrNotFound, "the new allocation %s returned %q", name, content)
 	}
@@ -350,7 +353,8 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 		restoreDataDirectory(t, c, name, images[name])
 	}
 	c.Start(controllerNames...)
-	waitUntilTrue(t, "the name is given again", func() bool { return c.Run("allocation", "create", "film").ExitCode == 0 })
+	waitUntilTrue(t, "the admin vouches for the old state", func() bool { return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0 })
+	c.MustRun("allocation", "create", "film")
 	c.Start(listNodeNames(10)...)
 	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
 

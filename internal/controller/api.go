@@ -151,8 +151,8 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 			return caller{}, err
 		}
 	}
-	// This precedes the authentication, because an earlier state may lack the caller's key.
-	if peer.Role != security.RoleNode {
+	// This precedes the authentication, because an earlier state may lack the caller's key. A node's other requests lead to a recovery.
+	if peer.Role != security.RoleNode || r.URL.Path == control.GetKeyEndpoint.Path {
 		if err := c.checkClientPosition(r); err != nil {
 			return caller{}, err
 		}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -20,8 +21,8 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *co
 }
 
 func (t *transaction) createAllocation(request *control.AllocationCreation) (control.Allocation, error) {
-	if t.header.isRecovering() {
-		return control.Allocation{}, errRecovering
+	if err := t.checkCurrent(); err != nil {
+		return control.Allocation{}, err
 	}
 	if existing := t.allocations.get(request.Name); existing != nil {
 		if existing.RequestID == request.RequestID {
@@ -34,11 +35,6 @@ func (t *transaction) createAllocation(request *control.AllocationCreation) (con
 		return control.Allocation{}, control.NewError(control.ErrTooFewNodes, "%v, and %d have registered", err, len(t.base.nodes))
 	}
 	if formed != nil {
-		// A lost change may have issued the group's ID.
-		if err := t.base.checkVerified(t.term); err != nil {
-			t.planner = nil
-			return control.Allocation{}, err
-		}
 		t.groups.put(groupID, *formed)
 	}
 	t.header.LastSerial++
@@ -77,7 +73,7 @@ func (t *transaction) deleteAllocation(id cluster.AllocationID) {
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*control.Allocation, error) {
 	c.mirror.mutex.RLock()
 	defer c.mirror.mutex.RUnlock()
-	record, err := c.mirror.state.lookUpName(*name, c.member.getTerm())
+	record, err := c.mirror.state.lookUpName(*name)
 	if err != nil {
 		return nil, err
 	}
@@ -92,14 +88,14 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 }
 
 // lookUpName returns nil for a name that is free, and an error while a lost change could make the answer wrong.
-func (s *state) lookUpName(name string, term uint64) (*allocationRecord, error) {
+func (s *state) lookUpName(name string) (*allocationRecord, error) {
 	if record := s.getAllocation(name); record != nil {
-		return record, s.checkGroupIsConfirmed(record.ID.Group)
+		return record, cmp.Or(s.checkGroupIsConfirmed(record.ID.Group), s.checkVerified())
 	}
 	if len(s.nodes) == 0 {
 		return nil, control.NewError(control.ErrUnavailable, "no node has registered with the controllers yet")
 	}
-	return nil, s.checkCurrent(term)
+	return nil, s.checkCurrent()
 }
 
 func (c *controller) listAllocations(_ context.Context, from caller, query *control.AllocationQuery) (*control.Page[control.Allocation], error) {
@@ -116,7 +112,7 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *cont
 	if err := s.checkGroupIsConfirmed(query.Group); err != nil {
 		return nil, err
 	}
-	if err := s.checkVerified(c.member.getTerm()); err != nil && from.kind != nodes {
+	if err := s.checkVerified(); err != nil && from.kind != nodes {
 		return nil, err
 	}
 	var key *control.Key

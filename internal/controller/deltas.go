@@ -141,7 +141,7 @@ func (c *controller) buildDelta(from caller, request *control.MapRequest, isFina
 	c.mirror.mutex.RLock()
 	defer c.mirror.mutex.RUnlock()
 	s := c.mirror.state
-	if err := s.checkPosition(from, request.GetPosition(), c.member.getTerm()); err != nil {
+	if err := s.checkPosition(from, request.GetPosition()); err != nil {
 		return nil, err
 	}
 	// A recovery can reveal that a registration was accepted on an old record, and then adds the node's groups to its map.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -52,11 +53,9 @@ func (s *state) checkGroupIsConfirmed(id cluster.GroupID) error {
 func (c *controller) lookUpGroup(_ context.Context, from caller, query *control.GroupQuery) (*control.GroupVerdict, error) {
 	c.mirror.mutex.RLock()
 	defer c.mirror.mutex.RUnlock()
-	s, term := c.mirror.state, c.member.getTerm()
-	for _, err := range []error{s.checkPosition(from, query.Position, term), s.checkVerified(term), s.checkGroupIsConfirmed(query.Group)} {
-		if err != nil {
-			return nil, err
-		}
+	s := c.mirror.state
+	if err := cmp.Or(s.checkPosition(from, query.Position), s.checkVerified(), s.checkGroupIsConfirmed(query.Group)); err != nil {
+		return nil, err
 	}
 	verdict := &control.GroupVerdict{IsDeleted: s.deletedGroups[query.Group] != nil, Group: s.groups[query.Group]}
 	if verdict.Group != nil {
@@ -89,7 +88,7 @@ func (t *transaction) checkCurrent() error {
 	if t.header.isRecovering() {
 		return errRecovering
 	}
-	return t.base.checkVerified(t.term)
+	return t.base.checkVerified()
 }
 
 // addNodeDelta completes a delta that is about to be sent.
@@ -127,7 +126,7 @@ func (s *state) addNodeDelta(delta *control.MapDelta, from caller) {
 
 // storeConfirmed is store for the groups that may change. A lost change may have issued the next epoch of the others.
 func (s *membershipStep) storeConfirmed(t *transaction) error {
-	if err := t.base.checkVerified(t.term); err != nil {
+	if err := t.base.checkVerified(); err != nil {
 		return err
 	}
 	maps.DeleteFunc(s.updated, func(id cluster.GroupID, _ *cluster.Group) bool { return !t.header.isConfirmed(s.view.groups[id]) })

@@ -175,7 +175,7 @@ func (s *membershipStep) startCopy(group *cluster.Group, target cluster.SlotHold
 // cancelDrainCopies keeps the slots of a draining node with it.
 // It leaves out a group whose next epoch may have been issued before a restore. That copy runs to its end.
 func (t *transaction) cancelDrainCopies(node *cluster.Node) {
-	if !isDraining(node) || t.base.checkVerified(t.term) != nil {
+	if !isDraining(node) || t.base.checkVerified() != nil {
 		return
 	}
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[node.ID])) {

@@ -13,8 +13,8 @@ import (
 
 // The controllers cannot tell by themselves that their state is old, so the nodes witness it. Each leader writes on a branch
 // with a random ID, and each node keeps the position of the last map that it saw. A position that the state does not
-// include proves that changes are lost, and starts a recovery. Until enough nodes have shown their positions to a new
-// leader, the state is unverified, and nothing is issued or denied that a lost change could contradict.
+// include proves that changes are lost, and starts a recovery. After a start of the controllers, the state is unverified
+// until enough nodes have shown their positions, and nothing is issued or answered that a lost change could contradict.
 
 // maxSerialLeap bounds the random leap of the allocation serial at each branch. It keeps serials exact in JavaScript for thousands of leaders.
 const maxSerialLeap = 1 << 40
@@ -42,8 +42,8 @@ func (s *state) includesPosition(position control.HistoryPosition) bool {
 	return position.Revision <= end.Revision && position.ChangeSerial <= end.ChangeSerial
 }
 
-// startBranch makes the transaction the first of a new branch. The serial leaps because allocations are
-// created before the state is verified, and a lost branch may have continued from the same serial.
+// startBranch makes the transaction the first of a new branch. The serial leaps because a lost branch may have
+// continued from the same serial, in the moment before its end that no node has witnessed.
 func (t *transaction) startBranch() {
 	t.branches.put(t.header.Branch, branchRecord{End: t.base.getPosition()})
 	t.header.Branch = rand.Uint64() | 1
@@ -62,14 +62,15 @@ func (s *state) countRequiredWitnesses() int {
 	return min(cluster.DataCount, len(s.nodes)-len(s.removedNodes))
 }
 
-// isVerified takes the Raft term, which every start of a majority raises.
-func (s *state) isVerified(term uint64) bool {
-	return s.header.VerifiedTerm == term || s.countRequiredWitnesses() == 0
+// isVerified reports whether nodes have verified the state since this process first loaded it. The state can
+// go back only while a majority of the controllers is stopped, so a mere change of the leader needs no new verification.
+func (s *state) isVerified() bool {
+	return s.header.VerifiedTerm >= s.startTerm || s.countRequiredWitnesses() == 0
 }
 
 // checkVerified refuses a request whose answer a lost change could contradict.
-func (s *state) checkVerified(term uint64) error {
-	if s.isVerified(term) {
+func (s *state) checkVerified() error {
+	if s.isVerified() {
 		return nil
 	}
 	return control.NewError(control.ErrUnavailable,
@@ -78,14 +79,12 @@ func (s *state) checkVerified(term uint64) error {
 }
 
 // checkCurrent is checkVerified for a request that also needs a recovery to be finished.
-func (s *state) checkCurrent(term uint64) error {
+func (s *state) checkCurrent() error {
 	if s.header.isRecovering() {
 		return errRecovering
 	}
-	return s.checkVerified(term)
+	return s.checkVerified()
 }
-
-func (m *etcdMember) getTerm() uint64 { return m.etcd.Server.Term() }
 
 // verifiers has the nodes that have contacted this leader without contradicting its state.
 type verifiers struct {
@@ -106,15 +105,19 @@ func (v *verifiers) addNode(term uint64, id cluster.NodeID) (nodeCount int) {
 
 // addVerifier runs on the leader, for a node whose position the state includes.
 func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID) error {
-	term := c.member.getTerm()
+	term := c.member.etcd.Server.Term()
+	// Each leader records its term, for the controllers that start during it.
 	isDue := readState(c.mirror, func(s *state) bool {
-		return s.header.VerifiedTerm != term && c.verifiers.addNode(term, id) >= s.countRequiredWitnesses()
+		if s.header.VerifiedTerm == term {
+			return false
+		}
+		return c.verifiers.addNode(term, id) >= s.countRequiredWitnesses() || s.isVerified()
 	})
 	if !isDue {
 		return nil
 	}
 	return c.writer.write(ctx, func(t *transaction) error {
-		t.header.VerifiedTerm, t.planner = term, nil
+		t.header.VerifiedTerm = term
 		t.putHeader()
 		return nil
 	})
@@ -122,9 +125,9 @@ func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID) error {
 
 // checkPosition keeps a map from a process that has seen a later state. With an earlier
 // map, a node could erase groups that it has joined, vote in groups that it has left, and honour revoked keys.
-func (s *state) checkPosition(from caller, position control.HistoryPosition, term uint64) error {
+func (s *state) checkPosition(from caller, position control.HistoryPosition) error {
 	if from.kind != nodes {
-		return s.checkClientPosition(position, term)
+		return s.checkClientPosition(position)
 	}
 	isAwaited := s.header.isRecovering() && s.getWitness(cluster.NodeID(from.ID)) == nil
 	if isAwaited || !s.includesPosition(position) {
@@ -134,8 +137,8 @@ func (s *state) checkPosition(from caller, position control.HistoryPosition, ter
 }
 
 // checkClientPosition makes a client that has seen a later state keep it until the nodes have been heard, since it has no records to offer.
-func (s *state) checkClientPosition(position control.HistoryPosition, term uint64) error {
-	hasHeardNodes := s.isVerified(term) && !s.mayHaveLostEverything()
+func (s *state) checkClientPosition(position control.HistoryPosition) error {
+	hasHeardNodes := s.isVerified() && !s.mayHaveLostEverything()
 	if hasHeardNodes || s.includesPosition(position) {
 		return nil
 	}
@@ -156,12 +159,12 @@ func (c *controller) checkClientPosition(r *http.Request) error {
 	if err := json.Unmarshal([]byte(encoded), &position); err != nil {
 		return control.NewError(control.ErrInvalidArgument, "decode header %s: %v", control.PositionHeader, err)
 	}
-	return c.mirror.verify(r.Context(), func(s *state) error { return s.checkClientPosition(position, c.member.getTerm()) })
+	return c.mirror.verify(r.Context(), func(s *state) error { return s.checkClientPosition(position) })
 }
 
 // admitPosition runs on the leader, before a node's registration or heartbeat.
 func (c *controller) admitPosition(ctx context.Context, from caller, position control.HistoryPosition) error {
-	err := c.mirror.verify(ctx, func(s *state) error { return s.checkPosition(from, position, c.member.getTerm()) })
+	err := c.mirror.verify(ctx, func(s *state) error { return s.checkPosition(from, position) })
 	if err != nil || from.kind != nodes {
 		return err
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -77,6 +78,7 @@ func (m *mirror) load(response *clientv3.GetResponse) error {
 	loaded.revision = response.Header.Revision
 	loaded.changes = changeLog{startRevision: loaded.revision}
 	m.mutex.Lock()
+	loaded.startTerm = cmp.Or(m.state.startTerm, response.Header.RaftTerm)
 	m.state = loaded
 	m.mutex.Unlock()
 	m.advanced.notify()

@@ -105,7 +105,7 @@ func (s *state) isHeard(id cluster.NodeID) bool {
 // hasHeardRevocations is false while a key or a gateway that the state accepts may be revoked.
 func (s *state) hasHeardRevocations() bool {
 	if !s.header.isRecovering() {
-		return true
+		return s.isVerified()
 	}
 	heardCount := 0
 	for id := range s.witnesses {
@@ -140,7 +140,7 @@ func (t *transaction) checkDiskCanBeJudged(id cluster.NodeID) error {
 		if !t.header.isConfirmed(group) {
 			return errRecovering
 		}
-		if err := t.base.checkVerified(t.term); err != nil {
+		if err := t.base.checkVerified(); err != nil {
 			return err
 		}
 	}
@@ -212,8 +212,9 @@ func (c *controller) advanceRecovery(ctx context.Context, isForced bool) error {
 	err := c.writer.write(ctx, func(t *transaction) error {
 		wasRecovering := t.header.isRecovering()
 		t.advanceRecovery(isForced)
-		if isForced {
-			t.header.VerifiedTerm, t.planner = t.term, nil
+		if isForced && !t.base.isVerified() {
+			t.header.VerifiedTerm, t.planner = c.member.etcd.Server.Term(), nil
+			t.header.skipIDs(t.header.getCounters())
 			t.putHeader()
 		}
 		finished = nil
@@ -250,6 +251,13 @@ func (s *state) listRecoveryFindings() []control.Finding {
 		})
 	}
 	progress := s.header.Recovery
+	if !progress.IsActive && !s.isVerified() {
+		findings = append(findings, control.Finding{
+			Kind: findingRecovering, Severity: control.HealthUnavailable, Subject: "controllers",
+			Description: fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current", s.countRequiredWitnesses()),
+			NextStep:    "start the nodes, or remove those that are lost",
+		})
+	}
 	if progress.IsActive {
 		return append(findings, s.describeWaitingRecovery()...)
 	}

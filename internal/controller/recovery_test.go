@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,7 +30,6 @@ func (c *testCluster) copyOnlyController() (rollBack func(stopped ...*testNode))
 		c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
 	}
 	restart(func() { require.NoError(c.t, os.CopyFS(image, os.DirFS(directory))) })
-	// A creation would otherwise not form a group, and a join would wait.
 	waitUntil(c.t, c.isCurrent)
 	return func(stopped ...*testNode) {
 		for _, node := range stopped {
@@ -106,12 +104,14 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	require.NoError(t, err)
 
 	rollBack(nodes...)
-	for index := range 50 {
-		allocation := c.createAllocation(fmt.Sprint("unverified-", index))
-		require.Equal(t, kept.ID.Group, allocation.ID.Group, "no group is formed before the state is verified")
-		require.NotEqual(t, lost.ID.Serial, allocation.ID.Serial)
+	for range 50 {
+		c.createKey(control.KeyOptions{})
 	}
 	require.False(t, c.isCurrent(), "a name is denied before the state is verified")
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(ctx, "kept")), control.ErrUnavailable, "the name may have been given again")
+	require.True(t, c.hasFinding(findingRecovering))
 	c.restartNodes(nodes...)()
 	waitUntil(t, c.isCurrent)
 
@@ -124,7 +124,9 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	assert.Equal(t, lostEpoch, recovered.Members[slot].JoinEpoch)
 	assert.NotNil(t, c.fetchGroup(lost.ID.Group))
 	assert.ErrorIs(t, getError(c.admin.GetKey(t.Context(), revokedKey.ID)), control.ErrNotFound)
-	assert.Greater(t, c.createAllocation("new").ID.Group, lost.ID.Group)
+	created := c.createAllocation("new")
+	assert.Greater(t, created.ID.Group, lost.ID.Group)
+	assert.NotEqual(t, lost.ID.Serial, created.ID.Serial)
 	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
 	require.NoError(t, err)
 	assert.Greater(t, newNode.Credentials.Self.ID, lostNode.Credentials.Self.ID)

@@ -136,7 +136,9 @@ func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {
 	c.interruptRestoration()
 	c.startController(1)
 	c.startController(2)
-	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[1:]...).CreateAllocation(t.Context(), "later")))
+	majority := c.connectKey(c.secrets.AdminKey, c.addresses[1:]...)
+	require.NoError(t, majority.ForceRecovery(t.Context()), "no node runs to verify the state")
+	require.NoError(t, getError(majority.CreateAllocation(t.Context(), "later")))
 
 	// The first controller's etcd is a cluster of one, without that allocation.
 	c.startController(0)

@@ -66,6 +66,8 @@ type state struct {
 	revision       int64
 	header         header
 	headerRevision int64
+	// startTerm is the Raft term in which this process first loaded a state.
+	startTerm uint64
 
 	names map[string]*nameRecord
 	// replacedKeys has the ReplacedKeys of all names.

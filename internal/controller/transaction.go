@@ -16,8 +16,6 @@ import (
 type transaction struct {
 	base   *state
 	header header
-	// term is the Raft term of the writer.
-	term uint64
 	// writes maps etcd keys to values. An empty value is a deletion.
 	writes    map[string]string
 	byteCount int
@@ -147,9 +145,6 @@ func (t *transaction) getPlanner() *placement.Planner {
 	if t.planner == nil {
 		t.planner = newPlanner(t.nodes.scan(t.base.nodes), t.groups.scan(t.base.groups), t.base.countAllocations)
 		t.planner.SkipGroupIDs(t.header.LastGroupID)
-		if !t.base.isVerified(t.term) {
-			t.planner.StopFormingGroups()
-		}
 	}
 	return t.planner
 }

@@ -152,7 +152,7 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 		t.keys.put(w.adminKey.ID, newKeyRecord(w.adminKey, control.KeyOptions{Name: "admin", Admin: true}))
 	}
 	// The header is part of every commit, so the version rises with the first record that may need it.
-	t.header.FormatVersion, t.term = formatVersion, w.mirror.member.getTerm()
+	t.header.FormatVersion = formatVersion
 	if w.branch == 0 || w.branch != t.header.Branch {
 		t.startBranch()
 		w.branch = t.header.Branch

@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 	{"history-by-counters", oldControllerTest, []edit{{historyFile, "position.Branch == s.header.Branch", "true"}}},
 	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "rand.Uint64N(maxSerialLeap)", "0"}}},
 	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.revokeKey(stored)", "_ = stored"}}},
-	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.base.checkVerified(t.term)", "error(nil)"}}},
+	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.base.checkVerified()", "error(nil)"}}},
 	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
 	{"five-members-confirm", confirmationTest, []edit{
 		{controllerRecoveryFile, "(group)) <= cluster.MemberCount-cluster.DataCount", "(group)) <= cluster.MemberCount-5"},
