@@ -41,8 +41,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 func TestPromisesHoldDuringOperatorProcedures(t *testing.T) {
 	for name, episodes := range map[string]string{
-		"drains":  "drain,drain-wipe,drain-wipe-four,replace",
-		"uploads": "shared-content,drain-five,replace-two,each-role",
+		"drains":      "drain,drain-wipe,drain-wipe-four,replace",
+		"uploads":     "shared-content,drain-five,replace-two,each-role",
+		"controllers": "controller-disk,controllers-old,controllers-backup,controllers-empty,controllers-drain",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

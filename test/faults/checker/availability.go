@@ -16,6 +16,8 @@ const (
 	StallLimit = 15 * time.Second
 	// maxGatewayStall is the longest stall that a gateway must tolerate. It closes a transfer with too few bytes in a minute.
 	maxGatewayStall = 55 * time.Second
+	// uploadReportDelay is the time for a stalled upload to stage its stripes, plus the second for which the status ignores them.
+	uploadReportDelay = 2 * time.Second
 	// toleratedCount is the number of members that writes must work without.
 	toleratedCount = record.MemberCount - record.WriteQuorum
 )
@@ -56,6 +58,10 @@ func (f *faultIndex) mayFailWithAllNodes(operation *record.Operation, period int
 	if isGatewayStream && time.Duration(stall.Ended-stall.Begun) > maxGatewayStall {
 		return true
 	}
+	// A process needs the controllers to learn of a change of members.
+	if f.isMembershipChanging(period) && f.mayLackControllerQuorum(period) {
+		return true
+	}
 	return f.mayHaveFailedCaller(operation, period) || (record.IsTemporary(request.Allocation) && f.mayLackControllers(operation, period))
 }
 
@@ -78,8 +84,11 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 	if needsFragments {
 		rule, limit = RuleFailedGet, record.WriteQuorum-record.ReadQuorum
 	}
-	// A stalled upload needs 7 nodes that have kept its early stripes.
-	switch impairedCount := c.countImpairedNodes(operation, period, needsFragments || operation.Request.IsStalled); {
+	impairedCount := c.countImpairedNodes(operation, period, needsFragments)
+	if operation.Request.IsStalled {
+		impairedCount = c.countImpairedHolders(operation, period)
+	}
+	switch {
 	case impairedCount > limit:
 	case isServed && operation.Request.IsStalled:
 		c.report.countAppliedRule(AppliedStalledUpload)
@@ -88,6 +97,20 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 	default:
 		c.report.addViolation(rule, operation, "no answer after %v, with at most %d nodes impaired", time.Duration(period.end-period.start), impairedCount)
 	}
+}
+
+// countImpairedHolders returns how many members may lack the early stripes of a stalled upload, or be out.
+// A healthy status implies that all members have those stripes, so the faults before and after it do not add up.
+func (c *availabilityChecker) countImpairedHolders(upload *record.Operation, period interval) int {
+	count := c.countImpairedNodes(upload, period, true)
+	covered := interval{upload.Response.Stall.Begun + int64(uploadReportDelay), upload.Response.Stall.Ended}
+	for _, status := range c.Statuses {
+		if status.Health == record.HealthHealthy && makeInterval(status.Period).isWithin(covered) {
+			before, after := interval{period.start, status.Ended}, interval{status.Begun, period.end}
+			count = min(count, max(c.countImpairedNodes(upload, before, true), c.countImpairedNodes(upload, after, true)))
+		}
+	}
+	return count
 }
 
 func (c *availabilityChecker) checkRefusal(operation *record.Operation) {

@@ -90,6 +90,15 @@ func TestStalledUploads(t *testing.T) {
 	}
 }
 
+func TestStalledUploadSurvivesWhatARepairedFileWould(t *testing.T) {
+	refused := makePut(11000, 50001, 1).withOutcome(unavailable).withStallUntil(50000)
+	outages := append(makeOutages(record.OutageKill, 3), makeOutage(record.OutageWipe, "node-9", 45000, 60000))
+	for health, expected := range map[string]Rule{record.HealthHealthy: RuleUnavailable, record.HealthDegraded: ""} {
+		timeline := record.Timeline{Outages: outages, Statuses: makeStatuses(health, 40000)}
+		requireViolation(t, writeRecordWithTimeline(t, timeline, refused), Options{SkipFinal: true}, expected)
+	}
+}
+
 func TestAcknowledgementMeansSevenHolders(t *testing.T) {
 	source := makeWrite(5, 6, makePutChange(1, 1))
 	share := func(kind record.Kind, start int64) call {
@@ -118,6 +127,7 @@ func TestAcknowledgementMeansSevenHolders(t *testing.T) {
 
 func TestAvailabilityDuringMembershipChange(t *testing.T) {
 	refusedPut := makePut(11000, 11001, 1).withOutcome(unavailable)
+	controllerWipe := makeOutage(record.OutageWipe, "controller-1", 10000, 30000)
 	controllerKill := makeOutage(record.OutageKill, "controller-0", 10000, 30000)
 	for name, test := range map[string]struct {
 		expected Rule
@@ -127,6 +137,7 @@ func TestAvailabilityDuringMembershipChange(t *testing.T) {
 		"a drain excuses nothing":     {RuleUnavailable, refusedPut, makeOutages(record.OutageKill, 3)},
 		"handover lacks a controller": {"", refusedPut, append(makeOutages(record.OutageKill, 3), controllerKill)},
 		"7 remain beside a handover":  {RuleUnavailable, refusedPut, append(makeOutages(record.OutageKill, 2), controllerKill)},
+		"no controller quorum":        {"", refusedPut, []*record.Outage{controllerKill, controllerWipe}},
 		"a node may be no member":     {"", makePut(11000, 11001, 1), makeOutages(record.OutageKill, 4)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -118,6 +118,10 @@ func (f *faultIndex) mayLackControllers(operation *record.Operation, period inte
 	return len(f.listImpaired(f.Controllers, getCaller(operation), period, true)) > 0
 }
 
+func (f *faultIndex) mayLackControllerQuorum(period interval) bool {
+	return 2*len(f.listImpaired(f.Controllers, "", period, true)) > len(f.Controllers)
+}
+
 func (f *faultIndex) countImpairedNodes(operation *record.Operation, period interval, needsFragments bool) int {
 	count := len(f.listImpaired(f.Nodes, getCaller(operation), period, needsFragments))
 	// A member that is handing over its slot stays stopped until a controller names its successor.

@@ -23,6 +23,7 @@ var episodes = []episode{
 	{"frontends", false, (*injector).disableFrontends, nil},
 	{"controllers", false, (*injector).disableControllers, nil},
 	{"split", true, (*injector).splitNetwork, []string{"partition"}},
+	{"bridge", true, (*injector).bridgeNetwork, []string{"partition"}},
 	{"partial-write", true, (*injector).interruptWrites, []string{"partition"}},
 	{"wipe", false, (*injector).wipeNode, []string{"wipe node"}},
 	{"old-disk", false, (*injector).restoreOldDisk, []string{"old-disk node"}},

@@ -146,6 +146,16 @@ func (i *injector) splitNetwork() {
 	i.sleepBetween(time.Second, 4*time.Second)
 }
 
+// bridgeNetwork forms two sides that each reach 6 nodes. One client and 2 nodes reach both, so that client must be served (P6).
+func (i *injector) bridgeNetwork() {
+	i.waitForReconnection()
+	nodes, gateways := shuffleElements(i.random, i.nodes), shuffleElements(i.random, i.gateways)
+	clients := shuffleElements(i.random, i.clients)
+	side, others := slices.Concat(nodes[:4], gateways[:2], clients[:1]), slices.Concat(nodes[4:8], gateways[2:], clients[1:3])
+	i.partitionNetwork(side, others, bothDirections)
+	i.sleepBetween(checker.RefusalLimit, checker.RefusalLimit+2*time.Second)
+}
+
 // interruptWrites lets the writes of some coordinators reach only some nodes, then stops them and some holders (F2).
 func (i *injector) interruptWrites() {
 	nodes, cutCount := shuffleElements(i.random, i.nodes), 1+i.random.IntN(record.MemberCount-2)

@@ -88,6 +88,9 @@ func Run(ctx context.Context, config Config) error {
 	defer io.Closer(log).Close()
 	i := &injector{cluster: created, config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), log: log, recordOffsets: map[string]int64{}}
 	i.uploadRandom, i.timeline.Actions = rand.New(rand.NewPCG(config.Seed, 1)), map[string]int{}
+	probeContext, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
+	go i.logMachineDelays(probeContext)
 	i.runStep(i.start)
 	i.runStep(i.startObservers)
 	i.runEpisodes()

@@ -186,9 +186,11 @@ func (i *injector) replaceNodeWithFormerMember() {
 	})
 }
 
-// replaceHoldersOfUploads destroys 2 of the 7 nodes that received the start of some uploads. An upload that succeeds must be durable.
+// replaceHoldersOfUploads destroys 2 of the 7 nodes that received the start of some uploads. The uploads must succeed, and be durable.
 func (i *injector) replaceHoldersOfUploads() {
 	pending, holders := i.stallUploadsOnSevenNodes()
+	i.waitForReconnection()
+	i.waitUntilHealthy()
 	i.quiesce()
 	i.changeMembership(func() {
 		lost := holders[:2]
