@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/cluster"
 	"github.com/picoleta/ostraka/internal/control"
@@ -16,14 +15,8 @@ import (
 	"github.com/picoleta/ostraka/internal/protocol"
 )
 
-const (
-	catalogRetryDelay = time.Second
-	// catalogPauseFactor times the duration of one pass precedes the next, so a burst of creations costs a bounded share of time.
-	catalogPauseFactor = 10
-	maxCatalogPause    = 30 * time.Second
-	// catalogWriteLength bounds the entries of one write.
-	catalogWriteLength = 1024
-)
+// catalogWriteLength bounds the entries of one write.
+const catalogWriteLength = 1024
 
 var catalogPrefix = append([]byte{byte(kv.SpaceNode)}, "allocation/"...)
 
@@ -125,13 +118,16 @@ func (c *catalogCopy) addEntry(entry control.CatalogEntry) {
 // eraseGroup follows the erasure of the group's replicas.
 func (c *catalogCopy) eraseGroup(group cluster.GroupID) {
 	c.updateGroup(group, func(entries map[cluster.AllocationID]control.CatalogEntry) { clear(entries) })
-}
-
-func (c *catalogCopy) hasDigest(group cluster.GroupID, expected uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	digest, isCompared := c.digests[group]
-	return isCompared && digest == expected
+	delete(c.digests, group)
+}
+
+func (c *catalogCopy) getDigest(group cluster.GroupID) (digest uint64, isCompared bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	digest, isCompared = c.digests[group]
+	return digest, isCompared
 }
 
 // synchronizeGroup gives the controllers the entries that they lack, and then stores theirs. Absence on either side never deletes.
@@ -157,45 +153,4 @@ func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *control.Node
 	}
 	c.updateGroup(group, func(entries map[cluster.AllocationID]control.CatalogEntry) { maps.Copy(entries, listed) })
 	return nil
-}
-
-// synchronizeCatalog synchronizes each group whose digest differs from the controllers'.
-func (s *server) synchronizeCatalog(ctx context.Context, digests map[cluster.GroupID]uint64) error {
-	for group, digest := range digests {
-		if s.catalog.hasDigest(group, digest) {
-			continue
-		}
-		if err := s.catalog.synchronizeGroup(ctx, s.control, group); err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
-		}
-	}
-	return nil
-}
-
-// followCatalog calls synchronizeCatalog after each heartbeat, until ctx ends.
-func (s *server) followCatalog(ctx context.Context) {
-	logCompletion := sync.OnceFunc(func() { s.config.Logger.Info("the node has a copy of the catalog of its groups") })
-	for {
-		digests, changed := s.control.WatchCatalogDigests()
-		start := time.Now()
-		var retry <-chan time.Time
-		if err := s.synchronizeCatalog(ctx, digests); err != nil {
-			s.config.Logger.Debug("cannot copy the catalog", "error", err)
-			retry, start = time.After(catalogRetryDelay), time.Now()
-		} else {
-			logCompletion()
-		}
-		pause := time.After(min(catalogPauseFactor*time.Since(start), maxCatalogPause))
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		case <-retry:
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-pause:
-		}
-	}
 }
