@@ -80,6 +80,8 @@ the third, with the data, is down. With lost state it has a majority remove its 
 
 ## A survivor that was behind
 
+Superseded by [controller-recovery.md](controller-recovery.md).
+
 A survivor can lack changes even if it was running: `ForceNewCluster` drops the log above the stored commit index, which etcd does not sync by itself. With such a state the
 controllers issued allocation IDs again, so a new owner saw old files. Nodes erased the groups that they had joined since, former members voted with an erased replica, and revoked keys worked.
 Running clients also ignored map deltas until etcd's revision had caught up with theirs.
@@ -103,4 +105,3 @@ Pinning each node's current key instead would not work, because a node's map has
 ## Limits
 
 - Certificates do not expire. A process cut off from the controllers honours a revoked key or node until it reconnects.
-- The controllers' state has no backup, so the loss of all their disks is final. Nodes refuse to register with controllers that do not know their disk.

@@ -43,6 +43,8 @@ type Client struct {
 	// deltaMutex serializes applyDelta, and guards historyPosition, which is that of the last applied delta.
 	deltaMutex      sync.Mutex
 	historyPosition HistoryPosition
+	// mustClearAllocations is set from a delta with ClearCaches until the controllers are not recovering. deltaMutex guards it.
+	mustClearAllocations bool
 	// observeDelta, if set, gets each delta that is applied, before its map is published.
 	observeDelta func(*MapDelta)
 	// incarnation is set once, when a node has registered.

@@ -111,8 +111,13 @@ func (c *Client) applyDelta(delta *MapDelta) {
 		return
 	}
 	if delta.ClearCaches {
-		c.allocations.clear()
 		c.keys.clear()
+		c.mustClearAllocations = true
+	}
+	// Recovering controllers cannot resolve every name yet. The cached ones stay usable, since members report a deleted ID.
+	if c.mustClearAllocations && !delta.IsRecovering {
+		c.allocations.clear()
+		c.mustClearAllocations = false
 	}
 	c.allocations.invalidate(delta.DeletedAllocations...)
 	c.keys.invalidate(delta.ChangedKeys...)
