@@ -28,7 +28,9 @@ func (c *Client) sendNameToMembers(ctx context.Context, entry control.Allocation
 	results := make(chan error, cluster.MemberCount)
 	for _, member := range group.Members {
 		reply := new(protocol.StatusReply)
-		c.nodes.Call(member.Node, protocol.ClassForeground, request, reply, func(err error) { results <- protocol.GetReplyError(reply.Status, err) })
+		c.nodes.Call(member.Node, protocol.ClassForeground, request, reply, func(err error) {
+			results <- protocol.GetReplyError(reply.Status, err)
+		})
 	}
 	for answerCount, storedCount := 0, 0; answerCount < cluster.MemberCount && storedCount < cluster.WriteQuorum; answerCount++ {
 		select {

@@ -37,11 +37,9 @@ func countAllLogMatches(t *testing.T, c *clustertest.Cluster, names []string, te
 	return count
 }
 
-// waitUntilRecovered waits for the end of the recovery with that ordinal number, and then for a healthy cluster.
-func waitUntilRecovered(t *testing.T, c *clustertest.Cluster, ordinal int) {
+func waitUntilRecovered(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
-	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) >= ordinal })
-	c.WaitHealthy()
+	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
 }
 
 func copyControllerDisks(t *testing.T, c *clustertest.Cluster) map[string]string {
@@ -190,7 +188,8 @@ func checkLossOfAllControllers(t *testing.T, hasBackup bool) {
 			c.Start(name)
 		}
 	}
-	waitUntilRecovered(t, c, 1)
+	waitUntilRecovered(t, c)
+	c.WaitHealthy()
 	recoveredCount := load.countAllocations()
 	waitUntilTrue(t, "the same clients create allocations again", func() bool { return load.countAllocations() > recoveredCount+10 })
 	stopLoad()
@@ -199,7 +198,7 @@ func checkLossOfAllControllers(t *testing.T, hasBackup bool) {
 	load.contents.requireReadable(t, c)
 	requireAllocationsAreGone(t, c, load.deletedNames)
 	status := getClusterStatus(c)
-	assert.Equal(t, [2]int{11, 1}, [2]int{status.NodesTotal, status.GatewaysUp}, "the removed node stays removed, and the gateway registers again")
+	assert.Equal(t, [2]int{11, 1}, [2]int{status.NodesTotal, status.GatewaysUp}, "registered nodes, and gateways that are up")
 	assert.Nil(t, findFinding(c, "provisional_allocation"))
 	assert.Contains(t, findFinding(c, "controllers_recovered").Description, "keys and grants are as in")
 	assert.Zero(t, countAllLogMatches(t, c, listNodeNames(12), "the node rejoins its groups"))
@@ -223,7 +222,7 @@ func TestNodesKeepDataAfterControllersReturnWithOldDisks(t *testing.T) {
 				restoreDataDirectory(t, c, name, images[name])
 			}
 			c.Start(controllerNames[:oldDiskCount]...)
-			waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
+			waitUntilRecovered(t, c)
 			contents.requireReadable(t, c)
 			assert.Zero(t, countAllLogMatches(t, c, listNodeNames(10), "erased the replicas of a group"))
 			assert.Equal(t, 10, countAllLogMatches(t, c, listNodeNames(10), "node is serving"), "no node restarts")
@@ -263,7 +262,8 @@ func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T)
 	require.Error(t, err, "no node runs, so nothing can tell the controllers that they are old")
 
 	c.Start(listNodeNames(10)...)
-	waitUntilRecovered(t, c, 1)
+	waitUntilRecovered(t, c)
+	c.WaitHealthy()
 	connection = c.NewClient()
 	for _, name := range createAllocations(connection, "tenant-b-", allocationCount) {
 		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
@@ -296,7 +296,8 @@ func TestStaleSoleSurvivorKeepsDataOfRestartedNodes(t *testing.T) {
 
 	c.Start("controller-1", "controller-2", "node-0", "node-1")
 	startWithVariable(t, c, "controller-0", "OSTRAKA_SOLE_SURVIVOR=true", "OSTRAKA_ACCEPT_LOST_CHANGES=true")
-	waitUntilRecovered(t, c, 1)
+	waitUntilRecovered(t, c)
+	c.WaitHealthy()
 	contents.requireReadable(t, c)
 	assert.Zero(t, countAllLogMatches(t, c, listNodeNames(10), "the node rejoins its groups"))
 }
@@ -330,7 +331,8 @@ func TestOldNodeDiskDoesNotVoteAfterARestore(t *testing.T) {
 	})
 	require.Equal(t, 2, countLogMatches(t, c, "node-0", "node is serving"), "node-0 serves before its peers are heard")
 	c.Start(listNodeNames(10)...)
-	waitUntilRecovered(t, c, 1)
+	waitUntilRecovered(t, c)
+	c.WaitHealthy()
 	assert.Equal(t, 1, countLogMatches(t, c, "node-0", "the node rejoins its groups"))
 	assert.Equal(t, 1, countAllLogMatches(t, c, listNodeNames(10), "the node rejoins its groups"))
 	contents.requireReadable(t, c)
@@ -353,10 +355,12 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 		restoreDataDirectory(t, c, name, images[name])
 	}
 	c.Start(controllerNames...)
-	waitUntilTrue(t, "the admin vouches for the old state", func() bool { return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0 })
+	waitUntilTrue(t, "the admin vouches for the old state", func() bool {
+		return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0
+	})
 	c.MustRun("allocation", "create", "film")
 	c.Start(listNodeNames(10)...)
-	waitUntilTrue(t, "the controllers have recovered", func() bool { return countAllLogMatches(t, c, controllerNames, recoveredMessage) > 0 })
+	waitUntilRecovered(t, c)
 
 	finding := findFinding(c, "provisional_allocation")
 	require.NotNil(t, finding)

@@ -54,6 +54,8 @@ func TestNodesKeepUnknownGroupsUntilAnAdminDecides(t *testing.T) {
 		c, group := waitForUnknownGroup(t)
 		requireExitCode(t, exitUsage, c.Run("cluster", "discard-group", group))
 		c.MustRun("cluster", "discard-group", group, "--force")
-		waitUntilTrue(t, "every node has erased that group", func() bool { return countAllLogMatches(t, c, listNodeNames(10), erasedMessage) == 10 })
+		waitUntilTrue(t, "every node has erased that group", func() bool {
+			return countAllLogMatches(t, c, listNodeNames(10), erasedMessage) == 10
+		})
 	})
 }

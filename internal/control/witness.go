@@ -115,7 +115,8 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (hasGroupChanged bool) {
 	if position.Branch != previous.Branch || position.ChangeSerial != previous.ChangeSerial {
 		k.isDirty[progressRecord] = true
 	}
-	k.witness.Progress = Progress{Origin: delta.ForNode.Origin, Position: position, Counters: delta.ForNode.Counters, Disks: delta.ForNode.Disks}
+	extra := delta.ForNode
+	k.witness.Progress = Progress{Origin: extra.Origin, Position: position, Counters: extra.Counters, Disks: extra.Disks}
 	k.hasNewPositions = true
 	revocations := &k.witness.Revocations
 	for _, id := range delta.ForNode.RevokedKeys {

@@ -86,7 +86,8 @@ func loadBackup(path, clusterID string) (*backup, error) {
 		return nil, fmt.Errorf("%s is not a file of `ostraka cluster backup`", path)
 	}
 	if loaded.ClusterID != clusterID {
-		return nil, fmt.Errorf("%s is a backup of cluster %.12s, and the secrets file is that of cluster %.12s", path, loaded.ClusterID, clusterID)
+		return nil, fmt.Errorf("%s is a backup of cluster %.12s, and the secrets file is that of cluster %.12s",
+			path, loaded.ClusterID, clusterID)
 	}
 	if _, err := loaded.decodeState(); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)

@@ -27,7 +27,8 @@ func (t *transaction) deleteGroup(id cluster.GroupID) {
 		return
 	}
 	t.planner = nil
-	for _, allocation := range slices.Concat(slices.Collect(maps.Keys(t.base.allocationsByGroup[id])), slices.Collect(maps.Keys(t.assignedNames))) {
+	stored := slices.Collect(maps.Keys(t.base.allocationsByGroup[id]))
+	for _, allocation := range slices.AppendSeq(stored, maps.Keys(t.assignedNames)) {
 		if allocation.Group == id {
 			t.removeAllocation(allocation)
 		}
@@ -73,7 +74,7 @@ func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.Gro
 			return err
 		}
 		if t.groups.get(*id) != nil {
-			return control.NewError(control.ErrInvalidArgument, "group %d is in use; only one that the status names as unknown can be discarded", *id)
+			return control.NewError(control.ErrInvalidArgument, "group %d is in use; only one that is unknown can be discarded", *id)
 		}
 		if *id == 0 || *id > t.header.LastGroupID {
 			return control.NewError(control.ErrNotFound, "group %d; the highest is %d", *id, t.header.LastGroupID)

@@ -16,7 +16,8 @@ import (
 // include proves that changes are lost, and starts a recovery. After a start of the controllers, the state is unverified
 // until enough nodes have shown their positions, and nothing is issued or answered that a lost change could contradict.
 
-// maxSerialLeap bounds the random leap of the allocation serial at each branch. It keeps serials exact in JavaScript for thousands of leaders.
+// maxSerialLeap bounds the random leap of the allocation serial at each branch. It keeps serials exact in
+// JavaScript for thousands of leaders.
 const maxSerialLeap = 1 << 40
 
 // branchRecord is a branch that is no longer written.

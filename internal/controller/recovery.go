@@ -25,7 +25,8 @@ const (
 )
 
 const (
-	// recoveryQuietPeriod without a submission precedes each step, so that all nodes that run are heard first. It exceeds their longest backoff.
+	// recoveryQuietPeriod without a submission precedes each step, so that all nodes that run are heard first.
+	// It exceeds their longest backoff.
 	recoveryQuietPeriod = 2 * time.Second
 	recoveryInterval    = 200 * time.Millisecond
 	// recoveryNoticePeriod is how long the status says that keys may be outdated.

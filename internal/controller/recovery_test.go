@@ -239,7 +239,8 @@ func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
 		require.NoError(t, err)
 		return verdict.PermitsErasure(node.getID())
 	}
-	require.NoError(t, node.SubmitCatalog(t.Context(), []control.CatalogEntry{{Allocation: control.Allocation{ID: cluster.AllocationID{Group: unknown}}}}))
+	entry := control.CatalogEntry{Allocation: control.Allocation{ID: cluster.AllocationID{Group: unknown}}}
+	require.NoError(t, node.SubmitCatalog(t.Context(), []control.CatalogEntry{entry}))
 	require.False(t, permitsErasure(own))
 	require.False(t, permitsErasure(unknown))
 	require.Greater(t, c.createAllocation("later").ID.Group, unknown)
@@ -310,7 +311,7 @@ func TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData(t *tes
 	require.NotEqual(t, expectedID, wiped.getID())
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, getError(running.ListAllocations(ctx, control.AllocationQuery{})), control.ErrUnavailable, "the client has seen an allocation")
+	require.ErrorIs(t, getError(running.ListAllocations(ctx, control.AllocationQuery{})), control.ErrUnavailable)
 
 	c.restartNodes(nodes[1:]...)()
 	<-wiped.WatchSuperseded()

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var errBackupIsAwaited = errors.New("the controllers were started from a backup, which none has imported yet; start one with the same --restore-from")
+var errBackupIsAwaited = errors.New("the controllers began from a backup that none has imported yet; start one with that --restore-from")
 
 // prepareRestore returns the backup to import, or nil. It runs before the other controllers can read the positions.
 // The option stays harmless after the restore, so that a supervisor can restart the controller with it.

@@ -40,12 +40,15 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		if kind == protocol.KindStage {
 			s.disk.store.WaitForUploadRoom(len(payload))
 		}
-		if kind == protocol.KindNameAllocation {
+		switch {
+		case kind == protocol.KindNameAllocation:
 			sender.serveNaming(payload, responder)
-		} else if kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey {
+		case kind >= protocol.KindForwardBase && peer.Role == security.RoleAccessKey:
 			handleForwarded(kind, payload, responder)
-		} else if s.node.Handle(sender, kind, payload, responder) {
-			bufferpool.Release(payload)
+		default:
+			if isReusable := s.node.Handle(sender, kind, payload, responder); isReusable {
+				bufferpool.Release(payload)
+			}
 		}
 	}, nil
 }

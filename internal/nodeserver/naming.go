@@ -47,7 +47,8 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 	}()
 }
 
-// waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be recovered only with the group's record.
+// waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be
+// recovered only with the group's record.
 func (s *sender) waitForNamingAdmission(id cluster.AllocationID) protocol.Status {
 	ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
 	defer cancel()
