@@ -3,35 +3,35 @@ package client
 import (
 	"context"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 type (
 	// Key is an access key, with the fields ID, Secret, Name, Admin, History, Grants and CreatedAt.
-	Key = control.Key
+	Key = api.Key
 	// KeyOptions describes a new key by its Name, Admin, History and Grants, which maps allocation names to an Access.
-	KeyOptions = control.KeyOptions
+	KeyOptions = api.KeyOptions
 	// Grant is the Access of a key to the allocation Name, from OldestVersion unless the key has History.
-	Grant = control.Grant
+	Grant = api.Grant
 	// Access is a level of permission on an allocation.
-	Access = control.Access
+	Access = api.Access
 	// Status is the state of the cluster, with the fields that `ostraka status --json` prints.
-	Status = control.Status
+	Status = api.Status
 	// Finding is one condition in a Status, with the fields Kind, Severity, Subject, Description and NextStep.
-	Finding = control.Finding
+	Finding = api.Finding
 	// FindingKind names a class of findings.
-	FindingKind = control.FindingKind
+	FindingKind = api.FindingKind
 	// Health summarizes a Status.
-	Health = control.Health
+	Health = api.Health
 	// Node is a storage node, with the fields that `ostraka nodes list --json` prints.
-	Node = control.NodeInfo
+	Node = api.NodeInfo
 	// Gateway is an S3 gateway, with the fields ID, Name, Address and Up.
 	Gateway = cluster.Gateway
 	// NodeState is an operator's decision about a Node.
 	NodeState = cluster.NodeState
 	// DomainCost is the effect of losing the failure domain Name: UnwritableAllocations and UnreadableAllocations.
-	DomainCost = control.DomainCost
+	DomainCost = api.DomainCost
 	// NodeID identifies a Node.
 	NodeID = cluster.NodeID
 	// GatewayID identifies a Gateway.
@@ -53,16 +53,16 @@ const (
 
 // The access levels. AccessWrite includes AccessRead, and AccessNone removes a grant.
 const (
-	AccessNone  = control.AccessNone
-	AccessRead  = control.AccessRead
-	AccessWrite = control.AccessWrite
+	AccessNone  = api.AccessNone
+	AccessRead  = api.AccessRead
+	AccessWrite = api.AccessWrite
 )
 
 // The values of Health.
 const (
-	HealthHealthy     = control.HealthHealthy
-	HealthDegraded    = control.HealthDegraded
-	HealthUnavailable = control.HealthUnavailable
+	HealthHealthy     = api.HealthHealthy
+	HealthDegraded    = api.HealthDegraded
+	HealthUnavailable = api.HealthUnavailable
 )
 
 // GetStatus returns a status from reports that the nodes make after the call begins. It needs an admin key.
@@ -86,18 +86,18 @@ func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
 // DrainNode starts to copy the node's data to other nodes, which is finished when
 // ListNodes shows it in no group. It needs an admin key.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return translateError(c.control.DrainNode(ctx, control.DrainRequest{Name: name}))
+	return translateError(c.control.DrainNode(ctx, api.DrainRequest{Name: name}))
 }
 
 // CancelDrain lets a draining node take its share again. It needs an admin key.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
-	return translateError(c.control.DrainNode(ctx, control.DrainRequest{Name: name, Cancel: true}))
+	return translateError(c.control.DrainNode(ctx, api.DrainRequest{Name: name, Cancel: true}))
 }
 
 // RemoveNode permanently revokes a node that is drained or down. Unless force is set, it
 // refuses a node without which some data might be unreadable. It needs an admin key.
 func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
-	return translateError(c.control.RemoveNode(ctx, control.RemovalRequest{Name: name, Force: force}))
+	return translateError(c.control.RemoveNode(ctx, api.RemovalRequest{Name: name, Force: force}))
 }
 
 // ListGateways returns the gateways that have a valid certificate, in order of ID. It needs an admin key.

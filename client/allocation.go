@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/blobcache"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // Allocation is a handle to the allocation that has a given name at the time of each call.
@@ -46,9 +46,9 @@ func (a *Allocation) resolveID(ctx context.Context, access Access) (cluster.Allo
 	return entry.ID, err
 }
 
-func (c *Client) resolveName(ctx context.Context, name string) (control.Allocation, error) {
+func (c *Client) resolveName(ctx context.Context, name string) (api.Allocation, error) {
 	entry, err := c.control.ResolveAllocation(ctx, name)
-	if errors.Is(err, control.ErrNotFound) {
+	if errors.Is(err, api.ErrNotFound) {
 		err = ErrAllocationNotFound
 	}
 	return entry, err
@@ -84,7 +84,7 @@ type snapshot struct {
 }
 
 // readSnapshot returns an error only if there is no answer. The caller checks the answer's status.
-func (a *Allocation) readSnapshot(ctx context.Context, access Access, options protocol.ReadOptions) (result snapshot, err error) {
+func (a *Allocation) readSnapshot(ctx context.Context, access Access, options coordinator.ReadOptions) (result snapshot, err error) {
 	if query := &options.Query; a.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
 		query.AtVersion, query.Version = true, *a.version
 	}
@@ -98,7 +98,7 @@ func (a *Allocation) readSnapshot(ctx context.Context, access Access, options pr
 	return result, err
 }
 
-func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, options protocol.ReadOptions) (snapshot, error) {
+func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (snapshot, error) {
 	defer quorumwait.RecordRead(ctx, time.Now())
 	key := blobcache.Key{Allocation: id, Path: options.Query.Path}
 	var cached blobcache.Blob
@@ -127,11 +127,11 @@ func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, op
 
 // runQuery returns an answer with StatusOK, or an error.
 func (a *Allocation) runQuery(ctx context.Context, query history.Query) (*history.Answer, error) {
-	return a.runRead(ctx, protocol.ReadOptions{Query: query})
+	return a.runRead(ctx, coordinator.ReadOptions{Query: query})
 }
 
 // runRead is runQuery with options.
-func (a *Allocation) runRead(ctx context.Context, options protocol.ReadOptions) (*history.Answer, error) {
+func (a *Allocation) runRead(ctx context.Context, options coordinator.ReadOptions) (*history.Answer, error) {
 	result, err := a.readSnapshot(ctx, AccessRead, options)
 	if err != nil {
 		return nil, err

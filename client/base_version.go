@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // baseReadDelay is how long a write may take to reach its coordinator before it needs a base version
@@ -41,7 +41,7 @@ func (a *Allocation) readBaseVersion(ctx context.Context, path string) (baseVers
 		query.Kind = history.QueryState
 	}
 	// Staged blobs go to the ID that this read finds, so it checks the write grant.
-	result, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: query})
+	result, err := a.readSnapshot(ctx, AccessWrite, coordinator.ReadOptions{Query: query})
 	if err != nil {
 		return baseVersion{}, err
 	}

@@ -6,10 +6,10 @@ import (
 	"io"
 	"sync"
 
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/quorumwait"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 var errBatchEnded = makeInvalidError("batch is already committed or aborted")
@@ -78,7 +78,7 @@ func (b *Batch) beginPut() error {
 func (b *Batch) reserveInline(size int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.inlineBytes+size > forward.MaxPayloadBytes {
+	if b.inlineBytes+size > router.MaxPayloadBytes {
 		return false
 	}
 	b.inlineBytes += size

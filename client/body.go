@@ -5,9 +5,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // initialHeadSize is the first buffer for a body of unknown size.

@@ -7,11 +7,12 @@ import (
 	"iter"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // AllocationInfo is an entry of the catalog.
@@ -20,14 +21,14 @@ type AllocationInfo struct {
 	CreatedAt time.Time `json:"created_at"`
 }
 
-func makeAllocationInfo(entry control.Allocation) AllocationInfo {
+func makeAllocationInfo(entry api.Allocation) AllocationInfo {
 	return AllocationInfo{Name: entry.Name, CreatedAt: entry.CreatedAt}
 }
 
 // CreateAllocation adds an empty allocation, or returns ErrAllocationExists. It needs an admin key.
 func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationInfo, error) {
 	entry, err := c.control.CreateAllocation(ctx, name)
-	if errors.Is(err, control.ErrAlreadyExists) && c.finishInterruptedDeletion(ctx, name) {
+	if errors.Is(err, api.ErrAlreadyExists) && c.finishInterruptedDeletion(ctx, name) {
 		entry, err = c.control.CreateAllocation(ctx, name)
 	}
 	if err == nil {
@@ -42,7 +43,7 @@ func (c *Client) finishInterruptedDeletion(ctx context.Context, name string) boo
 	if err != nil {
 		return false
 	}
-	_, err = c.readAllocation(ctx, entry.ID, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	_, err = c.readAllocation(ctx, entry.ID, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	return errors.Is(err, ErrAllocationNotFound) && c.control.DeleteAllocation(ctx, entry) == nil
 }
 
@@ -55,7 +56,7 @@ func (c *Client) StatAllocation(ctx context.Context, name string) (AllocationInf
 // ListAllocations iterates over the allocations that the key may read, in order of name, and ends after an error.
 func (c *Client) ListAllocations(ctx context.Context) iter.Seq2[AllocationInfo, error] {
 	return func(yield func(AllocationInfo, error) bool) {
-		for entry, err := range c.control.ScanAllocations(ctx, control.AllocationQuery{}) {
+		for entry, err := range c.control.ScanAllocations(ctx, api.AllocationQuery{}) {
 			if !yield(makeAllocationInfo(entry), translateError(err)) {
 				return
 			}
@@ -98,7 +99,7 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	if err == nil {
 		_, err = c.commitTo(ctx, entry.ID, &m)
 	}
-	isLost := options.Force && errors.Is(err, protocol.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
+	isLost := options.Force && errors.Is(err, wire.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
 	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
 	}
@@ -111,7 +112,7 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 
 // requireNoHistory checks the state, and adds the condition to m that no file changes after the check.
 func (c *Client) requireNoHistory(ctx context.Context, id cluster.AllocationID, m *mutation) error {
-	result, err := c.readAllocation(ctx, id, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	result, err := c.readAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	if err != nil {
 		return err
 	}
@@ -128,7 +129,7 @@ func (c *Client) requireAdmin(ctx context.Context) error {
 		return nil
 	}
 	key, err := c.control.GetKey(ctx, self.Name)
-	if errors.Is(err, control.ErrNotFound) || err == nil && !key.Admin {
+	if errors.Is(err, api.ErrNotFound) || err == nil && !key.Admin {
 		return fmt.Errorf("%w: access key %s is not an admin key", ErrPermission, self.Name)
 	}
 	return err

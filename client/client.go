@@ -8,16 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/blobcache"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/coordinators"
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/realtime"
-	"github.com/picoleta/ostraka/internal/rpc"
-	"github.com/picoleta/ostraka/internal/security"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/engine/coordinators"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/clock"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 const (
@@ -29,16 +29,16 @@ const (
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	control     *control.Client
+	control     *api.Client
 	ownsControl bool
 	credentials *security.Credentials
 	logger      *slog.Logger
 
 	nodes        *rpc.Pool[cluster.NodeID]
 	gateways     *rpc.Pool[cluster.GatewayID]
-	env          *protocol.Environment
+	env          *wire.Environment
 	coordinators *coordinators.Table
-	router       *forward.Router
+	router       *router.Router
 	uploader     *transfer.Uploader
 	cache        *blobcache.Cache
 
@@ -57,7 +57,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	controlClient, err := control.Connect(ctx, control.Config{Controllers: config.Controllers, Credentials: credentials, Logger: config.Logger})
+	controlClient, err := api.Connect(ctx, api.Config{Controllers: config.Controllers, Credentials: credentials, Logger: config.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", translateError(err))
 	}
@@ -66,19 +66,19 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
-func newClient(controlClient *control.Client, credentials *security.Credentials, cacheBytes int64, logger *slog.Logger) *Client {
+func newClient(controlClient *api.Client, credentials *security.Credentials, cacheBytes int64, logger *slog.Logger) *Client {
 	c := &Client{control: controlClient, credentials: credentials, cache: blobcache.New(cacheBytes), logger: cmp.Or(logger, slog.Default())}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.nodes = rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
 	c.gateways = rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: controlClient.ResolveGateway, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
-	c.env = realtime.NewEnvironment(c.nodes, controlClient)
+	c.env = clock.NewEnvironment(c.nodes, controlClient)
 	c.coordinators = coordinators.NewTable(c.env, coordinators.DefaultCapacity)
 	c.uploader = transfer.NewUploader(c.env)
-	routerConfig := forward.RouterConfig{Environment: c.env, Coordinators: c.coordinators, Gateways: c.gateways, GetMap: controlClient.GetMap, Logger: c.logger}
+	routerConfig := router.RouterConfig{Environment: c.env, Coordinators: c.coordinators, Gateways: c.gateways, GetMap: controlClient.GetMap, Logger: c.logger}
 	if credentials.Self.Role == security.RoleGateway {
 		routerConfig.Self = cluster.GatewayID(credentials.Self.ID)
 	}
-	c.router = forward.NewRouter(routerConfig)
+	c.router = router.NewRouter(routerConfig)
 	return c
 }
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // comparedVersionCount is the number of newest versions in a HistoryComparison.
@@ -103,10 +103,10 @@ func selectVersions(members []MemberReport) []ComparedVersion {
 
 // fetchBatch returns nil if the node does not supply the version before ctx ends.
 func (c *Client) fetchBatch(ctx context.Context, node cluster.NodeID, id cluster.AllocationID, version uint64) *history.SealedBatch {
-	var reply protocol.FetchHistoryReply
+	var reply wire.FetchHistoryReply
 	result := make(chan error, 1)
-	request := &protocol.FetchHistory{Allocation: id, After: version - 1, MaxBatches: 1}
-	c.nodes.Call(node, protocol.ClassForeground, request, &reply, func(err error) { result <- err })
+	request := &wire.FetchHistory{Allocation: id, After: version - 1, MaxBatches: 1}
+	c.nodes.Call(node, wire.ClassForeground, request, &reply, func(err error) { result <- err })
 	select {
 	case <-ctx.Done():
 		return nil

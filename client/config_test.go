@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/security"
 )
 
 func TestLoadConfig(t *testing.T) {

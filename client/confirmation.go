@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // maxSourceChanges bounds the repetitions of a copy whose source is replaced by a rename between its confirmation and its commit.
@@ -69,7 +69,7 @@ func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*content
 	if !m.hasSharedContent() {
 		return confirmation, nil
 	}
-	state, err := c.readAllocation(ctx, m.allocation, protocol.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	state, err := c.readAllocation(ctx, m.allocation, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	if err != nil {
 		return nil, err
 	}
@@ -81,15 +81,15 @@ func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*content
 	return confirmation, nil
 }
 
-// confirmSubmission implements forward.Write.Confirm.
+// confirmSubmission implements router.Write.Confirm.
 //
 // Usually a write quorum has all content of the allocation, which covers whatever the operation shares: content
 // that arrives later is confirmed by its own write. Otherwise the operation's extents are looked up and confirmed.
-func (n *contentConfirmation) confirmSubmission(ctx context.Context, submission *protocol.Submission, timeout time.Duration) error {
-	request := protocol.ConfirmationRequest{Allocation: n.allocation, Staged: n.staged, Decided: n.decided, Timeout: timeout}
+func (n *contentConfirmation) confirmSubmission(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
+	request := coordinator.ConfirmationRequest{Allocation: n.allocation, Staged: n.staged, Decided: n.decided, Timeout: timeout}
 	submission.Operation.Conditions = n.operation.Conditions
 	epoch, err := n.client.uploader.ConfirmDurability(ctx, request)
-	if errors.Is(err, protocol.ErrContentIncomplete) {
+	if errors.Is(err, coordinator.ErrContentIncomplete) {
 		request.Decided = nil
 		if request.Shared, err = n.resolveSharedContent(ctx, &submission.Operation); err != nil {
 			return err
@@ -110,6 +110,6 @@ func (n *contentConfirmation) convertResult(result *history.Result) error {
 
 // readAnswer returns an answer with any status.
 func (n *contentConfirmation) readAnswer(ctx context.Context, query history.Query) (*history.Answer, error) {
-	result, err := n.client.readAllocation(ctx, n.allocation, protocol.ReadOptions{Query: query})
+	result, err := n.client.readAllocation(ctx, n.allocation, coordinator.ReadOptions{Query: query})
 	return result.answer, err
 }

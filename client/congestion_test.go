@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/forward"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func (f *fixture) isStaged(path string) bool {
@@ -46,7 +46,7 @@ func TestCongestedHomeMakesTheClientStageFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.ForwardAllWrites(t.Context())
-	content := makeContent("content", forward.MinCongestedStagingBytes)
+	content := makeContent("content", router.MinCongestedStagingBytes)
 	// The second write follows a reply of the idle home.
 	for range 2 {
 		f.putFile("bytes", content)

@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // CopyOptions are the optional parameters of a copy.

@@ -7,16 +7,16 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/rpc"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 // EmbeddedConfig configures the client of one of Ostraka's own processes. Applications use Config.
 type EmbeddedConfig struct {
 	// Control stays open when the client closes.
-	Control *control.Client
+	Control *api.Client
 	// Credentials has the process's cluster certificate. With a gateway's, writes go to each allocation's home gateway.
 	Credentials *security.Credentials
 	// CacheBytes bounds the cache of small files, and 0 turns it off.
@@ -42,7 +42,7 @@ func (c *Client) ConnectToCluster() {
 }
 
 // GetNodePool is for Ostraka's gateway, which reports the nodes that its client cannot reach.
-func GetNodePool(c *Client) control.NodePool { return c.nodes }
+func GetNodePool(c *Client) api.NodePool { return c.nodes }
 
 // ServeForwardedWrites is for Ostraka's gateway. It coordinates the writes that arrive on a plain TCP listener until ctx ends,
 // and then lets those in progress finish.
@@ -57,10 +57,10 @@ func (c *Client) ServeForwardedWrites(ctx context.Context, listener net.Listener
 	return nil
 }
 
-func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState, _ protocol.TrafficClass) (rpc.Handler, error) {
+func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
 	peer, err := c.credentials.IdentifyPeer(state)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", protocol.ErrPermission, err)
+		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
 	return c.router.NewHandler(ctx, peer, c.control)
 }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // The error classes, for errors.Is. An error belongs to at most one of them.
@@ -63,18 +63,18 @@ func (e *causeError) Unwrap() error { return e.class }
 
 // internalErrors pairs each error of the internal packages with its public equivalent. The first match counts.
 var internalErrors = []struct{ internal, public error }{
-	{protocol.ErrOutcomeUnknown, ErrOutcomeUnknown},
-	{protocol.ErrOverloaded, ErrOverloaded},
-	{protocol.ErrUnavailable, ErrUnavailable},
-	{protocol.ErrPermission, ErrPermission},
-	{protocol.ErrNoSpace, ErrNoSpace},
-	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
-	{control.ErrUnavailable, ErrUnavailable},
-	{control.ErrTooFewNodes, ErrUnavailable},
-	{control.ErrPermission, ErrPermission},
-	{control.ErrNotFound, ErrNotFound},
-	{control.ErrAlreadyExists, ErrAllocationExists},
-	{control.ErrInvalidArgument, ErrInvalid},
+	{wire.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{wire.ErrOverloaded, ErrOverloaded},
+	{wire.ErrUnavailable, ErrUnavailable},
+	{wire.ErrPermission, ErrPermission},
+	{wire.ErrNoSpace, ErrNoSpace},
+	{api.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{api.ErrUnavailable, ErrUnavailable},
+	{api.ErrTooFewNodes, ErrUnavailable},
+	{api.ErrPermission, ErrPermission},
+	{api.ErrNotFound, ErrNotFound},
+	{api.ErrAlreadyExists, ErrAllocationExists},
+	{api.ErrInvalidArgument, ErrInvalid},
 }
 
 // translatedError is an internal error that also matches a public one.

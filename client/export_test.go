@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/blobcache"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // PruneHistory does at once what members do after the retention period.
@@ -47,7 +47,7 @@ func (a *Allocation) CopyWithHook(ctx context.Context, source, target string, af
 		return false, err
 	}
 	write := m.makeWrite()
-	write.Confirm = func(ctx context.Context, submission *protocol.Submission, timeout time.Duration) error {
+	write.Confirm = func(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
 		defer afterConfirmation()
 		return confirmation.confirmSubmission(ctx, submission, timeout)
 	}

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // File reads one immutable version of a file, and returns only verified data. ReadAt and

@@ -1,10 +1,10 @@
 package client
 
-import "github.com/picoleta/ostraka/internal/control"
+import "github.com/picoleta/ostraka/internal/controlplane/api"
 
 type (
 	// FindingCount is the Count of the findings of one Kind and Severity, including those that a Status does not list.
-	FindingCount = control.FindingCount
+	FindingCount = api.FindingCount
 	// ControllerStatus is a controller in a Status, with the fields Name, Up and IsLeader.
-	ControllerStatus = control.ControllerStatus
+	ControllerStatus = api.ControllerStatus
 )

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 var errIsDirectory = errors.New("is a directory")

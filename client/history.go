@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // The limits of one atomic write: a Batch, or a change of a prefix.

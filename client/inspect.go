@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // inspectTimeout is the time after which a silent member counts as down.
@@ -48,7 +48,7 @@ func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
 
 type memberReply struct {
 	slot  int
-	reply protocol.InspectReply
+	reply wire.InspectReply
 	err   error
 }
 
@@ -108,8 +108,8 @@ func (c *Client) askMembers(group *cluster.Group, id cluster.AllocationID) <-cha
 	replies := make(chan *memberReply, cluster.MemberCount)
 	for slot, member := range group.Members {
 		received := &memberReply{slot: slot}
-		c.nodes.Call(member.Node, protocol.ClassForeground, &protocol.Inspect{Allocation: id}, &received.reply, func(err error) {
-			received.err = protocol.GetReplyError(received.reply.Status, err)
+		c.nodes.Call(member.Node, wire.ClassForeground, &wire.Inspect{Allocation: id}, &received.reply, func(err error) {
+			received.err = wire.GetReplyError(received.reply.Status, err)
 			replies <- received
 		})
 	}
@@ -125,7 +125,7 @@ func collectReports(ctx context.Context, members []MemberReport, replies <-chan 
 		case <-timeout:
 			return nil
 		case received := <-replies:
-			if errors.Is(received.err, protocol.ErrPermission) {
+			if errors.Is(received.err, wire.ErrPermission) {
 				if deniedCount++; deniedCount > cluster.MemberCount-cluster.DataCount {
 					return received.err
 				}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 // parallelVersionReadCount is the number of allocations whose versions a change of grants reads at a time.
@@ -32,13 +32,13 @@ func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[stri
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.control.UpdateKey(ctx, control.GrantUpdate{KeyID: keyID, Grants: grants, Versions: versions})
+	key, err := c.control.UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, Grants: grants, Versions: versions})
 	return key, translateError(err)
 }
 
 // SetHistoryAccess sets whether a key's grants also reach the versions from before they were given. It needs an admin key.
 func (c *Client) SetHistoryAccess(ctx context.Context, keyID string, isAllowed bool) (*Key, error) {
-	key, err := c.control.UpdateKey(ctx, control.GrantUpdate{KeyID: keyID, History: &isAllowed})
+	key, err := c.control.UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, History: &isAllowed})
 	return key, translateError(err)
 }
 

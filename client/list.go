@@ -5,8 +5,8 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // MaxPageSize is the largest page of a listing.
@@ -51,7 +51,7 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 		Kind: history.QueryList, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
 		Limit: uint32(min(options.PageSize, MaxPageSize)), WithoutAttributes: !options.WithAttributes,
 	}
-	answer, err := a.runRead(ctx, protocol.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && a.version == nil})
+	answer, err := a.runRead(ctx, coordinator.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && a.version == nil})
 	if err != nil {
 		return Page{}, a.wrapError("list", options.Prefix, err)
 	}

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 const (
@@ -133,7 +133,7 @@ func (n *authorNames) findName(ctx context.Context, author string) string {
 		defer cancel()
 		var err error
 		name, err = n.client.control.GetKeyName(ctx, author)
-		n.names[author], n.hasFailed = name, err != nil && !errors.Is(err, control.ErrNotFound)
+		n.names[author], n.hasFailed = name, err != nil && !errors.Is(err, api.ErrNotFound)
 	}
 	return name
 }

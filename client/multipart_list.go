@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // ListParts iterates over the parts whose numbers exceed afterNumber, in ascending order, and ends after an error.

@@ -9,13 +9,13 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/picoleta/ostraka/internal/blobcache"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/quorumwait"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // PutOptions are the optional parameters of a put.
@@ -70,7 +70,7 @@ func (a *Allocation) PutBytes(ctx context.Context, path string, data []byte, opt
 
 // shouldSendInline reports whether content of size travels with its batch. Otherwise it is staged first.
 func (a *Allocation) shouldSendInline(ctx context.Context, size int) bool {
-	if size < forward.MinCongestedStagingBytes || size > erasure.InlineLimit {
+	if size < router.MinCongestedStagingBytes || size > erasure.InlineLimit {
 		return size <= erasure.InlineLimit
 	}
 	// The commit reports an error.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // minQuotaCheckSize is the size from which an upload takes much longer than the reads of checkQuota.

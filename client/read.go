@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // maxPreallocation keeps the stated size of a file from allocating memory before its data has arrived.
@@ -62,7 +62,7 @@ func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
 // it ends with the range, and reading below offset is ErrInvalid. Neither metadata nor data outside the range is fetched.
 func (a *Allocation) OpenRange(ctx context.Context, path string, offset, length int64) (*File, error) {
 	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length}
-	result, err := a.readSnapshot(ctx, AccessRead, protocol.ReadOptions{Query: query, WithData: true})
+	result, err := a.readSnapshot(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
 	if err == nil {
 		err = convertStatus(result.answer.Status)
 	}

@@ -4,17 +4,17 @@ import (
 	"context"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // namingTimeout bounds the delay of a creation whose members hang. They also copy the name from the controllers, within seconds.
 const namingTimeout = time.Second
 
 // sendNameToMembers returns once a write quorum has stored the name, or cannot. The allocation exists either way.
-func (c *Client) sendNameToMembers(ctx context.Context, entry control.Allocation) {
+func (c *Client) sendNameToMembers(ctx context.Context, entry api.Allocation) {
 	ctx, cancel := context.WithTimeout(ctx, namingTimeout)
 	defer cancel()
 	if c.control.LoadGroupOf(ctx, entry.ID) != nil {
@@ -24,12 +24,12 @@ func (c *Client) sendNameToMembers(ctx context.Context, entry control.Allocation
 	if group == nil {
 		return
 	}
-	request := &protocol.NameAllocation{Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli()}
+	request := &wire.NameAllocation{Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli()}
 	results := make(chan error, cluster.MemberCount)
 	for _, member := range group.Members {
-		reply := new(protocol.StatusReply)
-		c.nodes.Call(member.Node, protocol.ClassForeground, request, reply, func(err error) {
-			results <- protocol.GetReplyError(reply.Status, err)
+		reply := new(wire.StatusReply)
+		c.nodes.Call(member.Node, wire.ClassForeground, request, reply, func(err error) {
+			results <- wire.GetReplyError(reply.Status, err)
 		})
 	}
 	for answerCount, storedCount := 0, 0; answerCount < cluster.MemberCount && storedCount < cluster.WriteQuorum; answerCount++ {
@@ -56,7 +56,7 @@ func (c *Client) BackUpControllers(ctx context.Context, path string) error {
 
 // AdoptAllocation gives a name to an allocation that a recovery of the controllers has left with a provisional one.
 func (c *Client) AdoptAllocation(ctx context.Context, provisionalName, name string) error {
-	return translateError(c.control.AdoptAllocation(ctx, control.AllocationAdoption{ProvisionalName: provisionalName, Name: name}))
+	return translateError(c.control.AdoptAllocation(ctx, api.AllocationAdoption{ProvisionalName: provisionalName, Name: name}))
 }
 
 // DiscardGroup makes the nodes erase their data of a group that the status names as unknown.

@@ -3,23 +3,23 @@ package client
 import (
 	"context"
 
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 // RepairStatus is the background work of the cluster, with the fields that `ostraka repair status --json` prints.
-type RepairStatus = control.RepairStatus
+type RepairStatus = api.RepairStatus
 
 // RepairBacklog is the pending work in a RepairStatus or NodeRepair.
-type RepairBacklog = control.RepairBacklog
+type RepairBacklog = api.RepairBacklog
 
 // NodeRepair is one node's part of a RepairStatus.
-type NodeRepair = control.NodeRepair
+type NodeRepair = api.NodeRepair
 
 // ScrubStatus is the progress of the scrub in a RepairStatus.
-type ScrubStatus = control.ScrubStatus
+type ScrubStatus = api.ScrubStatus
 
 // UnrebuildableFile is a file, with the fields Allocation, Path and Kind, of which too few intact fragments remain.
-type UnrebuildableFile = control.UnrebuildableFile
+type UnrebuildableFile = api.UnrebuildableFile
 
 // GetRepairStatus returns the backlog, from reports that the nodes make after the call begins. It needs an admin key.
 func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {

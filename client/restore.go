@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // Restore commits a new version in which path is as it was at version. It deletes a file that did not exist then.
@@ -33,7 +33,7 @@ func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (r
 // It returns the base version of a write that began with this read.
 func (a *Allocation) checkVersionGranted(ctx context.Context, change *history.Change) (baseVersion, error) {
 	query := history.Query{Kind: history.QueryList, Path: change.Path, Limit: 1, AtVersion: true, Version: change.Version}
-	result, err := a.readSnapshot(ctx, AccessWrite, protocol.ReadOptions{Query: query})
+	result, err := a.readSnapshot(ctx, AccessWrite, coordinator.ReadOptions{Query: query})
 	if err == nil && result.answer.Status == history.StatusVersionNotGranted {
 		err = convertStatus(result.answer.Status)
 	}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // UnlimitedRetention is the Settings.Retention that keeps every version.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // parallelLookupCount is the number of files whose extents a confirmation reads at a time.

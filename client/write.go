@@ -5,11 +5,12 @@ import (
 	"errors"
 	"math"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/transfer"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Condition guards one path. All fields that are set must hold, or the write returns ErrConditionFailed.
@@ -146,12 +147,12 @@ func (c *Client) commitTo(ctx context.Context, id cluster.AllocationID, m *mutat
 	return result, err
 }
 
-func (m *mutation) makeWrite() forward.Write {
-	submission := protocol.Submission{Operation: m.operation, Payloads: m.payloads}
+func (m *mutation) makeWrite() router.Write {
+	submission := coordinator.Submission{Operation: m.operation, Payloads: m.payloads}
 	if m.base.allocation == m.allocation {
 		submission.Operation.BaseVersion, submission.BaseVersionFixed = m.base.version, true
 	}
-	return forward.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.operation.Changes}
+	return router.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.operation.Changes}
 }
 
 func stopRenewals(blobs []*transfer.StagedBlob) {
@@ -165,8 +166,8 @@ func stopRenewals(blobs []*transfer.StagedBlob) {
 func (a *Allocation) abortBlobs(blobs []*transfer.StagedBlob, cause error) {
 	stopRenewals(blobs)
 	// After an unknown outcome the write may still commit. After the other causes an abort would fail too.
-	if len(blobs) == 0 || errors.Is(cause, protocol.ErrOutcomeUnknown) || errors.Is(cause, protocol.ErrUnavailable) ||
-		errors.Is(cause, protocol.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {
+	if len(blobs) == 0 || errors.Is(cause, wire.ErrOutcomeUnknown) || errors.Is(cause, wire.ErrUnavailable) ||
+		errors.Is(cause, wire.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {
 		return
 	}
 	c, id, abort := a.client, blobs[0].Allocation, &mutation{operation: history.Operation{Author: a.author}}

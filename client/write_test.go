@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/history"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 var errChecksum = errors.New("checksum differs")
@@ -228,7 +228,7 @@ func testBatch(t *testing.T, f *fixture) {
 }
 
 func testBatchAboveInlineLimit(t *testing.T, f *fixture) {
-	const fileCount = forward.MaxPayloadBytes/erasure.InlineLimit + 4
+	const fileCount = router.MaxPayloadBytes/erasure.InlineLimit + 4
 	batch := f.NewBatch()
 	var group errgroup.Group
 	for index := range fileCount {

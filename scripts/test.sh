@@ -13,8 +13,8 @@ scripts/install-browser-tools.sh
 # lint.sh runs go vet. The timeout applies to a whole package, and detects a hang.
 go_test=(go test -vet=off -timeout=25m)
 # These packages depend on no clock, so they can run at a low priority.
-background_packages=(./internal/sim ./test/mutants)
-excluded_pattern='/(internal/sim|test/mutants)$'
+background_packages=(./internal/testing/sim ./test/mutants)
+excluded_pattern='/(internal/testing/sim|test/mutants)$'
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test_set=${OSTRAKA_TEST_SET:-all}
 if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_packages[@]}"; fi
@@ -22,7 +22,7 @@ if [[ " $* " == *" -race "* ]]; then
 	test_set=foreground
 	# The first four packages' tests use one goroutine. Other tests put the same kinds of load on instrumented
 	# servers as the external clients, the 30-node benchmark and the fault test's operator procedures do.
-	excluded_pattern+='|/(internal/(collection|history|placement|repair)|test/(browser|s3clients))$'
+	excluded_pattern+='|/(internal/(node/(gc|repair)|replication/history|controlplane/placement)|test/(browser|s3clients))$'
 	go_test+=('-skip=^(TestBenchFindsNoWrongAnswerOn30Nodes|TestPromisesHoldDuringOperatorProcedures)$')
 	# The fault test's 20 instrumented processes saturate a small machine, and then miss the product's own timeouts.
 	if ((core_count < 8)); then excluded_pattern+='|/test/faults$'; fi

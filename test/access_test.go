@@ -15,16 +15,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control/controltest"
-	"github.com/picoleta/ostraka/internal/coordinators"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/forward"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/realtime"
-	"github.com/picoleta/ostraka/internal/rpc"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/engine/coordinators"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/apitest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/transport/clock"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 // user is an access key that may write one allocation.
@@ -132,7 +133,7 @@ func checkRevocationOnOpenConnections(t *testing.T, c *clustertest.Cluster, _ *c
 
 // forwardChange sends change to the gateway's forwarding port, as a client does under contention.
 func (u *user) forwardChange(t *testing.T, author string, change history.Change) error {
-	directory, err := controltest.Connect(t.Context(), u.configPath)
+	directory, err := apitest.Connect(t.Context(), u.configPath)
 	require.NoError(t, err)
 	defer directory.Close()
 	allocation, err := directory.ResolveAllocation(t.Context(), u.allocation.GetName())
@@ -142,12 +143,12 @@ func (u *user) forwardChange(t *testing.T, author string, change history.Change)
 	// Without a route to the nodes, the router cannot fall back to coordinating by itself.
 	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported }})
 	defer nodes.Close()
-	environment := realtime.NewEnvironment(nodes, directory)
-	router := forward.NewRouter(forward.RouterConfig{
+	environment := clock.NewEnvironment(nodes, directory)
+	origin := router.NewRouter(router.RouterConfig{
 		Environment: environment, Coordinators: coordinators.NewTable(environment, coordinators.DefaultCapacity), Gateways: gateways, GetMap: directory.GetMap, IsBackground: true,
 	})
 	operation := history.Operation{Author: author, Changes: []history.Change{change}}
-	_, err = router.Commit(t.Context(), forward.Write{Allocation: allocation.ID, Submission: protocol.Submission{Operation: operation}})
+	_, err = origin.Commit(t.Context(), router.Write{Allocation: allocation.ID, Submission: coordinator.Submission{Operation: operation}})
 	return err
 }
 
@@ -163,12 +164,12 @@ func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client
 
 	// Gateways and nodes refuse too, when the client's own check is missing.
 	removeQuota := history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{QuotaBytes: new(int64(0))}}
-	require.ErrorIs(t, u.forwardChange(t, "", removeQuota), protocol.ErrPermission)
-	require.ErrorIs(t, u.forwardChange(t, "", history.Change{Kind: history.ChangeDeleteAllocation}), protocol.ErrPermission)
-	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(removeQuota), protocol.StatusInvalid.String())
+	require.ErrorIs(t, u.forwardChange(t, "", removeQuota), wire.ErrPermission)
+	require.ErrorIs(t, u.forwardChange(t, "", history.Change{Kind: history.ChangeDeleteAllocation}), wire.ErrPermission)
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(removeQuota), wire.StatusInvalid.String())
 	prune := history.Change{Kind: history.ChangePrune, Version: 1}
-	require.ErrorIs(t, u.forwardChange(t, "", prune), protocol.ErrPermission)
-	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(prune), protocol.StatusInvalid.String())
+	require.ErrorIs(t, u.forwardChange(t, "", prune), wire.ErrPermission)
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "admin").StartChange(prune), wire.StatusInvalid.String())
 	summary, err := allocation.GetSummary(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, summary.OldestVersion)

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/repair"
-	"github.com/picoleta/ostraka/internal/rpc"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 func TestJoinTokenAdmitsOnlyItsRole(t *testing.T) {
@@ -26,10 +26,10 @@ func TestJoinTokenAdmitsOnlyItsRole(t *testing.T) {
 	for role, otherRole := range map[security.Role]security.Role{security.RoleNode: security.RoleGateway, security.RoleGateway: security.RoleNode} {
 		token, err := os.ReadFile(filepath.Join(filepath.Dir(c.GetManifest().Config), security.GetJoinTokenFileName(otherRole)))
 		require.NoError(t, err)
-		_, err = control.LoadOrJoin(t.Context(), control.JoinConfig{
+		_, err = api.LoadOrJoin(t.Context(), api.JoinConfig{
 			Controllers: c.GetClientConfig().Controllers, DataDirectory: t.TempDir(), Role: role, Name: "extra", JoinToken: security.Secret(token),
 		})
-		require.ErrorIs(t, err, control.ErrPermission)
+		require.ErrorIs(t, err, api.ErrPermission)
 		require.ErrorContains(t, err, "needs the "+security.GetJoinTokenFileName(role))
 	}
 }
@@ -40,7 +40,7 @@ func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
 	contents := fillAllocations(t, c, 1)
 	members, nodes := getMembers(t, c.NewClient().Allocation("project-0")), listNodesByName(c)
 	removed, peer := nodes[members[0]], nodes[members[1]]
-	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(removed.Name).DataDirectory, control.IdentityFileName))
+	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(removed.Name).DataDirectory, api.IdentityFileName))
 	require.NoError(t, err)
 	newCaller := func() func() error {
 		pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(id cluster.NodeID) (string, *tls.Config, error) {
@@ -49,7 +49,7 @@ func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
 		t.Cleanup(pool.Close)
 		return func() error {
 			result := make(chan error, 1)
-			pool.Call(peer.ID, protocol.ClassRepair, &repair.Announce{}, &protocol.StatusReply{}, func(err error) { result <- err })
+			pool.Call(peer.ID, wire.ClassRepair, &repair.Announce{}, &wire.StatusReply{}, func(err error) { result <- err })
 			return <-result
 		}
 	}
@@ -58,9 +58,9 @@ func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
 
 	c.Kill(removed.Name)
 	c.MustRun("nodes", "remove", removed.Name)
-	waitUntilTrue(t, "the open connection is refused", func() bool { return errors.Is(callOnOpenConnection(), protocol.ErrPermission) })
-	require.ErrorIs(t, newCaller()(), protocol.ErrPermission)
-	_, err = control.Connect(t.Context(), control.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials})
+	waitUntilTrue(t, "the open connection is refused", func() bool { return errors.Is(callOnOpenConnection(), wire.ErrPermission) })
+	require.ErrorIs(t, newCaller()(), wire.ErrPermission)
+	_, err = api.Connect(t.Context(), api.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials})
 	require.ErrorContains(t, err, "was removed")
 	c.WaitHealthy()
 
@@ -78,10 +78,10 @@ func TestRemovedGatewayCertificateStopsWorking(t *testing.T) {
 	const name = "gateway-0"
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 1, Environment: []string{"OSTRAKA_SHUTDOWN_DELAY=0s"}})
 	putFile(t, createAllocation(t, c, "film"), "file", []byte("content"))
-	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(name).DataDirectory, control.IdentityFileName))
+	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess(name).DataDirectory, api.IdentityFileName))
 	require.NoError(t, err)
-	config := control.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials}
-	connection, err := control.Connect(t.Context(), config)
+	config := api.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials}
+	connection, err := api.Connect(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	newReader := func() func() error {

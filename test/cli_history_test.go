@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func fetchTree(t *testing.T, c *clustertest.Cluster, remote string, flags ...string) map[string]string {

@@ -8,18 +8,18 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control/controltest"
-	"github.com/picoleta/ostraka/internal/coordinators"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/realtime"
-	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/coordinators"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/apitest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/transport/clock"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 type skewedClock struct {
-	realtime.Clock
+	clock.Clock
 	offset time.Duration
 }
 
@@ -27,17 +27,17 @@ func (c skewedClock) GetWallTime() time.Time { return time.Now().Add(c.offset) }
 
 // putWithSkewedClock saves an empty file through a new coordinator whose clock is wrong by offset.
 func putWithSkewedClock(t *testing.T, c *clustertest.Cluster, allocationName, path string, offset time.Duration) {
-	controlClient, err := controltest.Connect(t.Context(), c.GetManifest().Config)
+	controlClient, err := apitest.Connect(t.Context(), c.GetManifest().Config)
 	require.NoError(t, err)
 	defer controlClient.Close()
 	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode})
 	defer pool.Close()
 	entry, err := controlClient.ResolveAllocation(t.Context(), allocationName)
 	require.NoError(t, err)
-	environment := realtime.NewEnvironment(pool, controlClient)
+	environment := clock.NewEnvironment(pool, controlClient)
 	environment.Clock = skewedClock{offset: offset}
 	operation := history.Operation{ID: environment.IDs.NewID(), Changes: []history.Change{{Kind: history.ChangePut, Path: path}}}
-	_, err = coordinators.NewTable(environment, 1).GetEntry(entry.ID).SubmitAndWait(t.Context(), &protocol.Submission{Operation: operation})
+	_, err = coordinators.NewTable(environment, 1).GetEntry(entry.ID).SubmitAndWait(t.Context(), &coordinator.Submission{Operation: operation})
 	require.NoError(t, err)
 }
 

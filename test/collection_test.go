@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/collection"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 const (
@@ -62,7 +62,7 @@ func listCollectorChanges(t *testing.T, allocation *client.Allocation) (kinds []
 	for record, err := range allocation.Log(t.Context()) {
 		require.NoError(t, err)
 		for _, operation := range record.Operations {
-			if operation.Author == collection.Author {
+			if operation.Author == gc.Author {
 				kinds = append(kinds, operation.Changes[0].Kind)
 			}
 		}
@@ -125,8 +125,8 @@ func testPruneUsesTheGatewayBallot(t *testing.T, c *clustertest.Cluster) {
 	}
 	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
 	reader, done := newCrashingClient(t, c, "forwarded"), make(chan error, 1)
-	var result *protocol.ReadResult
-	reader.Coordinator.Read(protocol.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *protocol.ReadResult, err error) {
+	var result *coordinator.ReadResult
+	reader.Coordinator.Read(coordinator.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *coordinator.ReadResult, err error) {
 		result = read
 		done <- err
 	})

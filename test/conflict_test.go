@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // startWriters runs write for writers 0 and 1 at once, and returns a function that waits for their results.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func TestFileReadsBackThroughEveryInterfaceAndAfterSIGKILL(t *testing.T) {

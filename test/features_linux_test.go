@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // These benchmarks log the figures of the Features section of docs/performance.md. Each runs once: -benchtime=1x.

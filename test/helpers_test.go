@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // The documented exit codes of the CLI.

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func TestGrantReachesOnlyTheVersionsSinceItWasGiven(t *testing.T) {
@@ -60,8 +60,8 @@ func TestGrantReachesOnlyTheVersionsSinceItWasGiven(t *testing.T) {
 	}
 	// Gateways and nodes refuse a restore too, when the client's own check is missing.
 	restore := history.Change{Kind: history.ChangeRestore, Path: "contract", Version: earlier.Version}
-	require.ErrorIs(t, u.forwardChange(t, "", restore), protocol.ErrPermission)
-	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "film").StartChange(restore), protocol.StatusInvalid.String())
+	require.ErrorIs(t, u.forwardChange(t, "", restore), wire.ErrPermission)
+	require.ErrorContains(t, <-newCrashingClientWithConfig(t, u.configPath, "film").StartChange(restore), wire.StatusInvalid.String())
 	require.Equal(t, []string{"script"}, listPaths(c, "film"))
 
 	require.Contains(t, c.MustRun("key", "grant", u.key.ID, "--history"), "with history")

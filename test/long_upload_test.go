@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // stalledUploads has one upload to the allocation "film" through each interface. Their inputs stall until finish.

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/kv"
-	"github.com/picoleta/ostraka/internal/storage"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/storage"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // positionReportDelay exceeds the time within which a process's position is recorded by others.

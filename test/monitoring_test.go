@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/devcluster"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/tools/devcluster"
 )
 
 // sendRequest returns status 0 and the error's text if there is no response.
@@ -75,7 +75,7 @@ func TestMonitoring(t *testing.T) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			require.NoError(collect, s3.put("unreleased-scene", []byte("content"), false))
 			_, body := sendRequest(http.MethodGet, manifest.Dashboard+"/api/overview", token, "")
-			var overview control.Overview
+			var overview api.Overview
 			require.NoError(collect, json.Unmarshal([]byte(body), &overview))
 			require.Positive(collect, overview.S3Latency["put"].P99)
 			require.Greater(collect, overview.NodeLatency.Rate, overview.Nodes[0].WriteLatency.Rate)

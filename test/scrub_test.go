@@ -7,17 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/codec"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/kv"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/storage"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/storage"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // editReplicas stops nodes, applies the mutations that edit returns for each replica, and starts them again.
-func editReplicas(t *testing.T, c *clustertest.Cluster, names []string, edit func(*storage.Store, cluster.AllocationID, *protocol.ReplicaHeader) []kv.Mutation) {
+func editReplicas(t *testing.T, c *clustertest.Cluster, names []string, edit func(*storage.Store, cluster.AllocationID, *replica.Header) []kv.Mutation) {
 	t.Helper()
 	c.WaitHealthy()
 	c.Kill(names...)
@@ -25,7 +26,7 @@ func editReplicas(t *testing.T, c *clustertest.Cluster, names []string, edit fun
 		store, err := storage.Open(filepath.Join(c.GetProcess(name).DataDirectory, "store"), storage.Options{})
 		require.NoError(t, err)
 		var mutations []kv.Mutation
-		for allocation, header := range protocol.ScanReplicas(store, 0) {
+		for allocation, header := range replica.ScanReplicas(store, 0) {
 			mutations = append(mutations, edit(store, allocation, header)...)
 		}
 		require.NotEmpty(t, mutations)
@@ -38,10 +39,10 @@ func editReplicas(t *testing.T, c *clustertest.Cluster, names []string, edit fun
 // corruptFile flips a bit in the first fragment of path on each of the named nodes.
 func corruptFile(t *testing.T, c *clustertest.Cluster, path string, names []string) {
 	t.Helper()
-	editReplicas(t, c, names, func(store *storage.Store, allocation cluster.AllocationID, header *protocol.ReplicaHeader) (mutations []kv.Mutation) {
+	editReplicas(t, c, names, func(store *storage.Store, allocation cluster.AllocationID, header *replica.Header) (mutations []kv.Mutation) {
 		for reference := range history.ScanReferences(store, allocation, nil) {
 			if reference.GetPath() == path {
-				key := protocol.MakeFragmentKey(allocation, protocol.FragmentAddress{Blob: reference.Extents[0].Blob.ID, Slot: header.Slot})
+				key := replica.MakeFragmentKey(allocation, wire.FragmentAddress{Blob: reference.Extents[0].Blob.ID, Slot: header.Slot})
 				fragment, err := store.ReadFragment(key)
 				require.NoError(t, err)
 				fragment[0] ^= 1
@@ -100,7 +101,7 @@ func TestScrub(t *testing.T) {
 
 	t.Run("HealsDivergedMember", func(t *testing.T) {
 		c := c.ForSubtest(t)
-		editReplicas(t, c, members[:1], func(_ *storage.Store, id cluster.AllocationID, header *protocol.ReplicaHeader) []kv.Mutation {
+		editReplicas(t, c, members[:1], func(_ *storage.Store, id cluster.AllocationID, header *replica.Header) []kv.Mutation {
 			header.State.Digest++
 			return []kv.Mutation{{Key: kv.MakeKey(kv.SpaceReplica, id, 0), Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, id, 0), "inline"...)}}
 		})

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 // The test is not parallel: it saturates the disk, which would make other tests' writes time out.

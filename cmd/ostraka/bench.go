@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/picoleta/ostraka/internal/bench"
-	"github.com/picoleta/ostraka/internal/gctuner"
+	"github.com/picoleta/ostraka/internal/base/gctuner"
+	"github.com/picoleta/ostraka/internal/tools/bench"
 )
 
 func newBenchCommand() *cobra.Command {

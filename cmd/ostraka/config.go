@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/devcluster"
+	"github.com/picoleta/ostraka/internal/tools/devcluster"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/picoleta/ostraka/internal/controller"
-	"github.com/picoleta/ostraka/internal/dashboard"
-	"github.com/picoleta/ostraka/internal/monitoring"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/dashboard"
+	controller "github.com/picoleta/ostraka/internal/controlplane/server"
 )
 
 func newControllerCommand() *cobra.Command {

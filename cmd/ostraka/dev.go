@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/picoleta/ostraka/internal/devcluster"
+	"github.com/picoleta/ostraka/internal/tools/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

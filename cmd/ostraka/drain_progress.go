@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 // drainStatusInterval is long, because a status asks every node.
@@ -41,6 +41,6 @@ func (p *drainProgress) printChanges() {
 }
 
 func (p *drainProgress) isAboutDrain(finding client.Finding) bool {
-	isAboutMove := finding.Kind == control.FindingMoveBlocked || finding.Kind == control.FindingMoveRunning
+	isAboutMove := finding.Kind == api.FindingMoveBlocked || finding.Kind == api.FindingMoveRunning
 	return isAboutMove && slices.ContainsFunc(p.names, func(name string) bool { return finding.Subject == "node "+name })
 }

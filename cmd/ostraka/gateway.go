@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/gateway"
-	"github.com/picoleta/ostraka/internal/monitoring"
 )
 
 func newGatewayCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 // maxLinkTargetLength is Linux's PATH_MAX, less the terminator.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/picoleta/ostraka/internal/erasure"
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 const (

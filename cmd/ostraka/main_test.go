@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/monitoring"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 )
 
 // runInProcess runs root without a configured cluster, and returns the exit code and standard error.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/monitoring"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 )
 
 func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {

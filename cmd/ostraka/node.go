@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/picoleta/ostraka/internal/collection"
-	"github.com/picoleta/ostraka/internal/monitoring"
-	"github.com/picoleta/ostraka/internal/nodeserver"
-	"github.com/picoleta/ostraka/internal/repair"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	nodeserver "github.com/picoleta/ostraka/internal/node/server"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -45,7 +45,7 @@ func addSpaceFlags(flags *pflag.FlagSet, config *nodeserver.Config) {
 	timeouts := &config.Collection
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "limit on the `size` of the node's data (default: the filesystem's size)")
 	flags.DurationVar(&timeouts.MinRetention, "min-retention", 0, "`duration` to which low disk space may shorten an allocation's retention (default: it is never shortened)")
-	flags.DurationVar(&timeouts.Staging, "staging-timeout", collection.DefaultStagingTimeout, "`duration` after which the data of a client that ended in mid-upload is freed")
-	flags.DurationVar(&timeouts.Upload, "upload-timeout", collection.DefaultUploadTimeout, "`duration` without a new part after which a multipart upload may be aborted")
+	flags.DurationVar(&timeouts.Staging, "staging-timeout", gc.DefaultStagingTimeout, "`duration` after which the data of a client that ended in mid-upload is freed")
+	flags.DurationVar(&timeouts.Upload, "upload-timeout", gc.DefaultUploadTimeout, "`duration` without a new part after which a multipart upload may be aborted")
 	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", 0, "`duration` for which a file that cannot be rebuilt keeps its earlier versions (default: until it is restored or deleted)")
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 const parallelScanCount = 16

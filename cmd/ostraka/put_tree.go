@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 // treeUpload is one run of put -r.

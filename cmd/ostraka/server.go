@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/picoleta/ostraka/internal/gctuner"
-	"github.com/picoleta/ostraka/internal/monitoring"
+	"github.com/picoleta/ostraka/internal/base/gctuner"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 )
 
 // maxHeapHeadroom is the most garbage that a busy process with a small live heap accumulates between collections.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 // recordSaveInterval bounds the transfers that a killed command leaves unrecorded.

@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/picoleta/ostraka/internal/workingcopy"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 // parallelReadCount is the number of files that are hashed at a time. Each download among them holds stream buffers.

@@ -23,7 +23,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/http1"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
 type file struct {

@@ -5,6 +5,6 @@
 set -euo pipefail
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
-sed 's|"\(.*\)/internal/storage"|storage "\1/experiments/pebblestore"|' internal/nodeserver/disk.go >"$directory/disk.go"
-echo "{\"Replace\": {\"internal/nodeserver/disk.go\": \"$directory/disk.go\"}}" >"$directory/overlay.json"
+sed 's|"\(.*\)/internal/node/storage"|storage "\1/experiments/pebblestore"|' internal/node/server/disk.go >"$directory/disk.go"
+echo "{\"Replace\": {\"internal/node/server/disk.go\": \"$directory/disk.go\"}}" >"$directory/overlay.json"
 go build -overlay "$directory/overlay.json" -o "$1" "${@:2}" ./cmd/ostraka

@@ -1,4 +1,4 @@
-// Package pebblestore is the rejected alternative to internal/storage: a node's kv.Store on plain Pebble, with its
+// Package pebblestore is the rejected alternative to internal/node/storage: a node's kv.Store on plain Pebble, with its
 // write-ahead log and with fragments as values. build.sh builds a binary whose nodes use it, and
 // journal/throughput.md has the comparison. It has no space accounting and panics on any error.
 package pebblestore
@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/picoleta/ostraka/internal/kv"
-	"github.com/picoleta/ostraka/internal/storage"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/storage"
 )
 
-// ErrLostState is never returned. It completes the interface of internal/storage.
+// ErrLostState is never returned. It completes the interface of internal/node/storage.
 var ErrLostState = storage.ErrLostState
 
 // Options is ignored.
@@ -42,7 +42,7 @@ type Store struct {
 	waiters  []func()
 }
 
-// Open uses the cache and memtable sizes of internal/storage.
+// Open uses the cache and memtable sizes of internal/node/storage.
 func Open(path string, _ Options) (*Store, error) {
 	options := &pebble.Options{CacheSize: 96 << 20, MemTableSize: 32 << 20, L0StopWritesThreshold: 1000, LBaseMaxBytes: 128 << 20}
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }

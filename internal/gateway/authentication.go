@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // maxClockSkew is S3's limit on the difference between a request's timestamp and the server's clock.
@@ -17,7 +17,7 @@ const maxClockSkew = 15 * time.Minute
 
 // identity is the result of authentication, with what is needed to verify the body.
 type identity struct {
-	accessKey   *control.Key
+	accessKey   *api.Key
 	signingKey  *sigv4.Key
 	signature   sigv4.Signature
 	timestamp   string
@@ -49,7 +49,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		return err
 	}
 	r.accessKey, err = h.control.GetKey(r.ctx, authorization.AccessKey)
-	if errors.Is(err, control.ErrNotFound) {
+	if errors.Is(err, api.ErrNotFound) {
 		return newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist or is revoked")
 	} else if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const maxBucketConfigurationSize = 16 << 10
@@ -18,7 +18,7 @@ func (h *handler) createBucket(r *request) error {
 	}
 	if !r.accessKey.Admin {
 		// rclone creates the bucket before it writes, and accepts only this answer for a bucket that it may use.
-		err := h.authorizeBucket(r, control.AccessRead)
+		err := h.authorizeBucket(r, api.AccessRead)
 		if err == nil {
 			return client.ErrAllocationExists
 		}
@@ -63,7 +63,7 @@ func (h *handler) deleteBucket(r *request) error {
 	if err := h.store.DeleteAllocation(r.ctx, r.bucket, client.DeleteAllocationOptions{}); err != nil {
 		return err
 	}
-	h.logger.Info(control.AuditMessage, "action", "DeleteBucket", "caller", r.accessKey.ID, "caller_name", r.accessKey.Name, "allocation", r.bucket)
+	h.logger.Info(api.AuditMessage, "action", "DeleteBucket", "caller", r.accessKey.ID, "caller_name", r.accessKey.Name, "allocation", r.bucket)
 	r.response.WriteHeader(http.StatusNoContent, 0)
 	return nil
 }
@@ -87,16 +87,16 @@ func (h *handler) sendEmptySetting(r *request, root string) error {
 }
 
 // parseBucketQuery returns a page size of math.MaxInt without max-buckets. It accepts any bucket-region, because every bucket is in all.
-func parseBucketQuery(r *request) (query control.AllocationQuery, pageSize int, err error) {
-	query = control.AllocationQuery{VisibleTo: r.accessKey.ID, Prefix: r.getParameter("prefix")}
+func parseBucketQuery(r *request) (query api.AllocationQuery, pageSize int, err error) {
+	query = api.AllocationQuery{VisibleTo: r.accessKey.ID, Prefix: r.getParameter("prefix")}
 	if query.After, err = parseContinuationToken(r.getParameter("continuation-token")); err != nil {
 		return query, 0, err
 	}
-	if pageSize, err = parseCount(r, "max-buckets", math.MaxInt, control.MaxPageSize); err == nil && pageSize == 0 {
-		err = newBadRequest("InvalidArgument", "max-buckets is 0, expected 1 to %d", control.MaxPageSize)
+	if pageSize, err = parseCount(r, "max-buckets", math.MaxInt, api.MaxPageSize); err == nil && pageSize == 0 {
+		err = newBadRequest("InvalidArgument", "max-buckets is 0, expected 1 to %d", api.MaxPageSize)
 	}
 	// The extra entry shows whether another page follows.
-	query.Limit = min(pageSize, control.MaxPageSize-1) + 1
+	query.Limit = min(pageSize, api.MaxPageSize-1) + 1
 	return query, pageSize, err
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/devcluster/clustertest"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func testBuckets(f *fixture) {
@@ -102,8 +102,8 @@ func testAuthentication(f *fixture) {
 
 func testGrants(f *fixture) {
 	admin := f.cluster.NewClient()
-	createUser := func(grants map[string]control.Access) (*fixture, string) {
-		key, err := admin.CreateKey(f.ctx, control.KeyOptions{Grants: grants})
+	createUser := func(grants map[string]api.Access) (*fixture, string) {
+		key, err := admin.CreateKey(f.ctx, api.KeyOptions{Grants: grants})
 		require.NoError(f, err)
 		return f.withKey(key.ID, key.Secret.Reveal()), key.ID
 	}
@@ -111,8 +111,8 @@ func testGrants(f *fixture) {
 		f.Helper()
 		f.requireError(err, http.StatusForbidden, "AccessDenied")
 	}
-	writer, _ := createUser(map[string]control.Access{*f.bucket: control.AccessWrite})
-	reader, readerID := createUser(map[string]control.Access{*f.bucket: control.AccessRead})
+	writer, _ := createUser(map[string]api.Access{*f.bucket: api.AccessWrite})
+	reader, readerID := createUser(map[string]api.Access{*f.bucket: api.AccessRead})
 	other, _ := createUser(nil)
 
 	writer.mustPut("file", makeData(1))

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 const (

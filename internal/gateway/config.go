@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/monitoring"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 )
 
 // DefaultShutdownDelay suits a load balancer that needs two failed checks, 2 s apart.

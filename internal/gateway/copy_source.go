@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -52,7 +52,7 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 		return source, newBadRequest("InvalidRequest", "a copy request has no body, but Content-Length is %d", r.ContentLength)
 	}
 	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
-		source.allocation, err = h.openBucket(r, source.bucket, control.AccessRead)
+		source.allocation, err = h.openBucket(r, source.bucket, api.AccessRead)
 	}
 	return source, err
 }

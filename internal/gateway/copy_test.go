@@ -11,7 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const sourceKey = "a b+c/%41?é"
@@ -67,7 +67,7 @@ func testCopy(f *fixture) {
 	requireCopy(f, sourceKey, replace, newMetadata)
 
 	own := f.withNewBucket("-own")
-	key, err := f.cluster.NewClient().CreateKey(f.ctx, control.KeyOptions{Grants: map[string]control.Access{*own.bucket: control.AccessWrite}})
+	key, err := f.cluster.NewClient().CreateKey(f.ctx, api.KeyOptions{Grants: map[string]api.Access{*own.bucket: api.AccessWrite}})
 	require.NoError(f, err)
 	f.expectError(http.StatusForbidden, "AccessDenied")(own.withKey(key.ID, key.Secret.Reveal()).copyFrom(f, "copy", s3.CopyObjectInput{}))
 }

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 // apiError is an S3 error response.
@@ -63,7 +63,7 @@ var clientErrors = []struct {
 	{client.ErrInvalid, &apiError{http.StatusBadRequest, "InvalidArgument", ""}},
 	{client.ErrOverloaded, errSlowDown},
 	{client.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
-	{control.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "no controller answered"}},
+	{api.ErrUnavailable, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "no controller answered"}},
 	{context.DeadlineExceeded, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 	{context.Canceled, &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", ""}},
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 )
 
 func testTwoGateways(f *fixture) {

@@ -14,15 +14,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/admission"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/quorumwait"
+	"github.com/picoleta/ostraka/internal/base/limiter"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
 // handler serves S3 with the gateway's own identity, which may access every allocation. It enforces the grants itself.
 type handler struct {
-	control     *control.Client
+	control     *api.Client
 	store       *client.Client
 	signingKeys signingKeyCache
 	// domains are those of Config.
@@ -32,13 +32,13 @@ type handler struct {
 	logLimiter *rate.Limiter
 	metrics    *metrics
 	// requestLimiter is keyed by bucket name.
-	requestLimiter *admission.Limiter[string]
+	requestLimiter *limiter.Limiter[string]
 }
 
-func newHandler(controlClient *control.Client, store *client.Client, config *Config, measured *metrics) *handler {
+func newHandler(controlClient *api.Client, store *client.Client, config *Config, measured *metrics) *handler {
 	return &handler{
 		control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured,
-		requestLimiter: admission.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
+		requestLimiter: limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 	}
 }
 
@@ -74,9 +74,9 @@ func (h *handler) serveRequest(r *request) error {
 	}
 	switch route.permission {
 	case readBucket:
-		err = h.authorizeBucket(r, control.AccessRead)
+		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
-		err = h.authorizeBucket(r, control.AccessWrite)
+		err = h.authorizeBucket(r, api.AccessWrite)
 	case administer:
 		if !r.accessKey.Admin {
 			err = errAdminRequired
@@ -89,13 +89,13 @@ func (h *handler) serveRequest(r *request) error {
 }
 
 // authorizeBucket sets r.allocation.
-func (h *handler) authorizeBucket(r *request, access control.Access) (err error) {
+func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
 	r.allocation, err = h.openBucket(r, r.bucket, access)
 	return err
 }
 
 // openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
-func (h *handler) openBucket(r *request, bucket string, access control.Access) (*client.Allocation, error) {
+func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
 	// The handle checks the key again, in case the name comes to mean another allocation.
 	allocation := h.store.Allocation(bucket).WithKey(r.accessKey)
 	if r.accessKey.Admin {
@@ -105,7 +105,7 @@ func (h *handler) openBucket(r *request, bucket string, access control.Access) (
 	if err == nil {
 		err = h.control.AuthorizeKey(r.ctx, r.accessKey, entry.ID, access)
 	}
-	if errors.Is(err, control.ErrNotFound) || errors.Is(err, control.ErrPermission) || errors.Is(err, control.ErrInvalidArgument) {
+	if errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrPermission) || errors.Is(err, api.ErrInvalidArgument) {
 		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
 	}
 	return allocation, err

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // listing holds the parameters that both versions of ListObjects and ListMultipartUploads share.

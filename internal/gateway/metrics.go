@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/latency"
-	"github.com/picoleta/ostraka/internal/monitoring"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/metrics/latency"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/base/security"
 )
 
 // operation is a class of S3 calls.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // completionAttribute identifies the request that completed a file, so that its retry succeeds although the upload is gone.

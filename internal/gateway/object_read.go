@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/http1"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
 func (h *handler) headObject(r *request) error {

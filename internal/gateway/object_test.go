@@ -14,7 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/erasure"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 )
 
 func testSizes(f *fixture) {

@@ -15,8 +15,8 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // payload reads a request's decoded body. Nothing may be committed before verify succeeds.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 const checkInput = "123456789"

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // maxPresignedLifetime is S3's limit on X-Amz-Expires.

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 // reportInterval separates two reports, and is the timeout of their probes.
 const reportInterval = time.Second
 
 // runReports keeps the report in the gateway's heartbeats current until ctx ends. certificate is nil without HTTPS.
-func runReports(ctx context.Context, controlClient *control.Client, store *client.Client, certificate *security.HTTPSCertificate) {
+func runReports(ctx context.Context, controlClient *api.Client, store *client.Client, certificate *security.HTTPSCertificate) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	for {
-		report := &control.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), nil, reportInterval)}
+		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), nil, reportInterval)}
 		if certificate != nil {
-			report.Findings = control.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
+			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}
 		controlClient.SetGatewayReport(report)
 		select {

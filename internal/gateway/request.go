@@ -10,8 +10,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/picoleta/ostraka/internal/sigv4"
+	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 type resourceKind int

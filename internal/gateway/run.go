@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/http1"
-	"github.com/picoleta/ostraka/internal/netio"
-	"github.com/picoleta/ostraka/internal/security"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+	"github.com/picoleta/ostraka/internal/transport/netio"
 )
 
 const (
@@ -84,7 +84,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 }
 
 func joinAndServe(ctx context.Context, config *Config, forwardListener net.Listener) error {
-	credentials, err := control.LoadOrJoin(ctx, control.JoinConfig{
+	credentials, err := api.LoadOrJoin(ctx, api.JoinConfig{
 		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleGateway,
 		Name: config.Name, JoinToken: security.Secret(config.JoinToken), Logger: config.Logger,
 	})
@@ -98,8 +98,8 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 			return err
 		}
 	}
-	controlConfig := control.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}
-	controlClient, err := control.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
+	controlConfig := api.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}
+	controlClient, err := api.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
 	if err != nil {
 		return fmt.Errorf("register with the controllers: %w", err)
 	}

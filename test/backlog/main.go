@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/control/controltest"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/testing/apitest"
 )
 
 const (
@@ -39,14 +39,14 @@ func main() {
 }
 
 func listAllocations(ctx context.Context, configPath string, nodes []string) (names []string, _ error) {
-	connection, err := controltest.Connect(ctx, configPath)
+	connection, err := apitest.Connect(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
 	clusterMap := connection.GetMap()
 	isNamed := func(member cluster.Member) bool { return slices.Contains(nodes, clusterMap.Nodes[member.Node].Name) }
-	for allocation, err := range connection.ScanAllocations(ctx, control.AllocationQuery{}) {
+	for allocation, err := range connection.ScanAllocations(ctx, api.AllocationQuery{}) {
 		if err != nil {
 			return nil, err
 		}

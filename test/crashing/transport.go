@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/codec"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 // transport drops messages on command.
@@ -37,23 +37,23 @@ func (t *transport) crashAfterAccepts(receivers []cluster.NodeID) {
 	t.isDroppingCommits, t.isCrashed, t.mayPrepare, t.lastReceivers = true, true, len(receivers) > 0, receivers
 }
 
-func (t *transport) Call(node cluster.NodeID, class protocol.TrafficClass, request protocol.Request, reply codec.Value, done func(error)) {
+func (t *transport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.mayPrepare = t.mayPrepare && request.GetKind() == protocol.KindPrepare
+	t.mayPrepare = t.mayPrepare && request.GetKind() == wire.KindPrepare
 	if !t.isCrashed || t.mayPrepare {
 		t.Pool.Call(node, class, request, reply, done)
 		return
 	}
-	if index := slices.Index(t.lastReceivers, node); index >= 0 && request.GetKind() == protocol.KindAccept {
+	if index := slices.Index(t.lastReceivers, node); index >= 0 && request.GetKind() == wire.KindAccept {
 		t.lastReceivers = slices.Delete(t.lastReceivers, index, index+1)
-		acceptReply := new(protocol.AcceptReply)
-		t.Pool.Call(node, class, request, acceptReply, func(err error) { t.replies <- protocol.GetReplyError(acceptReply.Status, err) })
+		acceptReply := new(wire.AcceptReply)
+		t.Pool.Call(node, class, request, acceptReply, func(err error) { t.replies <- wire.GetReplyError(acceptReply.Status, err) })
 	}
 }
 
 // Send carries only Commit messages.
-func (t *transport) Send(node cluster.NodeID, class protocol.TrafficClass, request protocol.Request) {
+func (t *transport) Send(node cluster.NodeID, class wire.TrafficClass, request wire.Request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isDroppingCommits {

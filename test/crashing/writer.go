@@ -6,24 +6,25 @@ import (
 	"context"
 	"crypto/md5"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
-	"github.com/picoleta/ostraka/internal/control/controltest"
-	"github.com/picoleta/ostraka/internal/history"
-	"github.com/picoleta/ostraka/internal/protocol"
-	"github.com/picoleta/ostraka/internal/realtime"
-	"github.com/picoleta/ostraka/internal/rpc"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/apitest"
+	"github.com/picoleta/ostraka/internal/transport/clock"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
 
 // Connection is shared by any number of writers.
 type Connection struct {
-	Control *control.Client
+	Control *api.Client
 	pool    *rpc.Pool[cluster.NodeID]
 }
 
 // Connect uses the client configuration at configPath.
 func Connect(ctx context.Context, configPath string) (*Connection, error) {
-	controlClient, err := controltest.Connect(ctx, configPath)
+	controlClient, err := apitest.Connect(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -39,8 +40,8 @@ func (c *Connection) Close() {
 
 // Writer coordinates one allocation until it crashes.
 type Writer struct {
-	Coordinator *protocol.Coordinator
-	environment *protocol.Environment
+	Coordinator *coordinator.Coordinator
+	environment *wire.Environment
 	transport   *transport
 	group       cluster.GroupID
 }
@@ -48,8 +49,8 @@ type Writer struct {
 // NewWriter returns a writer without a ballot.
 func (c *Connection) NewWriter(allocation cluster.AllocationID) *Writer {
 	transport := &transport{Pool: c.pool, replies: make(chan error, cluster.MemberCount)}
-	environment := realtime.NewEnvironment(transport, c.Control)
-	return &Writer{protocol.NewCoordinator(environment, allocation, protocol.CoordinatorOptions{}), environment, transport, allocation.Group}
+	environment := clock.NewEnvironment(transport, c.Control)
+	return &Writer{coordinator.NewCoordinator(environment, allocation, coordinator.Options{}), environment, transport, allocation.Group}
 }
 
 // StartPut submits a put of an inline file, and returns the channel of its result.
@@ -62,7 +63,7 @@ func (w *Writer) StartPut(path string, content []byte) <-chan error {
 func (w *Writer) StartChange(change history.Change, payloads ...[]byte) <-chan error {
 	operation := history.Operation{ID: w.environment.IDs.NewID(), Author: "crashing client", Changes: []history.Change{change}}
 	done := make(chan error, 1)
-	w.Coordinator.Submit(&protocol.Submission{Operation: operation, Payloads: payloads}, func(_ history.Result, err error) { done <- err })
+	w.Coordinator.Submit(&coordinator.Submission{Operation: operation, Payloads: payloads}, func(_ history.Result, err error) { done <- err })
 	return done
 }
 

@@ -11,8 +11,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/cluster"
-	"github.com/picoleta/ostraka/internal/control"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/test/crashing"
 )
 
@@ -35,7 +35,7 @@ func runCrashes(configPath, prefix string, interval, duration time.Duration) err
 	}
 	defer connection.Close()
 	var allocations []cluster.AllocationID
-	for allocation, err := range connection.Control.ScanAllocations(ctx, control.AllocationQuery{Prefix: prefix}) {
+	for allocation, err := range connection.Control.ScanAllocations(ctx, api.AllocationQuery{Prefix: prefix}) {
 		if err != nil {
 			return err
 		}

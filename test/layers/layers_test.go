@@ -59,8 +59,8 @@ func readLayerTable(t *testing.T) layerTable {
 }
 
 func (table layerTable) findLayer(directory string) (layer, bool) {
-	if strings.HasPrefix(directory, "internal/") && strings.HasSuffix(directory, "test") {
-		return table["internal/sim"], true
+	if strings.HasPrefix(directory, "internal/testing/") {
+		return table["internal/testing/sim"], true
 	}
 	found, isListed := table[directory]
 	return found, isListed

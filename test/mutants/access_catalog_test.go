@@ -2,14 +2,14 @@
 
 package mutants
 
-const hiddenHistoryTest = "internal/node.TestMemberHidesWhatPrecedesTheGrant"
+const hiddenHistoryTest = "internal/node/node.TestMemberHidesWhatPrecedesTheGrant"
 
 var _ = registerMutants([]mutant{
-	{"read-below-the-grant", hiddenHistoryTest, []edit{{"history/answer.go", "q.query.Version < q.query.OldestVersion", "false"}}},
-	{"batches-below-the-grant", hiddenHistoryTest, []edit{{"protocol/replica_read.go", " || version < request.OldestVersion", ""}}},
+	{"read-below-the-grant", hiddenHistoryTest, []edit{{"replication/history/answer.go", "q.query.Version < q.query.OldestVersion", "false"}}},
+	{"batches-below-the-grant", hiddenHistoryTest, []edit{{"replication/replica/read.go", " || version < request.OldestVersion", ""}}},
 	{"straggler-answers-below-the-grant", hiddenHistoryTest, []edit{
-		{"protocol/replica_read.go", " || reply.AnswerVersion < request.Query.OldestVersion", ""},
+		{"replication/replica/read.go", " || reply.AnswerVersion < request.Query.OldestVersion", ""},
 	}},
-	{"user-recovery-waits", "internal/node.TestUserWritesAfterAnUndecidedPrune", []edit{{"node/write.go", "reply.NeedsMember", "false"}}},
-	{"user-prunes", "internal/history.TestUserMayChangeOnlyFilesWithinItsGrant", []edit{{"history/rights.go", " ChangePrune,", ""}}},
+	{"user-recovery-waits", "internal/node/node.TestUserWritesAfterAnUndecidedPrune", []edit{{"node/node/write.go", "reply.NeedsMember", "false"}}},
+	{"user-prunes", "internal/replication/history.TestUserMayChangeOnlyFilesWithinItsGrant", []edit{{"replication/history/rights.go", " ChangePrune,", ""}}},
 })

@@ -3,15 +3,15 @@
 package mutants
 
 const (
-	chainFile    = "protocol/coordinator_chain.go"
-	prepareFile  = "protocol/coordinator_prepare.go"
-	sendFile     = "protocol/coordinator_send.go"
-	readFile     = "protocol/read.go"
-	readRuleFile = "protocol/read_rule.go"
-	recoveryFile = "protocol/recovery.go"
-	replicaFile  = "protocol/replica.go"
-	tailFile     = "protocol/replica_tail.go"
-	voteFile     = "protocol/replica_vote.go"
+	chainFile    = "replication/coordinator/chain.go"
+	prepareFile  = "replication/coordinator/prepare.go"
+	sendFile     = "replication/coordinator/send.go"
+	readFile     = "replication/coordinator/read.go"
+	readRuleFile = "replication/coordinator/read_rule.go"
+	recoveryFile = "replication/coordinator/recovery.go"
+	replicaFile  = "replication/replica/replica.go"
+	tailFile     = "replication/replica/tail.go"
+	voteFile     = "replication/replica/vote.go"
 )
 
 var _ = registerMutants([]mutant{
@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 		{sendFile, "entries[0].batch.Version, t.head.Version, t.certifiable", "entries[0].batch.Version, t.head.Version, request.Certified"},
 	}},
 	{"missing-is-not-covered", "TestMissingIsNotCovered", []edit{{recoveryFile, "if held.withoutFragments {", "if false {"}}},
-	{"staged-blob-expires", "TestStagedBlobExpires", []edit{{"history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""}}},
+	{"staged-blob-expires", "TestStagedBlobExpires", []edit{{"replication/history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""}}},
 	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "if !entry.withoutFragments {", `
 		for _, blob := range entry.effects.Named {
 			if len(entry.batch.InlineBlobs) == 0 {
@@ -59,9 +59,9 @@ var _ = registerMutants([]mutant{
 		c.highestBallot = cluster.Ballot{`}}},
 	{"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"}}},
 	{"absence-proves-rollback", "TestAbsenceProvesRollback", []edit{
-		{"protocol/coordinator.go", "undecided = append(undecided, s)", "s.Operation.ID, s.exposures, undecided = c.env.IDs.NewID(), nil, append(undecided, s)"},
+		{"replication/coordinator/coordinator.go", "undecided = append(undecided, s)", "s.Operation.ID, s.exposures, undecided = c.env.IDs.NewID(), nil, append(undecided, s)"},
 	}},
-	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"protocol/submission.go", "if s.MayBeApplied() {", "if false {"}}},
+	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"replication/coordinator/submission.go", "if s.MayBeApplied() {", "if false {"}}},
 	{"decide-without-certificate", "TestDecideWithoutCertificate", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"}}},
 	{"fast-path-nine", "TestFastPathNine", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"}}},
 	{"delete-at-undo", "TestDeleteAtUndo", []edit{{tailFile, "undone.blobs = append(undone.blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"}}},
@@ -84,13 +84,13 @@ var _ = registerMutants([]mutant{
 	{"decode-ignores-blob-id", "TestDecodeIgnoresBlobID", []edit{{readFile, "erasure.Verify(blob.ID, 0, slot, fragment)", "fragment != nil"}}},
 
 	// Rules that the model of the protocol leaves out.
-	{"reply-before-sync", simulatorTest, []edit{{"node/write.go", "n.store.AfterSync(position,", "n.store.AfterSync(position*0,"}}},
+	{"reply-before-sync", simulatorTest, []edit{{"node/node/write.go", "n.store.AfterSync(position,", "n.store.AfterSync(position*0,"}}},
 	{"accept-without-known-quorum", simulatorTest, []edit{{chainFile, "if hasQuorum {", "if true {"}}},
-	{"staging-counts-replaced-members", simulatorTest, []edit{{"protocol/submission.go", "s.ConfirmedEpoch != epoch || ", ""}}},
-	{"duplicate-is-applied", simulatorTest, []edit{{"history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
-	{"stale-operation-is-applied", simulatorTest, []edit{{"history/applier.go", "case isStale:", "case false:"}}},
-	{"listing-ignores-tentative", simulatorTest, []edit{{"history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},
-	{"snapshot-drops-promise", simulatorTest, []edit{{"protocol/replica_snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
-	{"prune-before-replication", simulatorTest, []edit{{"collection/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
-	{"abort-releases-named-blob", simulatorTest, []edit{{"history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
+	{"staging-counts-replaced-members", simulatorTest, []edit{{"replication/coordinator/submission.go", "s.ConfirmedEpoch != epoch || ", ""}}},
+	{"duplicate-is-applied", simulatorTest, []edit{{"replication/history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
+	{"stale-operation-is-applied", simulatorTest, []edit{{"replication/history/applier.go", "case isStale:", "case false:"}}},
+	{"listing-ignores-tentative", simulatorTest, []edit{{"replication/history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},
+	{"snapshot-drops-promise", simulatorTest, []edit{{"replication/replica/snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
+	{"prune-before-replication", simulatorTest, []edit{{"node/gc/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
+	{"abort-releases-named-blob", simulatorTest, []edit{{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
 })

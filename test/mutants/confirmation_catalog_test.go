@@ -3,10 +3,10 @@
 package mutants
 
 const (
-	confirmationFile = "protocol/confirmation.go"
-	inventoryFile    = "protocol/replica_stripes.go"
-	replenisherFile  = "protocol/replenisher.go"
-	stripeCheckFile  = "protocol/stripe_check.go"
+	confirmationFile = "replication/coordinator/confirmation.go"
+	inventoryFile    = "replication/replica/stripes.go"
+	replenisherFile  = "replication/coordinator/replenisher.go"
+	stripeCheckFile  = "replication/coordinator/stripe_check.go"
 )
 
 // The rules of journal/durability-at-commit.md.
@@ -15,25 +15,25 @@ var _ = registerMutants([]mutant{
 		{stripeCheckFile, "r.holders[item].Count() >= cluster.WriteQuorum", "r.holders[item].Count() >= cluster.DataCount"},
 	}},
 	{"confirmation-skips-lost-stripes", "TestConfirmationFailsBelowSixFragments", []edit{
-		{"protocol/stripe_rebuild.go", "(k.isReplenishment && isUnreadable)", "isUnreadable"},
+		{"replication/coordinator/stripe_rebuild.go", "(k.isReplenishment && isUnreadable)", "isUnreadable"},
 	}},
 	{"replies-outlast-a-rebuild", "TestConfirmationChecksAgainAfterARebuild", []edit{{confirmationFile, " || result.hasRebuilt", ""}}},
 	{"pages-of-two-epochs-add-up", "TestConfirmationCountsOneEpoch", []edit{{confirmationFile, " || result.group.Epoch != c.epoch", ""}}},
 	{"unsynced-fragment-confirms", "TestConfirmationCountsOnlySyncedFragments", []edit{
-		{"node/stripes.go", "AfterSync(inventory.SyncPosition,", "AfterSync(0,"},
+		{"node/node/stripes.go", "AfterSync(inventory.SyncPosition,", "AfterSync(0,"},
 	}},
 	{"incomplete-member-confirms-all", "TestConfirmationOfSharedContent", []edit{{inventoryFile, " && i.isComplete", ""}}},
 	{"lagging-member-confirms-all", "TestLaggingMemberDoesNotConfirmAllContent", []edit{
 		{inventoryFile, " && i.committed >= request.Decided.Version", ""},
 	}},
 	{"resubmission-keeps-confirmation", "TestStagedBlobCollectedWithBatch", []edit{
-		{"protocol/submission.go", "len(s.exposures) > 0 || s.preemptionCount > 0", "false"},
+		{"replication/coordinator/submission.go", "len(s.exposures) > 0 || s.preemptionCount > 0", "false"},
 	}},
-	{"substitute-keeps-confirmation", "internal/forward.TestSubstituteGetsANewConfirmation", []edit{
-		{"forward/confirmation.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
+	{"substitute-keeps-confirmation", "internal/engine/router.TestSubstituteGetsANewConfirmation", []edit{
+		{"engine/router/confirmation.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
 	}},
-	{"rename-confirms-content", "internal/history.TestConditionNotRenamedOnto", []edit{
-		{"history/renames.go", "change.Kind == ChangeRename && change.Path == path", "false"},
+	{"rename-confirms-content", "internal/replication/history.TestConditionNotRenamedOnto", []edit{
+		{"replication/history/renames.go", "change.Kind == ChangeRename && change.Path == path", "false"},
 	}},
 	{"replaced-member-keeps-stripes", "TestStagedStripesSurviveTheLossOfEveryDiskInTurn", []edit{
 		{replenisherFile, "blob.heldCounts[slot] = 0", "_ = blob"},

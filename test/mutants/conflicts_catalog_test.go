@@ -3,13 +3,13 @@
 package mutants
 
 const (
-	acknowledgementsFile = "protocol/replica_acknowledgements.go"
-	baseBoundFile        = "protocol/base_bound.go"
-	baseTrackerFile      = "protocol/coordinator_base.go"
-	groupClockFile       = "protocol/group_clock.go"
+	acknowledgementsFile = "replication/replica/acknowledgements.go"
+	baseBoundFile        = "replication/coordinator/base_bound.go"
+	baseTrackerFile      = "replication/coordinator/base.go"
+	groupClockFile       = "replication/coordinator/group_clock.go"
 
-	travelTimeTest    = "internal/node.TestOnlyTravelTimesHideAConflict"
-	stalledHolderTest = "internal/node.TestWriteConflictsWithOneThatWaitsForAQuorum"
+	travelTimeTest    = "internal/node/node.TestOnlyTravelTimesHideAConflict"
+	stalledHolderTest = "internal/node/node.TestWriteConflictsWithOneThatWaitsForAQuorum"
 )
 
 var _ = registerMutants([]mutant{
@@ -18,11 +18,11 @@ var _ = registerMutants([]mutant{
 		{baseTrackerFile, "min(s.confirmedBase, s.arrival.getVersion())", "min(s.confirmedBase)"},
 	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
-		{"node/write.go", "replica.DeferAcknowledgement(previous)", "_ = previous"},
+		{"node/node/write.go", "replica.DeferAcknowledgement(previous)", "_ = previous"},
 	}},
 	{"yield-before-base-version", travelTimeTest, []edit{{baseTrackerFile, "t.awaitedGroup == nil ||", "true ||"}}},
 	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow == 0)", "true)"}}},
-	{"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{{"protocol/coordinator.go", "c.announceAbandonment(c.term)", ""}}},
+	{"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""}}},
 
 	// A write never conflicts with one that was acknowledged before it began.
 	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
@@ -34,9 +34,9 @@ var _ = registerMutants([]mutant{
 
 	// Reads and times.
 	{"listing-has-an-old-version", "TestCurrentVersionIncludesAWriteToAnotherPrefix", []edit{
-		{"protocol/replica_read.go", "request.WithCurrentVersion ||", ""},
+		{"replication/replica/read.go", "request.WithCurrentVersion ||", ""},
 	}},
-	{"writer-trusts-its-clock", "internal/node.TestWriterWithAWrongClockSetsTheMembersTime", []edit{
+	{"writer-trusts-its-clock", "internal/node/node.TestWriterWithAWrongClockSetsTheMembersTime", []edit{
 		{groupClockFile, "minOffset <= g.localOffset && g.localOffset <= maxOffset", "minOffset <= maxOffset"},
 	}},
 })

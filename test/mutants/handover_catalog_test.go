@@ -3,10 +3,10 @@
 package mutants
 
 const (
-	groupChangeFile = "cluster/membership.go"
-	hostFile        = "node/handover.go"
-	installFile     = "protocol/replica_handover.go"
-	replicaCopyFile = "handover/replica_copy.go"
+	groupChangeFile = "base/cluster/membership.go"
+	hostFile        = "node/node/handover.go"
+	installFile     = "replication/replica/handover.go"
+	replicaCopyFile = "node/handover/replica_copy.go"
 )
 
 // The first fifteen violate the rules of "Handing over a slot" in docs/protocol.md, in their order.
@@ -14,14 +14,14 @@ var _ = registerMutants([]mutant{
 	{"handover-successor-joins", simulatorTest, []edit{
 		{groupChangeFile, "JoinEpoch: g.Members[successor.Slot].JoinEpoch", "JoinEpoch: g.Epoch"},
 	}},
-	{"handover-read-before-stop", simulatorTest, []edit{{"handover/predecessor.go", "case request.StopEpoch == 0:", "case true:"}}},
-	{"handover-volatile-stop", "internal/handover.TestStopOutlastsRestartsAndOtherEpochsUntilItIsCanceled", []edit{
+	{"handover-read-before-stop", simulatorTest, []edit{{"node/handover/predecessor.go", "case request.StopEpoch == 0:", "case true:"}}},
+	{"handover-volatile-stop", "internal/node/handover.TestStopOutlastsRestartsAndOtherEpochsUntilItIsCanceled", []edit{
 		{hostFile, "	t.epochs.Store(&epochs)\n}", "	clear(epochs)\n	t.epochs.Store(&epochs)\n}"},
 	}},
 	{"handover-stopped-answers-reads", simulatorTest, []edit{
-		{"node/read.go", "entry, status := n.lockReplica(request.Allocation, 0)", "entry, status := n.lockMemberOrIncoming(request.Allocation, 0)"},
+		{"node/node/read.go", "entry, status := n.lockReplica(request.Allocation, 0)", "entry, status := n.lockMemberOrIncoming(request.Allocation, 0)"},
 	}},
-	{"handover-omits-tail", simulatorTest, []edit{{installFile, "if getParent(batch) == r.GetHead() {", "if false {"}}},
+	{"handover-omits-tail", simulatorTest, []edit{{installFile, "if batch.GetParent() == r.GetHead() {", "if false {"}}},
 	{"handover-omits-certificate", simulatorTest, []edit{
 		{installFile, "min(state.Certificate.Version, agreedVersion)", "min(0, agreedVersion)"},
 	}},
@@ -37,8 +37,8 @@ var _ = registerMutants([]mutant{
 	{"handover-joining-predecessor", simulatorTest, []edit{
 		{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"},
 	}},
-	{"handover-votes-before-install", "internal/controller.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
-		{"controller/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
+	{"handover-votes-before-install", "internal/controlplane/server.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
+		{"controlplane/server/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
 	}},
 	{"handover-ignores-replacement", simulatorTest, []edit{
 		{groupChangeFile, "if g.Incoming.Slot == holder.Slot {", "if g.Incoming == holder {"},
@@ -46,27 +46,27 @@ var _ = registerMutants([]mutant{
 	{"handover-accepts-old-epoch", simulatorTest, []edit{
 		{replicaFile, "max(membership.JoinEpoch, membership.HandoverEpoch)", "membership.JoinEpoch"},
 	}},
-	{"handover-installs-after-epoch", "internal/handover.TestLateCopyDoesNotReplaceAcceptedBatches", []edit{
+	{"handover-installs-after-epoch", "internal/node/handover.TestLateCopyDoesNotReplaceAcceptedBatches", []edit{
 		{hostFile, "entry.group.Incoming != group.Incoming || entry.group.StopEpoch != group.StopEpoch", "false"},
 	}},
 
 	{"handover-reports-before-sync", simulatorTest, []edit{
-		{"handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"},
+		{"node/handover/pass.go", "p.Store.AfterSync(position,", "p.Store.AfterSync(position*0,"},
 	}},
 	{"handover-omits-committed-fragments", simulatorTest, []edit{
 		{replicaCopyFile, " || c.isThrottled {\n\t\tdone(err)", " || true {\n\t\tdone(err)"},
 	}},
 	{"handover-omits-unreadable", simulatorTest, []edit{{replicaCopyFile, "if reply.HasUnreadable {", "if false {"}}},
-	{"handover-hides-a-missing-fragment", "internal/handover.TestTentativeBatchIsNotCopiedWithoutItsFragment", []edit{
+	{"handover-hides-a-missing-fragment", "internal/node/handover.TestTentativeBatchIsNotCopiedWithoutItsFragment", []edit{
 		{replicaCopyFile, "return fragments[blob] == nil", "return false"},
 	}},
-	{"handover-stops-a-needed-member", "internal/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
-		{"handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
+	{"handover-stops-a-needed-member", "internal/node/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
+		{"node/handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
 	}},
-	{"handover-trusts-a-lost-successor", "internal/controller.TestLostDiskEndsAHandover", []edit{
-		{"controller/registry.go", "raised.CancelHandover()", ""},
+	{"handover-trusts-a-lost-successor", "internal/controlplane/server.TestLostDiskEndsAHandover", []edit{
+		{"controlplane/server/registry.go", "raised.CancelHandover()", ""},
 	}},
-	{"deleted-allocation-needs-voters", "internal/handover.TestDeletedAllocationOutlastsAllOfItsMembers", []edit{
-		{"repair/digest.go", " || replica.GetHeader().State.Deleted", ""},
+	{"deleted-allocation-needs-voters", "internal/node/handover.TestDeletedAllocationOutlastsAllOfItsMembers", []edit{
+		{"node/repair/digest.go", " || replica.GetHeader().State.Deleted", ""},
 	}},
 })

@@ -22,8 +22,8 @@ const simulatorTest = "TestSchedules"
 
 var surveyScheduleCount = flag.Int("survey-schedules", 0, "run up to this many schedules of the simulator on every mutant, and report the first violation")
 
-// mutant is a defect, with the test that detects it: simulatorTest, one of package protocol,
-// or DIRECTORY.TEST for any other package, such as "internal/node.TestName".
+// mutant is a defect, with the test that detects it: simulatorTest, one of package coordinator,
+// or DIRECTORY.TEST for any other package, such as "internal/node/node.TestName".
 type mutant struct {
 	name, detectedBy string
 	edits            []edit
@@ -36,9 +36,9 @@ type edit struct{ path, original, replacement string }
 var mutants []mutant
 
 // registerMutants has a result so that a catalog file can call it in a declaration.
-func registerMutants(catalog []mutant) bool {
+func registerMutants(catalog []mutant) (totalCount int) {
 	mutants = append(mutants, catalog...)
-	return true
+	return len(mutants)
 }
 
 // locateTest returns the package and the function that a value of mutant.detectedBy names.
@@ -47,9 +47,9 @@ func locateTest(detectedBy string) (testedPackage, testName string) {
 		return "./" + directory, name
 	}
 	if detectedBy == simulatorTest {
-		return "./internal/sim", detectedBy
+		return "./internal/testing/sim", detectedBy
 	}
-	return "./internal/protocol", detectedBy
+	return "./internal/replication/coordinator", detectedBy
 }
 
 func TestEveryMutantIsDetected(t *testing.T) {

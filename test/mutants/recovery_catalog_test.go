@@ -3,13 +3,13 @@
 package mutants
 
 const (
-	historyFile            = "controller/history.go"
-	controllerRecoveryFile = "controller/recovery.go"
-	mergeFile              = "controller/recovery_merge.go"
+	historyFile            = "controlplane/server/history.go"
+	controllerRecoveryFile = "controlplane/server/recovery.go"
+	mergeFile              = "controlplane/server/recovery_merge.go"
 
-	oldControllerTest = "internal/controller.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
-	oldNodeDiskTest   = "internal/controller.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
-	confirmationTest  = "internal/controller.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
+	oldControllerTest = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
+	oldNodeDiskTest   = "internal/controlplane/server.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
+	confirmationTest  = "internal/controlplane/server.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
 )
 
 var _ = registerMutants([]mutant{
@@ -23,13 +23,13 @@ var _ = registerMutants([]mutant{
 	}},
 	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += restoredEpochGap", "confirmed.Epoch++"}}},
 	{"forgotten-member-votes", confirmationTest, []edit{{mergeFile, "t.putGroup(demoted)", ""}}},
-	{"client-gets-earlier-state", "internal/controller.TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData", []edit{
+	{"client-gets-earlier-state", "internal/controlplane/server.TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData", []edit{
 		{historyFile, `encoded == ""`, "true"},
 	}},
-	{"tombstone-forgotten", "internal/controller.TestCatalogEntriesMergeInAnyOrder", []edit{
-		{"controller/recovery_catalog.go", "t.tombstones.get(entry.ID) != nil", "false"},
+	{"tombstone-forgotten", "internal/controlplane/server.TestCatalogEntriesMergeInAnyOrder", []edit{
+		{"controlplane/server/recovery_catalog.go", "t.tombstones.get(entry.ID) != nil", "false"},
 	}},
-	{"unknown-group-is-erased", "internal/controller.TestOnlyAKnownFateOfAGroupPermitsItsErasure", []edit{
-		{"control/recovery.go", "v.Group != nil && !slices", "v.Group == nil || !slices"},
+	{"unknown-group-is-erased", "internal/controlplane/server.TestOnlyAKnownFateOfAGroupPermitsItsErasure", []edit{
+		{"controlplane/api/recovery.go", "v.Group != nil && !slices", "v.Group == nil || !slices"},
 	}},
 })

@@ -3,8 +3,8 @@
 package mutants
 
 const (
-	workingCopyModelTest = "internal/workingcopy.TestTwoWorkingCopiesLoseNoEdit"
-	decisionFile         = "workingcopy/decision.go"
+	workingCopyModelTest = "internal/tools/workingcopy.TestTwoWorkingCopiesLoseNoEdit"
+	decisionFile         = "tools/workingcopy/decision.go"
 )
 
 var _ = registerMutants([]mutant{
@@ -12,13 +12,13 @@ var _ = registerMutants([]mutant{
 		{decisionFile, "case destination == edited:\n\t\treturn Keep", "case destination == edited:\n\t\treturn Transfer"},
 	}},
 	{"change-time-ignored", workingCopyModelTest, []edit{
-		{"workingcopy/file.go", "l.ChangeTime == other.ChangeTime && ", ""},
+		{"tools/workingcopy/file.go", "l.ChangeTime == other.ChangeTime && ", ""},
 	}},
 	{"deletion-of-changed-file", workingCopyModelTest, []edit{
 		{decisionFile, "p.Force || destination != edited", "p.Force || destination != edited || f.Base != nil"},
 	}},
 	{"type-change-destroys-edit", workingCopyModelTest, []edit{
-		{"workingcopy/plan.go", "isReplacementNeeded && !isDestinationEdited", "isReplacementNeeded"},
+		{"tools/workingcopy/plan.go", "isReplacementNeeded && !isDestinationEdited", "isReplacementNeeded"},
 	}},
 	{"tracked-file-presumed-equal", workingCopyModelTest, []edit{
 		{decisionFile, " && !f.IsTracked &&", " &&"},

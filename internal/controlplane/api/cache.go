@@ -1,0 +1,170 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// minFetchInterval paces repeated lookups of one name. Negative results are
+	// paced instead of cached, so that a name is found as soon as it is created.
+	minFetchInterval = 100 * time.Millisecond
+	// maxConcurrentFetches bounds the load that lookups of many names put on the controllers.
+	maxConcurrentFetches = 64
+)
+
+// cache holds linearizable lookups until a map delta invalidates them.
+type cache[Value any] struct {
+	lifetime   context.Context
+	fetchValue func(context.Context, string) (*Value, error)
+	semaphore  chan struct{}
+	values     sync.Map // name to *Value; written under mutex
+
+	mutex  sync.Mutex
+	queues map[string]*fetchQueue[Value]
+	// prefetch is nil unless the cache loads all entries.
+	prefetch *prefetchState
+}
+
+// fetchQueue exists while a goroutine fetches one name.
+type fetchQueue[Value any] struct {
+	// next is shared by the callers that arrived after the running fetch was sent.
+	next *fetchResult[Value]
+	// isInvalidated means that the running fetch may return an outdated value.
+	isInvalidated bool
+	// wake ends the pause between two fetches.
+	wake chan struct{}
+}
+
+type fetchResult[Value any] struct {
+	done  chan struct{}
+	value *Value
+	err   error
+}
+
+func newCache[Value any](lifetime context.Context, fetchValue func(context.Context, string) (*Value, error)) *cache[Value] {
+	return &cache[Value]{
+		lifetime: lifetime, fetchValue: fetchValue,
+		semaphore: make(chan struct{}, maxConcurrentFetches), queues: map[string]*fetchQueue[Value]{},
+	}
+}
+
+// getCached returns nil on a miss. It never blocks.
+func (c *cache[Value]) getCached(name string) *Value {
+	stored, _ := c.values.Load(name)
+	value, _ := stored.(*Value)
+	return value
+}
+
+func (c *cache[Value]) get(ctx context.Context, name string) (*Value, error) {
+	if value := c.getCached(name); value != nil {
+		return value, nil
+	}
+	return c.fetch(ctx, name)
+}
+
+// fetch returns the result of a lookup that is sent after the call begins.
+func (c *cache[Value]) fetch(ctx context.Context, name string) (*Value, error) {
+	c.mutex.Lock()
+	queue := c.queues[name]
+	if queue == nil {
+		queue = &fetchQueue[Value]{wake: make(chan struct{}, 1)}
+		c.queues[name] = queue
+		go c.runFetches(name, queue)
+	}
+	if queue.next == nil {
+		queue.next = &fetchResult[Value]{done: make(chan struct{})}
+	}
+	result := queue.next
+	c.mutex.Unlock()
+	select {
+	case <-result.done:
+		return result.value, result.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: look up %q: %w", ErrUnavailable, name, ctx.Err())
+	}
+}
+
+func (c *cache[Value]) runFetches(name string, queue *fetchQueue[Value]) {
+	for fetchCount := 0; ; fetchCount++ {
+		result := c.takeNext(name, queue)
+		if result == nil {
+			return
+		}
+		result.value, result.err = c.fetchWithinLimit(name)
+		c.storeResult(name, queue, result)
+		close(result.done)
+		// The second fetch is not delayed: it serves the callers that missed concurrently with the first.
+		if fetchCount > 0 || !c.hasNext(queue) {
+			select {
+			case <-queue.wake:
+			case <-time.After(minFetchInterval):
+			}
+		}
+	}
+}
+
+func (c *cache[Value]) hasNext(queue *fetchQueue[Value]) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return queue.next != nil
+}
+
+// takeNext returns the waiting callers' result, or removes the queue if none wait.
+func (c *cache[Value]) takeNext(name string, queue *fetchQueue[Value]) *fetchResult[Value] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	result := queue.next
+	queue.next, queue.isInvalidated = nil, false
+	if result == nil {
+		delete(c.queues, name)
+	}
+	return result
+}
+
+func (c *cache[Value]) fetchWithinLimit(name string) (*Value, error) {
+	select {
+	case c.semaphore <- struct{}{}:
+		defer func() { <-c.semaphore }()
+		return c.fetchValue(c.lifetime, name)
+	case <-time.After(retryPeriod):
+		return nil, NewError(ErrUnavailable, "lookup of %q waited %v behind %d others", name, retryPeriod, maxConcurrentFetches)
+	}
+}
+
+func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result *fetchResult[Value]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case result.err == nil && !queue.isInvalidated:
+		c.values.Store(name, result.value)
+		c.prefetch.recordMiss()
+	case !isRetryable(result.err):
+		c.values.Delete(name)
+	}
+}
+
+func (c *cache[Value]) invalidate(names ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, name := range names {
+		c.values.Delete(name)
+		c.prefetch.recordInvalidation(name)
+		if queue := c.queues[name]; queue != nil {
+			queue.isInvalidated = true
+			signal(queue.wake)
+		}
+	}
+}
+
+func (c *cache[Value]) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.values.Clear()
+	c.prefetch.recordClear()
+	for _, queue := range c.queues {
+		queue.isInvalidated = true
+	}
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCachePacesRepeatedMisses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fetchCount atomic.Int64
+		c := newCache(t.Context(), func(context.Context, string) (*int, error) {
+			fetchCount.Add(1)
+			time.Sleep(time.Millisecond)
+			return nil, ErrNotFound
+		})
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				for start := time.Now(); time.Since(start) < time.Second; {
+					_, _ = c.get(t.Context(), "absent")
+				}
+			})
+		}
+		callers.Wait()
+		time.Sleep(2 * minFetchInterval)
+		require.LessOrEqual(t, fetchCount.Load(), int64(time.Second/minFetchInterval+3))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.Empty(t, c.queues)
+	})
+}
+
+func TestCacheDropsLookupThatRacesInvalidation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values := make(chan *int)
+		c := newCache(t.Context(), func(context.Context, string) (*int, error) { return <-values, nil })
+		results := make(chan int, 2)
+		lookUp := func() {
+			value, _ := c.get(t.Context(), "name")
+			results <- *value
+		}
+		go lookUp()
+		synctest.Wait()
+		c.invalidate("name")
+		go lookUp()
+		synctest.Wait()
+
+		values <- new(1)
+		require.Equal(t, 1, <-results)
+		require.Nil(t, c.getCached("name"))
+		values <- new(2)
+		require.Equal(t, 2, <-results)
+		require.Equal(t, 2, *c.getCached("name"))
+		time.Sleep(2 * minFetchInterval)
+	})
+}

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// CreateAllocation adds name to the catalog, or returns ErrAlreadyExists or
+// ErrTooFewNodes. It needs an admin key or a gateway.
+func (c *Client) CreateAllocation(ctx context.Context, name string) (Allocation, error) {
+	allocation, err := call(ctx, c.transport, CreateAllocationEndpoint, &AllocationCreation{Name: name, RequestID: rand.Uint64()})
+	if err != nil {
+		return Allocation{}, err
+	}
+	c.allocations.invalidate(name)
+	return *allocation, nil
+}
+
+// ResolveAllocation returns the allocation, whose group GetGroup then has. A
+// cached result costs no lock. ErrNotFound is never cached. A key without a
+// grant gets ErrPermission, whether or not the name exists.
+func (c *Client) ResolveAllocation(ctx context.Context, name string) (Allocation, error) {
+	allocation, err := c.allocations.get(ctx, name)
+	if err != nil {
+		return Allocation{}, err
+	}
+	return *allocation, nil
+}
+
+// InvalidateAllocation makes the next ResolveAllocation of name ask the
+// controllers. Call it when members answer that the cached ID is deleted.
+func (c *Client) InvalidateAllocation(name string) { c.allocations.invalidate(name) }
+
+func (c *Client) fetchAllocation(ctx context.Context, name string) (*Allocation, error) {
+	if ValidateAllocationName(name) != nil {
+		return nil, NewError(ErrNotFound, "%.80q is not a valid allocation name", name)
+	}
+	allocation, err := call(ctx, c.transport, ResolveEndpoint, &name)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.LoadGroupOf(ctx, allocation.ID); err != nil {
+		return nil, err
+	}
+	return allocation, nil
+}
+
+// LoadGroupOf refreshes the map if that is older than the allocation.
+func (c *Client) LoadGroupOf(ctx context.Context, allocation cluster.AllocationID) error {
+	if c.hasGroupOf(allocation) {
+		return nil
+	}
+	return c.Refresh(ctx)
+}
+
+func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {
+	group := c.GetGroup(allocation.Group)
+	return group != nil && group.Epoch >= allocation.CreationEpoch
+}
+
+// DeleteAllocation removes the catalog entry with this ID, if there is one. The
+// caller first commits the allocation's final batch, unless its quorum is lost for good. It needs an admin key, a gateway or a member.
+func (c *Client) DeleteAllocation(ctx context.Context, allocation Allocation) error {
+	_, err := call(ctx, c.transport, DeleteAllocationEndpoint, &allocation.ID)
+	c.allocations.invalidate(allocation.Name)
+	return err
+}
+
+// ListAllocations returns one page of the catalog.
+func (c *Client) ListAllocations(ctx context.Context, query AllocationQuery) (*Page[Allocation], error) {
+	return call(ctx, c.transport, ListAllocationsEndpoint, &query)
+}
+
+// ScanAllocations iterates over all pages of query. It ends after an error.
+func (c *Client) ScanAllocations(ctx context.Context, query AllocationQuery) iter.Seq2[Allocation, error] {
+	return scanPages(query.After, func(after string) (*Page[Allocation], error) {
+		query.After = after
+		return c.ListAllocations(ctx, query)
+	})
+}
+
+func scanPages[Item any](start string, getPage func(after string) (*Page[Item], error)) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for after := start; ; {
+			page, err := getPage(after)
+			if err != nil {
+				yield(*new(Item), err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if after = page.Next; after == "" {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// CreateKey generates and stores a key. The result is the only one that shows
+// an admin its secret. This and the next three methods need an admin key.
+func (c *Client) CreateKey(ctx context.Context, options KeyOptions, versions GrantVersions) (*Key, error) {
+	return call(ctx, c.transport, CreateKeyEndpoint, &KeyCreation{AccessKey: security.GenerateAccessKey(), KeyOptions: options, Versions: versions})
+}
+
+// UpdateKey sets the key's access to the named allocations, and keeps its other grants.
+func (c *Client) UpdateKey(ctx context.Context, update GrantUpdate) (*Key, error) {
+	defer c.keys.invalidate(update.KeyID)
+	return call(ctx, c.transport, UpdateGrantsEndpoint, &update)
+}
+
+// RevokeKey permanently disables a key. The last admin key cannot be revoked.
+func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
+	defer c.keys.invalidate(keyID)
+	_, err := call(ctx, c.transport, RevokeKeyEndpoint, &keyID)
+	return err
+}
+
+// ScanKeys iterates over all keys that are not revoked, with their secrets if the caller is a gateway. It ends after an error.
+func (c *Client) ScanKeys(ctx context.Context) iter.Seq2[Key, error] {
+	return scanPages("", func(after string) (*Page[Key], error) {
+		return call(ctx, c.transport, ListKeysEndpoint, &KeyQuery{After: after, Limit: prefetchPageSize})
+	})
+}
+
+// GetKey returns a key from the cache, or else from the controllers, with its
+// secret if the caller is a gateway. An unknown or revoked key is ErrNotFound.
+// A key without admin rights may get only itself.
+func (c *Client) GetKey(ctx context.Context, keyID string) (*Key, error) {
+	return c.keys.get(ctx, keyID)
+}
+
+func (c *Client) fetchKey(ctx context.Context, keyID string) (*Key, error) {
+	if !security.IsAccessKeyID(keyID) {
+		return nil, NewError(ErrNotFound, "access key ID is malformed")
+	}
+	return call(ctx, c.transport, GetKeyEndpoint, &keyID)
+}
+
+// GetKeyName returns the name of any key, also a revoked one, or ErrNotFound. IDs are random,
+// so a user can learn only the names of those who wrote to its allocations.
+func (c *Client) GetKeyName(ctx context.Context, keyID string) (string, error) {
+	if !security.IsAccessKeyID(keyID) {
+		return "", NewError(ErrNotFound, "access key ID is malformed")
+	}
+	name, err := call(ctx, c.transport, GetKeyNameEndpoint, &keyID)
+	if err != nil {
+		return "", err
+	}
+	return *name, nil
+}
+
+// HasCachedGrant reports whether peer is known to have this access. It neither
+// blocks nor locks. Nodes, gateways and controllers have every grant. False is
+// not a denial: call AuthorizePeer, on another goroutine, for the answer.
+func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.AllocationID, access Access) bool {
+	if peer.Role != security.RoleAccessKey {
+		return (peer.Role == security.RoleNode || peer.Role == security.RoleGateway) && !c.IsRemoved(peer) || peer.Role == security.RoleController
+	}
+	key := c.keys.getCached(peer.Name)
+	return key != nil && key.Authenticates(peer) && key.Allows(allocation, access)
+}
+
+// GetCachedRights returns the limits of a grant that HasCachedGrant or AuthorizePeer has confirmed.
+// If the key has left the cache since then, the result reaches no version, and the peer's next request loads the key again.
+func (c *Client) GetCachedRights(peer security.Peer, allocation cluster.AllocationID) history.Rights {
+	if peer.Role != security.RoleAccessKey {
+		return history.Rights{}
+	}
+	key := c.keys.getCached(peer.Name)
+	if key == nil {
+		return noRights
+	}
+	return key.GetRights(allocation)
+}
+
+// AuthorizePeer returns nil, ErrPermission or ErrUnavailable. It asks the
+// controllers before it denies, so a grant works as soon as it is made.
+func (c *Client) AuthorizePeer(ctx context.Context, peer security.Peer, allocation cluster.AllocationID, access Access) error {
+	if c.HasCachedGrant(peer, allocation, access) {
+		return nil
+	}
+	return c.authorize(ctx, peer.Name, allocation, access, func(key *Key) bool {
+		return key.Authenticates(peer) && key.Allows(allocation, access)
+	})
+}
+
+// AuthorizeKey is AuthorizePeer for a key that the caller has authenticated by its signature.
+func (c *Client) AuthorizeKey(ctx context.Context, key *Key, allocation cluster.AllocationID, access Access) error {
+	if key.Allows(allocation, access) {
+		return nil
+	}
+	return c.authorize(ctx, key.ID, allocation, access, func(current *Key) bool { return current.Allows(allocation, access) })
+}
+
+func (c *Client) authorize(ctx context.Context, keyID string, allocation cluster.AllocationID, access Access, isAllowed func(*Key) bool) error {
+	key, err := c.keys.fetch(ctx, keyID)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if err != nil || !isAllowed(key) {
+		return NewError(ErrPermission, "access key %.40q has no %s grant on allocation %s", keyID, access, allocation)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+const (
+	// minPollInterval lets a burst of changes share one delta.
+	minPollInterval = 50 * time.Millisecond
+	// refusedPollInterval paces a client that the controllers refuse, such as one with a revoked key.
+	refusedPollInterval = 10 * time.Second
+)
+
+type mapView struct {
+	clusterMap *cluster.Map
+	replaced   chan struct{}
+}
+
+// GetMap returns the cached map without locking.
+func (c *Client) GetMap() *cluster.Map { return c.view.Load().clusterMap }
+
+// WatchMap returns the cached map, and a channel that is closed when a different one replaces it.
+func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
+	view := c.view.Load()
+	return view.clusterMap, view.replaced
+}
+
+// GetGroup implements wire.Directory without locking.
+func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
+
+// RequestRefresh implements wire.Directory. It never blocks, and is rate-limited.
+func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
+
+// Refresh returns once the map includes every change that was committed before the call.
+func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
+
+func (c *Client) newMapRequest() *MapRequest {
+	request := &MapRequest{Incarnation: c.incarnation, GatewayReport: c.gatewayReport.Load()}
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	request.Latencies = c.latencies.GetRates()
+	request.SetPosition(c.historyPosition)
+	return request
+}
+
+func (c *Client) getPosition() HistoryPosition {
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	return c.historyPosition
+}
+
+func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapDelta]) error {
+	delta, err := call(ctx, c.transport, endpoint, c.newMapRequest())
+	if err == nil {
+		c.applyDelta(delta)
+	}
+	return err
+}
+
+// startWatching repeats poll, and serves RequestRefresh, until Close.
+func (c *Client) startWatching(poll func() error) {
+	c.workers.Go(func() { c.runPolls(poll) })
+	c.workers.Go(func() {
+		for receiveSignal(c.lifetime, c.refreshRequests) {
+			if err := c.Refresh(c.lifetime); err != nil {
+				c.logger.Debug("cluster map refresh failed", "error", err)
+			}
+			sleep(c.lifetime, minPollInterval)
+		}
+	})
+}
+
+func (c *Client) runPolls(poll func() error) {
+	for wasFailing := false; c.lifetime.Err() == nil; {
+		start, interval := time.Now(), minPollInterval
+		err := poll()
+		if errors.Is(err, ErrSuperseded) || errors.Is(err, ErrCertificateReplaced) {
+			c.supersededCause = err
+			close(c.superseded)
+			return
+		}
+		if err != nil && !wasFailing && c.lifetime.Err() == nil {
+			c.logger.Warn("cannot follow the cluster map; using the cached one", "error", err)
+		}
+		if wasFailing = err != nil; wasFailing && !isRetryable(err) {
+			interval = refusedPollInterval
+		}
+		if remaining := interval - time.Since(start); remaining > 0 {
+			sleep(c.lifetime, remaining)
+		}
+	}
+}
+
+// applyDelta ignores a delta that a concurrent poll has overtaken. Any other
+// covers at least the revisions that are missing, because the revision only rises.
+func (c *Client) applyDelta(delta *MapDelta) {
+	c.deltaMutex.Lock()
+	defer c.deltaMutex.Unlock()
+	own := c.historyPosition
+	isLater := cmp.Or(cmp.Compare(delta.ChangeSerial, own.ChangeSerial), cmp.Compare(delta.Revision, own.Revision)) > 0
+	isReplacement := delta.Replaces != nil && *delta.Replaces == own
+	if !isLater && !isReplacement {
+		return
+	}
+	if delta.ClearCaches {
+		c.keys.clear()
+		c.mustClearAllocations = true
+	}
+	// Recovering controllers cannot resolve every name yet. The cached ones stay usable, since members report a deleted ID.
+	if c.mustClearAllocations && !delta.IsRecovering {
+		c.allocations.clear()
+		c.mustClearAllocations = false
+	}
+	c.allocations.invalidate(delta.DeletedAllocations...)
+	c.keys.invalidate(delta.ChangedKeys...)
+	if c.observeDelta != nil {
+		c.observeDelta(delta)
+	}
+	if delta.HasMapChanges() {
+		previous := c.view.Swap(&mapView{clusterMap: mergeDelta(c.GetMap(), delta), replaced: make(chan struct{})})
+		close(previous.replaced)
+	}
+	c.historyPosition = delta.GetPosition()
+	encoded, _ := json.Marshal(c.historyPosition) // It has only integers.
+	c.transport.position.Store(new(string(encoded)))
+}
+
+func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
+	groups := delta.Groups
+	if delta.IsRecovering {
+		groups = slices.DeleteFunc(slices.Clone(groups), func(group *cluster.Group) bool {
+			own := base.Groups[group.ID]
+			return own != nil && own.IsNewerThan(group)
+		})
+		if delta.IsFull {
+			base = &cluster.Map{Nodes: base.Nodes, Groups: base.Groups, ReplacedKeys: base.ReplacedKeys}
+		}
+	} else if delta.IsFull {
+		base = &cluster.Map{}
+	}
+	gateways := slices.Concat(delta.Gateways, base.Gateways)
+	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
+	return &cluster.Map{
+		Revision:     delta.Revision,
+		Maintenance:  *cmp.Or(delta.Maintenance, &base.Maintenance),
+		Nodes:        mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
+		Groups:       mergeEntries(base.Groups, groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		ReplacedKeys: mergeEntries(base.ReplacedKeys, delta.ReplacedKeys, func(key []byte) string { return string(key) }),
+		Gateways:     slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
+	}
+}
+
+func mergeEntries[ID comparable, Entry any](base map[ID]Entry, changes []Entry, getID func(Entry) ID) map[ID]Entry {
+	if len(changes) == 0 {
+		return base
+	}
+	merged := make(map[ID]Entry, max(len(base), len(changes)))
+	maps.Copy(merged, base)
+	for _, entry := range changes {
+		merged[getID(entry)] = entry
+	}
+	return merged
+}

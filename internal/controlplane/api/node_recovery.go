@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// catalogPageSize keeps one submission well below the size of the controllers' largest transaction.
+const catalogPageSize = 2000
+
+// witnessDelta runs before the delta's map is published, so a node never votes or erases on a map that a crash makes it forget.
+func (n *NodeClient) witnessDelta(delta *MapDelta) {
+	if n.witness.recordDelta(delta) {
+		n.witness.store()
+	} else {
+		signal(n.witnessChanged)
+	}
+	n.catalogDigests.Store(&delta.ForNode.CatalogDigests)
+	signal(n.catalogDigestsChanged)
+}
+
+// storeWitness runs beside the heartbeat, which a slow disk must not delay.
+func (n *NodeClient) storeWitness() {
+	for receiveSignal(n.lifetime, n.witnessChanged) {
+		n.witness.store()
+	}
+	// Close may overtake the last signal.
+	n.witness.store()
+}
+
+// callWithWitness repeats send after it has submitted the node's records, for as long as the controllers ask for them.
+func (n *NodeClient) callWithWitness(ctx context.Context, send func() error) error {
+	for {
+		err := send()
+		if !errors.Is(err, ErrWitnessRequired) {
+			return err
+		}
+		n.logger.Warn("the controllers are recovering their state; sending them this node's records")
+		if err := n.submitWitness(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// submitWitness sends the groups first, because the controllers accept the catalog entries only of a group that they know.
+func (n *NodeClient) submitWitness(ctx context.Context) error {
+	submission := WitnessSubmission{Witness: n.witness.copyWitness(), IsEmptyDisk: n.isEmptyDisk}
+	if n.incarnation != 0 {
+		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
+	}
+	if _, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission); err != nil {
+		return err
+	}
+	if n.listCatalog != nil {
+		if err := n.SubmitCatalog(ctx, n.listCatalog()); err != nil {
+			return err
+		}
+	}
+	submission.IsComplete = true
+	delta, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission)
+	if err != nil {
+		return err
+	}
+	n.applyDelta(delta)
+	return nil
+}
+
+// SubmitCatalog gives the controllers entries that they may lack. It waits for them until ctx ends.
+func (n *NodeClient) SubmitCatalog(ctx context.Context, entries []CatalogEntry) error {
+	for page := range slices.Chunk(entries, catalogPageSize) {
+		if _, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitCatalogEndpoint, &page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanCatalog iterates over the allocations and tombstones of one of the node's groups. It ends after an error.
+func (n *NodeClient) ScanCatalog(ctx context.Context, group cluster.GroupID) iter.Seq2[CatalogEntry, error] {
+	return scanPages("", func(after string) (*Page[CatalogEntry], error) {
+		return call(ctx, n.transport, ListCatalogEndpoint, &CatalogQuery{Group: group, After: after})
+	})
+}
+
+// WatchCatalogDigests returns the last NodeDelta.CatalogDigests, and a channel that signals later ones to one receiver.
+func (n *NodeClient) WatchCatalogDigests() (map[cluster.GroupID]uint64, <-chan struct{}) {
+	return *n.catalogDigests.Load(), n.catalogDigestsChanged
+}
+
+// ListWitnessedGroups returns the groups that the node is in by their latest records, which it keeps after they have left its map.
+func (n *NodeClient) ListWitnessedGroups() []cluster.GroupID {
+	return n.witness.listGroupsWith(cluster.NodeID(n.credentials.Self.ID))
+}
+
+// LookUpGroup asks about a group that is not in the node's map, and stores the answer.
+func (n *NodeClient) LookUpGroup(ctx context.Context, id cluster.GroupID) (*GroupVerdict, error) {
+	verdict, err := call(ctx, n.transport, LookUpGroupEndpoint, &GroupQuery{Group: id, Position: n.getPosition()})
+	if err != nil {
+		return nil, err
+	}
+	// The witness must have a position that covers the verdict.
+	if err := n.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	n.witness.recordVerdict(id, verdict)
+	return verdict, nil
+}

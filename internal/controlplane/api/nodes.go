@@ -1,0 +1,73 @@
+package api
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// These findings say what a node that is to leave a group waits for. Their subject is that node.
+const (
+	FindingMoveRunning FindingKind = "move_running"
+	FindingMoveBlocked FindingKind = "move_blocked"
+)
+
+// NodeInfo is a node with its share of the data.
+type NodeInfo struct {
+	cluster.Node
+	// Groups counts the groups of which the node is a member, and Allocations their allocations.
+	Groups      int `json:"groups"`
+	Allocations int `json:"allocations"`
+	// IncomingGroups counts the groups that it is copying.
+	IncomingGroups int `json:"incoming_groups"`
+	// FormerGroups counts the groups that it has left, and whose fragments it must still keep.
+	FormerGroups int `json:"former_groups"`
+}
+
+// IsEmpty reports whether no group needs the node.
+func (n *NodeInfo) IsEmpty() bool { return n.Groups+n.IncomingGroups+n.FormerGroups == 0 }
+
+// CopyReport is an incoming node's progress in taking over its slot.
+type CopyReport struct {
+	// IsReady means that a handover may begin, because little is left to copy.
+	IsReady bool `json:"is_ready,omitempty"`
+	// SyncedStopEpoch is the StopEpoch of the last handover whose stopped state is durable on the node.
+	SyncedStopEpoch cluster.Epoch `json:"synced_stop_epoch,omitempty"`
+	// Error is the failure of the last attempt to copy from the slot's member.
+	Error string `json:"error,omitempty"`
+}
+
+// DrainRequest starts or cancels the drain of a node.
+type DrainRequest struct {
+	Name   string `json:"name"`
+	Cancel bool   `json:"cancel,omitempty"`
+}
+
+// RemovalRequest permanently revokes a node.
+type RemovalRequest struct {
+	Name string `json:"name"`
+	// Force accepts that data may be lost.
+	Force bool `json:"force,omitempty"`
+}
+
+// ListNodes returns the nodes in order of ID, and a removed one only until it is replaced in every group.
+// One that has a certificate and never registered has no address. This and the next two methods need an admin key.
+func (c *Client) ListNodes(ctx context.Context) ([]NodeInfo, error) {
+	nodes, err := call(ctx, c.transport, ListNodesEndpoint, &Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return *nodes, nil
+}
+
+// DrainNode returns once the request is stored. The copies follow in the background.
+func (c *Client) DrainNode(ctx context.Context, request DrainRequest) error {
+	_, err := call(ctx, c.transport, DrainNodeEndpoint, &request)
+	return err
+}
+
+// RemoveNode returns once the node is revoked. Other nodes rebuild any slots that it still had.
+func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
+	_, err := call(ctx, c.transport, RemoveNodeEndpoint, &request)
+	return err
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+const (
+	// A gateway scans all entries again after minPrefetchMisses, plus one for
+	// each entriesPerMiss of the last scan, so scans cost about as much as the misses did.
+	minPrefetchMisses = 16
+	entriesPerMiss    = 256
+	// prefetchPageSize bounds the time for which a page holds up a controller's writes.
+	prefetchPageSize = 2000
+	// initialPrefetchTimeout bounds the delay of a gateway's start. Lookups work without the scan.
+	initialPrefetchTimeout = 10 * time.Second
+	minPrefetchInterval    = time.Second
+)
+
+// prefetchState belongs to a cache that loads every entry. With uneven traffic, rare names
+// would otherwise put a controller's round trip into the tail latency for hours. The cache's mutex guards it.
+type prefetchState struct {
+	// remainingMisses counts down to the next scan.
+	remainingMisses int
+	isDue           chan struct{}
+	// invalidated has the names that the running scan may return outdated. It is nil if all may be.
+	invalidated map[string]bool
+}
+
+func (p *prefetchState) recordMiss() {
+	if p == nil {
+		return
+	}
+	if p.remainingMisses--; p.remainingMisses == 0 {
+		signal(p.isDue)
+	}
+}
+
+func (p *prefetchState) recordInvalidation(name string) {
+	if p != nil && p.invalidated != nil {
+		p.invalidated[name] = true
+	}
+}
+
+func (p *prefetchState) recordClear() {
+	if p != nil {
+		p.invalidated = nil
+	}
+}
+
+// loadAll caches what scan yields, up to its first error.
+func (c *cache[Value]) loadAll(scan iter.Seq2[Value, error], getName func(*Value) string) {
+	c.mutex.Lock()
+	state := c.prefetch
+	state.invalidated = map[string]bool{}
+	c.mutex.Unlock()
+	entryCount := 0
+	for value, err := range scan {
+		if err != nil {
+			break
+		}
+		entryCount++
+		c.mutex.Lock()
+		if name := getName(&value); state.invalidated != nil && !state.invalidated[name] {
+			c.values.LoadOrStore(name, &value)
+		}
+		c.mutex.Unlock()
+	}
+	c.mutex.Lock()
+	state.invalidated, state.remainingMisses = nil, minPrefetchMisses+entryCount/entriesPerMiss
+	c.mutex.Unlock()
+}
+
+func startPrefetching[Value any](ctx context.Context, c *Client, target *cache[Value],
+	scan func(context.Context) iter.Seq2[Value, error], getName func(*Value) string,
+) {
+	isDue := make(chan struct{}, 1)
+	target.mutex.Lock()
+	target.prefetch = &prefetchState{isDue: isDue}
+	target.mutex.Unlock()
+	target.loadAll(scan(ctx), getName)
+	c.workers.Go(func() {
+		for receiveSignal(c.lifetime, isDue) {
+			target.loadAll(scan(c.lifetime), getName)
+			sleep(c.lifetime, minPrefetchInterval)
+		}
+	})
+}
+
+// PrefetchAll makes a gateway cache the whole catalog and all keys, now and whenever
+// it has missed many. It returns after the first scan, and may be called once.
+func (c *Client) PrefetchAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, initialPrefetchTimeout)
+	defer cancel()
+	startPrefetching(ctx, c, c.keys, c.ScanKeys, func(key *Key) string { return key.ID })
+	startPrefetching(ctx, c, c.allocations, c.scanKnownAllocations, func(allocation *Allocation) string { return allocation.Name })
+}
+
+// scanKnownAllocations omits allocations that are newer than the cached map, whose resolution must refresh it.
+func (c *Client) scanKnownAllocations(ctx context.Context) iter.Seq2[Allocation, error] {
+	return func(yield func(Allocation, error) bool) {
+		for allocation, err := range c.ScanAllocations(ctx, AllocationQuery{Limit: prefetchPageSize}) {
+			if (err != nil || c.hasGroupOf(allocation.ID)) && !yield(allocation, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// The calls that back up the controllers, and that recover their state from the nodes.
+var (
+	BackupEndpoint          = Endpoint[Empty, []byte]{Path: "/v1/cluster/backup", Wait: 30 * time.Second}
+	SubmitWitnessEndpoint   = Endpoint[WitnessSubmission, MapDelta]{Path: "/v1/recovery/witness", IsWrite: true, Wait: 3 * time.Second}
+	SubmitCatalogEndpoint   = Endpoint[[]CatalogEntry, Empty]{Path: "/v1/recovery/catalog", IsWrite: true, Wait: 3 * time.Second}
+	ListCatalogEndpoint     = Endpoint[CatalogQuery, Page[CatalogEntry]]{Path: "/v1/groups/catalog"}
+	LookUpGroupEndpoint     = Endpoint[GroupQuery, GroupVerdict]{Path: "/v1/groups/get"}
+	DiscardGroupEndpoint    = Endpoint[cluster.GroupID, Empty]{Path: "/v1/groups/discard", IsWrite: true}
+	ForceRecoveryEndpoint   = Endpoint[Empty, Empty]{Path: "/v1/recovery/force", IsWrite: true}
+	AdoptAllocationEndpoint = Endpoint[AllocationAdoption, Empty]{Path: "/v1/allocations/adopt", IsWrite: true}
+)
+
+// HistoryPosition identifies one state of the controllers. Counters alone cannot, because
+// controllers that return with an old state count through the same values again.
+type HistoryPosition struct {
+	// Branch is drawn at random by each leader at its first write. It is 0 in the history of release 0.1.0.
+	Branch   uint64 `json:"branch,omitempty"`
+	Revision int64  `json:"revision"`
+	// ChangeSerial counts the changes other than disk positions. It leaps at a recovery, whereas Revision may fall.
+	ChangeSerial uint64 `json:"change_serial,omitempty"`
+}
+
+// PositionHeader has the HistoryPosition of the caller's map in each request, as JSON. No answer then comes from an earlier state.
+const PositionHeader = "Ostraka-Position"
+
+// Counters has the last values that the controllers have issued.
+type Counters struct {
+	Node    cluster.NodeID    `json:"node"`
+	Gateway cluster.GatewayID `json:"gateway"`
+	Group   cluster.GroupID   `json:"group"`
+	Scrub   uint64            `json:"scrub"`
+}
+
+// NodeDelta is the part of a MapDelta that only a node gets, for its Witness.
+type NodeDelta struct {
+	// Origin is drawn at random when controllers start without any state. It is 0 if those were of release 0.1.0.
+	Origin   uint64   `json:"origin,omitempty"`
+	Counters Counters `json:"counters"`
+	// Disks has the recorded disk of each node in the map.
+	Disks map[cluster.NodeID]DiskPosition `json:"disks"`
+	// CatalogDigests has, for each group in the map, the XOR of the fingerprints of its CatalogEntry values.
+	CatalogDigests map[cluster.GroupID]uint64 `json:"catalog_digests"`
+	// RevokedKeys adds to those of earlier deltas.
+	RevokedKeys []string `json:"revoked_keys,omitempty"`
+}
+
+// WitnessSubmission gives the controllers what a node has seen of their state.
+type WitnessSubmission struct {
+	Witness
+	// Running is set by a node that has registered, and whose disk is therefore current.
+	Running *DiskPosition `json:"running,omitempty"`
+	// IsEmptyDisk means that the node has forgotten whatever it had seen.
+	IsEmptyDisk bool `json:"is_empty_disk,omitempty"`
+	// IsComplete means that the node has also submitted its catalog entries. Only then is the reply a map.
+	IsComplete bool `json:"is_complete,omitempty"`
+}
+
+// CatalogEntry is an allocation or its tombstone. Only a deleted one, or one whose name the node never learned, has no Name.
+type CatalogEntry struct {
+	Allocation
+	IsDeleted bool `json:"deleted,omitempty"`
+}
+
+// GetFingerprint returns the entry's part of a catalog digest.
+func (e *CatalogEntry) GetFingerprint() uint64 {
+	return xxh3.Hash(append(e.ID.AppendKey(nil), e.Name...))
+}
+
+const provisionalPrefix = "recovered-"
+
+// MakeProvisionalName returns the name of a recovered allocation whose own name is unknown or taken.
+func MakeProvisionalName(id cluster.AllocationID) string { return provisionalPrefix + id.String() }
+
+// HasProvisionalName reports whether an admin has yet to name or delete the allocation.
+func (a *Allocation) HasProvisionalName() bool {
+	return strings.HasPrefix(a.Name, provisionalPrefix) && a.Name == MakeProvisionalName(a.ID)
+}
+
+// CatalogQuery selects a page of one group's CatalogEntry values, in order of ID.
+type CatalogQuery struct {
+	Group cluster.GroupID `json:"group"`
+	After string          `json:"after,omitempty"`
+}
+
+// GroupQuery asks about a group that is not in the node's map.
+type GroupQuery struct {
+	Group    cluster.GroupID `json:"group"`
+	Position HistoryPosition `json:"position"`
+}
+
+// GroupVerdict answers a GroupQuery. It is zero if the controllers have never known the group.
+type GroupVerdict struct {
+	IsDeleted bool           `json:"deleted,omitempty"`
+	Group     *cluster.Group `json:"group,omitempty"`
+	// Nodes has the entries of the group's nodes.
+	Nodes []*cluster.Node `json:"nodes,omitempty"`
+}
+
+// PermitsErasure reports whether the verdict proves that the group does not need the node's replicas.
+func (v *GroupVerdict) PermitsErasure(node cluster.NodeID) bool {
+	return v.IsDeleted || v.Group != nil && !slices.Contains(v.Group.GetNodes(), node)
+}
+
+// AllocationAdoption replaces a provisional name.
+type AllocationAdoption struct {
+	ProvisionalName string `json:"provisional_name"`
+	Name            string `json:"name"`
+}
+
+// FetchBackup returns the content of a backup file. This and the next three methods need an admin key.
+func (c *Client) FetchBackup(ctx context.Context) ([]byte, error) {
+	content, err := call(ctx, c.transport, BackupEndpoint, &Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return *content, nil
+}
+
+// AdoptAllocation gives a recovered allocation a name.
+func (c *Client) AdoptAllocation(ctx context.Context, adoption AllocationAdoption) error {
+	defer c.allocations.invalidate(adoption.ProvisionalName, adoption.Name)
+	_, err := call(ctx, c.transport, AdoptAllocationEndpoint, &adoption)
+	return err
+}
+
+// DiscardGroup lets the nodes erase a group that the controllers do not know.
+func (c *Client) DiscardGroup(ctx context.Context, id cluster.GroupID) error {
+	_, err := call(ctx, c.transport, DiscardGroupEndpoint, &id)
+	return err
+}
+
+// ForceRecovery ends a recovery without the nodes that it waits for.
+func (c *Client) ForceRecovery(ctx context.Context) error {
+	_, err := call(ctx, c.transport, ForceRecoveryEndpoint, &Empty{})
+	return err
+}

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+)
+
+const (
+	// attemptTimeout is the time that a paused controller costs.
+	attemptTimeout = 2 * time.Second
+	// retryPeriod bounds the start of further attempts. It covers two attempts on a paused leader and an election.
+	retryPeriod = 5 * time.Second
+	minBackoff  = 20 * time.Millisecond
+	maxBackoff  = time.Second
+	// pingInterval is above every Endpoint.Wait, so only a dead connection is pinged.
+	pingInterval = 35 * time.Second
+)
+
+// transport sends calls to the controller that answered last, and fails over to the others.
+type transport struct {
+	addresses []string
+	preferred atomic.Pointer[string]
+	client    *http.Client
+	// position is the value of PositionHeader, or nil before the first map.
+	position atomic.Pointer[string]
+}
+
+func newTransport(addresses []string, tlsConfig *tls.Config) (*transport, error) {
+	if err := security.ValidateControllerAddresses(addresses); err != nil {
+		return nil, err
+	}
+	t := &transport{addresses: slices.Clone(addresses), client: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: retryPeriod,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		IdleConnTimeout:     pingInterval,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: retryPeriod},
+	}}}
+	t.preferred.Store(&t.addresses[rand.IntN(len(addresses))])
+	return t, nil
+}
+
+// call tries controllers until one gives a final answer, or retryPeriod has passed.
+func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	deadline, backoff, failure := time.Now().Add(retryPeriod), minBackoff, ErrUnavailable
+	for attemptCount := 1; ; attemptCount++ {
+		address, reply := t.preferred.Load(), new(Reply)
+		mayBeApplied, err := t.post(ctx, "https://"+*address+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
+		if err == nil {
+			return reply, nil
+		}
+		var refusal *Error
+		if errors.As(err, &refusal) && !isRetryable(err) {
+			return nil, err
+		}
+		if endpoint.IsWrite && mayBeApplied {
+			failure = ErrOutcomeUnknown
+		}
+		if ctx.Err() == nil {
+			t.failOver(address, refusal)
+		}
+		if attemptCount%(len(t.addresses)+1) == 0 {
+			sleep(ctx, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: controller %s: %w", failure, *address, ctx.Err())
+		}
+		if time.Now().After(deadline) {
+			// The cause is not wrapped, because its own code could contradict failure.
+			return nil, NewError(failure, "tried %v; last error from %s: %v", t.addresses, *address, err)
+		}
+	}
+}
+
+// callUntilAnswered repeats call while the controllers are unreachable.
+func callUntilAnswered[Request, Reply any](ctx context.Context, t *transport, logger *slog.Logger, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {
+	for {
+		reply, err := call(ctx, t, endpoint, request)
+		if !isRetryable(err) || ctx.Err() != nil {
+			return reply, err
+		}
+		logger.Warn("waiting for the controllers", "path", endpoint.Path, "error", err)
+	}
+}
+
+// failOver moves on from the failed address, unless a concurrent call already has.
+func (t *transport) failOver(failed *string, refusal *Error) {
+	next := t.addresses[(slices.Index(t.addresses, *failed)+1)%len(t.addresses)]
+	if !slices.Contains(t.addresses, *failed) {
+		next = t.addresses[rand.IntN(len(t.addresses))]
+	}
+	if refusal != nil && refusal.Leader != "" {
+		next = refusal.Leader
+	}
+	t.preferred.CompareAndSwap(failed, &next)
+}
+
+// post makes one attempt. With an error, mayBeApplied says whether the controller may have executed the request.
+func (t *transport) post(ctx context.Context, url string, timeout time.Duration, body []byte, reply any) (mayBeApplied bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return false, NewError(ErrInvalidArgument, "%v", err)
+	}
+	if position := t.position.Load(); position != nil {
+		request.Header.Set(PositionHeader, *position)
+	}
+	response, err := t.client.Do(request)
+	if err != nil {
+		return isConnected.Load(), err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusOK {
+		return true, json.NewDecoder(response.Body).Decode(reply)
+	}
+	var refusal Error
+	if err := json.NewDecoder(response.Body).Decode(&refusal); err != nil {
+		return true, fmt.Errorf("decode response with status %d: %w", response.StatusCode, err)
+	}
+	return refusal.Code == ErrOutcomeUnknown, &refusal
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown)
+}

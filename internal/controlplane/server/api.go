@@ -1,0 +1,210 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	maxRequestBytes = 2 << 20
+	// maxNodeRequestBytes covers a report with the most active allocations in each of a node's groups.
+	maxNodeRequestBytes = 16 << 20
+	// maxAnonymousRequestBytes is ample for a join.
+	maxAnonymousRequestBytes = 4 << 10
+)
+
+// audience is a set of the kinds of caller.
+type audience uint8
+
+const (
+	anonymous audience = 1 << iota
+	nodes
+	gateways
+	admins
+	users // access keys without admin rights
+
+	authenticated = nodes | gateways | admins | users
+)
+
+// consistency is what must hold before a handler runs.
+type consistency uint8
+
+const (
+	// linearizable requires a mirror with every committed write.
+	linearizable consistency = iota
+	// leaderOnly requires the leader, which has the writer and the soft state.
+	leaderOnly
+)
+
+func (c *controller) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	addRoute(c, mux, api.JoinEndpoint, anonymous, leaderOnly, c.joinCluster)
+	addRoute(c, mux, api.ConfirmCertificateEndpoint, nodes|gateways, linearizable, c.confirmCertificate)
+	addRoute(c, mux, api.RegisterNodeEndpoint, nodes, leaderOnly, c.registerNode)
+	addRoute(c, mux, api.ReportPositionEndpoint, nodes, leaderOnly, c.recordPosition)
+	addRoute(c, mux, api.SubmitReportEndpoint, nodes, leaderOnly, c.recordReport)
+	addRoute(c, mux, api.RegisterGatewayEndpoint, gateways, leaderOnly, c.registerGateway)
+	addRoute(c, mux, api.GetMapEndpoint, authenticated, linearizable, c.getMap)
+	addRoute(c, mux, api.WatchMapEndpoint, admins|users, linearizable, c.watchMap)
+	addRoute(c, mux, api.HeartbeatEndpoint, nodes|gateways, leaderOnly, c.handleHeartbeat)
+	addRoute(c, mux, api.CreateAllocationEndpoint, admins|gateways, leaderOnly, c.createAllocation)
+	addRoute(c, mux, api.ResolveEndpoint, admins|users|gateways, linearizable, c.resolveAllocation)
+	addRoute(c, mux, api.ListAllocationsEndpoint, authenticated, linearizable, c.listAllocations)
+	addRoute(c, mux, api.DeleteAllocationEndpoint, admins|gateways|nodes, leaderOnly, c.deleteAllocation)
+	addRoute(c, mux, api.CreateKeyEndpoint, admins, leaderOnly, c.createKey)
+	addRoute(c, mux, api.GetKeyEndpoint, authenticated, linearizable, c.getKey)
+	addRoute(c, mux, api.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
+	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
+	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, c.updateGrants)
+	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, c.revokeKey)
+	addRoute(c, mux, api.ListNodesEndpoint, admins, linearizable, c.listNodes)
+	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, c.drainNode)
+	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, c.removeNode)
+	addRoute(c, mux, api.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
+	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, c.removeGateway)
+	addRoute(c, mux, api.RepairStatusEndpoint, admins, leaderOnly, c.getRepairStatus)
+	addRoute(c, mux, api.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
+	addRoute(c, mux, api.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
+	addRoute(c, mux, api.StatusEndpoint, admins, leaderOnly, c.getStatus)
+	addRoute(c, mux, api.WaitForRepairEndpoint, admins, leaderOnly, c.waitForRepair)
+	addRoute(c, mux, api.OverviewEndpoint, admins, leaderOnly, c.getOverview)
+	addRoute(c, mux, api.BackupEndpoint, admins, linearizable, c.encodeBackup)
+	addRoute(c, mux, api.SubmitWitnessEndpoint, nodes, leaderOnly, c.mergeWitness)
+	addRoute(c, mux, api.SubmitCatalogEndpoint, nodes, leaderOnly, c.mergeCatalog)
+	addRoute(c, mux, api.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
+	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, linearizable, c.lookUpGroup)
+	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
+	addRoute(c, mux, api.ForceRecoveryEndpoint, admins, leaderOnly, c.forceRecovery)
+	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
+	return mux
+}
+
+func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint api.Endpoint[Request, Reply],
+	allowed audience, level consistency, handle func(context.Context, caller, *Request) (*Reply, error),
+) {
+	bodyLimit := int64(maxRequestBytes)
+	if allowed&anonymous != 0 {
+		bodyLimit = maxAnonymousRequestBytes
+	} else if allowed == nodes {
+		bodyLimit = maxNodeRequestBytes
+	}
+	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
+		from, err := c.admitRequest(r, allowed, level)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, bodyLimit)).Decode(&request); err != nil {
+			writeError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
+			return
+		}
+		if isAudited(endpoint, allowed) {
+			logOutcome := c.beginAudit(endpoint.Path, r.RemoteAddr, from, &request)
+			defer func() { logOutcome(err) }()
+		}
+		// The reply is encoded within the limit and sent after it, so a paused gateway holds no slot.
+		var body []byte
+		serve := func() { body, err = encodeReply(handle(r.Context(), from, &request)) }
+		if !isGatewayScan(from, &request) {
+			serve()
+		} else if limitErr := c.scans.runPage(r.Context(), serve); limitErr != nil {
+			err = limitErr
+		}
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		writeBody(w, http.StatusOK, body)
+	})
+}
+
+func encodeReply[Reply any](reply *Reply, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(reply)
+}
+
+func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
+	peer, err := r.Context().Value(connectionKey{}).(*connection).identifyPeer(c.credentials, r)
+	if err != nil {
+		return caller{}, api.NewError(api.ErrPermission, "%v", err)
+	}
+	if err := c.checkReadiness(level); err != nil {
+		return caller{}, err
+	}
+	// An access key is checked against the latest state, so that its creation and revocation take effect at once.
+	if level != leaderOnly || peer.Role == security.RoleAccessKey {
+		if err := c.mirror.synchronize(r.Context()); err != nil {
+			return caller{}, err
+		}
+	}
+	if peer.Role == security.RoleAccessKey && !c.writer.isInitialized() {
+		// The first write of a new cluster stores the first admin key.
+		if err := c.writer.write(r.Context(), func(*transaction) error { return nil }); err != nil {
+			return caller{}, err
+		}
+	}
+	// This precedes the authentication, because an earlier state may lack the caller's key. A node's other requests lead to a recovery.
+	if peer.Role != security.RoleNode || r.URL.Path == api.GetKeyEndpoint.Path {
+		if err := c.checkClientPosition(r); err != nil {
+			return caller{}, err
+		}
+	}
+	from, err := c.authenticatePeer(peer)
+	if from.kind&(gateways|users) != 0 && !readState(c.mirror, (*state).hasHeardRevocations) {
+		return caller{}, errRecovering
+	}
+	if err == nil && from.kind&allowed == 0 {
+		err = api.NewError(api.ErrPermission, "%s may not call %s", peer, r.URL.Path)
+	}
+	return from, err
+}
+
+func (c *controller) checkReadiness(level consistency) error {
+	if c.mirror.getRevision() == 0 {
+		return api.NewError(api.ErrUnavailable, "controller is starting, and needs a majority of the controllers")
+	}
+	if err := c.member.checkQuorum(); err != nil || level != leaderOnly {
+		return err
+	}
+	return c.member.checkLeader()
+}
+
+var statusCodes = map[api.ErrorCode]int{
+	api.ErrNotFound:            http.StatusNotFound,
+	api.ErrAlreadyExists:       http.StatusConflict,
+	api.ErrPermission:          http.StatusForbidden,
+	api.ErrInvalidArgument:     http.StatusBadRequest,
+	api.ErrUnavailable:         http.StatusServiceUnavailable,
+	api.ErrOutcomeUnknown:      http.StatusInternalServerError,
+	api.ErrTooFewNodes:         http.StatusServiceUnavailable,
+	api.ErrCertificateReplaced: http.StatusForbidden,
+	api.ErrWitnessRequired:     http.StatusConflict,
+	api.ErrSuperseded:          http.StatusConflict,
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	var refusal *api.Error
+	if !errors.As(err, &refusal) {
+		refusal = api.NewError(api.ErrOutcomeUnknown, "%v", err)
+	}
+	writeJSON(w, statusCodes[refusal.Code], refusal)
+}
+
+func writeJSON(w http.ResponseWriter, statusCode int, value any) {
+	body, _ := json.Marshal(value) // The callers' values have only strings, integers and booleans.
+	writeBody(w, statusCode, body)
+}
+
+func writeBody(w http.ResponseWriter, statusCode int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(statusCode)
+	_, _ = w.Write(body) // The client retries after a broken response.
+}

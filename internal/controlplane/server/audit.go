@@ -1,0 +1,67 @@
+package server
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// isAudited selects every change that a person can cause, so that a new endpoint is logged without further code.
+// The writes that only nodes and gateways may make are their routine reports.
+func isAudited[Request, Reply any](endpoint api.Endpoint[Request, Reply], allowed audience) bool {
+	return endpoint.IsWrite && allowed&(admins|users|anonymous) != 0
+}
+
+// beginAudit describes a request before it runs, while its subject still exists. The result logs it with its outcome.
+func (c *controller) beginAudit(path, address string, from caller, request any) (logOutcome func(error)) {
+	attributes := []any{"action", path, "address", address}
+	if from.key != nil {
+		attributes = append(attributes, "caller", from.key.ID, "caller_name", from.key.Name)
+	} else if from.kind != anonymous {
+		attributes = append(attributes, "caller", from.Peer.String())
+	}
+	attributes = append(attributes, c.describeRequest(request)...)
+	return func(err error) {
+		if err != nil {
+			c.logger.Warn(api.AuditMessage, append(attributes, "error", err)...)
+		} else {
+			c.logger.Info(api.AuditMessage, attributes...)
+		}
+	}
+}
+
+// describeRequest names each field, so that no secret of a request reaches the log by default.
+func (c *controller) describeRequest(request any) []any {
+	switch request := request.(type) {
+	case *api.JoinRequest:
+		return []any{"role", request.Role, "name", request.Name}
+	case *api.KeyCreation:
+		return []any{"access_key", request.ID, "name", request.Name, "admin", request.Admin, "history", request.History, "grants", request.Grants}
+	case *api.GrantUpdate:
+		if request.History != nil {
+			return []any{"access_key", request.KeyID, "grants", request.Grants, "history", *request.History}
+		}
+		return []any{"access_key", request.KeyID, "grants", request.Grants}
+	case *api.AllocationCreation:
+		return []any{"allocation", request.Name}
+	case *cluster.AllocationID:
+		record := readState(c.mirror, func(s *state) *allocationRecord { return s.getAllocationByID(*request) })
+		if record == nil {
+			return []any{"allocation_id", request.String()}
+		}
+		return []any{"allocation", record.Name, "allocation_id", request.String()}
+	case *api.DrainRequest:
+		return []any{"node", request.Name, "cancel", request.Cancel}
+	case *api.RemovalRequest:
+		return []any{"node", request.Name, "force", request.Force}
+	case *api.AllocationAdoption:
+		return []any{"allocation", request.ProvisionalName, "name", request.Name}
+	case *cluster.GroupID:
+		return []any{"group", *request}
+	case *string:
+		return []any{"subject", *request}
+	case *bool:
+		return []any{"value", *request}
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// caller is an authenticated peer.
+type caller struct {
+	security.Peer
+	kind audience
+	// key is set for admins and users.
+	key *api.Key
+}
+
+func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
+	switch peer.Role {
+	case security.RoleNode:
+		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
+			return caller{}, newRemovedError(peer.Role, peer.Name)
+		}
+		return caller{Peer: peer, kind: nodes}, c.checkNotReplaced(peer)
+	case security.RoleGateway:
+		if readState(c.mirror, func(s *state) bool { return isGatewayRemoved(s.gateways[cluster.GatewayID(peer.ID)]) }) {
+			return caller{}, newRemovedError(peer.Role, peer.Name)
+		}
+		return caller{Peer: peer, kind: gateways}, c.checkNotReplaced(peer)
+	case security.RoleAccessKey:
+		key := readState(c.mirror, func(s *state) *api.Key { return s.getKey(peer.Name) })
+		if key == nil || !key.Authenticates(peer) {
+			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
+		}
+		if key.Admin {
+			return caller{Peer: peer, kind: admins, key: key}, nil
+		}
+		return caller{Peer: peer, kind: users, key: key}, nil
+	default:
+		return caller{Peer: peer, kind: anonymous}, nil
+	}
+}
+
+func (c *controller) checkNotReplaced(peer security.Peer) error {
+	if readState(c.mirror, func(s *state) bool { return s.replacedKeys[string(peer.PublicKey[:])] }) {
+		return newReplacedError(peer.Role, peer.Name)
+	}
+	return nil
+}
+
+// connection verifies a client's certificate once for all of its requests.
+type connection struct {
+	once sync.Once
+	peer security.Peer
+	err  error
+}
+
+type connectionKey struct{}
+
+func attachConnection(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connection{})
+}
+
+// identifyPeer returns the zero Peer for a client without a certificate.
+func (c *connection) identifyPeer(credentials *security.Credentials, r *http.Request) (security.Peer, error) {
+	c.once.Do(func() {
+		if len(r.TLS.PeerCertificates) > 0 {
+			c.peer, c.err = credentials.IdentifyPeer(*r.TLS)
+		}
+	})
+	return c.peer, c.err
+}

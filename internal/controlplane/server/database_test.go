@@ -1,0 +1,67 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func (c *testCluster) restartWithDatabaseQuota(quota int64, log *logBuffer) {
+	c.stopAllControllers()
+	for index := range c.configs {
+		c.configs[index].DatabaseQuota, c.configs[index].Logger = quota, log.newLogger()
+	}
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+}
+
+// createLargeGrantSet returns grants that make a key's record about 30 KiB.
+func (c *testCluster) createLargeGrantSet() map[string]api.Access {
+	grants := map[string]api.Access{}
+	for index := range 200 {
+		name := fmt.Sprint(strings.Repeat("a", 55), index)
+		c.waitUntilAllocationIsCreated(name)
+		grants[name] = api.AccessRead
+	}
+	return grants
+}
+
+func TestDatabaseThatEarlierRevisionsFillRecoversByItself(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 3), new(logBuffer)
+	c.restartWithDatabaseQuota(minDatabaseQuota, log)
+	c.startNodes(10)
+	grants := c.createLargeGrantSet()
+	key := c.createKey(api.KeyOptions{Grants: grants})
+	for len(log.findLines("had reached its quota, and accepts writes again")) == 0 {
+		_, _ = c.admin.UpdateKey(t.Context(), api.GrantUpdate{KeyID: key.ID, Grants: grants}) // It fails during the alarm.
+	}
+	c.waitUntilAllocationIsCreated("after-the-alarm")
+}
+
+func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 1), new(logBuffer)
+	c.restartWithDatabaseQuota(minDatabaseQuota, log)
+	c.startNodes(10)
+	grants := c.createLargeGrantSet()
+	isReported := func() bool {
+		return slices.ContainsFunc(c.getStatus().Findings, func(finding api.Finding) bool {
+			return finding.Kind == findingDatabaseFull && finding.Severity == api.HealthDegraded
+		})
+	}
+	require.False(t, isReported())
+	for err := error(nil); err == nil; {
+		_, err = c.admin.CreateKey(t.Context(), api.KeyOptions{Grants: grants}, nil)
+	}
+	waitUntil(t, isReported)
+
+	c.restartWithDatabaseQuota(8*minDatabaseQuota, log)
+	c.waitUntilAllocationIsCreated("after-the-alarm")
+	require.False(t, isReported())
+}

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const leaderTransferTimeout = time.Second
+
+// etcdMember is the embedded etcd. It has no client port: only this process reads and writes it.
+type etcdMember struct {
+	etcd                 *embed.Etcd
+	client               *clientv3.Client
+	peerHandler          http.Handler
+	positions            *positionFile
+	isStarted, isClosing atomic.Bool
+	// halted is closed when interceptPanic has parked a goroutine of etcd.
+	halted   chan struct{}
+	haltOnce sync.Once
+}
+
+// errDamaged means that etcd found its directory damaged. It still holds the directory's locks.
+var errDamaged = errors.New("data directory is damaged")
+
+func startEtcd(etcdConfig *embed.Config, config *Config, positions *positionFile) (*etcdMember, error) {
+	member := &etcdMember{positions: positions, halted: make(chan struct{})}
+	etcdLogger := member.newLogger(config.Logger)
+	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger)
+	started := make(chan error, 1)
+	go func() {
+		err := peerAddresses(config.Peers).rewriteStoredMembers(etcdConfig.Dir, etcdLogger)
+		if err == nil {
+			member.etcd, err = embed.StartEtcd(etcdConfig)
+		}
+		started <- err
+	}()
+	select {
+	case <-member.halted:
+		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, errDamaged)
+	case err := <-started:
+		if err != nil {
+			return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
+		}
+	}
+	member.isStarted.Store(true)
+	member.client, member.peerHandler = v3client.New(member.etcd.Server), etcdhttp.NewPeerHandler(etcdLogger, member.etcd.Server)
+	return member, nil
+}
+
+func getEtcdDirectory(config *Config) string { return filepath.Join(config.DataDirectory, "etcd") }
+
+func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Config, error) {
+	var peers []string
+	for name, address := range config.Peers {
+		peers = append(peers, name+"=https://"+address)
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir = config.Name, getEtcdDirectory(&config)
+	c.InitialCluster, c.InitialClusterToken = strings.Join(peers, ","), credentials.GetClusterID()
+	c.ListenPeerUrls = nil // peerPort serves them.
+	// The check delays each step of a rejoin by 5 s. A rejoin removes only a member that is not running, and adds only a learner.
+	c.StrictReconfigCheck = false
+	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.Peers[config.Name]}}
+	// etcd replicates each member's advertised client URL, which tells the others where the leader's API is.
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: "https", Host: config.AdvertiseAddress}}
+	c.MaxTxnOps, c.MaxRequestBytes = 1<<20, 4*maxBatchBytes
+	c.QuotaBackendBytes = config.DatabaseQuota
+	// Only the mirror reads old revisions, and it reloads if it falls behind a compaction.
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	tlsDirectory := filepath.Join(config.DataDirectory, "tls")
+	c.PeerTLSInfo = transport.TLSInfo{
+		TrustedCAFile: filepath.Join(tlsDirectory, "authority.pem"),
+		CertFile:      filepath.Join(tlsDirectory, "certificate.pem"),
+		KeyFile:       filepath.Join(tlsDirectory, "key.pem"),
+		// Both ends require the controller role in place of a host name. Nodes share the authority, and must not pass.
+		MinVersion: tls.VersionTLS13, ClientCertAuth: true, SkipClientSANVerify: true,
+		ServerName: security.ControllerServerName, AllowedHostnames: []string{security.ControllerServerName},
+	}
+	c.TlsMinVersion = "TLS1.3"
+	return c, credentials.SavePEMFiles(c.PeerTLSInfo.TrustedCAFile, c.PeerTLSInfo.CertFile, c.PeerTLSInfo.KeyFile)
+}
+
+// newLogger forwards etcd's errors. Its warnings are left out because they quote
+// slow requests, and its shutdown because it reports closed listeners as errors.
+func (m *etcdMember) newLogger(logger *slog.Logger) *zap.Logger {
+	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
+	isEnabled := zap.LevelEnablerFunc(func(level zapcore.Level) bool {
+		return level > zapcore.ErrorLevel || level == zapcore.ErrorLevel && !m.isClosing.Load()
+	})
+	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), isEnabled),
+		zap.Hooks(m.interceptPanic))
+}
+
+// interceptPanic parks a goroutine of etcd in place of a panic that would recur at each start: one on
+// a damaged directory, or Raft's on a copy of the disk that was too recent for the positions to reveal.
+func (m *etcdMember) interceptPanic(entry zapcore.Entry) error {
+	isLogLost := strings.Contains(entry.Message, "Was the raft log corrupted, truncated, or lost?")
+	if entry.Level < zapcore.PanicLevel || m.isStarted.Load() && !isLogLost {
+		return nil
+	}
+	if err := m.positions.update(func(own *positions) { own.IsLost = own.IsLost || isLogLost }); err != nil {
+		return err
+	}
+	m.haltOnce.Do(func() { close(m.halted) })
+	select {}
+}
+
+func (m *etcdMember) close() {
+	select {
+	case <-m.halted:
+		return // etcd would wait for the parked goroutine.
+	default:
+	}
+	m.isClosing.Store(true)
+	_ = m.client.Close() // An in-process client returns only its context's error.
+	// A leader first hands over. When all controllers stop together, etcd would wait 7 s for a successor.
+	timer := time.AfterFunc(leaderTransferTimeout, m.etcd.Server.HardStop)
+	defer timer.Stop()
+	m.etcd.Close()
+}
+
+func (m *etcdMember) waitForFailure(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-m.halted:
+		return errors.New("data directory lacks entries that this controller had acknowledged; start it again, and it rejoins")
+	case <-m.etcd.Server.StopNotify():
+		return errors.New("etcd stopped")
+	case err := <-m.etcd.Err():
+		return fmt.Errorf("etcd failed: %w", err)
+	}
+}
+
+// checkQuorum returns ErrUnavailable if the member knows of no leader.
+func (m *etcdMember) checkQuorum() error {
+	if m.etcd.Server.Lead() == 0 {
+		return api.NewError(api.ErrUnavailable, "controller is not connected to a majority of the controllers")
+	}
+	return nil
+}
+
+// checkLeader returns ErrUnavailable, with the leader's address if known, unless this member leads.
+func (m *etcdMember) checkLeader() error {
+	server := m.etcd.Server
+	if server.Leader() == server.MemberID() {
+		return nil
+	}
+	refusal := api.NewError(api.ErrUnavailable, "controller is not the leader")
+	if leader := server.Cluster().Member(server.Leader()); leader != nil && len(leader.ClientURLs) > 0 {
+		refusal.Leader = strings.TrimPrefix(leader.ClientURLs[0], "https://")
+	}
+	return refusal
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// stampGroup runs for each changed record of a group, so that a recovery can order the records of one epoch.
+func (t *transaction) stampGroup(group *cluster.Group) {
+	group.Serial = t.getChangeSerial()
+	t.header.LastGroupID = max(t.header.LastGroupID, group.ID)
+}
+
+func (t *transaction) putGroup(group cluster.Group) {
+	t.groups.put(group.ID, group)
+	t.planner = nil
+}
+
+// deleteGroup leaves the evidence on which nodes erase the group's replicas.
+func (t *transaction) deleteGroup(id cluster.GroupID) {
+	if t.deletedGroups.get(id) != nil {
+		return
+	}
+	t.planner = nil
+	stored := slices.Collect(maps.Keys(t.base.allocationsByGroup[id]))
+	for _, allocation := range slices.AppendSeq(stored, maps.Keys(t.assignedNames)) {
+		if allocation.Group == id {
+			t.removeAllocation(allocation)
+		}
+	}
+	if t.groups.get(id) != nil {
+		t.groups.remove(id)
+	}
+	t.deletedGroups.put(id, id)
+	t.header.LastGroupID = max(t.header.LastGroupID, id)
+}
+
+// checkGroupIsConfirmed refuses a request that depends on the group's members or allocations while a recovery may still change them.
+func (s *state) checkGroupIsConfirmed(id cluster.GroupID) error {
+	group := s.groups[id]
+	isConfirmed := group != nil && s.header.isConfirmed(group)
+	if isConfirmed || !s.header.isRecovering() {
+		return nil
+	}
+	return errRecovering
+}
+
+// lookUpGroup tells a node what became of a group that is not in its map.
+func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.GroupQuery) (*api.GroupVerdict, error) {
+	c.mirror.mutex.RLock()
+	defer c.mirror.mutex.RUnlock()
+	s := c.mirror.state
+	if err := cmp.Or(s.checkPosition(from, query.Position), s.checkVerified(), s.checkGroupIsConfirmed(query.Group)); err != nil {
+		return nil, err
+	}
+	verdict := &api.GroupVerdict{IsDeleted: s.deletedGroups[query.Group] != nil, Group: s.groups[query.Group]}
+	if verdict.Group != nil {
+		for _, id := range verdict.Group.GetNodes() {
+			verdict.Nodes = append(verdict.Nodes, s.nodes[id])
+		}
+	}
+	return verdict, nil
+}
+
+// discardGroup is an admin's decision on data that nodes store, and that the controllers know nothing about.
+func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.GroupID) (*api.Empty, error) {
+	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
+		if err := t.checkCurrent(); err != nil {
+			return err
+		}
+		if t.groups.get(*id) != nil {
+			return api.NewError(api.ErrInvalidArgument, "group %d is in use; only one that is unknown can be discarded", *id)
+		}
+		if *id == 0 || *id > t.header.LastGroupID {
+			return api.NewError(api.ErrNotFound, "group %d; the highest is %d", *id, t.header.LastGroupID)
+		}
+		t.deleteGroup(*id)
+		return nil
+	})
+}
+
+// checkCurrent is state.checkCurrent, after the earlier operations of the batch.
+func (t *transaction) checkCurrent() error {
+	if t.header.isRecovering() {
+		return errRecovering
+	}
+	return t.base.checkVerified()
+}
+
+// addNodeDelta completes a delta that is about to be sent.
+func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
+	if from.kind != nodes {
+		return
+	}
+	id := cluster.NodeID(from.ID)
+	extra := &api.NodeDelta{
+		Origin: s.header.Origin, Counters: s.header.getCounters(),
+		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
+	}
+	for peer := range s.getPeers(id) {
+		if disk := s.disks[peer]; disk != nil && s.removedNodes[peer] == nil {
+			extra.Disks[peer] = *disk
+		}
+	}
+	for group := range s.groupsByNode[id] {
+		extra.CatalogDigests[group] = s.catalogDigests[group]
+	}
+	addIfRevoked := func(record *keyRecord) bool {
+		if record.IsRevoked {
+			extra.RevokedKeys = append(extra.RevokedKeys, record.ID)
+		}
+		return true
+	}
+	if delta.ClearCaches {
+		s.keys.Ascend(addIfRevoked)
+	}
+	for _, keyID := range delta.ChangedKeys {
+		addIfRevoked(s.getKeyRecord(keyID))
+	}
+	delta.ForNode = extra
+}
+
+// storeConfirmed is store for the groups that may change. A lost change may have issued the next epoch of the others.
+func (s *membershipStep) storeConfirmed(t *transaction) error {
+	if err := t.base.checkVerified(); err != nil {
+		return err
+	}
+	maps.DeleteFunc(s.updated, func(id cluster.GroupID, _ *cluster.Group) bool { return !t.header.isConfirmed(s.view.groups[id]) })
+	s.events = slices.DeleteFunc(s.events, func(event membershipEvent) bool { return s.updated[event.group] == nil })
+	return s.store(t)
+}

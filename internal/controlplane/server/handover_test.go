@@ -1,0 +1,224 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	movedSlot     = 9
+	predecessorID = 10
+	successorID   = 11
+)
+
+// newMoveStep is newStep with a copy of the last slot to node 11, which reports progress.
+func newMoveStep(progress api.CopyReport) (*membershipStep, *groupEvidence) {
+	step, evidence := newStep()
+	evidence.group.Incoming = cluster.SlotHolder{Node: successorID, Slot: movedSlot}
+	evidence.incoming = &api.GroupReport{Epoch: 1, Copy: progress}
+	return step, evidence
+}
+
+// planGroup returns the group after the step, and makes it the input of the next one.
+func (s *membershipStep) planGroup() cluster.Group {
+	s.planner = nil
+	s.plan()
+	group := s.view.groups[1]
+	if updated := s.updated[1]; updated != nil {
+		*group = *updated
+	}
+	for _, report := range s.evidence.groups[1].members {
+		if report != nil {
+			report.Epoch = group.Epoch
+		}
+	}
+	return *group
+}
+
+func (s *membershipStep) removeSpareNodes(kept ...cluster.NodeID) {
+	for id := cluster.NodeID(cluster.MemberCount + 1); id <= 15; id++ {
+		s.view.nodes[id].State = cluster.NodeRemoved
+	}
+	for _, id := range kept {
+		s.view.nodes[id].State = cluster.NodeActive
+	}
+}
+
+func TestHandoverBeginsOnlyAfterTheCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		isReady, hasNoReport bool
+		downSlots            cluster.SlotSet
+		hasBegun             bool
+	}{
+		"no report":        {hasNoReport: true},
+		"not ready":        {},
+		"two others down":  {isReady: true, downSlots: 0b11},
+		"predecessor down": {isReady: true, downSlots: 1 << movedSlot},
+		"one other down":   {isReady: true, downSlots: 0b1, hasBegun: true},
+	} {
+		step, evidence := newMoveStep(api.CopyReport{IsReady: test.isReady})
+		if test.hasNoReport {
+			evidence.incoming = nil
+		}
+		for slot := range test.downSlots.All() {
+			step.stopMember(slot, false)
+		}
+		group := step.planGroup()
+		require.Equal(t, test.hasBegun, group.IsHandingOver(), name)
+		require.Equal(t, cluster.Epoch(1), group.Epoch, name)
+	}
+}
+
+func TestHandoverCompletesOnlyWithItsOwnSyncedState(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{IsReady: true, SyncedStopEpoch: 1})
+	evidence.group.Epoch = 2
+	evidence.group.BeginHandover()
+	require.Equal(t, cluster.Epoch(2), step.planGroup().Epoch, "the state is from an earlier handover")
+
+	for slot := range cluster.Slot(4) {
+		step.stopMember(slot, false)
+	}
+	evidence.incoming.Copy.SyncedStopEpoch = 2
+	group := step.planGroup()
+	require.Equal(t, cluster.Member{Node: successorID, JoinEpoch: 1, HandoverEpoch: 3}, group.Members[movedSlot])
+	require.Equal(t, cluster.Group{ID: 1, Epoch: 3, Members: group.Members}, group, "no slot is joining, and no former member remains")
+}
+
+func TestHandoverIsCanceledInFavorOfThePredecessor(t *testing.T) {
+	for name, injectFault := range map[string]func(*membershipStep){
+		"successor down":     func(s *membershipStep) { s.view.nodes[successorID].Up = false },
+		"successor draining": func(s *membershipStep) { s.view.nodes[successorID].State = cluster.NodeDraining },
+		"successor removed":  func(s *membershipStep) { s.failed[successorID] = true },
+		"timeout":            func(s *membershipStep) { s.timedOut = map[cluster.GroupID]bool{1: true} },
+	} {
+		step, evidence := newMoveStep(api.CopyReport{})
+		evidence.group.BeginHandover()
+		injectFault(step)
+		group := step.planGroup()
+		require.False(t, group.IsHandingOver(), name)
+		require.Equal(t, cluster.Member{Node: predecessorID, JoinEpoch: 1, HandoverEpoch: 2}, group.Members[movedSlot], name)
+	}
+}
+
+func TestEachHandoverHasItsOwnTimeout(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{})
+	r, start := &reconciler{}, time.Now()
+	evidence.group.BeginHandover()
+	require.False(t, r.updateHandoverPeriods(step.view, start)[1])
+	require.True(t, r.updateHandoverPeriods(step.view, start.Add(handoverTimeout))[1])
+	evidence.group.CancelHandover()
+	evidence.group.BeginHandover()
+	require.False(t, r.updateHandoverPeriods(step.view, start.Add(handoverTimeout))[1])
+}
+
+func TestStoppedMemberDoesNotCountAsAVoterForAReplacement(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{})
+	evidence.group.BeginHandover()
+	for slot := range cluster.Slot(4) {
+		step.stopMember(slot, true)
+	}
+	require.Zero(t, step.planGroup().Joining)
+}
+
+func TestSuccessorOfALostPredecessorJoins(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{})
+	evidence.group.BeginHandover()
+	step.stopMember(movedSlot, true)
+	group := step.planGroup()
+	require.Equal(t, cluster.Member{Node: successorID, JoinEpoch: 2}, group.Members[movedSlot])
+	require.False(t, group.IsHandingOver())
+	require.Zero(t, group.Incoming)
+}
+
+func TestFormerMemberFillsAVacantSlot(t *testing.T) {
+	const formerID, formerSlot = 11, 0
+	for name, test := range map[string]struct {
+		failedSlot           cluster.Slot
+		isOwnSlotIncomplete  bool
+		expectedFailedMember cluster.NodeID
+	}{
+		"its own slot":                   {failedSlot: formerSlot, expectedFailedMember: formerID},
+		"another slot":                   {failedSlot: 1, expectedFailedMember: formerID},
+		"its fragments are still needed": {failedSlot: 1, isOwnSlotIncomplete: true, expectedFailedMember: 2},
+	} {
+		step, evidence := newStep()
+		step.removeSpareNodes(formerID)
+		evidence.group.Former = []cluster.SlotHolder{{Node: formerID, Slot: formerSlot}}
+		if test.isOwnSlotIncomplete {
+			evidence.members[formerSlot].MissingFragments = 1
+		}
+		step.stopMember(test.failedSlot, true)
+		if group := step.planGroup(); group.Epoch == 1 {
+			step.planGroup()
+		}
+		require.Equal(t, test.expectedFailedMember, evidence.group.Members[test.failedSlot].Node, name)
+	}
+}
+
+func TestVacantSlotTakesTheIncomingNode(t *testing.T) {
+	step, _ := newMoveStep(api.CopyReport{IsReady: true})
+	step.removeSpareNodes(successorID)
+	step.view.nodes[predecessorID].State = cluster.NodeDraining
+	step.stopMember(0, true)
+	step.stopMember(1, true)
+	step.planGroup()
+	require.Equal(t, cluster.NodeID(successorID), step.planGroup().Members[0].Node)
+}
+
+func TestLeavingFormerMemberDoesNotWaitForOtherSlots(t *testing.T) {
+	for state, expectedCount := range map[cluster.NodeState]int{cluster.NodeActive: 1, cluster.NodeDraining: 0, cluster.NodeRemoved: 0} {
+		step, evidence := newStep()
+		evidence.group.Former, step.view.nodes[11].State = []cluster.SlotHolder{{Node: 11, Slot: 4}}, state
+		step.stopMember(0, false)
+		require.Len(t, step.planGroup().Former, expectedCount, state)
+	}
+}
+
+func TestLostDiskEndsAHandover(t *testing.T) {
+	for lost, expected := range map[cluster.NodeID]cluster.Member{
+		1:           {Node: 1, JoinEpoch: 6},
+		successorID: {Node: 1, JoinEpoch: 5, HandoverEpoch: 6},
+	} {
+		s := newStateWithRemovedMember(t, 0)
+		applyTransaction(t, s, func(pending *transaction) {
+			group := *pending.groups.get(1)
+			group.Incoming = cluster.SlotHolder{Node: successorID, Slot: 0}
+			group.BeginHandover()
+			pending.putNode(cluster.Node{ID: successorID, CapacityBytes: 1, Up: true})
+			pending.groups.put(group.ID, group)
+		})
+		applyTransaction(t, s, func(pending *transaction) { pending.raiseJoinEpochs(lost) })
+		require.False(t, s.groups[1].IsHandingOver())
+		require.Equal(t, expected, s.groups[1].Members[0])
+	}
+}
+
+func TestGroupWithoutAllocationsNeedsNoVotersForAReplacement(t *testing.T) {
+	step, _ := newStep()
+	step.view.allocationCounts[1] = 0
+	for slot := range cluster.Slot(5) {
+		step.stopMember(slot, true)
+	}
+	require.Equal(t, 5, step.planGroup().Joining.Count())
+}
+
+func TestStepIsNotStoredForAGroupThatHasGainedItsFirstAllocation(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	step := &membershipStep{view: s.copyTopology()}
+	replaced := *step.view.groups[1]
+	replaced.AdmitMember(cluster.SlotHolder{Node: 1, Slot: 0})
+	step.updated, step.view.allocationCounts[1] = map[cluster.GroupID]*cluster.Group{1: &replaced}, 0
+	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, step.store(pending)) })
+	require.Zero(t, s.groups[1].Joining)
+}
+
+func TestFormatOfAHandover(t *testing.T) {
+	members := strings.Repeat(`,{"node":1,"join_epoch":2,"handover_epoch":3}`, 10)[1:]
+	requireRoundTrip[cluster.Group](t, `{"id":1,"epoch":4,"members":[`+members+`],"incoming":{"node":5,"slot":6},"stop_epoch":4}`)
+}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	// heartbeatTimeout covers one held heartbeat, and a failover from a paused leader.
+	heartbeatTimeout = 8 * time.Second
+	// disconnectTimeout applies once a heartbeat's connection closes, as it does when a process exits.
+	disconnectTimeout = time.Second
+	monitorInterval   = 250 * time.Millisecond
+	// maxMonitorGap between two checks means that this controller was paused, or was not the leader.
+	maxMonitorGap = 2 * time.Second
+)
+
+// process identifies a node or a gateway.
+type process struct {
+	role security.Role
+	id   uint32
+}
+
+func getProcess(from caller) process { return process{from.Role, from.ID} }
+
+// liveness is the leader's soft state. Only changes between up and down are stored.
+type liveness struct {
+	mutex     sync.Mutex
+	deadlines map[process]time.Time
+	// defaultDeadline applies to a process without a heartbeat since the last reset.
+	defaultDeadline time.Time
+}
+
+func newLiveness() *liveness { return &liveness{deadlines: map[process]time.Time{}} }
+
+func (l *liveness) reset() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	clear(l.deadlines)
+	l.defaultDeadline = time.Now().Add(heartbeatTimeout)
+}
+
+func (l *liveness) recordHeartbeat(p process) (deadline time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.deadlines[p] = time.Now().Add(heartbeatTimeout)
+	return l.deadlines[p]
+}
+
+// recordDisconnect shortens a heartbeat's deadline, unless a later heartbeat has replaced it.
+func (l *liveness) recordDisconnect(p process, deadline time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.deadlines[p].Equal(deadline) {
+		l.deadlines[p] = time.Now().Add(disconnectTimeout)
+	}
+}
+
+// isUp returns wasUp while there is no evidence either way.
+func (l *liveness) isUp(p process, wasUp bool, now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if deadline, isKnown := l.deadlines[p]; isKnown {
+		return now.Before(deadline)
+	}
+	return wasUp && now.Before(l.defaultDeadline)
+}
+
+// isConnected is false as soon as the node's heartbeat has lost its connection.
+func (l *liveness) isConnected(id cluster.NodeID) bool {
+	return l.isUp(process{security.RoleNode, uint32(id)}, false, time.Now().Add(disconnectTimeout))
+}
+
+// monitorLiveness stores changes of liveness while this controller leads.
+func (c *controller) monitorLiveness(ctx context.Context) error {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	var lastCheck time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+		if c.checkReadiness(leaderOnly) != nil {
+			continue
+		}
+		now := time.Now()
+		if now.Sub(lastCheck) > maxMonitorGap {
+			c.liveness.reset()
+		}
+		lastCheck = now
+		if err := c.storeLiveness(ctx, now); err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot store liveness", "error", err)
+		}
+	}
+}
+
+func (c *controller) storeLiveness(ctx context.Context, now time.Time) error {
+	isNeeded := readState(c.mirror, func(s *state) bool { return len(c.updateLiveness(newTransaction(s, nil), now)) > 0 })
+	if !isNeeded {
+		return nil
+	}
+	changes, err := writeWithReply(ctx, c.writer, func(t *transaction) (map[string]bool, error) { return c.updateLiveness(t, now), nil })
+	if err != nil {
+		return err
+	}
+	for name, isUp := range *changes {
+		c.logger.Info("liveness changed", "process", name, "up", isUp)
+	}
+	return nil
+}
+
+// updateLiveness returns the new liveness of each process that it changed.
+func (c *controller) updateLiveness(t *transaction, now time.Time) map[string]bool {
+	changes := map[string]bool{}
+	for stored := range t.nodes.scan(t.base.nodes) {
+		node, id := *stored, stored.ID
+		if isUp := c.liveness.isUp(process{security.RoleNode, uint32(id)}, node.Up, now); isUp != node.Up && node.State != cluster.NodeRemoved {
+			node.Up, changes[formatNameKey(security.RoleNode, node.Name)] = isUp, isUp
+			t.putNode(node)
+		}
+	}
+	for stored := range t.gateways.scan(t.base.gateways) {
+		gateway, id := *stored, stored.ID
+		if isUp := c.liveness.isUp(process{security.RoleGateway, uint32(id)}, gateway.Up, now); isUp != gateway.Up && !gateway.IsRemoved {
+			gateway.Up, changes[formatNameKey(security.RoleGateway, gateway.Name)] = isUp, isUp
+			t.gateways.put(id, gateway)
+		}
+	}
+	return changes
+}
+
+// handleHeartbeat is a long poll of the map, whose arrival proves that the process is up.
+func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	if err := c.admitPosition(ctx, from, request.GetPosition()); err != nil {
+		return nil, err
+	}
+	if from.kind == nodes {
+		if err := c.verifyIncarnation(ctx, from, request.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	c.overview.recordHeartbeat(getProcess(from), request)
+	deadline := c.liveness.recordHeartbeat(getProcess(from))
+	delta, err := c.waitForDelta(ctx, from, *request, api.HeartbeatEndpoint.Wait)
+	if ctx.Err() != nil {
+		c.liveness.recordDisconnect(getProcess(from), deadline)
+	}
+	return delta, err
+}

@@ -1,0 +1,115 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+// DefaultReplaceAfter outlasts a reboot, so that a flap moves nothing.
+const DefaultReplaceAfter = 30 * time.Minute
+
+const (
+	// While nothing changes, the interval between passes doubles from the first value to the second.
+	minReconcileInterval = 200 * time.Millisecond
+	maxReconcileInterval = 2 * time.Second
+	// settlePeriod is how long a node must be up before it takes slots, so that nodes that join together are planned together.
+	settlePeriod = 10 * time.Second
+	// replanInterval applies while nothing changes but the catalog.
+	replanInterval = 10 * time.Second
+	// More failures than both of these allow are a mass outage, such as a lost switch. A rebuild would
+	// load the remaining nodes with data that will probably return, and make its holders non-voting.
+	maxReplacedCount    = cluster.MemberCount - cluster.DataCount
+	maxReplacedFraction = 0.05
+)
+
+// reconciler is the leader's loop that moves slots. Its timers are soft state, so a new leader starts them again.
+type reconciler struct {
+	*controller
+	periods map[cluster.NodeID]livenessPeriod
+	// handovers has the handovers that have begun.
+	handovers map[cluster.GroupID]handoverPeriod
+	// planAt is the earliest time of the next rebalancing plan.
+	planAt time.Time
+}
+
+// livenessPeriod is the time since which a node has been up, or down.
+type livenessPeriod struct {
+	isUp  bool
+	start time.Time
+}
+
+func (c *controller) runReconciler(ctx context.Context) error {
+	r := &reconciler{controller: c, periods: map[cluster.NodeID]livenessPeriod{}}
+	for interval := minReconcileInterval; ; {
+		changed, due := c.mirror.changed.getChannel(), time.Now().Add(interval)
+		time.Sleep(minReconcileInterval)
+		select {
+		case <-changed:
+			interval = minReconcileInterval
+		case <-time.After(time.Until(due)):
+			interval = min(2*interval, maxReconcileInterval)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// A controller that was paused has not watched the nodes meanwhile.
+		if c.checkReadiness(leaderOnly) != nil || time.Since(due) > maxMonitorGap {
+			clear(r.periods)
+		} else if err := r.reconcile(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot update the placement groups", "error", err)
+		}
+	}
+}
+
+// reconcile takes one step for each group that needs one.
+func (r *reconciler) reconcile(ctx context.Context) error {
+	view, now := readState(r.mirror, (*state).copyTopology), time.Now()
+	r.updatePeriods(view, now)
+	step := &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}}
+	for id, node := range view.nodes {
+		duration := now.Sub(r.periods[id].start)
+		step.failed[id] = node.State == cluster.NodeRemoved || !node.Up && duration >= r.replaceAfter
+		step.settled[id] = node.Up && duration >= min(settlePeriod, r.replaceAfter)
+	}
+	r.failedNodes.Store(&step.failed)
+	step.timedOut = r.updateHandoverPeriods(view, now)
+	groups := step.listUnsettledGroups()
+	if step.shouldRebalance = !now.Before(r.planAt); step.shouldRebalance {
+		r.planAt = now.Add(min(replanInterval, r.replaceAfter))
+	} else if len(groups) == 0 {
+		return nil
+	}
+	var err error
+	if step.evidence, err = r.surveySubset(ctx, view, groups); err != nil {
+		return err
+	}
+	if step.plan(); len(step.updated) == 0 {
+		return nil
+	}
+	r.planAt = now
+	if err := r.applyStep(ctx, step); err != nil {
+		return err
+	}
+	return r.followHandovers(ctx, step)
+}
+
+func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error {
+	if err := r.writer.write(ctx, step.storeConfirmed); err != nil {
+		return err
+	}
+	for _, event := range step.events {
+		r.logger.Info(event.message, "group", event.group, "slot", event.holder.Slot, "node", step.view.nodes[event.holder.Node].Name)
+	}
+	return nil
+}
+
+// updatePeriods restarts the timers of all down nodes during a mass outage, so the last ones to return get a full timeout.
+func (r *reconciler) updatePeriods(view *topology, now time.Time) {
+	isMassOutage := view.isMassOutage()
+	for id, node := range view.nodes {
+		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || isMassOutage && !node.Up {
+			r.periods[id] = livenessPeriod{node.Up, now}
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// mergeWitness adds what a node has seen to the state. Each part only moves forward, so the order of the nodes does not matter.
+func (c *controller) mergeWitness(ctx context.Context, from caller, submission *api.WitnessSubmission) (*api.MapDelta, error) {
+	if err := validateTopology(&submission.Topology); err != nil {
+		return nil, err
+	}
+	id, hasBegun, isWaiting := cluster.NodeID(from.ID), false, false
+	err := c.writer.write(ctx, func(t *transaction) error {
+		if err := t.mergeOrigin(from, submission.Progress); err != nil {
+			return err
+		}
+		hasBegun = t.mergePosition(submission.Progress)
+		t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
+		t.mergeNodes(id, submission)
+		t.mergeGroups(&submission.Topology)
+		if !submission.IsComplete {
+			return nil
+		}
+		isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
+		if !isWaiting && t.adoptCertificate(from.Peer) == nil {
+			t.witnesses.put(id, witnessRecord{Node: id, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk})
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if hasBegun {
+		c.logger.Warn("the controllers lack changes that a node has seen, and recover their state from the nodes", "node", from.Name)
+	}
+	if isWaiting {
+		return nil, errRecovering
+	}
+	c.recoveryTimer.restart()
+	if !submission.IsComplete {
+		return &api.MapDelta{}, nil
+	}
+	return c.buildRecoveredMap(from, submission)
+}
+
+// buildRecoveredMap refuses a process that the merged records show to be superseded.
+func (c *controller) buildRecoveredMap(from caller, submission *api.WitnessSubmission) (*api.MapDelta, error) {
+	c.mirror.mutex.RLock()
+	defer c.mirror.mutex.RUnlock()
+	s := c.mirror.state
+	if s.removedNodes[cluster.NodeID(from.ID)] != nil {
+		return nil, newRemovedError(from.Role, from.Name)
+	}
+	if err := newTransaction(s, nil).adoptCertificate(from.Peer); err != nil {
+		return nil, err
+	}
+	if running := submission.Running; running != nil {
+		if err := checkIncarnation(from, s.disks[cluster.NodeID(from.ID)], running.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	request := api.MapRequest{NeedsFullMap: true}
+	request.SetPosition(submission.Progress.Position)
+	delta := s.buildDelta(from, &request)
+	s.addNodeDelta(delta, from)
+	return delta, nil
+}
+
+// validateTopology checks what the rest of the controller assumes about its records.
+func validateTopology(topology *api.Topology) error {
+	for id, node := range topology.Nodes {
+		hasCapacity := node.CapacityBytes > 0 || node.State == cluster.NodeRemoved
+		if node.ID != id || !hasCapacity || validateLabel("name", node.Name) != nil {
+			return api.NewError(api.ErrInvalidArgument, "record of node %d has ID %d, name %.80q and capacity %d",
+				id, node.ID, node.Name, node.CapacityBytes)
+		}
+	}
+	for id, group := range topology.Groups {
+		if group == nil || group.ID != id {
+			return api.NewError(api.ErrInvalidArgument, "record of group %d is absent, or has another ID", id)
+		}
+		for _, node := range group.GetNodes() {
+			if _, isKnown := topology.Nodes[node]; !isKnown {
+				return api.NewError(api.ErrInvalidArgument, "group %d names node %d, which has no record", id, node)
+			}
+		}
+	}
+	return nil
+}
+
+// mergePosition begins a recovery for the first node that shows a lost position on each branch.
+func (t *transaction) mergePosition(progress api.Progress) (hasBegun bool) {
+	position := progress.Position
+	if t.base.includesPosition(position) {
+		return false
+	}
+	// The writer has started its own branch by now, so this one is closed or unknown.
+	branch := *cmp.Or(t.branches.get(position.Branch), &branchRecord{})
+	hasBegun = !branch.IsTruncated
+	if hasBegun {
+		branch.IsTruncated = true
+		t.branches.put(position.Branch, branch)
+		t.beginRecovery(position.ChangeSerial)
+	}
+	t.header.skipIDs(progress.Counters)
+	t.planner = nil
+	t.putHeader()
+	return hasBegun
+}
+
+// mergeRevocations leaves one admin key valid, preferably firstAdminKey, which the operator has in the controllers' secrets.
+func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminKey string) {
+	for id := range revocations.Keys {
+		if id != firstAdminKey {
+			t.mergeRevokedKey(id)
+		}
+	}
+	if revocations.Keys[firstAdminKey] {
+		t.mergeRevokedKey(firstAdminKey)
+	}
+	for id, name := range revocations.Gateways {
+		if !isGatewayRemoved(t.gateways.get(id)) {
+			t.gateways.put(id, cluster.Gateway{ID: id, Name: name, IsRemoved: true})
+		}
+	}
+	for encoded := range revocations.Certificates {
+		key, err := base64.StdEncoding.DecodeString(encoded)
+		if err == nil && !t.isReplaced(key) {
+			t.replacedKeys.put(hex.EncodeToString(key), key)
+		}
+	}
+}
+
+func (t *transaction) mergeRevokedKey(id string) {
+	stored := cmp.Or(t.keys.get(id), &keyRecord{Key: api.Key{ID: id}})
+	switch {
+	case stored.IsRevoked || !security.IsAccessKeyID(id):
+	case stored.Admin && !t.hasOtherAdmin(id):
+		t.header.RevivedAdminKey = id
+		t.putHeader()
+	default:
+		t.revokeKey(stored)
+	}
+}
+
+func (t *transaction) isReplaced(publicKey []byte) bool {
+	return t.base.replacedKeys[string(publicKey)] || t.replacedKeys.get(hex.EncodeToString(publicKey)) != nil
+}
+
+// mergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final.
+func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessSubmission) {
+	isSenderAhead := !t.base.includesPosition(submission.Progress.Position)
+	for id, node := range submission.Topology.Nodes {
+		stored := t.nodes.get(id)
+		isOwnEntry := id == sender && isSenderAhead && t.header.isRecovering()
+		if stored == nil || node.State == cluster.NodeRemoved || isOwnEntry && !t.isRemoved(id) {
+			node.Up = id == sender && submission.Running != nil
+			t.putNode(node)
+		}
+		// A name gets a higher ID when it joins after its removal.
+		key := formatNameKey(security.RoleNode, node.Name)
+		if name := cmp.Or(t.names.get(key), &nameRecord{}); name.ID < uint32(id) {
+			t.names.put(key, nameRecord{ID: uint32(id), ReplacedKeys: name.ReplacedKeys})
+		}
+	}
+	for id, disk := range submission.Progress.Disks {
+		t.mergeDisk(id, disk)
+	}
+	if submission.Running != nil {
+		t.mergeDisk(sender, *submission.Running)
+	}
+}
+
+// mergeDisk keeps the latest state that anyone has seen the node's disk in. Every earlier image of that disk then fails its proof.
+func (t *transaction) mergeDisk(id cluster.NodeID, seen api.DiskPosition) {
+	recorded := t.disks.get(id)
+	switch {
+	case t.nodes.get(id) == nil:
+	case recorded == nil || seen.Serial > recorded.Serial:
+		t.disks.put(id, seen)
+	case seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position:
+		seen.Serial = recorded.Serial
+		t.disks.put(id, seen)
+	}
+}
+
+// mergeGroups adopts each record that is newer than the state's. It keeps its serial, and so is unconfirmed.
+func (t *transaction) mergeGroups(topology *api.Topology) {
+	for id := range topology.DeletedGroups {
+		t.deleteGroup(id)
+	}
+	for id, group := range topology.Groups {
+		stored := t.groups.get(id)
+		isNewer := stored == nil || group.IsNewerThan(stored)
+		if isNewer && t.deletedGroups.get(id) == nil {
+			t.groups.putUnchanged(id, *group)
+			t.header.LastGroupID = max(t.header.LastGroupID, id)
+			t.header.Recovery.IsActive, t.planner = true, nil
+		}
+	}
+}
+
+// demoteWhereForgotten makes the node a joining member where its own record says that it lost its slot or its state. That
+// happens if a group was confirmed without the few members that saw a later epoch. It reports false if it must wait for a confirmation.
+func (t *transaction) demoteWhereForgotten(id cluster.NodeID, seenGroups map[cluster.GroupID]*cluster.Group) bool {
+	for _, groupID := range slices.Sorted(maps.Keys(seenGroups)) {
+		seen, stored := seenGroups[groupID], t.groups.get(groupID)
+		if stored == nil {
+			continue
+		}
+		slot, isMember := stored.FindSlot(id)
+		member := stored.Members[slot]
+		mayHaveStopped := seen.IsHandingOver() && seen.Incoming.Slot == slot && seen.StopEpoch != stored.StopEpoch
+		isForgotten := seen.Members[slot] != member || mayHaveStopped
+		if !isMember || !isForgotten || seen.Epoch < member.GetStartEpoch() {
+			continue
+		}
+		if !t.header.isConfirmed(stored) {
+			return false
+		}
+		demoted := *stored
+		demoted.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
+		t.putGroup(demoted)
+	}
+	return true
+}
+
+// adoptCertificate binds a name to a certificate that the authority issued in a lost history. It writes nothing after an error.
+func (t *transaction) adoptCertificate(peer security.Peer) error {
+	key := formatNameKey(peer.Role, peer.Name)
+	record := *cmp.Or(t.names.get(key), &nameRecord{})
+	isSameID := record.ID == peer.ID
+	if isSameID && bytes.Equal(record.PublicKey, peer.PublicKey[:]) {
+		return nil
+	}
+	hasOtherCertificate := isSameID && record.PublicKey != nil && !t.isReplaced(record.PublicKey)
+	if record.ID > peer.ID || hasOtherCertificate || t.isReplaced(peer.PublicKey[:]) {
+		return newReplacedError(peer.Role, peer.Name)
+	}
+	for other := range t.base.scanJoined(peer.Role) {
+		if holder := t.names.get(formatNameKey(peer.Role, other)); holder != nil && holder.ID == peer.ID && other != peer.Name {
+			return api.NewError(api.ErrPermission, "ID %d of %s belongs to %q; start it with an empty data directory", peer.ID, peer, other)
+		}
+	}
+	record.ID, record.PublicKey = peer.ID, peer.PublicKey[:]
+	t.names.put(key, record)
+	if peer.Role == security.RoleNode {
+		t.header.LastNodeID = max(t.header.LastNodeID, cluster.NodeID(peer.ID))
+	} else {
+		t.header.LastGatewayID = max(t.header.LastGatewayID, cluster.GatewayID(peer.ID))
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// The tables with which the controllers recognize and merge another history. No record of them is ever deleted.
+const (
+	branchTable       = "branch"
+	witnessTable      = "witness"
+	tombstoneTable    = "tombstone"
+	deletedGroupTable = "deleted-group"
+	replacedKeyTable  = "replaced-key"
+)
+
+// witnessRecord says that a node has submitted all its records.
+type witnessRecord struct {
+	Node cluster.NodeID `json:"node"`
+	// RecoverySerial identifies the recovery that got them.
+	RecoverySerial uint64 `json:"recovery_serial"`
+	IsEmptyDisk    bool   `json:"is_empty_disk,omitempty"`
+}
+
+// recoveryTables is a part of state.
+type recoveryTables struct {
+	branches      map[uint64]*branchRecord
+	witnesses     map[cluster.NodeID]*witnessRecord
+	tombstones    index[cluster.GroupID, cluster.AllocationID, *cluster.AllocationID]
+	deletedGroups map[cluster.GroupID]*cluster.GroupID
+	// catalogDigests has the values of api.NodeDelta.CatalogDigests.
+	catalogDigests map[cluster.GroupID]uint64
+	// provisionalAllocations is the subset of the allocations that have a provisional name.
+	provisionalAllocations map[cluster.AllocationID]*allocationRecord
+}
+
+func newRecoveryTables() recoveryTables {
+	return recoveryTables{
+		branches: map[uint64]*branchRecord{}, witnesses: map[cluster.NodeID]*witnessRecord{},
+		tombstones:    index[cluster.GroupID, cluster.AllocationID, *cluster.AllocationID]{},
+		deletedGroups: map[cluster.GroupID]*cluster.GroupID{}, catalogDigests: map[cluster.GroupID]uint64{},
+		provisionalAllocations: map[cluster.AllocationID]*allocationRecord{},
+	}
+}
+
+// recoveryOverlays is a part of transaction.
+type recoveryOverlays struct {
+	branches      overlay[uint64, branchRecord]
+	witnesses     overlay[cluster.NodeID, witnessRecord]
+	tombstones    overlay[cluster.AllocationID, cluster.AllocationID]
+	deletedGroups overlay[cluster.GroupID, cluster.GroupID]
+	// replacedKeys has certificates that a lost change replaced, by public key in hexadecimal. The others are in their name's record.
+	replacedKeys overlay[string, []byte]
+	// assignedNames has the names that this transaction has given to recovered allocations.
+	assignedNames map[cluster.AllocationID]string
+}
+
+func newRecoveryOverlays(t *transaction) recoveryOverlays {
+	getTombstone := func(id cluster.AllocationID) *cluster.AllocationID { return t.base.tombstones[id.Group][id] }
+	return recoveryOverlays{
+		branches:      newOverlay(t, branchTable, newMapGetter(t.base.branches)),
+		witnesses:     newOverlay(t, witnessTable, newMapGetter(t.base.witnesses)),
+		tombstones:    newOverlay(t, tombstoneTable, getTombstone),
+		deletedGroups: newOverlay(t, deletedGroupTable, newMapGetter(t.base.deletedGroups)),
+		replacedKeys:  newOverlay(t, replacedKeyTable, func(string) *[]byte { return nil }),
+		assignedNames: map[cluster.AllocationID]string{},
+	}
+}
+
+func (s *state) applyRecoveryRecord(table, name string, value []byte) error {
+	switch table {
+	case branchTable:
+		id, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			return err
+		}
+		return decodeRecord(value, func(record *branchRecord) { s.branches[id] = record })
+	case witnessTable:
+		return decodeRecord(value, func(record *witnessRecord) { s.witnesses[record.Node] = record })
+	case tombstoneTable:
+		return decodeRecord(value, s.applyTombstone)
+	case deletedGroupTable:
+		return decodeRecord(value, func(id *cluster.GroupID) { s.deletedGroups[*id] = id })
+	case replacedKeyTable:
+		return decodeRecord(value, func(key *[]byte) { s.applyReplacedKey(*key) })
+	default:
+		return fmt.Errorf("table %q is unknown", table)
+	}
+}
+
+func (s *state) applyTombstone(id *cluster.AllocationID) {
+	if s.tombstones[id.Group][*id] == nil {
+		s.tombstones.insert(id.Group, *id, id)
+		s.toggleCatalogDigest(api.Allocation{ID: *id})
+	}
+}
+
+// toggleCatalogDigest adds an entry to its group's digest, or removes one that is in it.
+func (s *state) toggleCatalogDigest(allocation api.Allocation) {
+	s.catalogDigests[allocation.ID.Group] ^= (&api.CatalogEntry{Allocation: allocation}).GetFingerprint()
+}
+
+// getWitness returns nil unless the node has submitted its records to the last recovery.
+func (s *state) getWitness(id cluster.NodeID) *witnessRecord {
+	if record := s.witnesses[id]; record != nil && record.RecoverySerial == s.header.getRecoverySerial() {
+		return record
+	}
+	return nil
+}

@@ -1,0 +1,324 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// copyOnlyController returns a function that stops the nodes, and returns the cluster's only controller to its present disk.
+func (c *testCluster) copyOnlyController() (rollBack func(stopped ...*testNode)) {
+	image, directory := filepath.Join(c.t.TempDir(), "image"), c.configs[0].DataDirectory
+	restart := func(whileStopped func()) {
+		c.stopAllControllers()
+		whileStopped()
+		c.startAllControllers()
+		c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	}
+	restart(func() { require.NoError(c.t, os.CopyFS(image, os.DirFS(directory))) })
+	waitUntil(c.t, c.isCurrent)
+	return func(stopped ...*testNode) {
+		for _, node := range stopped {
+			require.NoError(c.t, node.Refresh(c.t.Context()))
+		}
+		for _, node := range stopped {
+			node.Close()
+		}
+		restart(func() {
+			require.NoError(c.t, os.RemoveAll(directory))
+			require.NoError(c.t, os.CopyFS(directory, os.DirFS(image)))
+		})
+	}
+}
+
+// isCurrent reports whether the controllers deny a name, which they do only with a verified state and no recovery.
+func (c *testCluster) isCurrent() bool {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 200*time.Millisecond)
+	defer cancel()
+	return errors.Is(getError(c.admin.ResolveAllocation(ctx, "absent")), api.ErrNotFound)
+}
+
+// restartNodes starts the nodes together, because each waits for its peers.
+func (c *testCluster) restartNodes(nodes ...*testNode) (wait func()) {
+	var starting errgroup.Group
+	for _, node := range nodes {
+		starting.Go(func() error { return c.startNode(c.t.Context(), node) })
+	}
+	return func() { require.NoError(c.t, starting.Wait()) }
+}
+
+// restartWithLostState gives the node an old position, which raises the epochs of its groups.
+func (c *testCluster) restartWithLostState(node *testNode) {
+	image := node.disk.copyImage()
+	node.advancePosition()
+	node.Close()
+	node.disk = image
+	require.NoError(c.t, c.startNode(c.t.Context(), node))
+	require.True(c.t, node.LostState)
+}
+
+func (c *testCluster) hasFinding(kind api.FindingKind) bool {
+	return slices.ContainsFunc(c.getStatus().Findings, func(finding api.Finding) bool { return finding.Kind == kind })
+}
+
+func (c *testCluster) fetchGroup(id cluster.GroupID) *cluster.Group {
+	require.NoError(c.t, c.admin.Refresh(c.t.Context()))
+	return c.admin.GetGroup(id)
+}
+
+func (n *testNode) getID() cluster.NodeID {
+	for id, node := range n.GetMap().Nodes {
+		if node.Name == n.name {
+			return id
+		}
+	}
+	return 0
+}
+
+func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	kept, revokedKey := c.createAllocation("kept"), c.createKey(api.KeyOptions{})
+	rollBack := c.copyOnlyController()
+	lost := c.createAllocation("lost")
+	require.NotEqual(t, kept.ID.Group, lost.ID.Group)
+	c.restartWithLostState(nodes[0])
+	lostEpoch := c.fetchGroup(kept.ID.Group).Epoch
+	require.NoError(t, c.admin.RevokeKey(t.Context(), revokedKey.ID))
+	lostNode, err := c.joinCluster(security.RoleNode, "lost", t.TempDir())
+	require.NoError(t, err)
+
+	rollBack(nodes...)
+	for range 50 {
+		c.createKey(api.KeyOptions{})
+	}
+	require.False(t, c.isCurrent(), "a name is denied before the state is verified")
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(ctx, "kept")), api.ErrUnavailable, "the name may have been given again")
+	require.True(t, c.hasFinding(findingRecovering))
+	c.restartNodes(nodes...)()
+	waitUntil(t, c.isCurrent)
+
+	for _, node := range nodes {
+		assert.False(t, node.LostState, node.name)
+	}
+	recovered := c.fetchGroup(kept.ID.Group)
+	assert.Greater(t, recovered.Epoch, lostEpoch)
+	slot, _ := recovered.FindSlot(nodes[0].getID())
+	assert.Equal(t, lostEpoch, recovered.Members[slot].JoinEpoch)
+	assert.NotNil(t, c.fetchGroup(lost.ID.Group))
+	assert.ErrorIs(t, getError(c.admin.GetKey(t.Context(), revokedKey.ID)), api.ErrNotFound)
+	created := c.createAllocation("new")
+	assert.Greater(t, created.ID.Group, lost.ID.Group)
+	assert.NotEqual(t, lost.ID.Serial, created.ID.Serial)
+	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
+	require.NoError(t, err)
+	assert.Greater(t, newNode.Credentials.Self.ID, lostNode.Credentials.Self.ID)
+	assert.True(t, c.hasFinding(findingRecovered))
+}
+
+func TestOldNodeDiskWaitsForItsPeersAndThenRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	old, newer := nodes[0], nodes[1]
+	c.createAllocation("film")
+	// The node's image precedes the controller's, so its position reveals nothing.
+	image := old.disk.copyImage()
+	rollBack := c.copyOnlyController()
+	old.Close()
+	require.NoError(t, c.startNode(t.Context(), old))
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+		node.Close()
+	}
+	// No peer knows this incarnation.
+	require.NoError(t, c.startNode(t.Context(), newer))
+	rollBack(newer)
+
+	old.disk = image
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, c.startNode(ctx, old), "an old disk matches the old record")
+	c.restartNodes(nodes...)()
+	for _, node := range nodes {
+		assert.Equal(t, node == old, node.LostState, node.name)
+	}
+}
+
+func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film := c.createAllocation("film")
+	rollBack := c.copyOnlyController()
+	c.createKey(api.KeyOptions{})
+	// Only the last node sees the epoch that makes it a joining member.
+	late := nodes[9]
+	for _, node := range nodes[:9] {
+		require.NoError(t, node.Refresh(t.Context()))
+		node.Close()
+	}
+	c.restartWithLostState(late)
+	lostEpoch := c.fetchGroup(film.ID.Group).Epoch
+	rollBack(late)
+
+	waitForFive := c.restartNodes(nodes[:5]...)
+	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
+	require.Never(t, func() bool { return c.fetchGroup(film.ID.Group).Epoch != 1 }, 2*recoveryQuietPeriod, recoveryInterval)
+	c.restartNodes(nodes[5])()
+	waitForFive()
+	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, lostEpoch)
+
+	c.restartNodes(late)()
+	group := late.GetGroup(film.ID.Group)
+	slot, _ := group.FindSlot(late.getID())
+	require.Greater(t, group.Members[slot].JoinEpoch, lostEpoch)
+}
+
+func TestForcedRecoveryEndsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film, user := c.createAllocation("film"), c.createKey(api.KeyOptions{})
+	rollBack := c.copyOnlyController()
+	c.createKey(api.KeyOptions{})
+	rollBack(nodes...)
+	waitForFive := c.restartNodes(nodes[:5]...)
+	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(api.Connect(ctx, c.newKeyConfig(user, c.addresses...))), api.ErrUnavailable, "the key may be revoked")
+
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	waitForFive()
+	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, cluster.Epoch(restoredEpochGap))
+}
+
+func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	rollBack := c.copyOnlyController()
+	c.admin = c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
+	require.NoError(t, c.admin.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	rollBack()
+	waitUntil(t, func() bool { return c.hasFinding(findingRevivedKey) })
+
+	c.admin = c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
+	require.NoError(t, c.admin.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
+	require.False(t, c.hasFinding(findingRevivedKey))
+}
+
+func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.startNodes(10)[0]
+	own, unknown := c.createAllocation("film").ID.Group, cluster.GroupID(77)
+	permitsErasure := func(id cluster.GroupID) bool {
+		verdict, err := node.LookUpGroup(t.Context(), id)
+		require.NoError(t, err)
+		return verdict.PermitsErasure(node.getID())
+	}
+	entry := api.CatalogEntry{Allocation: api.Allocation{ID: cluster.AllocationID{Group: unknown}}}
+	require.NoError(t, node.SubmitCatalog(t.Context(), []api.CatalogEntry{entry}))
+	require.False(t, permitsErasure(own))
+	require.False(t, permitsErasure(unknown))
+	require.Greater(t, c.createAllocation("later").ID.Group, unknown)
+
+	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), own), api.ErrInvalidArgument)
+	require.NoError(t, c.admin.DiscardGroup(t.Context(), unknown))
+	require.True(t, permitsErasure(unknown))
+}
+
+func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
+	makeEntry := func(serial uint64, name string) api.CatalogEntry {
+		return api.CatalogEntry{Allocation: api.Allocation{ID: makeAllocationID(serial), Name: name}}
+	}
+	tombstone := makeEntry(1, "")
+	tombstone.IsDeleted = true
+	// The state has project-1 and project-2, with the serials 1 and 2.
+	entries := []api.CatalogEntry{
+		tombstone, makeEntry(1, "project-1"), makeEntry(3, "project-1"), makeEntry(3, ""), makeEntry(4, "project-2"), makeEntry(5, ""),
+	}
+	expected := map[string]uint64{"project-1": 3, "project-2": 2, "recovered-1.1.4": 4, "recovered-1.1.5": 5}
+	var expectedDigest uint64
+	for name, serial := range expected {
+		expectedDigest ^= new(makeEntry(serial, name)).GetFingerprint()
+	}
+	for seed := range uint64(200) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newStateWithRemovedMember(t, 0)
+		random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+		for batch := range slices.Chunk(entries, 1+random.IntN(len(entries))) {
+			applyTransaction(t, s, func(pending *transaction) {
+				for _, entry := range batch {
+					pending.mergeCatalogEntry(entry)
+				}
+			})
+		}
+		applyTransaction(t, s, (*transaction).restoreOriginalNames)
+		actual := map[string]uint64{}
+		for allocation := range s.scanAllocations(&api.AllocationQuery{}, nil) {
+			actual[allocation.Name] = s.getAllocationByID(allocation.ID).ID.Serial
+		}
+		require.Equal(t, expected, actual, "seed %d", seed)
+		require.Equal(t, expectedDigest^tombstone.GetFingerprint(), s.catalogDigests[1], "seed %d", seed)
+		require.Len(t, s.listProvisionalNameFindings(), 2, "seed %d", seed)
+	}
+}
+
+func TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film := c.createAllocation("film")
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	// The wiped node is the first to join, and so gets the ID of another.
+	slices.SortFunc(nodes, func(a, b *testNode) int { return cmp.Compare(b.getID(), a.getID()) })
+	wiped, expectedID := nodes[0], nodes[0].getID()
+	for _, node := range nodes {
+		node.Close()
+	}
+	running := c.admin
+	require.NoError(t, running.Refresh(t.Context()))
+	c.wipeAllControllers()
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	require.False(t, c.isCurrent(), "a name is denied before any node has called")
+	wiped.disk, wiped.directory = memoryDisk{}, t.TempDir()
+	require.NoError(t, c.startNode(t.Context(), wiped))
+	require.NotEqual(t, expectedID, wiped.getID())
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, getError(running.ListAllocations(ctx, api.AllocationQuery{})), api.ErrUnavailable)
+
+	c.restartNodes(nodes[1:]...)()
+	<-wiped.WatchSuperseded()
+	require.Nil(t, wiped.GetGroup(film.ID.Group))
+	wiped.Close()
+	wiped.disk = memoryDisk{}
+	require.NoError(t, c.startNode(t.Context(), wiped))
+	require.Equal(t, expectedID, wiped.getID())
+	require.True(t, wiped.LostState)
+}

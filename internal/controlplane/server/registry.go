@@ -1,0 +1,157 @@
+package server
+
+import (
+	"context"
+	"net"
+	"regexp"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// labelPattern keeps process names and failure domains printable.
+var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:/-]{0,252}$`)
+
+func validateLabel(field, value string) error {
+	if !labelPattern.MatchString(value) {
+		return api.NewError(api.ErrInvalidArgument, "%s %.80q must match %s", field, value, labelPattern)
+	}
+	return nil
+}
+
+func validateAddress(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return api.NewError(api.ErrInvalidArgument, "advertise address %.80q must be a host:port that other machines can dial", address)
+	}
+	return nil
+}
+
+func (c *controller) registerNode(ctx context.Context, from caller, request *api.NodeRegistration) (*api.RegistrationReply, error) {
+	if err := validateRegistration(request); err != nil {
+		return nil, err
+	}
+	if err := c.admitPosition(ctx, from, request.Position); err != nil {
+		return nil, err
+	}
+	node := cluster.Node{
+		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address,
+		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true,
+	}
+	reply, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.RegistrationReply, error) {
+		if err := t.checkJoined(from.Peer); err != nil {
+			return api.RegistrationReply{}, err
+		}
+		lostState, err := t.startIncarnation(node, request.Proof)
+		if err == nil {
+			c.liveness.recordHeartbeat(getProcess(from))
+			c.repairing.addNode(node.ID)
+		}
+		return api.RegistrationReply{LostState: lostState}, err
+	})
+	if err == nil && reply.LostState {
+		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
+	}
+	return reply, err
+}
+
+func validateRegistration(request *api.NodeRegistration) error {
+	if request.CapacityBytes <= 0 || request.Proof.Incarnation == 0 {
+		return api.NewError(api.ErrInvalidArgument, "capacity %d and incarnation %d must be positive", request.CapacityBytes, request.Proof.Incarnation)
+	}
+	if err := validateLabel("failure domain", request.FailureDomain); err != nil {
+		return err
+	}
+	return validateAddress(request.Address)
+}
+
+// startIncarnation judges the proof. New epochs are committed together with the
+// incarnation, so no crash can leave lost state recorded as current without them.
+func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof) (lostState bool, err error) {
+	if t.isRemoved(node.ID) {
+		return false, newRemovedError(security.RoleNode, node.Name)
+	}
+	if err := t.checkDiskCanBeJudged(node.ID); err != nil {
+		return false, err
+	}
+	if stored := t.nodes.get(node.ID); stored != nil {
+		node.State = stored.State
+	}
+	// After a recovery, the record is the latest that the node or any of its peers has witnessed.
+	if recorded := t.disks.get(node.ID); recorded != nil {
+		isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
+		lostState = !isSameDisk || proof.Position < recorded.Position
+	}
+	if lostState {
+		// Two machines that were given one name must not take turns resetting its slots.
+		if running := t.nodes.get(node.ID); running.Up && running.Address != node.Address {
+			return false, api.NewError(api.ErrUnavailable, "node %q is running at %s with another disk", node.Name, running.Address)
+		}
+		if err := t.checkVoteIsDispensable(node); err != nil {
+			return false, err
+		}
+		t.raiseJoinEpochs(node.ID)
+	}
+	t.putNode(node)
+	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
+	t.disks.put(node.ID, proof.DiskPosition)
+	return lostState, nil
+}
+
+// checkVoteIsDispensable makes a node with lost state wait while it would be the fifth non-voting member of a group.
+// Five voters can admit nobody, and a registration makes the node's previous disk old, although that may merely be unmounted.
+// A group with more non-voting members is one whose loss an operator has accepted.
+func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
+	for group := range t.groups.scan(t.base.groupsByNode[node.ID]) {
+		nonVoting := t.getNonVotingSlots(group)
+		slot, isMember := group.FindSlot(node.ID)
+		if isMember && !nonVoting.Has(slot) && nonVoting.Count() == maxReplacedCount && t.base.countAllocations(group.ID) > 0 {
+			return api.NewError(api.ErrUnavailable,
+				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. Check that its disk is mounted; if that is lost too, accept the loss with `ostraka nodes remove --force`",
+				node.Name, maxReplacedCount, group.ID)
+		}
+	}
+	return nil
+}
+
+// raiseJoinEpochs makes the node a joining member of each of its groups, and cancels the handovers to it, whose copies may be gone.
+func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
+	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
+		raised := *group
+		if slot, isMember := group.FindSlot(id); isMember {
+			raised.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
+		} else if group.Incoming.Node == id {
+			raised.CancelHandover()
+		}
+		if raised.Epoch != group.Epoch {
+			t.groups.put(raised.ID, raised)
+		}
+	}
+}
+
+func (c *controller) recordPosition(ctx context.Context, from caller, request *api.DiskPosition) (*api.Empty, error) {
+	id := cluster.NodeID(from.ID)
+	return &api.Empty{}, c.writer.writeDeferred(ctx, func(t *transaction) error {
+		recorded := t.disks.get(id)
+		if err := checkIncarnation(from, recorded, request.Incarnation); err != nil {
+			return err
+		}
+		if request.Position > recorded.Position {
+			t.disks.put(id, api.DiskPosition{Incarnation: recorded.Incarnation, Position: request.Position, Serial: recorded.Serial})
+		}
+		return nil
+	})
+}
+
+func checkIncarnation(from caller, recorded *api.DiskPosition, incarnation uint64) error {
+	if recorded == nil || recorded.Incarnation != incarnation {
+		return api.NewError(api.ErrSuperseded, "incarnation %x of %s is not the registered one: another process has registered with its name", incarnation, from.Peer)
+	}
+	return nil
+}
+
+func (c *controller) verifyIncarnation(ctx context.Context, from caller, incarnation uint64) error {
+	return c.mirror.verify(ctx, func(s *state) error { return checkIncarnation(from, s.disks[cluster.NodeID(from.ID)], incarnation) })
+}

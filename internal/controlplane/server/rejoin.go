@@ -1,0 +1,226 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+)
+
+const (
+	startRetryInterval = 100 * time.Millisecond
+	startLogInterval   = 5 * time.Second
+	// maxUnfinishedStarts in a row suggest damage on which etcd panics without a log entry.
+	maxUnfinishedStarts = 2
+	// witnessInterval, twice over, bounds the age of a copy of a disk that positions do not reveal.
+	witnessInterval = 250 * time.Millisecond
+	// promotionTimeout bounds the time for which a learner's request delays the exchange of positions.
+	promotionTimeout = 2 * time.Second
+)
+
+var (
+	errTooFewAnswers = errors.New("too few of the other controllers answer to verify the data directory")
+	errNotAdmitted   = errors.New("no majority of the controllers has admitted this one again")
+)
+
+// startMember starts etcd on the data directory if the other controllers confirm that
+// it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
+// journal/control-plane.md has the reasons.
+func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*etcdMember, error) {
+	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
+		member, err := p.tryStartMember(ctx, *etcdConfig)
+		switch {
+		case err == nil:
+			if err := p.finishRestoration(ctx, member); err != nil {
+				member.close()
+				return nil, fmt.Errorf("record the restoration from this controller: %w", err)
+			}
+			p.member.Store(member)
+			return member, nil
+		case ctx.Err() != nil || len(p.config.Peers) == 1:
+			return nil, err
+		case time.Now().After(logAt):
+			p.config.Logger.Warn("waiting for the other controllers", "error", err)
+			logAt = time.Now().Add(startLogInterval)
+		}
+	}
+}
+
+// witnessFormerMembers makes the others rejoin a sole survivor even if it has never seen their positions. An
+// empty one would otherwise start as a founding member, under an ID that the restoration removes.
+func witnessFormerMembers(config *Config, file *positionFile) error {
+	if !config.IsSoleSurvivor || !hasEtcdLog(config) {
+		return nil
+	}
+	return file.update(func(own *positions) {
+		for name := range config.Peers {
+			if name != config.Name {
+				own.Witnessed[name] = max(own.Witnessed[name], 1)
+			}
+		}
+	})
+}
+
+func hasEtcdLog(config *Config) bool {
+	return wal.Exist(filepath.Join(getEtcdDirectory(config), "member", "wal"))
+}
+
+// finishRestoration precedes the rejoin of the other controllers.
+func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) error {
+	if !p.positions.load().IsRestoring {
+		return nil
+	}
+	if err := member.recordRestoration(ctx); err != nil {
+		return err
+	}
+	return p.positions.update(func(own *positions) { own.IsRestoring = false })
+}
+
+func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
+	own, answers, otherCount := p.positions.load(), p.fetchPositions(ctx), len(p.config.Peers)-1
+	var witnessed uint64
+	emptyCount := 0
+	for _, answer := range answers {
+		if witnessed = max(witnessed, answer.Witnessed[p.config.Name]); answer.Position == 0 {
+			emptyCount++
+		}
+	}
+	isEmpty := !hasEtcdLog(p.config)
+	if cause := p.findLostState(own, witnessed, isEmpty, len(answers) > emptyCount); cause != nil {
+		return p.rejoin(ctx, etcdConfig, witnessed, cause)
+	}
+	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
+	// Two empty controllers must not form a new cluster while the one with the data is down.
+	if len(answers) < (otherCount+1)/2 || (isEmpty || isSoleSurvivor) && len(answers) < otherCount {
+		return nil, errTooFewAnswers
+	}
+	if isEmpty {
+		if err := p.agreeOnBackup(answers); err != nil {
+			return nil, err
+		}
+	}
+	if own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 {
+		member, err := p.rejoin(ctx, etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
+		if !errors.Is(err, errNotAdmitted) {
+			return member, err
+		}
+	}
+	// The option does nothing while another controller has state, so it cannot split a working cluster.
+	etcdConfig.ForceNewCluster = isSoleSurvivor && !isEmpty && emptyCount == otherCount
+	member, err := p.startVoter(etcdConfig)
+	if err != nil {
+		return p.rejoin(ctx, etcdConfig, witnessed, err)
+	}
+	return member, nil
+}
+
+// findLostState returns nil unless the data directory is known not to be current.
+func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty, hasPeerWithState bool) error {
+	switch {
+	case own.IsLost:
+		return errors.New("data directory is old, or belongs to another controller")
+	case isEmpty && max(witnessed, own.Position) > 0:
+		return errors.New("data directory is empty")
+	case own.IsRestoring && hasPeerWithState:
+		// etcd may have removed the other members already, and would then run as a second cluster.
+		return errors.New("a start as the sole survivor was interrupted, and another controller has state now")
+	case own.Position < witnessed:
+		return fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
+	default:
+		return p.damage
+	}
+}
+
+func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
+	err := p.positions.update(func(own *positions) {
+		own.UnfinishedStarts++
+		own.IsRestoring = etcdConfig.ForceNewCluster
+	})
+	if err != nil {
+		return nil, err
+	}
+	member, err := startEtcd(&etcdConfig, p.config, p.positions)
+	if errors.Is(err, errDamaged) {
+		p.damage = err
+	}
+	return member, err
+}
+
+// rejoin changes nothing on the disk until the other controllers have made this one a learner.
+func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, witnessed uint64, cause error) (*etcdMember, error) {
+	if len(p.config.Peers) == 1 {
+		return nil, cause
+	}
+	peerURLs, err := p.requestRejoin(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
+	}
+	p.config.Logger.Warn("rejoining the other controllers with an empty state", "cause", cause)
+	if err := p.discardState(etcdConfig.Dir, witnessed); err != nil {
+		return nil, err
+	}
+	// etcd requires exactly the present members, and another controller may have yet to rejoin.
+	members := slices.DeleteFunc(strings.Split(etcdConfig.InitialCluster, ","), func(member string) bool {
+		_, peerURL, _ := strings.Cut(member, "=")
+		return !slices.Contains(peerURLs, peerURL)
+	})
+	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members, ","), embed.ClusterStateFlagExisting, false
+	p.damage = nil
+	return startEtcd(&etcdConfig, p.config, p.positions)
+}
+
+// discardState keeps the last discarded directory for inspection. The new position makes every earlier copy old.
+func (p *peerPort) discardState(directory string, witnessed uint64) error {
+	if err := os.RemoveAll(directory + ".unusable"); err != nil {
+		return err
+	}
+	if err := os.Rename(directory, directory+".unusable"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return p.positions.update(func(own *positions) {
+		own.Position, own.IsLost, own.IsRestoring = max(own.Position, witnessed)+1, false, false
+	})
+}
+
+// exchangePositions stores this controller's position and those of the others. It also asks for a learner's promotion.
+func (p *peerPort) exchangePositions(ctx context.Context) error {
+	server, wasLearner := p.member.Load().etcd.Server, false
+	for len(p.config.Peers) > 1 {
+		peerAddresses(p.config.Peers).correctRunningMembers(p.member.Load())
+		answers := p.fetchPositions(ctx)
+		err := p.positions.update(func(own *positions) {
+			own.Position, own.UnfinishedStarts = max(own.Position, server.AppliedIndex()), 0
+			for name, answer := range answers {
+				own.Witnessed[name] = max(own.Witnessed[name], answer.Position)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
+			wasLearner = true
+			// etcd refuses until the learner has caught up. After a lost reply, it repeats the request until promotionContext ends,
+			// and returns an error although the promotion is committed.
+			promotionContext, cancel := context.WithTimeout(ctx, promotionTimeout)
+			_, _ = server.PromoteMember(promotionContext, uint64(self.ID))
+			cancel()
+		} else if self != nil && wasLearner {
+			wasLearner = false
+			p.config.Logger.Info("controller has caught up, and votes again")
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(witnessInterval):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// restoreFromFirstController empties the other controllers' disks.
+func (c *testCluster) restoreFromFirstController() {
+	c.stopAllControllers()
+	for _, config := range c.configs[1:] {
+		require.NoError(c.t, os.RemoveAll(config.DataDirectory))
+	}
+	c.configs[0].IsSoleSurvivor = true
+	c.startAllControllers()
+	c.connectKey(c.secrets.AdminKey, c.addresses...)
+}
+
+func TestStaleSurvivorRecoversAndReusesNoID(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	nodes := c.startNodes(10)
+	kept := c.createAllocation("kept")
+	// A later change makes the survivor's commit index durable.
+	c.createKey(api.KeyOptions{})
+	c.connectKey(c.secrets.AdminKey, c.addresses[0])
+	c.stops[0]()
+
+	lost := c.createAllocation("lost")
+	lostNode, err := c.joinCluster(security.RoleNode, "lost", t.TempDir())
+	require.NoError(t, err)
+	running, stopped := nodes[0], nodes[1]
+	require.NoError(t, running.Refresh(t.Context()))
+	stopped.Close()
+	require.NoError(t, c.startNode(t.Context(), stopped))
+	stopped.Close()
+	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "lost")))
+
+	c.restoreFromFirstController()
+	waitUntil(t, c.isCurrent)
+	require.NoError(t, c.startNode(t.Context(), stopped))
+	require.False(t, stopped.LostState)
+	require.NotNil(t, stopped.GetGroup(kept.ID.Group))
+	require.NotNil(t, running.GetGroup(lost.ID.Group))
+	// These nodes keep no copy of the catalog.
+	require.NoError(t, c.admin.Refresh(t.Context()))
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "lost")), api.ErrNotFound, "a running client clears its caches")
+	require.NotEqual(t, lost.ID.Serial, c.createAllocation("new").ID.Serial)
+	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
+	require.NoError(t, err)
+	require.Greater(t, newNode.Credentials.Self.ID, lostNode.Credentials.Self.ID)
+}
+
+// updatePositions changes the positions file of a stopped controller.
+func (c *testCluster) updatePositions(index int, change func(*positions)) {
+	file := &positionFile{path: filepath.Join(c.configs[index].DataDirectory, positionsFileName)}
+	var err error
+	file.durable, err = os.ReadFile(file.path)
+	require.NoError(c.t, err)
+	require.NoError(c.t, file.update(change))
+}
+
+// startRestorableCluster returns three stopped controllers. The first has every change, including the allocation "kept".
+func startRestorableCluster(t *testing.T) *testCluster {
+	c := startCluster(t, 3)
+	for _, node := range c.startNodes(10) {
+		node.Close()
+	}
+	c.createAllocation("kept")
+	// A later change makes the survivor's commit index durable.
+	c.createKey(api.KeyOptions{})
+	c.connectKey(c.secrets.AdminKey, c.addresses[0])
+	waitUntil(t, func() bool {
+		return !slices.ContainsFunc(c.configs, func(config Config) bool {
+			content, _ := os.ReadFile(filepath.Join(config.DataDirectory, positionsFileName)) // An error counts as position 0.
+			return (&positionFile{durable: content}).load().Position == 0
+		})
+	})
+	c.stopAllControllers()
+	return c
+}
+
+// interruptRestoration leaves the first controller as a crash does once etcd has removed the other members.
+func (c *testCluster) interruptRestoration() {
+	config := c.configs[0]
+	config.applyDefaults()
+	config.IsSoleSurvivor = true
+	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
+	require.NoError(c.t, err)
+	etcdConfig, err := newEtcdConfig(config, credentials)
+	require.NoError(c.t, err)
+	file, err := openPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)
+	require.NoError(c.t, err)
+	port, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, file)
+	require.NoError(c.t, err)
+	defer port.close()
+	etcdConfig.ForceNewCluster = true
+	member, err := port.startVoter(*etcdConfig)
+	require.NoError(c.t, err)
+	<-member.etcd.Server.ReadyNotify()
+	member.close()
+}
+
+func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
+	t.Parallel()
+	c := startRestorableCluster(t)
+	c.updatePositions(0, func(own *positions) { clear(own.Witnessed) })
+	for _, config := range c.configs[1:] {
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+	}
+	c.interruptRestoration()
+
+	c.startAllControllers()
+	waitUntil(t, func() bool {
+		status, err := c.admin.GetStatus(t.Context())
+		return err == nil && slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Kind == findingRecovering })
+	})
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	for _, address := range c.addresses {
+		require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, address).ResolveAllocation(t.Context(), "kept")))
+	}
+	require.Greater(t, c.createAllocation("new").ID.Group, cluster.GroupID(restoredIDGap))
+}
+
+func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {
+	t.Parallel()
+	c := startRestorableCluster(t)
+	c.interruptRestoration()
+	c.startController(1)
+	c.startController(2)
+	majority := c.connectKey(c.secrets.AdminKey, c.addresses[1:]...)
+	require.NoError(t, majority.ForceRecovery(t.Context()), "no node runs to verify the state")
+	require.NoError(t, getError(majority.CreateAllocation(t.Context(), "later")))
+
+	// The first controller's etcd is a cluster of one, without that allocation.
+	c.startController(0)
+	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[0]).ResolveAllocation(t.Context(), "later")))
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// statusInputs is the evidence for one Status.
+type statusInputs struct {
+	view         *topology
+	evidence     *survey
+	reachability *reachability
+	gateways     []*cluster.Gateway
+	// gatewayReports has those of the gateways that are up. It and controllerReports are by name.
+	gatewayReports    map[string]api.GatewayReport
+	controllerReports map[string]*controllerReport
+}
+
+// statusBuilder derives a Status from its inputs, without I/O.
+// Every condition that affects the health is a finding; finishStatus derives the health from those alone.
+type statusBuilder struct {
+	*api.Status
+	*statusInputs
+}
+
+func (c *controller) getStatus(ctx context.Context, _ caller, _ *api.Empty) (*api.Status, error) {
+	inputs, err := c.gatherStatusInputs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.summarizeStatus(inputs), nil
+}
+
+// gatherStatusInputs gives the other controllers as long to answer as it gives the nodes.
+func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInputs, err error) {
+	peerContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	controllerReports, deadline := make(chan map[string]*controllerReport, 1), time.Now().Add(minRoundTimeout)
+	go func() { controllerReports <- c.peers.fetchReports(peerContext) }()
+
+	inputs = &statusInputs{view: readState(c.mirror, (*state).copyTopology)}
+	inputs.evidence, err = c.surveyCluster(ctx, inputs.view)
+	if err != nil {
+		return nil, err
+	}
+	inputs.gateways = readState(c.mirror, (*state).listGateways)
+	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
+	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
+	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)
+
+	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
+	inputs.controllerReports = <-controllerReports
+	return inputs, nil
+}
+
+func (c *controller) summarizeStatus(inputs *statusInputs) *api.Status {
+	view, evidence := inputs.view, inputs.evidence
+	b := &statusBuilder{&api.Status{Groups: len(view.groups)}, inputs}
+	b.UnrebuildableFiles, b.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
+	b.summarizeControllers(c.peers.config.Name)
+	b.summarizeGateways()
+	b.summarizeNodes(c.liveness.isConnected)
+	b.summarizeGroups()
+	b.addFindings(c.listFindings(view, evidence)...)
+	return b.finishStatus()
+}
+
+// listFindings gathers the findings of the other components. The order does not matter, and finishStatus bounds their number.
+func (c *controller) listFindings(view *topology, evidence *survey) []api.Finding {
+	return slices.Concat(
+		c.listReportedFindings(view, evidence.first),
+		c.listMembershipFindings(view, evidence),
+		c.member.listDatabaseFindings(),
+		readState(c.mirror, (*state).listRecoveryFindings),
+	)
+}

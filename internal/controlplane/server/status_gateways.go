@@ -1,0 +1,56 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	findingGatewayDown api.FindingKind = "gateway_down"
+	findingNoGateway   api.FindingKind = "no_gateway"
+)
+
+func (c *controller) getGatewayReports(gateways []*cluster.Gateway) map[string]api.GatewayReport {
+	reports := map[string]api.GatewayReport{}
+	for _, gateway := range gateways {
+		report := c.overview.getHeartbeat(process{security.RoleGateway, uint32(gateway.ID)}).GatewayReport
+		if gateway.Up && report != nil {
+			reports[gateway.Name] = *report
+		}
+	}
+	return reports
+}
+
+// summarizeGateways finds nothing in a cluster without gateways, which only Go clients and the CLI use.
+func (b *statusBuilder) summarizeGateways() {
+	b.GatewaysTotal = len(b.gateways)
+	servingCount := 0
+	for _, gateway := range b.gateways {
+		if !gateway.Up {
+			b.addFindings(api.Finding{
+				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
+				Description: "is down", NextStep: "start it, or run `ostraka gateways remove " + gateway.Name + "`",
+			})
+			continue
+		}
+		b.GatewaysUp++
+		findings := b.gatewayReports[gateway.Name].Findings
+		if !slices.ContainsFunc(findings, func(finding api.Finding) bool { return finding.Kind == api.FindingCertificateInvalid }) {
+			servingCount++
+		}
+		for _, finding := range findings {
+			finding.Subject = cmp.Or(finding.Subject, "gateway "+gateway.Name)
+			b.addFindings(finding)
+		}
+	}
+	if b.GatewaysTotal > 0 && servingCount == 0 {
+		b.addFindings(api.Finding{
+			Kind: findingNoGateway, Severity: api.HealthUnavailable, Subject: "S3",
+			Description: "every gateway is down or has an invalid certificate", NextStep: "resolve the findings about the gateways",
+		})
+	}
+}

@@ -1,0 +1,182 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// minReadAhead applies to a slow receiver, and while the process has sharedWindow stripes in transit.
+	minReadAhead = 2
+	// slowReceiverTime is the time for one stripe from which a receiver gains nothing from more than minReadAhead.
+	slowReceiverTime = 50 * time.Millisecond
+)
+
+// fetchCount is the number of stripes in transit for all downloads of the process.
+var fetchCount atomic.Int64
+
+// Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
+type Download struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	env        *wire.Environment
+	allocation cluster.AllocationID
+	// unrequested has the bytes that no segment covers yet.
+	unrequested []history.Extent
+	inFlight    []*segment
+	// current holds the buffers of the bytes that ReadSegment returned last.
+	current    *segment
+	advancedAt time.Duration
+	window     int
+	buffers    freeList
+}
+
+// segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
+type segment struct {
+	blob       history.Blob
+	stripe     uint32
+	start, end int // within the stripe
+
+	isFetched chan struct{}
+	// unread aliases payloads, or decoded if the stripe had to be reconstructed.
+	unread   [][]byte
+	payloads [cluster.MemberCount][]byte
+	decoded  *[]byte
+	err      error
+}
+
+// NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
+func NewDownload(ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool) *Download {
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: maxWindow, buffers: makeFreeList(stripePool)}
+	if mayStopEarly {
+		d.window = 1
+	}
+	d.ctx, d.cancel = context.WithCancel(ctx)
+	return d
+}
+
+// ReadSegment returns the next verified bytes, which are valid until the next call or Close, or io.EOF. An error is final.
+func (d *Download) ReadSegment() ([]byte, error) {
+	if d.current == nil || len(d.current.unread) == 0 {
+		if err := d.advanceSegment(); err != nil {
+			return nil, err
+		}
+	}
+	data := d.current.unread[0]
+	d.current.unread = d.current.unread[1:]
+	return data, nil
+}
+
+func (d *Download) advanceSegment() error {
+	if d.current != nil && d.env.Clock.GetElapsed()-d.advancedAt >= slowReceiverTime {
+		d.window = minReadAhead
+	}
+	d.releaseCurrent()
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < sharedWindow) {
+		next := d.takeSegment()
+		d.inFlight = append(d.inFlight, next)
+		fetchCount.Add(1)
+		go d.fetchSegment(next)
+	}
+	d.window = min(2*d.window, maxWindow)
+	if len(d.inFlight) == 0 {
+		return io.EOF
+	}
+	oldest := d.inFlight[0]
+	if <-oldest.isFetched; oldest.err != nil {
+		return oldest.err
+	}
+	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
+	d.advancedAt = d.env.Clock.GetElapsed()
+	return nil
+}
+
+// Close abandons the read-ahead.
+func (d *Download) Close() {
+	d.cancel()
+	d.releaseCurrent()
+	d.buffers.returnToPool()
+}
+
+func (d *Download) releaseCurrent() {
+	if d.current == nil {
+		return
+	}
+	bufferpool.Release(d.current.payloads[:]...)
+	if d.current.decoded != nil {
+		d.buffers.releaseBuffer(d.current.decoded)
+	}
+	d.current = nil
+}
+
+func (d *Download) takeSegment() *segment {
+	extent := &d.unrequested[0]
+	start := extent.Offset % erasure.StripeSize
+	length := min(extent.Length, erasure.StripeSize-start)
+	taken := &segment{
+		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
+		start: int(start), end: int(start + length), isFetched: make(chan struct{}),
+	}
+	extent.Offset += length
+	if extent.Length -= length; extent.Length == 0 {
+		d.unrequested = d.unrequested[1:]
+	}
+	return taken
+}
+
+func (d *Download) fetchSegment(s *segment) {
+	defer close(s.isFetched)
+	defer fetchCount.Add(-1)
+	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
+	shardSize := erasure.GetShardSize(stripeSize)
+	request := coordinator.StripeRequest{Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads}
+	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
+		request.Needed.Add(cluster.Slot(slot))
+	}
+	if request.Needed.Count() == cluster.DataCount {
+		request.Needed = 0
+	}
+	fragments, err := fetchFragments(d.ctx, d.env, request)
+	if s.err = err; err != nil {
+		return
+	}
+	if s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end); s.unread != nil {
+		return
+	}
+	s.decoded = d.buffers.acquireBuffer()
+	if _, err := erasure.Decode((*s.decoded)[:0], fragments, stripeSize); err != nil {
+		s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
+	}
+	s.unread = [][]byte{(*s.decoded)[s.start:s.end]}
+	bufferpool.Release(s.payloads[:]...)
+	clear(s.payloads[:])
+}
+
+// fetchFragments is coordinator.FetchStripe until ctx ends.
+func fetchFragments(ctx context.Context, env *wire.Environment, request coordinator.StripeRequest) (*erasure.Fragments, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var fragments *erasure.Fragments
+	done := make(chan error, 1)
+	coordinator.FetchStripe(env, request, func(fetched *erasure.Fragments, err error) {
+		fragments = fetched
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return fragments, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,348 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/clock"
+)
+
+const (
+	serviceTime = time.Millisecond
+	hungTime    = time.Hour
+)
+
+// fakeNode serves its requests one at a time.
+type fakeNode struct {
+	serviceTime time.Duration
+	status      wire.Status
+	callError   error
+
+	busyUntil     time.Time
+	fragments     map[wire.FragmentAddress][]byte
+	fetchCount    int
+	backlog, peak int
+}
+
+func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange) (held []byte) {
+	item := 0
+	for _, stripes := range ranges {
+		for stripe := stripes.First; stripe < stripes.First+stripes.Count; stripe, item = stripe+1, item+1 {
+			if item%8 == 0 {
+				held = append(held, 0)
+			}
+			if n.fragments[wire.FragmentAddress{Blob: stripes.Blob.ID, Stripe: stripe, Slot: slot}] != nil {
+				held[item/8] |= 1 << (item % 8)
+			}
+		}
+	}
+	return held
+}
+
+// fakeGroup is the transport, directory and clock of a group whose node IDs start as the slots. It runs in a synctest bubble.
+type fakeGroup struct {
+	clock.Clock
+	t        *testing.T
+	start    time.Time
+	env      *wire.Environment
+	uploader *Uploader
+	calls    sync.WaitGroup
+
+	mutex sync.Mutex
+	group *cluster.Group
+	nodes [2 * cluster.MemberCount]fakeNode
+}
+
+func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &fakeGroup{t: t, start: time.Now(), group: &cluster.Group{Epoch: 1}}
+		for id := range g.nodes {
+			g.nodes[id] = fakeNode{serviceTime: serviceTime, fragments: map[wire.FragmentAddress][]byte{}}
+		}
+		for slot := range g.group.Members {
+			g.group.Members[slot] = cluster.Member{Node: cluster.NodeID(slot), JoinEpoch: 1}
+		}
+		g.env = clock.NewEnvironment(g, g)
+		g.env.Clock = g
+		g.uploader = NewUploader(g.env)
+		test(t, g)
+		g.uploader.StopRenewals()
+		g.calls.Wait()
+	})
+}
+
+func (g *fakeGroup) GetElapsed() time.Duration                          { return time.Since(g.start) }
+func (*fakeGroup) Send(cluster.NodeID, wire.TrafficClass, wire.Request) {}
+func (*fakeGroup) GetHealth(cluster.NodeID) wire.Health                 { return wire.HealthUp }
+func (*fakeGroup) HasRepairStalled(cluster.NodeID) bool                 { return false }
+func (*fakeGroup) ShouldSendSpares() bool                               { return false }
+func (*fakeGroup) GetHedgeDelay() time.Duration                         { return 5 * time.Millisecond }
+func (*fakeGroup) RequestRefresh()                                      {}
+
+func (g *fakeGroup) GetGroup(cluster.GroupID) *cluster.Group {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.group
+}
+
+func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	node := &g.nodes[id]
+	switch request := request.(type) {
+	case *replica.RenewStaging:
+		return
+	case *wire.CheckStripes:
+		reply.(*wire.CheckStripesReply).Held = node.listHeldStripes(cluster.Slot(id%cluster.MemberCount), request.Ranges)
+	case *wire.Stage:
+		if reply.(*wire.StatusReply).Status = node.status; node.status == wire.StatusOK && node.callError == nil {
+			node.fragments[request.Address] = bytes.Clone(request.Fragment)
+		}
+	case *wire.FetchFragments:
+		node.fetchCount++
+		stored := node.fragments[request.Addresses[0]]
+		payload := bufferpool.Acquire(len(stored))
+		copy(payload, stored)
+		reply.(wire.PayloadOwner).SetPayload(payload)
+		reply.(*wire.FetchFragmentsReply).Fragments = [][]byte{payload}
+	}
+	delay := max(time.Until(node.busyUntil), 0) + node.serviceTime
+	node.busyUntil = time.Now().Add(delay)
+	node.backlog++
+	node.peak = max(node.peak, node.backlog)
+	g.calls.Go(func() {
+		time.Sleep(delay)
+		g.mutex.Lock()
+		node.backlog--
+		err := node.callError
+		g.mutex.Unlock()
+		done(err)
+	})
+}
+
+func (g *fakeGroup) modifyNodes(count int, modify func(*fakeNode)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for id := range count {
+		modify(&g.nodes[id])
+	}
+}
+
+func (g *fakeGroup) replaceMembers(slots ...cluster.Slot) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	group := *g.group
+	group.Epoch++
+	for _, slot := range slots {
+		group.Members[slot] = cluster.Member{Node: cluster.MemberCount + cluster.NodeID(slot), JoinEpoch: group.Epoch}
+	}
+	g.group = &group
+}
+
+func makeContent(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	return content
+}
+
+func (g *fakeGroup) uploadContent(content []byte) (*StagedBlob, error) {
+	blob := g.uploader.NewBlob(cluster.AllocationID{})
+	_, err := blob.Upload(g.t.Context(), bytes.NewReader(content), false)
+	return blob, err
+}
+
+func (g *fakeGroup) downloadExtents(extents ...history.Extent) (content []byte, err error) {
+	download := NewDownload(g.t.Context(), g.env, cluster.AllocationID{}, extents, true)
+	defer download.Close()
+	for {
+		data, err := download.ReadSegment()
+		if errors.Is(err, io.EOF) {
+			return content, nil
+		} else if err != nil {
+			return content, err
+		}
+		content = append(content, data...)
+	}
+}
+
+// isDurable reports whether a write quorum of the present members has each stripe.
+func (g *fakeGroup) isDurable(blob *StagedBlob) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for stripe := range erasure.CountStripes(blob.Size) {
+		holderCount := 0
+		for slot := range cluster.AllSlots.All() {
+			if g.nodes[g.group.Members[slot].Node].fragments[wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot}] != nil {
+				holderCount++
+			}
+		}
+		if holderCount < cluster.WriteQuorum {
+			return false
+		}
+	}
+	return true
+}
+
+func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 80
+		g.nodes[0].serviceTime, g.nodes[1].serviceTime, g.nodes[2].serviceTime = hungTime, 20*serviceTime, serviceTime*3/2
+		blob, err := g.uploadContent(make([]byte, stripeCount*erasure.StripeSize))
+		require.NoError(t, err)
+		require.Equal(t, stripeCount*serviceTime, g.GetElapsed())
+		require.True(t, g.isDurable(blob))
+
+		blob.StopRenewal()
+		g.calls.Wait()
+		for id := range cluster.MemberCount {
+			require.LessOrEqual(t, g.nodes[id].peak, minBacklogLimit+2*maxWindow)
+			require.Equal(t, id >= 2, len(g.nodes[id].fragments) == stripeCount, "node %d", id)
+		}
+	})
+}
+
+func TestUploadWithoutAQuorumFailsInTime(t *testing.T) {
+	for _, test := range []struct {
+		modify      func(*fakeNode)
+		expected    error
+		maxDuration time.Duration
+	}{
+		{func(n *fakeNode) { n.serviceTime = hungTime }, wire.ErrUnavailable, 5 * time.Second},
+		{func(n *fakeNode) { n.callError = wire.ErrNotSent }, wire.ErrUnavailable, 2 * time.Second},
+		{func(n *fakeNode) { n.status = wire.StatusNoSpace }, wire.ErrNoSpace, time.Second},
+		{func(n *fakeNode) { n.status = wire.StatusDenied }, wire.ErrPermission, time.Second},
+	} {
+		runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+			g.modifyNodes(4, test.modify)
+			_, err := g.uploadContent(makeContent(1000))
+			require.ErrorIs(t, err, test.expected)
+			require.Less(t, g.GetElapsed(), test.maxDuration)
+		})
+	}
+}
+
+func TestUploadOutlastsASlowLink(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = stallTimeout / 2 })
+		_, err := g.uploadContent(make([]byte, 4*erasure.StripeSize))
+		require.NoError(t, err)
+	})
+}
+
+func TestUploadFollowsANewerMap(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		g.modifyNodes(4, func(n *fakeNode) { n.status = wire.StatusNotMember })
+		time.AfterFunc(time.Second, func() { g.replaceMembers(0, 1, 2, 3) })
+		blob, err := g.uploadContent(makeContent(1000))
+		require.NoError(t, err)
+		require.True(t, g.isDurable(blob))
+	})
+}
+
+func TestConfirmationRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		blob, err := g.uploadContent(makeContent(erasure.StripeSize + 1000))
+		require.NoError(t, err)
+		g.calls.Wait()
+		g.replaceMembers(0, 1, 2, 9)
+		require.False(t, g.isDurable(blob))
+
+		epoch, err := g.uploader.ConfirmDurability(t.Context(), coordinator.ConfirmationRequest{Staged: []history.Blob{blob.Blob}, Timeout: stallTimeout})
+		require.NoError(t, err)
+		require.Equal(t, cluster.Epoch(2), epoch)
+		require.True(t, g.isDurable(blob))
+		g.calls.Wait()
+		for _, slot := range []int{0, 1, 2, 9} {
+			require.Equal(t, g.nodes[slot].fragments, g.nodes[cluster.MemberCount+slot].fragments)
+		}
+	})
+}
+
+func TestStalledUploadBringsItsStripesToAllMembers(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 3
+		g.modifyNodes(3, func(n *fakeNode) { n.callError = wire.ErrNotSent })
+		body, bodyWriter := io.Pipe()
+		uploadErrors := make(chan error)
+		go func() {
+			_, err := g.uploader.NewBlob(cluster.AllocationID{}).Upload(t.Context(), body, false)
+			uploadErrors <- err
+		}()
+		_, err := bodyWriter.Write(makeContent(stripeCount*erasure.StripeSize + 1))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		g.modifyNodes(3, func(n *fakeNode) { n.callError = nil })
+		time.Sleep(10 * time.Second)
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { assert.Len(t, n.fragments, stripeCount) })
+		require.NoError(t, bodyWriter.Close())
+		require.NoError(t, <-uploadErrors)
+	})
+}
+
+func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		content := makeContent(2*erasure.StripeSize + 7)
+		blob, err := g.uploadContent(content)
+		require.NoError(t, err)
+		requireRanges := func(ranges ...[2]int64) {
+			var extents []history.Extent
+			var expected []byte
+			for _, bounds := range ranges {
+				extents = append(extents, history.Extent{Blob: blob.Blob, Offset: bounds[0], Length: bounds[1] - bounds[0]})
+				expected = append(expected, content[bounds[0]:bounds[1]]...)
+			}
+			actual, err := g.downloadExtents(extents...)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, actual), "ranges %v", ranges)
+		}
+		requireRanges([2]int64{erasure.ShardSize, erasure.ShardSize + 10})
+		for id := range cluster.MemberCount {
+			require.Equal(t, id == 1, g.nodes[id].fetchCount > 0, "node %d", id)
+		}
+
+		for _, lostCount := range []int{0, 4} {
+			g.modifyNodes(lostCount, func(n *fakeNode) { clear(n.fragments) })
+			requireRanges([2]int64{0, blob.Size}, [2]int64{5, 6}, [2]int64{erasure.StripeSize - 1, blob.Size - 2})
+		}
+		g.modifyNodes(5, func(n *fakeNode) { clear(n.fragments) })
+		_, err = g.downloadExtents(history.Extent{Blob: blob.Blob, Length: 1})
+		require.ErrorIs(t, err, wire.ErrUnavailable)
+	})
+}
+
+func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const stripeCount = 3 * maxWindow
+		content := makeContent(stripeCount * erasure.StripeSize)
+		blob, err := g.uploadContent(content)
+		require.NoError(t, err)
+		download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{{Blob: blob.Blob, Length: blob.Size}}, false)
+		defer download.Close()
+		for offset := 0; offset < len(content); {
+			data, err := download.ReadSegment()
+			require.NoError(t, err)
+			time.Sleep(slowReceiverTime) // The read-ahead fills recycled buffers meanwhile.
+			require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
+			if offset += len(data); offset > len(content)/2 {
+				require.Less(t, len(download.inFlight), minReadAhead)
+			}
+		}
+	})
+}

@@ -1,0 +1,186 @@
+package http1
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/transport/netio"
+)
+
+const (
+	// readBufferSize holds the header and the body of most small requests.
+	readBufferSize = 18 << 10
+	// deadlineStepCount is how often in each StallTimeout a busy connection moves its deadline, which costs a timer update.
+	deadlineStepCount = 64
+	// maxStepSize is the most that must be transferred within one StallTimeout. It admits a shard, which so takes one system call.
+	maxStepSize = 256 << 10
+	// lingerTimeout is the time for the peer to read a response. Closing a socket with unread data resets the connection.
+	lingerTimeout = 500 * time.Millisecond
+)
+
+// connection is used by one goroutine at a time, except for closeIfIdle.
+type connection struct {
+	server *server
+	socket socket
+	// stream is socket, or TLS on it.
+	stream net.Conn
+	reader *bufio.Reader
+	// isIdle is cleared by whichever comes first, a request or the shutdown.
+	isIdle atomic.Bool
+	// progressTime is when the deadline was last moved.
+	progressTime time.Time
+
+	parser   requestParser
+	request  Request
+	body     body
+	response Response
+}
+
+func newConnection(s *server, accepted net.Conn) *connection {
+	c := &connection{server: s, socket: socket{Conn: netio.Wrap(accepted)}}
+	c.stream = c.socket.Conn
+	if s.TLS != nil {
+		c.stream = tls.Server(&c.socket, s.TLS)
+	}
+	c.reader, c.response.connection = bufio.NewReaderSize(c.stream, readBufferSize), c
+	return c
+}
+
+func (c *connection) serveRequests(lifetime context.Context) {
+	ctx, cancel := context.WithCancel(lifetime)
+	defer cancel()
+	context.AfterFunc(ctx, func() { c.socket.Close() })
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.Logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	for isOpen := c.completeHandshake(); isOpen; {
+		isOpen = c.waitForRequest() && c.serveRequest(ctx)
+	}
+	c.stream.Close()
+}
+
+func (c *connection) completeHandshake() bool {
+	secured, isTLS := c.stream.(*tls.Conn)
+	if !isTLS {
+		return true
+	}
+	c.extendDeadline()
+	var err error
+	if !c.runIdle(func() { err = secured.Handshake() }) || errors.Is(err, io.EOF) {
+		return false
+	}
+	if record, found := errors.AsType[tls.RecordHeaderError](err); found && record.Conn != nil {
+		c.stream = c.socket.Conn
+		c.refuseRequest(newSyntaxError("this port expects HTTPS"))
+	} else if err != nil {
+		c.server.logWarning("TLS handshake failed", "peer", c.socket.RemoteAddr(), "error", err)
+	}
+	return err == nil
+}
+
+// extendDeadline records progress.
+func (c *connection) extendDeadline() {
+	if timeout := c.server.StallTimeout; time.Since(c.progressTime) >= timeout/deadlineStepCount {
+		c.progressTime = time.Now()
+		_ = c.socket.SetDeadline(c.progressTime.Add(timeout)) // the next read or write reports a closed socket
+	}
+}
+
+// runIdle calls wait, during which a shutdown may close the connection. It reports whether the connection may still be used.
+func (c *connection) runIdle(wait func()) bool {
+	c.isIdle.Store(true)
+	if c.server.isClosing.Load() {
+		return false
+	}
+	wait()
+	return c.isIdle.Swap(false)
+}
+
+func (c *connection) closeIfIdle() {
+	if c.isIdle.Swap(false) {
+		c.socket.Close()
+	}
+}
+
+// waitForRequest reports whether the first byte of a request has arrived.
+func (c *connection) waitForRequest() bool {
+	err := os.ErrDeadlineExceeded
+	return c.runIdle(func() {
+		for waited := time.Duration(0); err != nil && errors.Is(err, os.ErrDeadlineExceeded) && waited < c.server.IdleTimeout; waited += c.server.StallTimeout {
+			c.extendDeadline()
+			_, err = c.reader.Peek(1)
+		}
+	}) && err == nil
+}
+
+// serveRequest reports whether the connection can carry another request.
+func (c *connection) serveRequest(ctx context.Context) bool {
+	c.extendDeadline()
+	if err := c.parser.readRequest(c.reader, &c.request); err != nil {
+		if refusal, found := errors.AsType[*requestError](err); found {
+			c.refuseRequest(refusal)
+		}
+		return false
+	}
+	c.response.reset()
+	c.body = newBody(c)
+	c.request.Body, c.request.IsTLS = &c.body, c.server.TLS != nil
+	c.server.Handler(ctx, &c.request, &c.response)
+	switch {
+	case !c.response.finishMessage():
+		return false
+	case !c.response.isLast:
+		return c.body.discardRemainder()
+	case !c.body.isComplete() || c.reader.Buffered() > 0:
+		c.lingerBeforeClose()
+	}
+	return false
+}
+
+func (c *connection) refuseRequest(refusal *requestError) {
+	c.request = Request{isLast: true}
+	c.response.reset()
+	c.response.AddHeader("Content-Type", "text/plain; charset=utf-8")
+	c.response.WriteHeader(refusal.status, int64(len(refusal.message)))
+	if _, err := c.response.Write([]byte(refusal.message)); err == nil {
+		c.lingerBeforeClose()
+	}
+}
+
+// lingerBeforeClose ends the output, and discards the input until the peer closes or lingerTimeout passes.
+func (c *connection) lingerBeforeClose() {
+	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
+		_ = secured.CloseWrite()
+	}
+	if tcp, isTCP := c.socket.Conn.Conn.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, tcp)
+	}
+}
+
+// sendMessage writes header, which may be empty, and data.
+func (c *connection) sendMessage(header, data []byte) (err error) {
+	secured, isTLS := c.stream.(*tls.Conn)
+	for err == nil && len(header)+len(data) > 0 {
+		c.extendDeadline()
+		count := min(len(data), maxStepSize)
+		if isTLS {
+			count = min(count, maxGatheredSize)
+			err = c.socket.sendEncrypted(secured, header, data[:count])
+		} else {
+			err = c.socket.WriteWithPrefix(header, data[:count])
+		}
+		header, data = nil, data[count:]
+	}
+	return err
+}

@@ -1,0 +1,236 @@
+// Package gc frees the space of data that one node's replicas no longer
+// need: expired versions, abandoned uploads and deleted allocations.
+//
+// Only a committed batch releases data, so the collector submits operations and
+// deletes nothing itself, except within a deleted allocation. Ages come from the
+// node's monotonic clock, never from a wall clock. Like package protocol, this
+// package starts no goroutine and reads no clock of its own.
+package gc
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// The defaults of Timeouts.
+const (
+	DefaultStagingTimeout = time.Hour
+	DefaultUploadTimeout  = 7 * 24 * time.Hour
+)
+
+// Author is the history.Operation.Author of the collector's operations.
+const Author = "collector"
+
+const (
+	// pruneConcurrency bounds the prunes, of about 1 ms each, behind which a request can wait on a member.
+	pruneConcurrency   = 8
+	cleanupConcurrency = 4
+	maxBackoff         = 10 * time.Second
+)
+
+// Timeouts are the collector's settings. A zero field selects its default.
+type Timeouts struct {
+	// MinRetention, unless it is 0, lets low disk space shorten a retention down to it. Writes then resume after deletes
+	// without an operator. It is off by default, because one full disk would destroy the earlier versions of every
+	// allocation on it. Set it where those are dispensable: journal/review.md.
+	MinRetention time.Duration
+	// Staging is how long a staged blob outlives the last sign of its uploader.
+	Staging time.Duration
+	// Upload is how long a multipart upload outlives its last part.
+	Upload time.Duration
+	// LostFile, unless it is 0, limits how long a file that cannot be rebuilt keeps its allocation from being pruned.
+	// It is off by default, because the prune destroys the file's last readable version. Set it where nobody
+	// acts on the status, and space matters more: journal/review.md.
+	LostFile time.Duration
+}
+
+// Options holds what a Collector needs beyond the dependencies of repair. The zero value is valid.
+type Options struct {
+	Timeouts Timeouts
+	// Submit does not block, and later calls done with the decided result of operation, whose
+	// KnownVersion is set. The default coordinates it on this node, which preempts any writer.
+	Submit func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error))
+	// RemoveCatalogEntry does not block, and later calls done. If it is nil, the catalog is left unchanged.
+	RemoveCatalogEntry func(allocation cluster.AllocationID, done func(error))
+}
+
+// Collector collects on one node. It is safe for concurrent use.
+type Collector struct {
+	Options
+	node     cluster.NodeID
+	env      *wire.Environment
+	store    kv.Store
+	catalog  repair.Catalog
+	replicas repair.Replicas
+	logger   *slog.Logger
+	// uptimeOffset converts the clock's elapsed time to the uptime of all runs on this store.
+	uptimeOffset time.Duration
+	isReporting  atomic.Bool
+
+	prunes, uploads, stagings, deletions *repair.Scheduler[cluster.AllocationID]
+	flushes                              *repair.Scheduler[struct{}]
+
+	// mutex guards the fields below. It is taken after a replica's lock.
+	mutex       sync.Mutex
+	trackers    map[cluster.AllocationID]*tracker
+	unflushed   map[cluster.AllocationID]bool
+	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
+	pressures   map[cluster.GroupID]*pressure
+}
+
+// New returns a collector that has no work until Start.
+func New(config repair.Config, options Options, replicas repair.Replicas) *Collector {
+	env, timeouts := config.Environment, &options.Timeouts
+	timeouts.Staging = cmp.Or(timeouts.Staging, DefaultStagingTimeout)
+	timeouts.Upload = cmp.Or(timeouts.Upload, DefaultUploadTimeout)
+	c := &Collector{
+		Options: options, node: config.Node, env: env, store: config.Store, catalog: config.Catalog, replicas: replicas, logger: config.Logger,
+		uptimeOffset: loadUptime(config.Store) - env.Clock.GetElapsed(),
+		trackers:     map[cluster.AllocationID]*tracker{},
+		unflushed:    map[cluster.AllocationID]bool{},
+		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
+		pressures:    map[cluster.GroupID]*pressure{},
+	}
+	if c.Submit == nil {
+		c.Submit = c.coordinateOperation
+	}
+	c.prunes = repair.NewScheduler(env, pruneConcurrency, maxBackoff, c.runPrune)
+	c.uploads = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
+	c.stagings = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
+	c.deletions = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runDeletion)
+	c.flushes = repair.NewScheduler(env, 1, maxBackoff, c.runFlush)
+	return c
+}
+
+// Start resumes the work that the store calls for. It must precede the node's first request.
+func (c *Collector) Start() {
+	snapshot := c.store.NewSnapshot()
+	defer snapshot.Close()
+	c.loadLedgers(snapshot)
+	for allocation, header := range replica.ScanReplicas(snapshot, 0) {
+		if !header.State.Deleted || snapshot.Get(makeKey(allocation, tagCollected)) == nil {
+			c.ObserveReplica(allocation, header)
+		}
+	}
+	for allocation, blob := range replica.ScanStagedBlobs(snapshot) {
+		c.ObserveStage(allocation, blob)
+	}
+	c.ObserveSpaceLevel()
+}
+
+// ObserveReplica must be called, with the replica locked, when it is loaded and when its committed version changes.
+func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *replica.Header) {
+	if header.Installing {
+		return
+	}
+	if header.State.Deleted {
+		c.deletions.Add(allocation, deletionDelay)
+	}
+	if header.Slot == getResponsibleSlot(allocation.Group) {
+		c.trackState(allocation, &header.State)
+	}
+}
+
+// getResponsibleSlot selects the member that prunes a group's allocations. It needs no substitute, because a
+// prune needs every member. One member for the whole group keeps a node's connections to a few groups' peers.
+func getResponsibleSlot(group cluster.GroupID) cluster.Slot {
+	return cluster.Slot(group % cluster.MemberCount)
+}
+
+// findMembership returns the group and this node's slot in it, or nil if the node is not a member.
+func (c *Collector) findMembership(id cluster.GroupID) (*cluster.Group, cluster.Slot) {
+	if group := c.env.Directory.GetGroup(id); group != nil {
+		if slot, isMember := group.FindSlot(c.node); isMember {
+			return group, slot
+		}
+	}
+	return nil, 0
+}
+
+// submitChanges commits changes as one operation, and calls done with its version.
+func (c *Collector) submitChanges(allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error)) {
+	operation := history.Operation{KnownVersion: knownVersion, Author: Author, Changes: changes}
+	c.Submit(allocation, operation, func(result history.Result, err error) {
+		if err == nil && result.Status != history.StatusOK {
+			err = fmt.Errorf("operation has the status %v", result.Status)
+		}
+		if err != nil {
+			c.logger.Debug("collection failed", "allocation", allocation, "change", changes[0].Kind, "error", err)
+		}
+		done(result.Version, err)
+	})
+}
+
+func (c *Collector) coordinateOperation(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
+	operation.ID = c.env.IDs.NewID()
+	coordinator.NewCoordinator(c.env, allocation, coordinator.Options{}).Submit(&coordinator.Submission{Operation: operation}, done)
+}
+
+// Serve answers another node's request of this package, possibly after it returns.
+func (c *Collector) Serve(kind wire.Kind, payload []byte, reply func(codec.Value)) error {
+	var request wire.Request
+	switch kind {
+	case KindCheckPrune:
+		request = &CheckPrune{}
+	case KindCheckStaging:
+		request = &CheckStaging{}
+	case KindReportLowSpace:
+		request = &ReportLowSpace{}
+	default:
+		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
+	}
+	if err := codec.Decode(payload, request); err != nil {
+		return err
+	}
+	switch request := request.(type) {
+	case *CheckPrune:
+		c.serveCheckPrune(request, func(answer *CheckPruneReply) { reply(answer) })
+	case *CheckStaging:
+		reply(c.serveCheckStaging(request))
+	case *ReportLowSpace:
+		c.recordPressure(request.Group)
+		reply(&wire.StatusReply{})
+	}
+	return nil
+}
+
+// callPeers sends request to the other members, and calls done with the replies of those that answered.
+func callPeers[Reply any, Pointer interface {
+	*Reply
+	codec.Value
+}](c *Collector, group *cluster.Group, request wire.Request, done func([]Pointer)) {
+	var mutex sync.Mutex
+	var replies []Pointer
+	pendingCount := cluster.MemberCount - 1
+	for _, member := range group.Members {
+		if member.Node == c.node {
+			continue
+		}
+		reply := Pointer(new(Reply))
+		c.env.Transport.Call(member.Node, wire.ClassRepair, request, reply, func(err error) {
+			mutex.Lock()
+			if err == nil {
+				replies = append(replies, reply)
+			}
+			pendingCount--
+			isLast := pendingCount == 0
+			mutex.Unlock()
+			if isLast {
+				done(replies)
+			}
+		})
+	}
+}

@@ -1,0 +1,106 @@
+package gc
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// A crash loses at most these intervals of ledgers and of uptime, which only delays collection.
+const (
+	ledgerFlushDelay = time.Minute
+	uptimeFlushDelay = 10 * time.Minute
+)
+
+// The last byte of a key in kv.SpaceCollection.
+const (
+	tagCollected = 'c' // a deleted allocation needs no further work
+	tagLedger    = 'l'
+)
+
+var uptimeKey = append([]byte{byte(kv.SpaceNode)}, "uptime"...)
+
+func makeKey(allocation cluster.AllocationID, tag byte) []byte {
+	return append(kv.MakeKey(kv.SpaceCollection, allocation, 1), tag)
+}
+
+// ledger is the stored part of a tracker. An observation with version 0 is unset.
+type ledger struct {
+	timeline timeline
+	// uploads is the start of the present period of Timeouts.Upload.
+	uploads observation
+	// lostFile is the first time that a file which cannot be rebuilt blocked pruning.
+	lostFile observation
+}
+
+// Code implements codec.Value.
+func (l *ledger) Code(c *codec.Codec) {
+	codec.Slice(c, (*[]observation)(&l.timeline), (*observation).Code)
+	l.uploads.Code(c)
+	l.lostFile.Code(c)
+}
+
+// getUptime returns for how long nodes have run on this store. Unlike a wall clock, it cannot be too high.
+func (c *Collector) getUptime() time.Duration { return c.env.Clock.GetElapsed() + c.uptimeOffset }
+
+func loadUptime(reader kv.Reader) time.Duration {
+	var stored observation
+	if value := reader.Get(uptimeKey); value == nil || codec.Decode(value, &stored) != nil {
+		return 0
+	}
+	return stored.uptime
+}
+
+func (c *Collector) loadLedgers(reader kv.Reader) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, value := range kv.ScanPrefix(reader, []byte{byte(kv.SpaceCollection)}) {
+		if t := new(tracker); key[kv.PrefixLength] == tagLedger && codec.Decode(bytes.Clone(value), &t.ledger) == nil {
+			allocation := cluster.ParseAllocationKey(key[1:])
+			c.trackers[allocation] = t
+			// The task removes a ledger whose replica is gone.
+			c.prunes.Add(allocation, 0)
+			c.flushes.Add(struct{}{}, uptimeFlushDelay)
+		}
+	}
+}
+
+// scheduleFlush requires the mutex.
+func (c *Collector) scheduleFlush(allocation cluster.AllocationID) {
+	if len(c.unflushed) == 0 {
+		c.flushes.Add(struct{}{}, ledgerFlushDelay)
+	}
+	c.unflushed[allocation] = true
+}
+
+func (c *Collector) runFlush(_ struct{}, done func(error)) {
+	c.Flush()
+	done(nil)
+}
+
+// Flush stores the ledgers that have changed, with the uptime. The node calls it before it closes the store.
+func (c *Collector) Flush() {
+	c.mutex.Lock()
+	var mutations []kv.Mutation
+	for _, allocation := range slices.SortedFunc(maps.Keys(c.unflushed), cluster.AllocationID.Compare) {
+		mutation := kv.Mutation{Key: makeKey(allocation, tagLedger)}
+		if t := c.trackers[allocation]; t != nil {
+			mutation.Value = codec.Encode(&t.ledger)
+		}
+		mutations = append(mutations, mutation)
+	}
+	clear(c.unflushed)
+	hasTrackers := len(c.trackers) > 0
+	c.mutex.Unlock()
+	if hasTrackers {
+		c.flushes.Add(struct{}{}, uptimeFlushDelay)
+	}
+	if hasTrackers || len(mutations) > 0 {
+		c.store.Write(append(mutations, kv.Mutation{Key: uptimeKey, Value: codec.Encode(&observation{uptime: c.getUptime()})}))
+	}
+}

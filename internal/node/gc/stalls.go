@@ -1,0 +1,35 @@
+package gc
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/repair"
+)
+
+// ListPruneStalls has an element if expired versions have kept waiting for their prune. It reads only memory.
+// It does not count failed tasks, because a check of the members may succeed between two prunes that fail.
+func (c *Collector) ListPruneStalls() []repair.Stall {
+	stall, now := repair.Stall{Operation: "pruning", Cause: "its last step has not ended"}, c.getUptime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for allocation, t := range c.trackers {
+		if t.isPruning {
+			stall.AddWait(allocation, now-t.progressUptime, t.lastError)
+		}
+	}
+	return stall.AppendTo(nil)
+}
+
+func (c *Collector) recordPruneError(allocation cluster.AllocationID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t := c.trackers[allocation]; t != nil {
+		t.lastError = err
+	}
+}
+
+// ListCleanupStalls is ListPruneStalls for the collector's other operations.
+func (c *Collector) ListCleanupStalls() []repair.Stall {
+	stalls := c.uploads.AppendStall(nil, "expiry of multipart uploads")
+	stalls = c.stagings.AppendStall(stalls, "expiry of abandoned uploads")
+	return c.deletions.AppendStall(stalls, "deletion")
+}

@@ -1,0 +1,152 @@
+package gc
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// maxPruneDelay bounds how long expired versions wait to share a prune. The delay is up to half the retention otherwise.
+	maxPruneDelay = 10 * time.Minute
+	// maxRetention keeps deadlines from overflowing.
+	maxRetention = 100 * 365 * 24 * time.Hour
+)
+
+// tracker exists on the responsible member while an allocation has earlier versions or multipart uploads.
+type tracker struct {
+	ledger
+	// state is the replica's committed state.
+	state history.State
+	// isPruning is set from the start of a prune until all that had expired is pruned.
+	isPruning bool
+	// progressUptime is when the running prune began, or last committed a step. lastError is that of its last failure since.
+	progressUptime time.Duration
+	lastError      error
+	// target is the horizon that the running prune advances to.
+	target uint64
+	// requiredVersion is the head that all members must have. It stays fixed across
+	// retries, so that members which trail a busy allocation by a few batches do not fail every check.
+	requiredVersion uint64
+	// permitted is the highest horizon that all members permitted, at that uptime.
+	permitted observation
+	// waivedVersion is the highest version that is pruned although it superseded a path whose current file is lost.
+	waivedVersion uint64
+	// awaitedVersion is that of the last prune, until this member has committed it.
+	awaitedVersion uint64
+}
+
+// trackState records the age of a new version, and schedules what becomes due.
+func (c *Collector) trackState(allocation cluster.AllocationID, state *history.State) {
+	hasPrunableData := state.HasPrunableData()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	t := c.trackers[allocation]
+	if !hasPrunableData && state.UploadCount == 0 {
+		c.removeTracker(allocation)
+		return
+	}
+	if t == nil {
+		t = new(tracker)
+		c.trackers[allocation] = t
+	}
+	isFirst, isReconfigured := t.state.Head.Version == 0, t.state.Settings != state.Settings
+	t.state = *state
+	latest := observation{state.Head.Version, c.getUptime()}
+	if state.UploadCount > 0 && (t.uploads.version == 0 || isFirst) {
+		if t.uploads.version == 0 {
+			t.uploads = latest
+			c.scheduleFlush(allocation)
+		}
+		c.uploads.Add(allocation, t.uploads.uptime+c.Timeouts.Upload-latest.uptime)
+	}
+	if t.awaitedVersion != 0 && t.awaitedVersion <= latest.version {
+		t.awaitedVersion = 0
+		c.prunes.Add(allocation, 0)
+	}
+	if !hasPrunableData {
+		t.timeline = nil
+		return
+	}
+	// The collector's own batches need no observation, and would cause further prunes.
+	wasEmpty := len(t.timeline) == 0
+	if wasEmpty || state.LastChangeVersion > t.timeline.getLastVersion() {
+		t.timeline = t.timeline.addObservation(latest)
+		c.scheduleFlush(allocation)
+	}
+	if wasEmpty || isFirst || isReconfigured {
+		c.schedulePrune(allocation, t)
+	}
+}
+
+// removeTracker requires the mutex.
+func (c *Collector) removeTracker(allocation cluster.AllocationID) {
+	if c.trackers[allocation] != nil {
+		delete(c.trackers, allocation)
+		c.scheduleFlush(allocation)
+		c.prunes.Cancel(allocation)
+		c.uploads.Cancel(allocation)
+	}
+}
+
+// findTracker returns nil, and removes the tracker, unless the node is still the responsible member. It requires the mutex.
+func (c *Collector) findTracker(allocation cluster.AllocationID) (*tracker, *cluster.Group) {
+	group, slot := c.findMembership(allocation.Group)
+	if t := c.trackers[allocation]; t != nil && t.state.Head.Version > 0 && group != nil && slot == getResponsibleSlot(group.ID) {
+		return t, group
+	}
+	c.removeTracker(allocation)
+	return nil, nil
+}
+
+// getRetention returns the allocation's retention, as low disk space has shortened it. It requires the mutex.
+func (c *Collector) getRetention(group cluster.GroupID, t *tracker) time.Duration {
+	retention := min(t.state.Settings.GetRetention(), maxRetention)
+	if p := c.pressures[group]; p != nil && c.getUptime() < p.expiresAt {
+		return min(retention, p.retentionLimit)
+	}
+	return retention
+}
+
+// getPruneDeadline returns the uptime of the next prune. It requires the mutex, and a timeline that is not empty.
+func (c *Collector) getPruneDeadline(allocation cluster.AllocationID, t *tracker) time.Duration {
+	retention := c.getRetention(allocation.Group, t)
+	delay := min(retention/2, maxPruneDelay)
+	// Allocations that became busy together would otherwise prune together, and requests would queue behind them all.
+	phase := float64(allocation.HashSerial()>>56) / 256
+	return t.timeline[0].uptime + retention + max(time.Duration(float64(delay)*(1-phase/2)), timelineResolution)
+}
+
+// schedulePrune requires the mutex.
+func (c *Collector) schedulePrune(allocation cluster.AllocationID, t *tracker) {
+	if len(t.timeline) > 0 {
+		c.prunes.Add(allocation, max(c.getPruneDeadline(allocation, t)-c.getUptime(), 0))
+	}
+}
+
+// updateTarget drops the pruned observations, and reports whether a prune is due. It requires the mutex.
+func (c *Collector) updateTarget(allocation cluster.AllocationID, t *tracker) bool {
+	now := c.getUptime()
+	t.timeline = slices.DeleteFunc(t.timeline, func(o observation) bool { return t.state.IsPrunedTo(o.version) })
+	if t.isPruning && t.state.IsPrunedTo(t.target) {
+		t.isPruning, t.lostFile = false, observation{}
+		c.scheduleFlush(allocation)
+	}
+	if len(t.timeline) == 0 && t.state.HasPrunableData() {
+		t.timeline = t.timeline.addObservation(observation{t.state.Head.Version, now})
+	}
+	if len(t.timeline) == 0 || !t.isPruning && now < c.getPruneDeadline(allocation, t) {
+		return false
+	}
+	// The retention may have grown since the prune began.
+	expired := min(t.timeline.findVersion(now-c.getRetention(allocation.Group, t)), t.state.Head.Version)
+	if t.isPruning {
+		expired = min(expired, t.target)
+	} else {
+		t.progressUptime, t.lastError = now, nil
+	}
+	t.target, t.isPruning = expired, expired > 0
+	return t.isPruning
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+)
+
+const shardBits = 5
+
+// cacheEntry is the lock of one allocation, and its replica once that is loaded.
+// A replica writes each change to the store at once, so eviction only drops the entry.
+type cacheEntry struct {
+	allocation cluster.AllocationID
+	// isReferenced is guarded by the shard's mutex.
+	isReferenced bool
+
+	mutex     sync.Mutex
+	isEvicted bool
+	replica   *replica.Replica
+	// group is the epoch whose membership replica has.
+	group *cluster.Group
+	// summary is the last one that the repairer has observed.
+	summary repair.Summary
+	// parkedReads is in order of deadline.
+	parkedReads    []parkedRead
+	isTimerPending bool
+}
+
+// replicaCache evicts with the CLOCK algorithm, so a hit only sets a flag.
+type replicaCache struct {
+	shardCapacity int
+	shards        [1 << shardBits]cacheShard
+}
+
+type cacheShard struct {
+	mutex   sync.Mutex
+	entries map[cluster.AllocationID]*cacheEntry
+	ring    []*cacheEntry
+	// cursor is the index in ring of the last candidate for eviction.
+	cursor int
+}
+
+func newReplicaCache(capacity int) *replicaCache {
+	c := &replicaCache{shardCapacity: max(capacity>>shardBits, 1)}
+	for i := range c.shards {
+		c.shards[i].entries = map[cluster.AllocationID]*cacheEntry{}
+	}
+	return c
+}
+
+// lockEntry returns the allocation's only live entry, locked.
+func (c *replicaCache) lockEntry(allocation cluster.AllocationID) *cacheEntry {
+	shard := &c.shards[allocation.HashSerial()>>(64-shardBits)]
+	for {
+		entry := shard.getEntry(allocation, c.shardCapacity)
+		entry.mutex.Lock()
+		if !entry.isEvicted {
+			return entry
+		}
+		entry.mutex.Unlock()
+	}
+}
+
+func (s *cacheShard) getEntry(allocation cluster.AllocationID, capacity int) *cacheEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry := s.entries[allocation]; entry != nil {
+		entry.isReferenced = true
+		return entry
+	}
+	entry := &cacheEntry{allocation: allocation}
+	s.entries[allocation] = entry
+	// The ring exceeds capacity only if all of its entries are in use.
+	if len(s.ring) >= capacity && s.evictEntry() {
+		s.ring[s.cursor] = entry
+	} else {
+		s.ring = append(s.ring, entry)
+	}
+	return entry
+}
+
+// evictEntry advances cursor to an entry that it evicts, and reports whether there is one.
+func (s *cacheShard) evictEntry() bool {
+	for range 2 * len(s.ring) {
+		s.cursor = (s.cursor + 1) % len(s.ring)
+		entry := s.ring[s.cursor]
+		if entry.isReferenced {
+			entry.isReferenced = false
+			continue
+		}
+		if !entry.mutex.TryLock() {
+			continue
+		}
+		isIdle := len(entry.parkedReads) == 0
+		entry.isEvicted = isIdle
+		entry.mutex.Unlock()
+		if isIdle {
+			delete(s.entries, entry.allocation)
+			return true
+		}
+	}
+	return false
+}

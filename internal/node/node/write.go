@@ -1,0 +1,154 @@
+package node
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// serveWrite runs write on the locked replica, and sends its reply once all of the replica's writes are durable.
+func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write func(*replica.Replica) codec.Value) wire.Status {
+	start := n.env.Clock.GetElapsed()
+	entry, status := n.lockReplica(allocation, epoch)
+	if status != wire.StatusOK {
+		return status
+	}
+	replica := entry.replica
+	previous := replica.GetStoredAcknowledgements()
+	reply := write(replica)
+	replica.DeferAcknowledgement(previous)
+	position := replica.GetSyncPosition()
+	n.unlockReplica(entry)
+	n.collector.ObserveSpaceLevel()
+	n.store.AfterSync(position, func() {
+		replica.ReleaseAcknowledgements(position)
+		responder.Reply(reply)
+		n.repairer.ObserveWrite(start)
+		n.writeLatency.AddDuration(n.env.Clock.GetElapsed() - start)
+	})
+	return wire.StatusOK
+}
+
+// serveBallot is serveWrite for a request that may raise the promise.
+func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballot, responder Responder, write func(*replica.Replica) codec.Value) wire.Status {
+	if !wire.IsCounterAllowed(ballot.Counter, n.env.Clock) {
+		return wire.StatusInvalid
+	}
+	return n.serveWrite(allocation, ballot.Epoch, responder, write)
+}
+
+func (n *Node) servePrepare(request *wire.Prepare, responder Responder) wire.Status {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
+		reply := replica.Prepare(request)
+		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		return reply
+	})
+}
+
+// serveAccept starts a catch-up if the member is behind. The coordinator
+// retries, so the member counts toward its quorum a round trip later.
+func (n *Node) serveAccept(request *wire.Accept, responder Responder) wire.Status {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
+		reply := replica.Accept(request)
+		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		if hasOperations(reply) && !request.Recovery {
+			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
+			n.repairer.ObserveRequest()
+		}
+		if reply.Status == wire.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
+			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
+		} else if reply.NeedsMember {
+			n.repairer.ResolveForUser(request.Allocation, replica.GetHeader().Slot)
+		}
+		return reply
+	})
+}
+
+// hasOperations is false for the empty batch with which a rollback or an admission ends.
+func hasOperations(reply *wire.AcceptReply) bool {
+	return len(reply.Outcomes) > 0 && len(reply.Outcomes[len(reply.Outcomes)-1].Results) > 0
+}
+
+func (n *Node) serveCertify(request *wire.Certify, responder Responder) wire.Status {
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
+		reply := replica.Certify(request)
+		if reply.Status == wire.StatusBehind {
+			// Certify names no decided version.
+			n.repairer.CatchUp(request.Allocation, 0)
+		}
+		return reply
+	})
+}
+
+func (n *Node) serveStage(request *wire.Stage, responder Responder) wire.Status {
+	if !request.Committed && !n.collector.HasStagingCapacity(request.Allocation, request.Address.Blob) {
+		return wire.StatusBacklogged
+	}
+	return n.serveWrite(request.Allocation, request.Epoch, responder, func(replica *replica.Replica) codec.Value {
+		status := replica.Stage(request)
+		if status == wire.StatusOK && !request.Committed {
+			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
+		} else if status == wire.StatusBehind {
+			// A restore needs this member for its quorum, and retries.
+			n.repairer.CatchUp(request.Allocation, 0)
+		}
+		return &wire.StatusReply{Status: status}
+	})
+}
+
+// successReply is shared, and never modified.
+var successReply = &wire.StatusReply{}
+
+func (n *Node) serveCommit(request *wire.Commit, responder Responder) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0)
+	if status != wire.StatusOK {
+		return status
+	}
+	n.commitOrCatchUp(entry, request.Decided)
+	entry.replica.RecordAbandonment(request.Abandoned)
+	if request.Missed != 0 {
+		n.repairer.ReportMissed(request.Allocation, entry.group, entry.replica.GetHeader().Slot, request.Missed)
+	}
+	n.unlockReplica(entry)
+	// Commit has no reply, but a sender that awaits one must not hold a slot of its connection.
+	responder.Reply(successReply)
+	return wire.StatusOK
+}
+
+func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head) {
+	if !entry.replica.Commit(decided) {
+		n.repairer.CatchUp(entry.allocation, decided.Version)
+	}
+}
+
+// maxPendingRecovers bounds the Recover requests that wait for a recovery, which lasts while it keeps being preempted.
+const maxPendingRecovers = 4096
+
+func (n *Node) serveRecover(request *wire.Recover, responder Responder) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0)
+	if status != wire.StatusOK {
+		return status
+	}
+	n.unlockReplica(entry)
+	// A read grant must not suffice to preempt a writer that makes progress, or to add batches to an idle allocation.
+	if !n.repairer.HasStalledTail(request.Allocation, coordinator.MinRecoveryDelay) {
+		responder.Reply(successReply)
+		return wire.StatusOK
+	}
+	if n.pendingRecoverCount.Add(1) > maxPendingRecovers {
+		n.pendingRecoverCount.Add(-1)
+		return wire.StatusNotReady
+	}
+	n.repairer.ResolveTail(request.Allocation, func(err error) {
+		n.pendingRecoverCount.Add(-1)
+		if err != nil {
+			responder.Reply(&wire.StatusReply{Status: wire.StatusNotReady})
+		} else {
+			responder.Reply(successReply)
+		}
+	})
+	return wire.StatusOK
+}

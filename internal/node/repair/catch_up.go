@@ -1,0 +1,218 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// comparisonRetryDelay separates a catch-up that peers failed from the comparison that derives it again.
+	comparisonRetryDelay = time.Second
+	// loadedPageLength bounds the batches of a background page under load, and so the length of a burst.
+	loadedPageLength = 32
+	// maxCopyLength batches are copied under one lock of the replica. A request that waits for it delays its whole connection.
+	maxCopyLength = 16
+	// metadataBacklogLength is the number of pending catch-ups above which comparisons wait.
+	metadataBacklogLength = 256
+)
+
+// catchUpKey separates the two kinds of catch-up, so that an urgent one never waits for a throttled one.
+// Both may run at once, because copying a batch twice has no effect.
+type catchUpKey struct {
+	allocation cluster.AllocationID
+	// isUrgent means that a request of a client waits. It selects the foreground class, and no throttle or pause applies.
+	isUrgent bool
+}
+
+// catchUpRequest merges the requests for one key that arrive before its next run.
+type catchUpRequest struct {
+	// version is the committed version to reach. For 0, it is that of the first peer that answers.
+	version uint64
+	// waiters are called when the catch-up ends, whatever it achieved.
+	waiters []func()
+}
+
+// CatchUp copies committed batches from peers at once, up to at least version
+// if any peer has it. For version 0 it asks one peer. It may be called with the replica locked.
+func (r *Repairer) CatchUp(allocation cluster.AllocationID, version uint64) {
+	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: version})
+}
+
+// hasMetadataBacklog reports whether a comparison would mostly list work that is already known.
+func (r *Repairer) hasMetadataBacklog() bool {
+	return r.catchUps.countProgressingTasks() > metadataBacklogLength
+}
+
+// catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node, and checks the digests of the others.
+func (r *Repairer) catchUpTo(versions []AllocationVersion) {
+	for _, peer := range versions {
+		if entry := r.inventory.getEntry(peer.Allocation); entry.version < peer.Version {
+			r.requestCatchUp(catchUpKey{allocation: peer.Allocation}, catchUpRequest{version: peer.Version})
+		} else {
+			r.checkDigest(&entry, &peer)
+		}
+	}
+}
+
+func (r *Repairer) requestCatchUp(key catchUpKey, request catchUpRequest) {
+	r.mutex.Lock()
+	merged := r.catchUpRequests[key]
+	merged.version, merged.waiters = max(merged.version, request.version), append(merged.waiters, request.waiters...)
+	r.catchUpRequests[key] = merged
+	r.mutex.Unlock()
+	if key.isUrgent {
+		r.urgentCatchUps.add(key.allocation, 0)
+	} else {
+		r.catchUps.add(key.allocation, 0)
+	}
+}
+
+// catchUp is one run: it asks one peer after another until it has the requested version.
+type catchUp struct {
+	catchUpKey
+	catchUpRequest
+	repairer *Repairer
+	// peers[0] is being asked.
+	peers                []cluster.SlotHolder
+	hasAnswer, hasFailed bool
+	done                 func(outcome)
+}
+
+func (r *Repairer) runBackgroundCatchUp(allocation cluster.AllocationID, done func(outcome)) {
+	r.runCatchUp(catchUpKey{allocation, false}, done)
+}
+
+func (r *Repairer) runUrgentCatchUp(allocation cluster.AllocationID, done func(outcome)) {
+	r.runCatchUp(catchUpKey{allocation, true}, done)
+}
+
+func (r *Repairer) runCatchUp(key catchUpKey, done func(outcome)) {
+	c := &catchUp{repairer: r, catchUpKey: key, done: done}
+	r.mutex.Lock()
+	c.catchUpRequest = r.catchUpRequests[key]
+	delete(r.catchUpRequests, key)
+	r.mutex.Unlock()
+	if group, _ := r.findMembership(key.allocation.Group); group != nil {
+		c.peers = r.sortByHealth(r.listPeers(group))
+	}
+	c.takeStep(0)
+}
+
+// takeStep fetches a page, or ends the run. peerVersion is what peers[0] is known to have after it has sent a page.
+func (c *catchUp) takeStep(peerVersion uint64) {
+	r := c.repairer
+	var local Summary
+	isMember := r.replicas.WithReplica(c.allocation, func(replica *replica.Replica) { local = Summarize(replica.GetHeader()) })
+	if c.version > 0 && r.isIncoming(c.allocation.Group) {
+		// A member must reach the head to accept again. A copy must end, also if the writes are faster.
+		peerVersion = min(peerVersion, c.version)
+	}
+	switch {
+	case !isMember:
+		c.finish()
+	case local.IsInstalling:
+		c.awaitSnapshot(0)
+	case local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer):
+		c.finish()
+	case peerVersion > 0 && !c.isUrgent:
+		// Each page takes its turn in the queue, where the throttle applies.
+		r.requestCatchUp(c.catchUpKey, catchUpRequest{version: max(c.version, peerVersion), waiters: c.waiters})
+		c.done(outcomeFinished)
+	case len(c.peers) > 0:
+		c.fetchHistory(local.Committed.Version)
+	default:
+		// The requested version may be one that no peer has committed, so it is not retried on trust.
+		if c.hasFailed {
+			r.comparisons.add(c.allocation.Group, comparisonRetryDelay)
+		}
+		c.finish()
+	}
+}
+
+func (c *catchUp) finish() {
+	if !c.isUrgent {
+		c.repairer.progress.addItems(1)
+	}
+	c.done(outcomeFinished)
+	for _, waiter := range c.waiters {
+		waiter()
+	}
+}
+
+// awaitSnapshot ends the run, and continues the catch-up in a new one after the snapshot. peer is 0 or the preferred source.
+func (c *catchUp) awaitSnapshot(peer cluster.NodeID) {
+	r := c.repairer
+	r.requestSnapshot(c.allocation, snapshotRequest{peer: peer, isUrgent: c.isUrgent, waiters: []func(bool){func(isInstalled bool) {
+		if isInstalled {
+			r.requestCatchUp(c.catchUpKey, c.catchUpRequest)
+			return
+		}
+		r.comparisons.add(c.allocation.Group, comparisonRetryDelay)
+		for _, waiter := range c.waiters {
+			waiter()
+		}
+	}}})
+	c.done(outcomeFinished)
+}
+
+func (c *catchUp) fetchHistory(after uint64) {
+	r, peer := c.repairer, c.peers[0].Node
+	request := wire.FetchHistory{Allocation: c.allocation, After: after}
+	if c.isUrgent {
+		reply := &wire.FetchHistoryReply{}
+		proceed := r.addTimeout(foregroundPeerTimeout, func(err error) { c.handlePage(reply, err) })
+		r.Environment.Transport.Call(peer, wire.ClassForeground, &request, reply, func(err error) {
+			// A late reply is copied too, or a large batch could never cross a slow network.
+			if err == nil {
+				err = c.storePage(peer, reply)
+			}
+			proceed(err)
+		})
+		return
+	}
+	request.MaxBatches = uint32(r.throttle.selectLimit(0, loadedPageLength))
+	// The expected cost is charged now, so that the queue starts no more than one burst.
+	expectedCount := min(max(c.version, after+1)-after, loadedPageLength)
+	r.throttle.charge(roleTarget, time.Duration(expectedCount+1)*batchCopyCost)
+	r.fetchHistoryBatched(peer, request, historyCall{done: c.handlePage, store: func(reply *wire.FetchHistoryReply) error {
+		r.throttle.charge(roleTarget, time.Duration(max(len(reply.Batches)-int(expectedCount), 0))*batchCopyCost+time.Duration(countBytes(reply.Batches))*byteCost)
+		return c.storePage(peer, reply)
+	}})
+}
+
+func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) error {
+	err := wire.GetReplyError(reply.Status, nil)
+	if err != nil {
+		return err
+	}
+	for batches := range slices.Chunk(reply.Batches, maxCopyLength) {
+		c.repairer.replicas.WithReplica(c.allocation, func(replica *replica.Replica) {
+			if !replica.GetHeader().Installing {
+				err = replica.CopyCommitted(batches)
+			}
+		})
+		if err != nil {
+			c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
+			return err
+		}
+	}
+	return nil
+}
+
+// handlePage must not read reply if err is set.
+func (c *catchUp) handlePage(reply *wire.FetchHistoryReply, err error) {
+	c.hasAnswer = c.hasAnswer || err == nil
+	switch {
+	case err == nil && len(reply.Batches) > 0:
+		c.takeStep(reply.Committed)
+	case err == nil && reply.Pruned:
+		c.awaitSnapshot(c.peers[0].Node)
+	default:
+		c.peers, c.hasFailed = c.peers[1:], c.hasFailed || err != nil
+		c.takeStep(0)
+	}
+}

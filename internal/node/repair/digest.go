@@ -1,0 +1,76 @@
+package repair
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// getStateDigest returns the replica's digest at version, unless that is not committed or is pruned.
+func (r *Repairer) getStateDigest(entry *inventoryEntry, version uint64) (digest uint64, isKnown bool) {
+	if version >= entry.version {
+		return entry.stateDigest, version == entry.version && version > 0
+	}
+	if record, isFound := history.LoadRecord(r.Store, entry.allocation, version); isFound {
+		return record.Outcome.Digest, true
+	}
+	return 0, false
+}
+
+// serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
+// A deleted allocation needs no vote, and nobody is admitted to it, so its members would all come to refuse.
+func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
+	mayAnswer := false
+	r.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
+		mayAnswer = replica.IsVoting() || replica.GetHeader().State.Deleted
+	})
+	if !mayAnswer {
+		return &FetchDigestReply{Status: wire.StatusJoining}
+	}
+	entry := r.inventory.getEntry(request.Allocation)
+	if digest, isKnown := r.getStateDigest(&entry, request.Version); isKnown {
+		return &FetchDigestReply{Digest: digest}
+	}
+	return &FetchDigestReply{Status: wire.StatusBehind}
+}
+
+// digestHolders has the voting peers with each state digest, at one version.
+type digestHolders map[uint64]cluster.SlotSet
+
+// isConfirmed reports whether at least two peers have digest, and fewer have any other.
+// It needs no majority, because only 4 of a write quorum may have the version.
+func (h digestHolders) isConfirmed(digest uint64) bool {
+	for other, slots := range h {
+		if other != digest && slots.Count() >= h[digest].Count() {
+			return false
+		}
+	}
+	return h[digest].Count() >= 2
+}
+
+// pollDigests sends a request that FetchDigestReply answers. It calls done once sufficientCount peers agree, or all have answered or timed out.
+func (r *Repairer) pollDigests(peers []cluster.SlotHolder, request wire.Request, sufficientCount int, done func(digestHolders)) {
+	var mutex sync.Mutex
+	holders := digestHolders{}
+	pendingCount := len(peers)
+	for _, peer := range peers {
+		reply := &FetchDigestReply{}
+		r.Environment.Transport.Call(peer.Node, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
+			mutex.Lock()
+			if pendingCount > 0 && err == nil && reply.Status == wire.StatusOK {
+				if holders[reply.Digest] |= 1 << peer.Slot; holders[reply.Digest].Count() == sufficientCount {
+					pendingCount = 1
+				}
+			}
+			pendingCount--
+			isLast := pendingCount == 0
+			mutex.Unlock()
+			if isLast {
+				done(holders)
+			}
+		}))
+	}
+}

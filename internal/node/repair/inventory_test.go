@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const testAllocationCount = 80000
+
+func setVersion(v *inventory, serial int, version uint64) {
+	v.updateEntry(cluster.AllocationID{Group: 1, Serial: uint64(serial)}, &Summary{Committed: history.Head{Version: version}}, 0)
+}
+
+func newInventory() *inventory { return &inventory{groups: map[cluster.GroupID]*groupInventory{}} }
+
+func listAllDifferences(source, target *inventory) (versions []AllocationVersion, pageCount int) {
+	digests := target.getGroup(1).getDigests()
+	for bucket := uint16(0); bucket < bucketCount; pageCount++ {
+		var page []AllocationVersion
+		page, bucket = source.getGroup(1).listDifferences(&digests, bucket, comparisonPageSize)
+		versions = append(versions, page...)
+	}
+	return versions, pageCount
+}
+
+func TestComparisonListsOnlyBucketsThatDiffer(t *testing.T) {
+	source, target := newInventory(), newInventory()
+	for serial := range testAllocationCount {
+		setVersion(source, serial, 2)
+	}
+	versions, pageCount := listAllDifferences(source, target)
+	require.Len(t, versions, testAllocationCount)
+	require.Greater(t, pageCount, 1)
+
+	// The digests depend neither on the order of updates nor on empty replicas.
+	for _, serial := range rand.New(rand.NewPCG(1, 2)).Perm(testAllocationCount) {
+		setVersion(target, serial, 1)
+		setVersion(target, serial, 2)
+	}
+	target.updateEntry(cluster.AllocationID{Group: 1, Serial: testAllocationCount}, &Summary{HasTail: true}, 0)
+	versions, _ = listAllDifferences(source, target)
+	require.Empty(t, versions)
+
+	setVersion(source, 7, 3)
+	versions, _ = listAllDifferences(source, target)
+	require.Contains(t, versions, AllocationVersion{cluster.AllocationID{Group: 1, Serial: 7}, 3, 0})
+	require.Less(t, len(versions), 2*testAllocationCount/bucketCount)
+}

@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// lossProof decides whether the blobs that a pass could not fetch are lost. That a peer lacks a fragment proves
+// nothing by itself: it may have released the blob in a batch that this node has yet to copy, or have left the
+// group in an epoch that this node does not know. So after the fetches, the node asks each member for its version.
+// The absence on a member that answers counts if this node reaches that version, and its history still needs the blob.
+type lossProof struct {
+	repairer   *Repairer
+	allocation cluster.AllocationID
+	pass       *rebuildPass
+
+	mutex sync.Mutex
+	// silent has the slots of the members that did not answer as members.
+	silent          cluster.SlotSet
+	requiredVersion uint64
+}
+
+// isRemoved reports whether a node has left the cluster for good, and with it its fragments.
+func (r *Repairer) isRemoved(holder cluster.SlotHolder) bool { return r.Catalog.IsRemoved(holder.Node) }
+
+// proveLosses moves the proven ones among pass.suspects to pass.lostBlobs, and then calls done.
+func (r *Repairer) proveLosses(allocation cluster.AllocationID, group *cluster.Group, pass *rebuildPass, done func()) {
+	p := &lossProof{repairer: r, allocation: allocation, pass: pass}
+	members := slices.DeleteFunc(r.listPeers(group), r.isRemoved)
+	catchUp := func(int) {
+		r.requestCatchUp(catchUpKey{allocation: allocation}, catchUpRequest{version: p.requiredVersion, waiters: []func(){func() {
+			p.selectLostBlobs()
+			done()
+		}}})
+	}
+	if len(members) == 0 {
+		catchUp(0)
+		return
+	}
+	round := newRound(len(members), catchUp)
+	for _, member := range members {
+		p.inspectMember(member, round)
+	}
+}
+
+func (p *lossProof) inspectMember(member cluster.SlotHolder, round *round) {
+	request, reply := &wire.Inspect{Allocation: p.allocation}, &wire.InspectReply{}
+	p.repairer.Environment.Transport.Call(member.Node, wire.ClassRepair, request, reply, func(err error) {
+		p.mutex.Lock()
+		if wire.GetReplyError(reply.Status, err) == nil {
+			p.requiredVersion = max(p.requiredVersion, reply.Committed.Version)
+		} else {
+			p.silent.Add(member.Slot)
+		}
+		p.mutex.Unlock()
+		round.finishCall(err)
+	})
+}
+
+func (p *lossProof) selectLostBlobs() {
+	r, suspects := p.repairer, p.pass.suspects
+	p.pass.suspects, p.pass.isUndecided = nil, true
+	r.replicas.WithReplica(p.allocation, func(locked *replica.Replica) {
+		header := locked.GetHeader()
+		if header.Installing || header.State.Head.Version < p.requiredVersion {
+			return
+		}
+		p.pass.isUndecided = false
+		for _, suspect := range suspects {
+			isRecoverable := canRebuild(suspect.possible|p.silent, header.Slot)
+			if !isRecoverable && replica.IsBlobMissing(r.Store, p.allocation, suspect.id) {
+				p.pass.lostBlobs = append(p.pass.lostBlobs, suspect.lostBlob)
+			}
+		}
+	})
+}
+
+// canRebuild reports whether the fragments of available yield that of slot.
+func canRebuild(available cluster.SlotSet, slot cluster.Slot) bool {
+	return available.Has(slot) || available.Count() >= cluster.DataCount
+}

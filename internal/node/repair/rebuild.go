@@ -1,0 +1,277 @@
+package repair
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// rebuildGracePeriod lets a coordinator deliver a late fragment, which costs a sixth of a rebuild.
+	rebuildGracePeriod = 150 * time.Millisecond
+	// metadataGracePeriod bounds the wait for a pending catch-up, which may release missing blobs.
+	metadataGracePeriod = 5 * time.Second
+	// One step rebuilds at most this much, and then yields to other allocations.
+	maxStepStripes          = 256
+	loadedStepStripes       = 32
+	maxStepFragmentBytes    = 2 << 20
+	loadedStepFragmentBytes = 128 << 10
+	// maxStepScanCount bounds the records that a step reads with the replica locked.
+	maxStepScanCount = 2048
+)
+
+// rebuildState belongs to the allocation's rebuild task, which makes passes over
+// the missing blobs in key order. A blob that fails is skipped, and retried by a later pass.
+type rebuildState struct {
+	// pass is nil between two passes.
+	pass *rebuildPass
+	// Blobs that were recorded up to failedVersion have failed, and wait for retryAt.
+	// This takes constant memory, and leaves later blobs unaffected.
+	failedVersion uint64
+	failureCount  int
+	retryAt       time.Duration
+	// hasSeenLoss means that one of the failed passes has found a lost blob.
+	hasSeenLoss bool
+	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
+	hasNewWork bool
+	// hasFailedPass is the result of the last pass, for other tasks to read.
+	hasFailedPass atomic.Bool
+}
+
+// rebuildPass covers the missing blobs whose recorded versions are within [minVersion, maxVersion].
+// It scans them once for the blobs of current files, and again if it found blobs of earlier versions.
+type rebuildPass struct {
+	minVersion, maxVersion      uint64
+	startAt                     time.Duration
+	nextBlob                    cluster.UniqueID
+	nextStripe                  uint32
+	isScanned, hasFailed        bool
+	hasRetained, isRetainedScan bool
+	// suspects are the blobs that seem lost. After a complete pass, a lossProof turns them into lostBlobs.
+	suspects  []suspectBlob
+	lostBlobs []lostBlob
+	// isUndecided means that the proof failed, because the node could not catch up.
+	isUndecided bool
+}
+
+// scheduleRebuild may be called with any lock but the Repairer's held.
+func (r *Repairer) scheduleRebuild(allocation cluster.AllocationID, hasNewWork bool) {
+	r.mutex.Lock()
+	if state := r.rebuildStates[allocation]; state != nil && hasNewWork {
+		state.hasNewWork = true
+	}
+	r.mutex.Unlock()
+	r.rebuilds.add(allocation, rebuildGracePeriod)
+	r.startRanking()
+}
+
+// runRebuild takes one step of the allocation's pass.
+func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome)) {
+	entry, now := r.inventory.getEntry(allocation), r.Environment.Clock.GetElapsed()
+	group, slot := r.findMembership(allocation.Group)
+	state := r.loadRebuildState(allocation, entry.missingFragments > 0 && group != nil)
+	if state == nil {
+		done(outcomeFinished)
+		return
+	}
+	if state.pass == nil {
+		r.beginPass(state, &entry, now)
+	}
+	switch pass := state.pass; {
+	case now < pass.startAt:
+		done(repeatAfter(pass.startAt - now))
+	case pass.isScanned && pass.minVersion == 0 && len(pass.suspects) > 0:
+		r.proveLosses(allocation, group, pass, func() { done(repeatAfter(0)) })
+	case pass.isScanned:
+		done(repeatAfter(r.endPass(allocation, state, entry.version, now)))
+	case now < pass.startAt+metadataGracePeriod && r.catchUps.hasTask(allocation):
+		done(repeatAfter(rebuildGracePeriod))
+	default:
+		r.rebuildNextStripes(allocation, group, slot, state, func() {
+			if r.loadRebuildState(allocation, r.inventory.getEntry(allocation).missingFragments > 0) == nil {
+				done(outcomeFinished)
+				return
+			}
+			pass.beginRetainedScan()
+			done(repeatAfter(0))
+		})
+	}
+}
+
+func (r *Repairer) beginPass(state *rebuildState, entry *inventoryEntry, now time.Duration) {
+	state.pass = &rebuildPass{maxVersion: entry.version, startAt: entry.progressTime + rebuildGracePeriod}
+	if now < state.retryAt {
+		state.pass.minVersion = state.failedVersion + 1
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.hasNewWork = false
+}
+
+// beginRetainedScan does nothing unless the first scan has ended and has skipped a blob.
+func (p *rebuildPass) beginRetainedScan() {
+	if p.isScanned && p.hasRetained && !p.isRetainedScan {
+		p.isScanned, p.isRetainedScan, p.nextBlob, p.nextStripe = false, true, cluster.UniqueID{}, 0
+	}
+}
+
+// loadRebuildState creates the state if isNeeded. Otherwise it deletes the state and returns nil.
+func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bool) *rebuildState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isNeeded {
+		delete(r.rebuildStates, allocation)
+		delete(r.stalledRebuilds, allocation)
+	} else if r.rebuildStates[allocation] == nil {
+		r.rebuildStates[allocation] = &rebuildState{}
+	}
+	return r.rebuildStates[allocation]
+}
+
+// endPass returns the delay until the next pass.
+func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState, version uint64, now time.Duration) time.Duration {
+	pass, isComplete := state.pass, state.pass.minVersion == 0
+	state.pass = nil
+	state.hasFailedPass.Store(pass.hasFailed || !isComplete)
+	if len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
+		// Earlier failures had other causes. A file is named only if a further pass agrees, since fragments may be in transit.
+		state.failureCount, state.hasSeenLoss = 0, true
+	}
+	switch {
+	case pass.hasFailed && isComplete:
+		state.failedVersion, state.retryAt = pass.maxVersion, now+drawBackoff(r.Environment, state.failureCount, maxBackoff)
+		state.failureCount++
+	case pass.hasFailed:
+		state.failedVersion = pass.maxVersion
+	case isComplete:
+		state.failedVersion, state.failureCount, state.retryAt, state.hasSeenLoss = 0, 0, 0, false
+	}
+	if isComplete {
+		r.recordFailures(allocation, pass, state.failureCount)
+	}
+	if version > pass.maxVersion {
+		return 0
+	}
+	return max(state.retryAt-now, 0)
+}
+
+func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func()) {
+	pass := state.pass
+	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
+	limits := stepLimits{r.throttle.selectLimit(maxStepStripes, loadedStepStripes), r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)}
+	byteCount := 0
+	if !fetch.isWorthStarting() || !r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
+		fetch.scanned, fetch.scanPosition = replica, replica.GetSyncPosition()
+		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot, limits)
+	}) {
+		pass.isScanned, pass.hasFailed = true, true
+	}
+	if len(fetch.stripes) == 0 {
+		r.throttle.charge(roleTarget, readCost)
+		done()
+		return
+	}
+	fetch.readDamagedFragments()
+	isDelegated := fetch.shouldDelegate(byteCount)
+	if fetch.sources[0].Slot != slot {
+		byteCount *= cluster.DataCount
+	}
+	r.throttle.charge(roleTarget, time.Duration(len(fetch.stripes)+1)*fragmentRepairCost+time.Duration(byteCount)*byteCost)
+	r.budget.usedBytes.Add(int64(byteCount))
+	fetch.done = func() {
+		position, succeeded := r.storeStripes(fetch, pass)
+		pass.hasFailed = pass.hasFailed || !succeeded
+		// Holding the budget until the sync keeps repair from outrunning the disk.
+		r.Store.AfterSync(position, func() { r.releaseBudget(byteCount) })
+		done()
+	}
+	if isDelegated {
+		fetch.delegateStripes()
+	} else {
+		fetch.startRound()
+	}
+}
+
+type stepLimits struct{ stripeCount, byteCount int }
+
+// scanStripes advances the pass by one step, and returns its stripes and the size of their fragments.
+func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits) (stripes []missingStripe, byteCount int) {
+	scanCount := 0
+	isFull := func() bool {
+		scanCount++
+		return len(stripes) == limits.stripeCount || byteCount >= limits.byteCount || scanCount > maxStepScanCount
+	}
+	for missing := range replica.ScanMissingBlobs(store, allocation, p.nextBlob) {
+		if missing.ID != p.nextBlob {
+			p.nextBlob, p.nextStripe = missing.ID, 0
+		}
+		if !p.selectBlob(store, allocation, &missing) {
+			if isFull() {
+				return stripes, byteCount
+			}
+			continue
+		}
+		for stripeCount := erasure.CountStripes(missing.Size); p.nextStripe < stripeCount; p.nextStripe++ {
+			if isFull() {
+				return stripes, byteCount
+			}
+			address := wire.FragmentAddress{Blob: missing.ID, Stripe: p.nextStripe, Slot: slot}
+			if missing.FragmentCount == stripeCount || missing.IsLacking(store, allocation, address) {
+				size := erasure.GetStripeSize(missing.Size, p.nextStripe)
+				stripes = append(stripes, missingStripe{blob: missing, index: p.nextStripe, size: size})
+				byteCount += erasure.GetFragmentSize(size)
+			}
+		}
+	}
+	p.isScanned = true
+	return stripes, byteCount
+}
+
+// selectBlob reports whether the present scan covers missing.
+func (p *rebuildPass) selectBlob(store kv.Store, allocation cluster.AllocationID, missing *replica.MissingBlob) bool {
+	if missing.Version < p.minVersion || missing.Version > p.maxVersion {
+		return false
+	}
+	// A copy or a rename keeps the blob of a superseded file current.
+	if missing.IsSuperseded && !p.isRetainedScan && !history.IsBlobShared(store, allocation, missing.ID) {
+		p.hasRetained = true
+		return false
+	}
+	return missing.IsSuperseded || !p.isRetainedScan
+}
+
+// storeStripes rebuilds the node's fragments, and then stores them in one write.
+func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (position kv.Position, succeeded bool) {
+	allocation, slot, stripes := fetch.allocation, fetch.slot, fetch.stripes
+	rebuilt := make([]replica.RebuiltFragment, 0, len(stripes))
+	for i := range stripes {
+		stripe := &stripes[i]
+		fragment, err := stripe.rebuildFragment(slot)
+		if err != nil {
+			r.Logger.Debug("cannot rebuild a fragment", "allocation", allocation, "blob", stripe.blob.ID, "stripe", stripe.index, "error", err)
+			if errors.Is(err, erasure.ErrInconsistent) {
+				pass.addSuspect(&stripe.blob, 0)
+			} else if possible := fetch.getPossibleSlots(stripe); !canRebuild(possible, slot) {
+				pass.addSuspect(&stripe.blob, possible)
+			}
+			continue
+		}
+		rebuilt = append(rebuilt, replica.RebuiltFragment{Missing: stripe.blob, Stripe: stripe.index, Fragment: fragment})
+	}
+	status := wire.StatusNotMember
+	r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
+		status = replica.StoreRebuilt(slot, rebuilt, replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition)
+		position = replica.GetSyncPosition()
+	})
+	if status == wire.StatusOK {
+		r.progress.addItems(len(rebuilt))
+	}
+	return position, status == wire.StatusOK && len(rebuilt) == len(stripes)
+}

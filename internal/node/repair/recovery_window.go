@@ -1,0 +1,92 @@
+package repair
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// slowRecoveryTime is well below a recovery's timeout, and above its wait for a paused member.
+	slowRecoveryTime = 1500 * time.Millisecond
+	// congestionExpiry ends a group's limit once no recovery has been slow or has failed for that long.
+	congestionExpiry = 30 * time.Second
+)
+
+// recoveryWindows is congestion control for rollbacks and admissions. Without it, enough of them queue at
+// slow members that each one times out, and their retries keep the queues full forever.
+// Each group has its own window, so that one without a quorum does not limit the others.
+type recoveryWindows struct {
+	clock   wire.Clock
+	mutex   sync.Mutex
+	byGroup map[cluster.GroupID]recoveryWindow
+}
+
+type recoveryWindow struct {
+	runningCount int
+	// limit bounds runningCount until expiresAt.
+	limit     int
+	expiresAt time.Duration
+}
+
+func (w *recoveryWindow) hasRoom(now time.Duration) bool {
+	return now >= w.expiresAt || w.runningCount < w.limit
+}
+
+func (w *recoveryWindows) hasRoom(group cluster.GroupID) (hasRoom bool) {
+	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) { hasRoom = window.hasRoom(now) })
+	return hasRoom
+}
+
+// runTask calls run if the group's window has room, and otherwise makes the task back off.
+func (w *recoveryWindows) runTask(group cluster.GroupID, done func(outcome), run func(done func(outcome))) {
+	hasRoom := false
+	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) {
+		if hasRoom = window.hasRoom(now); hasRoom {
+			window.runningCount++
+		}
+	})
+	if !hasRoom {
+		done(outcomeFailed)
+		return
+	}
+	run(func(result outcome) {
+		w.updateWindow(group, func(window *recoveryWindow, _ time.Duration) { window.runningCount-- })
+		done(result)
+	})
+}
+
+// observeRecovery adapts the group's window to a recovery that has ended with err.
+func (w *recoveryWindows) observeRecovery(group cluster.GroupID, startedAt time.Duration, err error) {
+	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) {
+		switch {
+		case errors.Is(err, wire.ErrUndecidable):
+			// No reply was late, so the group is not congested. A lost allocation fails in this way until it is deleted.
+		case err != nil && !errors.Is(err, wire.ErrContended):
+			window.limit, window.expiresAt = 1, now+congestionExpiry
+		case now-startedAt >= slowRecoveryTime:
+			if now >= window.expiresAt {
+				window.limit = window.runningCount
+			}
+			window.limit, window.expiresAt = max(window.limit-1, 1), now+congestionExpiry
+		case err == nil:
+			window.limit++
+		}
+	})
+}
+
+func (w *recoveryWindows) updateWindow(group cluster.GroupID, update func(window *recoveryWindow, now time.Duration)) {
+	now := w.clock.GetElapsed()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	window := w.byGroup[group]
+	update(&window, now)
+	if window.runningCount == 0 && now >= window.expiresAt {
+		delete(w.byGroup, group)
+	} else {
+		w.byGroup[group] = window
+	}
+}

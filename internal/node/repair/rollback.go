@@ -1,0 +1,134 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+)
+
+const (
+	// tailTimeout is how long a tail may stay tentative, with no commit, before its coordinator is presumed dead.
+	tailTimeout = 2 * time.Second
+	// takeoverTimeout replaces tailTimeout once another recovery has begun. It is as long as that recovery may stall.
+	takeoverTimeout = 4 * time.Second
+	// recoveryBallotLimit lets a recovery replace a first ballot that was too low. Whoever preempts the second one finishes the work.
+	recoveryBallotLimit = 2
+	// staggerInterval separates the members' attempts, so that one recovery usually serves all.
+	staggerInterval = 300 * time.Millisecond
+	// userStaggerInterval replaces staggerInterval while a user's write waits.
+	userStaggerInterval = 20 * time.Millisecond
+)
+
+// runRollback watches one tail, and resolves it once it has stalled.
+func (r *Repairer) runRollback(allocation cluster.AllocationID, done func(outcome)) {
+	delay, hasTail := r.getRollbackDelay(allocation)
+	if !hasTail {
+		done(outcomeFinished)
+		return
+	}
+	if delay > 0 {
+		done(repeatAfter(delay + drawDelay(r.Environment, staggerInterval/4)))
+		return
+	}
+	r.windows.runTask(allocation.Group, done, func(done func(outcome)) { r.resolveStalledTail(allocation, done) })
+}
+
+func (r *Repairer) resolveStalledTail(allocation cluster.AllocationID, done func(outcome)) {
+	// Another member's recovery may begin during the catch-up.
+	isDue := func() bool {
+		delay, hasTail := r.getRollbackDelay(allocation)
+		return hasTail && delay <= 0
+	}
+	r.resolveTailIf(allocation, isDue, func(err error) {
+		if err != nil {
+			r.Logger.Debug("recovery of a tentative tail failed", "allocation", allocation, "error", err)
+			done(outcomeFailed)
+		} else {
+			// This node may not have received the Commit yet.
+			done(repeatAfter(staggerInterval))
+		}
+	})
+}
+
+// getRollbackDelay returns the time until this member's turn to resolve the allocation's tail.
+func (r *Repairer) getRollbackDelay(allocation cluster.AllocationID) (delay time.Duration, hasTail bool) {
+	entry := r.inventory.getEntry(allocation)
+	group, slot := r.findMembership(allocation.Group)
+	if !entry.hasTail || group == nil {
+		return 0, false
+	}
+	deadline := entry.progressTime + tailTimeout
+	if entry.takeoverTime != 0 {
+		deadline = entry.takeoverTime + takeoverTimeout
+	}
+	// The order of the members rotates with the coordinator, to spread the recoveries and to pass over a member whose own have failed.
+	rank := (entry.coordinator + uint64(slot)) % cluster.MemberCount
+	return deadline + time.Duration(rank)*staggerInterval - r.Environment.Clock.GetElapsed(), true
+}
+
+// HasStalledTail reports whether the allocation has had a tail, and no commit, for duration.
+func (r *Repairer) HasStalledTail(allocation cluster.AllocationID, duration time.Duration) bool {
+	entry := r.inventory.getEntry(allocation)
+	return entry.hasTail && r.Environment.Clock.GetElapsed()-entry.progressTime >= duration
+}
+
+// ResolveTail gets the allocation's next version decided. If a peer has already
+// committed it, a copy is enough and fences nobody. Otherwise it runs a recovery.
+func (r *Repairer) ResolveTail(allocation cluster.AllocationID, done func(error)) {
+	r.resolveTailIf(allocation, func() bool { return true }, done)
+}
+
+// ResolveForUser is ResolveTail for a user's recovery that cannot finish by itself. It does nothing if the version
+// advances first, as it does when seven members hold the batch, or when a member of a lower slot has resolved it.
+func (r *Repairer) ResolveForUser(allocation cluster.AllocationID, slot cluster.Slot) {
+	version := r.inventory.getEntry(allocation).version
+	r.Environment.Clock.AfterFunc(time.Duration(slot+1)*userStaggerInterval, func() {
+		if r.inventory.getEntry(allocation).version == version {
+			r.ResolveTail(allocation, func(error) {})
+		}
+	})
+}
+
+// resolveTailIf is ResolveTail, but omits the recovery unless isDue holds after the catch-up.
+func (r *Repairer) resolveTailIf(allocation cluster.AllocationID, isDue func() bool, done func(error)) {
+	nextVersion := r.inventory.getEntry(allocation).version + 1
+	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: nextVersion, waiters: []func(){func() {
+		if r.inventory.getEntry(allocation).version < nextVersion {
+			if isDue() {
+				r.runRecovery(allocation, done)
+			} else {
+				done(nil)
+			}
+			return
+		}
+		// The Commit that this node missed may have carried the only hint for another member.
+		if group, _ := r.findMembership(allocation.Group); group != nil {
+			r.announceVersion(allocation, group, cluster.AllSlots)
+		}
+		done(nil)
+	}}})
+}
+
+// runRecovery joins the node's running recovery of the allocation, or starts one.
+func (r *Repairer) runRecovery(allocation cluster.AllocationID, done func(error)) {
+	r.mutex.Lock()
+	isRunning := len(r.recoveryWaiters[allocation]) > 0
+	r.recoveryWaiters[allocation] = append(r.recoveryWaiters[allocation], done)
+	r.mutex.Unlock()
+	if isRunning {
+		return
+	}
+	coordinator := coordinator.NewCoordinator(r.Environment, allocation, coordinator.Options{WaitForAllMembers: true, RecoveryPreemptionLimit: recoveryBallotLimit})
+	startedAt := r.Environment.Clock.GetElapsed()
+	coordinator.Recover(func(err error) {
+		r.windows.observeRecovery(allocation.Group, startedAt, err)
+		r.mutex.Lock()
+		waiters := r.recoveryWaiters[allocation]
+		delete(r.recoveryWaiters, allocation)
+		r.mutex.Unlock()
+		for _, waiter := range waiters {
+			waiter(err)
+		}
+	})
+}

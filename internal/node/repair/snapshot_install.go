@@ -1,0 +1,219 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// peerMajority peers with one digest end a poll, because the others cannot outnumber them.
+const peerMajority = cluster.MemberCount / 2
+
+var (
+	errSnapshotRefused     = errors.New("snapshot is not ahead of the replica")
+	errSnapshotUnconfirmed = errors.New("too few peers have the snapshot's state digest")
+	errPageUnconfirmed     = errors.New("too few peers have the content of the snapshot's page")
+)
+
+// snapshotRequest merges the requests for a snapshot of one allocation, until a run has ended.
+type snapshotRequest struct {
+	// peer is asked first, unless it is 0.
+	peer     cluster.NodeID
+	isUrgent bool
+	waiters  []func(isInstalled bool)
+}
+
+// requestSnapshot has one task for each allocation, because the pages of two snapshots must not mix.
+func (r *Repairer) requestSnapshot(allocation cluster.AllocationID, request snapshotRequest) {
+	r.mutex.Lock()
+	merged, isPending := r.snapshotRequests[allocation]
+	merged.peer, merged.isUrgent = request.peer, merged.isUrgent || request.isUrgent
+	merged.waiters = append(merged.waiters, request.waiters...)
+	r.snapshotRequests[allocation] = merged
+	r.mutex.Unlock()
+	if request.isUrgent {
+		r.installations.add(allocation, urgent)
+	} else if !isPending {
+		r.installations.add(allocation, 0)
+	}
+}
+
+func (r *Repairer) getSnapshotRequest(allocation cluster.AllocationID) (request snapshotRequest, isPending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request, isPending = r.snapshotRequests[allocation]
+	return request, isPending
+}
+
+// installation is one run: it asks one peer after another for a snapshot.
+type installation struct {
+	repairer   *Repairer
+	allocation cluster.AllocationID
+	group      *cluster.Group
+	// peers[0] is being asked.
+	peers        []cluster.SlotHolder
+	refusedCount int
+	// transfer names the witnesses' snapshots. It stays the same for all peers that the run asks.
+	transfer cluster.UniqueID
+	// witnesses have confirmed each page of the present snapshot.
+	witnesses []cluster.SlotHolder
+	done      func(outcome)
+}
+
+func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
+	s := &installation{repairer: r, allocation: allocation, transfer: r.Environment.IDs.NewID(), done: done}
+	request, isPending := r.getSnapshotRequest(allocation)
+	if s.group, _ = r.findMembership(allocation.Group); s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
+		s.peers = r.sortByHealth(r.listPeers(s.group))
+	}
+	if index := slices.IndexFunc(s.peers, func(peer cluster.SlotHolder) bool { return peer.Node == request.peer }); index > 0 {
+		s.peers[0], s.peers[index] = s.peers[index], s.peers[0]
+	}
+	s.askNextPeer()
+}
+
+func (s *installation) askNextPeer() {
+	if len(s.peers) == 0 {
+		s.finish(false)
+	} else {
+		s.fetchPage(&FetchSnapshot{Allocation: s.allocation})
+	}
+}
+
+// fetchPage installs the page that request names, and then the following ones. After a
+// failure the replica stays incomplete, and the next peer begins again.
+// Restarting is costly, so the calls have the transport's long timeout.
+func (s *installation) fetchPage(request *FetchSnapshot) {
+	r := s.repairer
+	pending, _ := r.getSnapshotRequest(s.allocation)
+	if delay := r.throttle.getDelay(roleTarget); delay > 0 && !pending.isUrgent {
+		// Polling notices a request that has become urgent.
+		r.Environment.Clock.AfterFunc(min(delay, timerResolution), func() { s.fetchPage(request) })
+		return
+	}
+	r.throttle.charge(roleTarget, 4*messageCost)
+	request.IsUrgent = pending.isUrgent
+	reply := &FetchSnapshotReply{}
+	r.Environment.Transport.Call(s.peers[0].Node, wire.ClassRepair, request, reply, func(err error) {
+		switch err = wire.GetReplyError(reply.Status, err); {
+		case err != nil:
+			s.skipPeer(err)
+		case request.Snapshot.IsZero():
+			s.confirmFirstPage(reply)
+		default:
+			s.confirmPage(reply, request.After)
+		}
+	})
+}
+
+// confirmFirstPage keeps the state of a diverged member from spreading.
+func (s *installation) confirmFirstPage(reply *FetchSnapshotReply) {
+	request := &FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
+	s.repairer.pollDigests(s.repairer.listPeers(s.group), request, peerMajority, func(holders digestHolders) {
+		if !holders.isConfirmed(reply.State.Digest) {
+			s.skipPeer(errSnapshotUnconfirmed)
+			return
+		}
+		s.witnesses = slices.DeleteFunc(s.repairer.listPeers(s.group), func(peer cluster.SlotHolder) bool { return peer == s.peers[0] })
+		s.confirmPage(reply, nil)
+	})
+}
+
+// confirmPage stores the page that follows the key after if the witnesses have the same. The source counts as one holder.
+func (s *installation) confirmPage(reply *FetchSnapshotReply, after []byte) {
+	request := &FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
+	digest := computePageDigest(reply)
+	s.repairer.pollDigests(s.witnesses, request, peerMajority-1, func(holders digestHolders) {
+		holders[digest] |= 1 << s.peers[0].Slot
+		if len(holders) > 1 {
+			s.repairer.Logger.Error("members have different content at one version", "allocation", s.allocation, "version", request.Version,
+				"source", s.peers[0].Node, "agreeing_count", holders[digest].Count())
+		}
+		if !holders.isConfirmed(digest) {
+			s.skipPeer(errPageUnconfirmed)
+			return
+		}
+		s.witnesses = slices.DeleteFunc(s.witnesses, func(peer cluster.SlotHolder) bool { return !holders[digest].Has(peer.Slot) })
+		s.storePage(reply, after == nil)
+	})
+}
+
+func (s *installation) storePage(reply *FetchSnapshotReply, isFirst bool) {
+	r, err := s.repairer, errSnapshotRefused
+	r.throttle.charge(roleTarget, getPageCost(reply))
+	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
+	switch {
+	case err != nil:
+		s.skipPeer(err)
+	case reply.isLast():
+		s.finish(true)
+	default:
+		s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+	}
+}
+
+func (s *installation) skipPeer(cause error) {
+	s.repairer.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
+	if errors.Is(cause, errSnapshotRefused) {
+		s.refusedCount++
+	}
+	s.peers = s.peers[1:]
+	s.askNextPeer()
+}
+
+func getPageCost(reply *FetchSnapshotReply) time.Duration {
+	return time.Duration(len(reply.Page)) * readCost / 2
+}
+
+func installPage(replica *replica.Replica, reply *FetchSnapshotReply, isFirst bool) error {
+	if isFirst && !replica.BeginSnapshot(reply.State) {
+		return errSnapshotRefused
+	}
+	err := replica.InstallSnapshotPage(reply.Page)
+	if err == nil && reply.isLast() {
+		replica.FinishSnapshot()
+	}
+	return err
+}
+
+// finish retries while the replica is incomplete, because it answers nothing until then.
+func (s *installation) finish(isInstalled bool) {
+	r := s.repairer
+	r.mutex.Lock()
+	waiters := r.snapshotRequests[s.allocation].waiters
+	delete(r.snapshotRequests, s.allocation)
+	r.mutex.Unlock()
+	// The waiters schedule their work first, so that the status never misses it.
+	for _, waiter := range waiters {
+		waiter(isInstalled)
+	}
+	switch group, _ := r.findMembership(s.allocation.Group); {
+	case group == nil || !r.inventory.getEntry(s.allocation).isInstalling:
+		s.done(outcomeFinished)
+	case s.refusedCount >= cluster.WriteQuorum:
+		// The replica discarded a tail whose versions no peer has decided. Each recovery decides at least one more.
+		r.runRecovery(s.allocation, func(error) { s.done(outcomeFailed) })
+	case s.refusedCount > 0:
+		s.relayCommit()
+		s.done(outcomeFailed)
+	default:
+		s.done(outcomeFailed)
+	}
+}
+
+// relayCommit tells the peers that the interrupted snapshot's version is decided. If all that know it
+// are gone, the others have only older snapshots, and may need this member to decide the version again.
+func (s *installation) relayCommit() {
+	r, commit, isDecided := s.repairer, &wire.Commit{Allocation: s.allocation}, false
+	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { commit.Decided, isDecided = replica.GetSnapshotHead() })
+	if !isDecided {
+		return
+	}
+	for _, peer := range r.listPeers(s.group) {
+		r.Environment.Transport.Send(peer.Node, wire.ClassRepair, commit)
+	}
+}

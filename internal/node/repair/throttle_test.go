@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
+)
+
+// runGreedyWorker works as fast as the throttle allows, beside one write of writeLatency each millisecond, and returns its share.
+func runGreedyWorker(clock *virtualtime.Clock, limiter *throttle, duration, writeLatency time.Duration) float64 {
+	var total time.Duration
+	for end := clock.GetElapsed() + duration; clock.GetElapsed() < end; clock.Advance(time.Millisecond) {
+		limiter.requestTime.Store(int64(clock.GetElapsed()))
+		limiter.writes.addSample(writeLatency)
+		for limiter.getDelay(roleTarget) == 0 {
+			limiter.charge(roleTarget, readCost)
+			total += readCost
+		}
+	}
+	return float64(total) / float64(duration)
+}
+
+func TestThrottleFollowsLatencyBetweenFloorAndCeiling(t *testing.T) {
+	clock := virtualtime.NewClock()
+	limiter := newThrottle(clock, 0)
+	require.InEpsilon(t, initialShare, runGreedyWorker(clock, limiter, increaseDelay, time.Millisecond), 0.1)
+	runGreedyWorker(clock, limiter, 3*time.Second, time.Millisecond)
+	require.InEpsilon(t, maxShare, runGreedyWorker(clock, limiter, time.Second, time.Millisecond), 0.1)
+
+	runGreedyWorker(clock, limiter, 800*time.Millisecond, time.Second)
+	require.InEpsilon(t, float64(writeCredit)/float64(time.Millisecond), runGreedyWorker(clock, limiter, 500*time.Millisecond, time.Second), 0.1)
+
+	limiter.charge(roleTarget, time.Hour)
+	require.Positive(t, limiter.getDelay(roleTarget))
+	require.Zero(t, limiter.getDelay(roleSource))
+	clock.Advance(idleTimeout)
+	require.Zero(t, limiter.getDelay(roleTarget))
+}
+
+func TestSourceDelaysRequestsWithinTheirTimeout(t *testing.T) {
+	clock := virtualtime.NewClock()
+	limiter, servedCount := newThrottle(clock, minShare), 0
+	for range 100 {
+		limiter.runPaced(roleSource, burstCost, func() { servedCount++ })
+	}
+	require.Less(t, servedCount, 5)
+	clock.Advance(backgroundPeerTimeout / 2)
+	require.Equal(t, 100, servedCount)
+}

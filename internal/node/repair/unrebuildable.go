@@ -1,0 +1,126 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+)
+
+// MaxUnrebuildableFiles bounds the files that are named, for each allocation and for the node.
+const MaxUnrebuildableFiles = 100
+
+// UnrebuildableFile has a stripe of which fewer than cluster.DataCount fragments exist, even if each unreachable member has one.
+type UnrebuildableFile struct {
+	Allocation cluster.AllocationID
+	Path       string
+	Kind       history.ReferenceKind
+}
+
+// lostBlob includes isSuperseded, so that a change of the blob's file changes the value.
+type lostBlob struct {
+	id           cluster.UniqueID
+	isSuperseded bool
+}
+
+// suspectBlob has a stripe that the fragments of the possible slots cannot rebuild.
+type suspectBlob struct {
+	lostBlob
+	possible cluster.SlotSet
+}
+
+// stalledRebuild describes an allocation whose last two complete passes have failed.
+type stalledRebuild struct {
+	blobs []lostBlob
+	files []UnrebuildableFile
+	since time.Duration
+	// isOutdated means that a fragment was found damaged after the pass, or that the pass was undecided.
+	isOutdated bool
+}
+
+// GetUnrebuildableFiles reads only memory.
+func (r *Repairer) GetUnrebuildableFiles() (files []UnrebuildableFile) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, allocation := range slices.SortedFunc(maps.Keys(r.stalledRebuilds), cluster.AllocationID.Compare) {
+		if files = append(files, r.stalledRebuilds[allocation].files...); len(files) >= MaxUnrebuildableFiles {
+			return files[:MaxUnrebuildableFiles]
+		}
+	}
+	return files
+}
+
+func (r *Repairer) isStalled(allocation cluster.AllocationID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stalled := r.stalledRebuilds[allocation]
+	return stalled != nil && !stalled.isOutdated
+}
+
+func (r *Repairer) invalidateStall(allocation cluster.AllocationID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stalled := r.stalledRebuilds[allocation]; stalled != nil {
+		stalled.isOutdated = true
+	}
+}
+
+// invalidateStalls makes a scrub wait for new passes, because nodes may have returned or been removed since the last ones.
+func (r *Repairer) invalidateStalls() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, stalled := range r.stalledRebuilds {
+		stalled.isOutdated = true
+	}
+}
+
+func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.SlotSet) {
+	isListed := slices.ContainsFunc(p.suspects, func(suspect suspectBlob) bool { return suspect.id == blob.ID })
+	if len(p.suspects) < MaxUnrebuildableFiles && !isListed {
+		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded}, possible})
+	}
+}
+
+// recordFailures takes the result of a complete pass. failureCount includes that pass.
+func (r *Repairer) recordFailures(allocation cluster.AllocationID, pass *rebuildPass, failureCount int) {
+	lostBlobs := pass.lostBlobs
+	r.mutex.Lock()
+	previous := r.stalledRebuilds[allocation]
+	if failureCount < 2 {
+		delete(r.stalledRebuilds, allocation)
+	}
+	r.mutex.Unlock()
+	if failureCount < 2 {
+		return
+	}
+	stalled := &stalledRebuild{blobs: lostBlobs, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided}
+	if previous != nil {
+		stalled.since = previous.since
+	}
+	if previous != nil && slices.Equal(previous.blobs, lostBlobs) {
+		stalled.files = previous.files
+	} else if len(lostBlobs) > 0 {
+		stalled.files = r.findFiles(allocation, lostBlobs)
+		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation, "file_count", len(stalled.files))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stalledRebuilds[allocation] = stalled
+}
+
+func (r *Repairer) findFiles(allocation cluster.AllocationID, blobs []lostBlob) (files []UnrebuildableFile) {
+	isLost := map[cluster.UniqueID]bool{}
+	for _, blob := range blobs {
+		isLost[blob.id] = true
+	}
+	r.visitReferences(allocation, func(reference history.Reference) bool {
+		if slices.ContainsFunc(reference.Extents, func(extent history.Extent) bool { return isLost[extent.Blob.ID] }) {
+			files = append(files, UnrebuildableFile{allocation, reference.GetPath(), reference.Kind})
+		}
+		return len(files) < MaxUnrebuildableFiles
+	})
+	return files
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/coordinators"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
+)
+
+// coordinatorCapacity is small: a node writes to an allocation once in a retention period, and is a home only for contended ones.
+const coordinatorCapacity = 256
+
+// makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
+func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environment) gc.Options {
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	context.AfterFunc(ctx, gateways.Close)
+	table := coordinators.NewTable(env, coordinatorCapacity)
+	s.router = router.NewRouter(router.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
+	return gc.Options{
+		Timeouts: s.config.Collection,
+		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
+			go func() {
+				table.GetEntry(allocation).ObserveVersion(operation.KnownVersion)
+				result, err := s.router.Commit(ctx, router.Write{Allocation: allocation, Submission: coordinator.Submission{Operation: operation}})
+				s.gate.run(func() { done(result, err) })
+			}()
+		},
+		RemoveCatalogEntry: func(allocation cluster.AllocationID, done func(error)) {
+			go func() {
+				err := s.control.DeleteAllocation(ctx, api.Allocation{ID: allocation})
+				s.gate.run(func() { done(err) })
+			}()
+		},
+	}
+}

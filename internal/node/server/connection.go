@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/node"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
+)
+
+const (
+	authorizationTimeout = 2 * time.Second
+	// maxAuthorizations bounds one connection's requests that wait for the controllers. Past it, the connection is not read.
+	maxAuthorizations = 256
+)
+
+// acceptConnection admits the cluster's processes, and access keys that the controllers know.
+func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
+	peer, err := s.credentials.IdentifyPeer(state)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
+	}
+	// The router authenticates the peer, for the whole connection.
+	handleForwarded, err := s.router.NewHandler(ctx, peer, s.control)
+	if err != nil {
+		return nil, err
+	}
+	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
+	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
+		s.requestCounts[kind].Add(1)
+		if kind == wire.KindStage {
+			s.disk.store.WaitForUploadRoom(len(payload))
+		}
+		switch {
+		case kind == wire.KindNameAllocation:
+			sender.serveNaming(payload, responder)
+		case kind >= wire.KindForwardBase && peer.Role == security.RoleAccessKey:
+			handleForwarded(kind, payload, responder)
+		default:
+			if isReusable := s.node.Handle(sender, kind, payload, responder); isReusable {
+				bufferpool.Release(payload)
+			}
+		}
+	}, nil
+}
+
+// sender implements node.Sender for one connection.
+type sender struct {
+	server         *server
+	peer           security.Peer
+	lifetime       context.Context
+	authorizations chan struct{}
+}
+
+var controlAccess = [...]api.Access{node.AccessRead: api.AccessRead, node.AccessWrite: api.AccessWrite}
+
+func (s *sender) IsNode() bool {
+	return s.peer.Role == security.RoleNode && !s.server.control.IsRemoved(s.peer)
+}
+
+func (s *sender) GetRights(allocation cluster.AllocationID) history.Rights {
+	return s.server.control.GetCachedRights(s.peer, allocation)
+}
+
+func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
+	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])
+}
+
+// Authorize uses a goroutine, so that a denial does not delay the connection's permitted requests.
+func (s *sender) Authorize(allocation cluster.AllocationID, access node.Access, done func(wire.Status)) {
+	s.authorizations <- struct{}{}
+	go func() {
+		defer func() { <-s.authorizations }()
+		ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
+		defer cancel()
+		status := wire.StatusNotReady
+		if err := s.server.control.AuthorizePeer(ctx, s.peer, allocation, controlAccess[access]); err == nil {
+			status = wire.StatusOK
+		} else if errors.Is(err, api.ErrPermission) {
+			status = wire.StatusDenied
+		}
+		s.server.gate.run(func() { done(status) })
+	}()
+}

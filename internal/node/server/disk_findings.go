@@ -1,0 +1,65 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	findingStoreSetAside    api.FindingKind = "store_set_aside"
+	findingForeignStore     api.FindingKind = "foreign_store"
+	findingFragmentsDamaged api.FindingKind = "fragments_damaged"
+	findingReadsFailing     api.FindingKind = "reads_failing"
+
+	// The status names a failed read for this long.
+	damageReportDuration    = 24 * time.Hour
+	readErrorReportDuration = time.Minute
+)
+
+// listDiskFindings names the failed reads, and the stores that are set aside and still exist.
+func (s *server) listDiskFindings() (findings []api.Finding) {
+	failures := s.node.GetRepairer().GetReadFailures()
+	if failures.DamagedCount > 0 && failures.DamageAge < damageReportDuration {
+		findings = append(findings, api.Finding{
+			Kind: findingFragmentsDamaged, Severity: api.HealthHealthy,
+			Description: fmt.Sprintf("damaged or unreadable fragments since its start: %d", failures.DamagedCount),
+			NextStep:    "the node replaces them; check the disk, and drain the node if the count grows",
+		})
+	}
+	if failures.Err != nil && failures.ErrAge < readErrorReportDuration {
+		findings = append(findings, api.Finding{
+			Kind: findingReadsFailing, Severity: api.HealthDegraded,
+			Description: fmt.Sprintf("cannot read fragments: %q", failures.Err),
+			NextStep:    "check the file permissions and the descriptor limit; no data is lost",
+		})
+	}
+	for _, store := range s.directory.setAside {
+		if _, err := os.Stat(store.path); !errors.Is(err, os.ErrNotExist) {
+			findings = append(findings, s.describeSetAsideStore(&store))
+		}
+	}
+	return findings
+}
+
+func (s *server) describeSetAsideStore(store *inspectedStore) api.Finding {
+	if s.directory.isOwnStore(store, getStoreOwner(s.credentials)) {
+		return api.Finding{
+			Kind: findingStoreSetAside, Severity: api.HealthHealthy,
+			Description: fmt.Sprintf("its earlier store is set aside as %q", store.path),
+			NextStep:    "the node copies the fragments that it lacks from there, and deletes it after the rebuild",
+		}
+	}
+	owner := "an unknown node"
+	if store.hasOwner() {
+		owner = store.owner.String()
+	}
+	return api.Finding{
+		Kind: findingForeignStore, Severity: api.HealthHealthy,
+		Description: fmt.Sprintf("%q is the store of %s", store.path, owner),
+		NextStep:    "start that node on this data directory, which takes it back, or delete it if no cluster needs it",
+	}
+}

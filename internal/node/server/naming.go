@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/node"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/transport/rpc"
+)
+
+// serveNaming stores the name of a new allocation. Only those who may create one may send it.
+func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
+	reply := func(status wire.Status) { responder.Reply(&wire.StatusReply{Status: status}) }
+	var request wire.NameAllocation
+	err := codec.Decode(payload, &request)
+	createdAt := time.UnixMilli(request.CreatedAt).UTC()
+	if err != nil || api.ValidateAllocationName(request.Name) != nil || createdAt.Year() < 0 || createdAt.Year() > 9999 {
+		reply(wire.StatusInvalid)
+		return
+	}
+	id, client := request.Allocation, s.server.control
+	// The reply waits for no sync. The store keeps writes in order, so the sync of the first save covers the name.
+	storeName := func() {
+		if client.GetCachedRights(s.peer, id).IsUser {
+			reply(wire.StatusDenied)
+			return
+		}
+		s.server.catalog.addEntry(api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}})
+		reply(wire.StatusOK)
+	}
+	if s.HasCachedGrant(id, node.AccessWrite) && !s.server.node.HasLeft(id.Group) {
+		storeName()
+		return
+	}
+	s.authorizations <- struct{}{}
+	go func() {
+		defer func() { <-s.authorizations }()
+		if status := s.waitForNamingAdmission(id); status != wire.StatusOK {
+			reply(status)
+			return
+		}
+		s.server.gate.run(storeName)
+	}()
+}
+
+// waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be
+// recovered only with the group's record.
+func (s *sender) waitForNamingAdmission(id cluster.AllocationID) wire.Status {
+	ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
+	defer cancel()
+	client := s.server.control
+	if client.AuthorizePeer(ctx, s.peer, id, api.AccessWrite) != nil || client.GetCachedRights(s.peer, id).IsUser {
+		return wire.StatusDenied
+	}
+	for {
+		_, replaced := client.WatchMap()
+		if !s.server.node.HasLeft(id.Group) {
+			return wire.StatusOK
+		}
+		client.RequestRefresh()
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return wire.StatusNotMember
+		}
+	}
+}
+
+func (s *server) getID() cluster.NodeID { return cluster.NodeID(s.credentials.Self.ID) }

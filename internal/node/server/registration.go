@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// register opens the node's store. It returns once the controllers have confirmed the disk, or have made the node a joining member.
+// Nothing in the data directory changes before the node knows whose stores it has.
+func (s *server) register(ctx context.Context) (err error) {
+	config := &s.config
+	if err := s.directory.inspectStores(ctx); err != nil {
+		return err
+	}
+	s.credentials, err = api.LoadOrJoin(ctx, api.JoinConfig{
+		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode, Name: config.Name,
+		JoinToken: security.Secret(config.JoinToken), ListStoreOwnerIDs: s.directory.listOwnerIDs, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	for {
+		hasBetterStore, err := s.openAndConnect(ctx)
+		if !hasBetterStore {
+			if err == nil && s.control.LostState {
+				config.Logger.Warn("the data directory is empty or old; the node rejoins its groups and rebuilds its data")
+			}
+			return err
+		}
+		if err := s.disk.close(); err != nil {
+			return err
+		}
+		if err := s.directory.inspectStores(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// openAndConnect gives up if a store that is set aside becomes usable meanwhile.
+// The controllers let the fifth empty member of a group wait, and its earlier store is then still current.
+func (s *server) openAndConnect(ctx context.Context) (hasBetterStore bool, err error) {
+	node := getStoreOwner(s.credentials)
+	if err := s.directory.selectStore(node); err != nil {
+		return false, err
+	}
+	if err := s.disk.open(s.directory.active.path, s.directory.options); err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	found := make(chan bool, 1)
+	go func() {
+		isFound := s.directory.waitForUsableStore(ctx, node)
+		if isFound {
+			cancel()
+		}
+		found <- isFound
+	}()
+	err = s.connect(ctx)
+	cancel()
+	hasBetterStore = <-found
+	return hasBetterStore && err != nil, err
+}

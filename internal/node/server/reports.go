@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/handover"
+	"github.com/picoleta/ostraka/internal/node/repair"
+)
+
+const (
+	// verificationTimeout is how long a report waits for writes in flight to complete on this node.
+	verificationTimeout = 150 * time.Millisecond
+	// verificationInterval doubles with each poll, because a node with a backlog has thousands of targets.
+	verificationInterval = 5 * time.Millisecond
+)
+
+// positionSampleInterval is a mean. It keeps a busy node from waking a goroutine for each sync.
+const positionSampleInterval = 200 * time.Millisecond
+
+// reportPositions passes the synced position to the controllers, which thereby recognize an old copy of the disk.
+func (s *server) reportPositions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.disk.store.GetSyncNotifications():
+			s.control.NotifyPosition(s.disk.GetSyncedPosition())
+			s.timerDelays.sleepAndSample(positionSampleInterval)
+		}
+	}
+}
+
+// collectReport describes only durable state: a commit counts as up to date once it is flushed.
+func (s *server) collectReport(request *api.ReportRequest) (report api.NodeReport) {
+	probes := s.startProbes(request)
+	s.gate.run(func() {
+		isReady := s.node.IsReady()
+		if request.BaselineRound == 0 {
+			report.Groups = s.takeBaseline(request)
+			s.addRepairReport(&report)
+			report.Findings = append(report.Findings, s.listUnknownGroupFindings()...)
+			report.Findings = append(report.Findings, s.listDiskFindings()...)
+			report.TimerDelay = s.timerDelays.getMedian(time.Now())
+		} else {
+			report.Groups = s.verifyTargets(request)
+		}
+		for i := range report.Groups {
+			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady
+			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
+		}
+		s.disk.flush()
+		report.UsedBytes = s.disk.store.GetUsage().Used
+		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
+	})
+	report.Probes = <-probes
+	return report
+}
+
+// takeBaseline answers the first round of a survey, and keeps what the second needs.
+func (s *server) takeBaseline(request *api.ReportRequest) (reports []api.GroupReport) {
+	baselines := map[cluster.GroupID]*repair.Baseline{}
+	for _, baseline := range s.node.GetRepairer().TakeBaselines(request.IncludesGroup) {
+		baselines[baseline.Group] = baseline
+		report := makeGroupReport(baseline.Summarize(nil))
+		report.Active = baseline.ListActive()
+		report.Copy = makeCopyReport(s.node.GetCopyProgress(baseline.Group))
+		reports = append(reports, report)
+	}
+	s.baselines.Store(request.Round, baselines)
+	time.AfterFunc(2*api.StatusEndpoint.Wait, func() { s.baselines.Delete(request.Round) })
+	return reports
+}
+
+// verifyTargets answers the second round. A group whose baseline has expired gets no report.
+func (s *server) verifyTargets(request *api.ReportRequest) (reports []api.GroupReport) {
+	stored, _ := s.baselines.LoadAndDelete(request.BaselineRound)
+	baselines, _ := stored.(map[cluster.GroupID]*repair.Baseline)
+	var verifications []*repair.Verification
+	for id, targets := range request.Targets {
+		if baseline := baselines[id]; baseline != nil {
+			verifications = append(verifications, s.node.GetRepairer().NewVerification(baseline, targets))
+		}
+	}
+	pending := slices.Clone(verifications)
+	for deadline, interval := time.Now().Add(verificationTimeout), verificationInterval; ; interval *= 2 {
+		if pending = slices.DeleteFunc(pending, (*repair.Verification).Poll); len(pending) == 0 || time.Now().After(deadline) {
+			break
+		}
+		time.Sleep(interval)
+	}
+	for _, verification := range verifications {
+		report := makeGroupReport(verification.Summarize())
+		report.Active, report.Reached = verification.ListVersions()
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func makeGroupReport(status repair.GroupStatus) api.GroupReport {
+	return api.GroupReport{
+		Group:            status.Group,
+		Epoch:            status.Epoch,
+		Digest:           status.Digest,
+		Allocations:      status.AllocationCount,
+		Lagging:          status.LaggingCount,
+		Joining:          status.JoiningCount,
+		Tentative:        status.TentativeCount,
+		MissingFragments: status.MissingFragmentCount,
+		Unverified:       status.IsUnverified,
+	}
+}
+
+func makeCopyReport(progress handover.Progress) api.CopyReport {
+	report := api.CopyReport{IsReady: progress.IsReady, SyncedStopEpoch: progress.SyncedStopEpoch}
+	if progress.Err != nil {
+		report.Error = progress.Err.Error()
+	}
+	return report
+}

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+func TestWriteConflictsWithAKeptBatchThatWasNotAcknowledged(t *testing.T) {
+	s := newScenario(t)
+	holder, firstWrite := s.startWrite("01234567", "x", "first")
+	other := s.newClient()
+	secondWrite := other.put("x", "second")
+	other.run(allMembers)
+	holder.run(allMembers)
+
+	firstWrite.requireApplied()
+	secondWrite.requireStatus(history.StatusConflict)
+	s.requireContent(allMembers, "x", "first")
+}
+
+func TestOldDiskCausesNoConflict(t *testing.T) {
+	s := newScenario(t)
+	_, firstWrite := s.startWrite(allMembers, "x", "first")
+	firstWrite.requireApplied()
+	s.revertFirstMember()
+
+	other := s.newClient()
+	secondWrite := other.put("x", "second")
+	other.run(allMembers)
+	secondWrite.requireApplied()
+}
+
+func TestFastPathEndsAtItsLimit(t *testing.T) {
+	s := newScenario(t)
+	client := s.newClient()
+	client.health[0] = wire.HealthSlow
+	write := client.put("x", "content")
+	client.prepare(allMembers)
+	client.deliver(wire.KindAccept, allMembers)
+	require.False(t, write.isDone, "members report this batch as unacknowledged until they have its certificate")
+	client.certify(allMembers)
+	write.requireApplied()
+}
+
+func TestContendedWriteLeavesWithItsBaseVersion(t *testing.T) {
+	s := newScenario(t)
+	loser := s.decideWrite(allMembers, "x", "base")
+	s.startWrite("012345", "x", "winner")
+	submission := makePut("x", "loser")
+	submission.PreemptionLimit = 1
+	write := loser.submit(submission)
+	loser.deliver(wire.KindAccept, allMembers)
+
+	require.ErrorIs(t, write.err, wire.ErrContended)
+	require.True(t, submission.BaseVersionFixed)
+	require.EqualValues(t, 1, submission.Operation.BaseVersion)
+}
+
+func TestCurrentVersionIncludesAWriteToAnotherPrefix(t *testing.T) {
+	s := newScenario(t)
+	writer := s.decideWrite(allMembers, "other/x", "acknowledged")
+	reader := s.newClient()
+	var version uint64
+	options := ReadOptions{Query: history.Query{Kind: history.QueryList, Path: "listed/"}, WithCurrentVersion: true}
+	reader.Read(options, func(result *ReadResult, err error) {
+		require.NoError(t, err)
+		version = result.Answer.Version
+	})
+	reader.deliver(wire.KindRead, allMembers)
+
+	// A write that follows the first replies stays undecided, and does not delay the listing.
+	writer.put("other/y", "later")
+	writer.deliver(wire.KindAccept, "012345")
+	reader.deliver(wire.KindRead, allMembers)
+	require.EqualValues(t, 1, version)
+}

@@ -1,0 +1,350 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// stallTimeout ends a request that makes no progress, within the promised 5 s.
+	stallTimeout = 4 * time.Second
+	// refusalDelay ends a request early if too many members are certainly unreachable.
+	// It outlasts a reconnection, so a node that has just returned is counted.
+	refusalDelay = time.Second
+	// retryInterval paces requests to a member that failed, and checks for a newer map.
+	retryInterval = 20 * time.Millisecond
+
+	maxPendingCount = 16384
+	maxPendingBytes = 256 << 20
+
+	maxContentionLevel = 9
+	maxBackoff         = 2 * time.Second
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Options configures a Coordinator.
+type Options struct {
+	// WaitForAllMembers makes a recovery wait up to a second for every reachable member, so that
+	// its verdict is the plain rule: complete at K holders, roll back below. Members' recoveries set it.
+	WaitForAllMembers bool
+	// RecoveryPreemptionLimit is the Submission.PreemptionLimit of Recover.
+	RecoveryPreemptionLimit int
+}
+
+// Coordinator runs the writes and reads of one allocation. It is safe for
+// concurrent use. Callbacks run without its lock, possibly before the call returns, and must not block.
+//
+// Each event updates the state and then runs advance, which derives from the
+// state alone what to send and when to wake up.
+type Coordinator struct {
+	env          *wire.Environment
+	allocation   cluster.AllocationID
+	options      Options
+	id           uint64
+	knownVersion atomic.Uint64
+
+	mutex sync.Mutex
+	// now is the time of the event that is being handled.
+	now time.Duration
+	// queue holds the submissions that are in no batch of the present term.
+	queue []*Submission
+	// pendingCount and pendingBytes cover all submissions that have not ended.
+	pendingCount, pendingBytes int
+	bases                      baseTracker
+	// term is nil while the coordinator has no ballot.
+	term          *term
+	termCount     uint64
+	highestBallot cluster.Ballot
+	// contentionLevel rises with each lost ballot and falls with each decision.
+	contentionLevel int
+	// prepareLatency scales the backoff to the cost of a takeover.
+	prepareLatency time.Duration
+	backoffUntil   time.Duration
+	// progressAt is the last time at which a quorum was known to be reachable. It dates
+	// from requests, not replies, which the network may deliver long after the quorum is lost.
+	progressAt time.Duration
+
+	timer wire.Timer
+	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
+	timerAt, wakeAt time.Duration
+	completions     []completion
+}
+
+type completion struct {
+	done   func(history.Result, error)
+	result history.Result
+	err    error
+}
+
+// NewCoordinator returns a coordinator without a ballot. An idle one needs no cleanup.
+func NewCoordinator(env *wire.Environment, allocation cluster.AllocationID, options Options) *Coordinator {
+	return &Coordinator{env: env, allocation: allocation, options: options, id: env.Random(), timerAt: never}
+}
+
+// GetKnownVersion returns the highest version that the coordinator knows to be decided.
+func (c *Coordinator) GetKnownVersion() uint64 { return c.knownVersion.Load() }
+
+// ObserveVersion records that version is decided.
+func (c *Coordinator) ObserveVersion(version uint64) { cluster.RaiseAtomic(&c.knownVersion, version) }
+
+// GetProgressTime returns the last Clock.GetElapsed at which a quorum was known to be reachable.
+func (c *Coordinator) GetProgressTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.progressAt
+}
+
+// GetPendingBytes returns the size of the submissions that have not ended.
+func (c *Coordinator) GetPendingBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pendingBytes
+}
+
+// IsIdle reports whether the coordinator has no write to finish, and no fragment to deliver.
+func (c *Coordinator) IsIdle() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pendingCount == 0 && (c.term == nil || len(c.term.chain) == 0)
+}
+
+// Submit starts a write, and calls done once with its decided result or an error.
+func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
+	s.byteCount = s.Operation.GetEncodedSize()
+	for _, payload := range s.Payloads {
+		s.byteCount += len(payload)
+	}
+	c.beginEvent()
+	defer c.endEvent()
+	s.done, s.submittedAt, s.firstTerm, s.preemptionCount = done, c.now, c.termCount+1, 0
+	if c.pendingCount == 0 && c.isTermOutdated() {
+		c.endTerm()
+	}
+	c.pendingCount++
+	c.pendingBytes += s.byteCount
+	if c.pendingCount > maxPendingCount || c.pendingCount > 1 && c.pendingBytes > maxPendingBytes {
+		c.failSubmission(s, wire.ErrOverloaded)
+		return
+	}
+	c.bases.addSubmission(s)
+	if t := c.term; t != nil && t.isActive() {
+		s.termBase = t.getAcknowledgedVersion()
+	}
+	if s.HasShortBackoff && c.term == nil {
+		c.backoffUntil = min(c.backoffUntil, c.now+c.getShortBackoff())
+	}
+	c.queue = append(c.queue, s)
+}
+
+// isTermOutdated reports whether the next write should take a new ballot instead of trying the present one.
+func (c *Coordinator) isTermOutdated() bool {
+	t := c.term
+	if t == nil || !t.isActive() {
+		return false
+	}
+	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
+	return c.GetKnownVersion() > t.head.Version || t.clock.mayHaveBeenSuspended(c.env.Clock.GetWallTime(), c.now)
+}
+
+// Recover completes or rolls back every tentative batch, and admits joining members, under a new ballot.
+func (c *Coordinator) Recover(done func(error)) {
+	c.Submit(&Submission{isRecovery: true, PreemptionLimit: c.options.RecoveryPreemptionLimit}, func(_ history.Result, err error) { done(err) })
+}
+
+// Withdraw ends a submission without calling its done, after which Submission.MayBeApplied
+// is valid. It returns false if the submission has already ended: done is then called, if it has not been.
+func (c *Coordinator) Withdraw(s *Submission) bool {
+	c.beginEvent()
+	defer c.endEvent()
+	if s.done == nil {
+		return false
+	}
+	c.queue = slices.DeleteFunc(c.queue, func(queued *Submission) bool { return queued == s })
+	if c.term != nil {
+		for _, entry := range c.term.chain {
+			if i := slices.Index(entry.submissions, s); i >= 0 {
+				// The batch stays in the chain, so it may still be sent even if it has not been.
+				entry.submissions[i] = nil
+				entry.exposure.acceptCount++
+			}
+		}
+	}
+	c.endSubmission(s)
+	return true
+}
+
+func (c *Coordinator) beginEvent() {
+	c.mutex.Lock()
+	c.now = c.env.Clock.GetElapsed()
+}
+
+func (c *Coordinator) endEvent() {
+	c.wakeAt = never
+	c.advance()
+	c.sendProbes()
+	c.updateTimer()
+	completions := c.completions
+	c.completions = nil
+	c.mutex.Unlock()
+	for i := range completions {
+		completions[i].done(completions[i].result, completions[i].err)
+	}
+}
+
+// updateTimer never postpones the timer, because firing too early is harmless.
+func (c *Coordinator) updateTimer() {
+	switch {
+	case c.wakeAt == never && c.timerAt != never:
+		c.timer.Stop()
+	case c.wakeAt >= c.timerAt:
+		return
+	case c.timer == nil:
+		c.timer = c.env.Clock.AfterFunc(c.wakeAt-c.now, c.handleTimer)
+	default:
+		c.timer.Reset(c.wakeAt - c.now)
+	}
+	c.timerAt = c.wakeAt
+}
+
+func (c *Coordinator) handleTimer() {
+	c.beginEvent()
+	c.timerAt = never
+	c.endEvent()
+}
+
+// hasReached reports whether deadline has passed, and otherwise schedules an advance for it.
+func (c *Coordinator) hasReached(deadline time.Duration) bool {
+	if deadline > c.now {
+		c.wakeAt = min(c.wakeAt, deadline)
+	}
+	return deadline <= c.now
+}
+
+func (c *Coordinator) scheduleRetry() { c.hasReached(c.now + retryInterval) }
+
+func (c *Coordinator) advance() {
+	for {
+		c.expireSubmissions()
+		if c.term == nil && !c.startTerm() {
+			return
+		}
+		t := c.term
+		if c.pendingCount > 0 && c.isMapNewer(t) {
+			c.endTerm()
+			continue
+		}
+		if !t.isActive() {
+			c.advancePrepare(t)
+		}
+		if c.term == t && t.isActive() {
+			c.advanceChain(t)
+		}
+		if c.term == t {
+			return
+		}
+	}
+}
+
+func (c *Coordinator) isMapNewer(t *term) bool {
+	group := c.env.Directory.GetGroup(c.allocation.Group)
+	return group != nil && group.Epoch > t.ballot.Epoch
+}
+
+// expireSubmissions ends the term and the submissions that have seen no progress for stallTimeout.
+func (c *Coordinator) expireSubmissions() {
+	oldest := c.findOldestSubmission()
+	if oldest == nil || !c.hasReached(max(oldest.submittedAt, c.progressAt)+stallTimeout) {
+		return
+	}
+	cause := makeStaleMapError(c.allocation)
+	if c.term != nil {
+		cause = c.term.describeStall()
+		c.endTerm()
+	}
+	c.failQueued(func(s *Submission) error {
+		if c.hasReached(max(s.submittedAt, c.progressAt) + stallTimeout) {
+			return cause
+		}
+		return nil
+	})
+}
+
+func (c *Coordinator) findOldestSubmission() *Submission {
+	if c.pendingCount > len(c.queue) {
+		for _, entry := range c.term.getUndecided() {
+			for _, s := range entry.submissions {
+				if s != nil {
+					return s
+				}
+			}
+		}
+	}
+	if len(c.queue) == 0 {
+		return nil
+	}
+	return c.queue[0]
+}
+
+// endTerm gives up the ballot. Undecided operations return to the queue: the next
+// recovery keeps or undoes their batches, and members answer a repeat with the recorded result.
+func (c *Coordinator) endTerm() {
+	var undecided []*Submission
+	for _, entry := range c.term.getUndecided() {
+		for _, s := range entry.submissions {
+			if s != nil {
+				undecided = append(undecided, s)
+			}
+		}
+	}
+	c.queue = append(undecided, c.queue...)
+	c.announceAbandonment(c.term)
+	c.term = nil
+}
+
+// yieldTerm ends a term that a higher ballot has fenced, and backs off at random.
+// The first loss has no backoff, because the other coordinator has usually finished.
+func (c *Coordinator) yieldTerm() {
+	c.endTerm()
+	if c.contentionLevel > 0 {
+		window := min(max(c.prepareLatency, time.Millisecond)<<c.contentionLevel, maxBackoff)
+		if slices.ContainsFunc(c.queue, func(s *Submission) bool { return s.HasShortBackoff }) {
+			window = c.getShortBackoff()
+		}
+		// A preemption is no progress, since one member suffices for it. So the backoff must leave time for a further ballot.
+		c.backoffUntil = min(c.now+time.Duration(c.env.Random()%uint64(window)), c.progressAt+maxBackoff)
+	}
+	c.contentionLevel = min(c.contentionLevel+1, maxContentionLevel)
+	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
+		if s.preemptionCount++; s.preemptionCount != s.PreemptionLimit {
+			return false
+		}
+		c.completeSubmission(s, history.Result{}, wire.ErrContended)
+		return true
+	})
+}
+
+// getShortBackoff leaves a competitor time for one batch. Its second bound keeps a pause during Prepare from counting as latency.
+func (c *Coordinator) getShortBackoff() time.Duration {
+	return 4 * min(max(c.prepareLatency, time.Millisecond), time.Millisecond<<c.contentionLevel)
+}
+
+// observeRefusal learns from a member's status other than StatusOK.
+func (c *Coordinator) observeRefusal(t *term, slot cluster.Slot, status wire.Status, promised cluster.Ballot) {
+	if status == wire.StatusPreempted || status == wire.StatusSuperseded {
+		t.fenced.Add(slot)
+		if c.highestBallot.IsBelow(promised) {
+			c.highestBallot = promised
+		}
+	}
+	if status == wire.StatusNotMember || promised.Epoch > t.ballot.Epoch {
+		c.env.Directory.RequestRefresh()
+	}
+}

@@ -1,0 +1,203 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// briefVoteWait is how long a writer waits for votes that could save a batch from rollback.
+	briefVoteWait = 10 * time.Millisecond
+	// longVoteWait is the wait of Options.WaitForAllMembers.
+	longVoteWait = time.Second
+	// minWriteTime remains for the batch after a quorum has formed just before the timeout.
+	minWriteTime = 250 * time.Millisecond
+)
+
+// preparation collects the replies to Prepare.
+type preparation struct {
+	votes                    []*vote
+	voting, joining, pending cluster.SlotSet
+	startedAt, retryAt       time.Duration
+	// quorumAt is when WriteQuorum members had answered, or never.
+	quorumAt time.Duration
+	// plan and planError are the verdict on the present votes.
+	plan      *recoveryPlan
+	planError error
+}
+
+func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joining }
+
+// startTerm picks a ballot if a submission waits and the map is current.
+func (c *Coordinator) startTerm() bool {
+	if len(c.queue) == 0 || !c.hasReached(c.backoffUntil) {
+		return false
+	}
+	group := c.env.Directory.GetGroup(c.allocation.Group)
+	if group == nil || group.Epoch < c.getRequiredEpoch() {
+		c.env.Directory.RequestRefresh()
+		c.scheduleRetry()
+		return false
+	}
+	// The wall clock is only a guess at a counter that nobody has used: it saves a takeover one rejected round.
+	counter := max(c.highestBallot.Counter+1, wire.GetClockCounter(c.env.Clock))
+	c.highestBallot = cluster.Ballot{Epoch: group.Epoch, Counter: counter, Coordinator: c.id}
+	c.termCount++
+	c.term = &term{number: c.termCount, ballot: c.highestBallot, group: group, prepare: &preparation{startedAt: c.now, quorumAt: never}}
+	return true
+}
+
+func (c *Coordinator) getRequiredEpoch() cluster.Epoch {
+	return max(c.highestBallot.Epoch, c.allocation.CreationEpoch)
+}
+
+func (c *Coordinator) advancePrepare(t *term) {
+	p := t.prepare
+	c.refuseWithoutQuorum(t)
+	switch {
+	case len(c.queue) == 0:
+		c.endTerm()
+	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
+		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
+		c.yieldWithBaseVersions(t)
+	case p.plan != nil && !c.shouldAwaitVotes(t):
+		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
+		c.activateTerm(t)
+	default:
+		c.sendPrepares(t)
+	}
+}
+
+// getPrepareProgress returns progressAt after W members have answered. They may never have
+// been reachable at one time, so it dates from the first Prepare, but leaves time to write.
+func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
+	return max(c.progressAt, p.startedAt, c.now+minWriteTime-stallTimeout)
+}
+
+// refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
+func (c *Coordinator) refuseWithoutQuorum(t *term) {
+	const tolerated = cluster.MemberCount - cluster.WriteQuorum
+	// Every member's reply is awaited, because an earlier Accept counts as exposed until it is denied too.
+	if t.errors.getDenied().Count() > tolerated && c.getHealthy(t, t.prepare.pending) == 0 {
+		c.failQueued(func(*Submission) error { return wire.ErrPermission })
+	}
+	if t.errors.getUnreachable().Count() > tolerated && c.hasReached(t.prepare.startedAt+refusalDelay/4) {
+		var cause error
+		c.failQueued(func(s *Submission) error {
+			if s.MayBeApplied() || !c.hasReached(s.submittedAt+refusalDelay) {
+				return nil
+			}
+			if cause == nil {
+				cause = t.describeStall()
+			}
+			return cause
+		})
+	}
+}
+
+func (c *Coordinator) getHealthy(t *term, slots cluster.SlotSet) (healthy cluster.SlotSet) {
+	for slot := range slots.All() {
+		if c.env.Transport.GetHealth(t.group.Members[slot].Node) == wire.HealthUp {
+			healthy.Add(slot)
+		}
+	}
+	return healthy
+}
+
+// shouldAwaitVotes reports whether to delay a possible verdict for a better one.
+func (c *Coordinator) shouldAwaitVotes(t *term) bool {
+	p := t.prepare
+	if c.options.WaitForAllMembers {
+		return p.pending != 0 && !c.hasReached(p.quorumAt+longVoteWait)
+	}
+	// Further replies may show that a kept batch was not acknowledged, which makes it a conflict for the waiting writes.
+	mayChange := len(p.plan.undone) > 0 || len(p.plan.kept) > 0 || t.lowSpace != 0
+	return mayChange && c.getHealthy(t, p.pending) != 0 && !c.hasReached(p.quorumAt+briefVoteWait)
+}
+
+func (c *Coordinator) sendPrepares(t *term) {
+	p := t.prepare
+	slots := cluster.AllSlots &^ (p.getAnswered() | p.pending | t.fenced)
+	if p.plan != nil || !c.hasReached(p.retryAt) {
+		return
+	}
+	p.retryAt = c.now + retryInterval
+	c.scheduleRetry()
+	p.pending |= slots
+	request := &wire.Prepare{Allocation: c.allocation, Ballot: t.ballot}
+	for slot := range slots.All() {
+		serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.PrepareReply)
+		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
+			c.beginEvent()
+			defer c.endEvent()
+			if err == nil {
+				c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
+				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
+			}
+			if c.term == t && !t.isActive() {
+				c.handlePrepareReply(t, slot, reply, err)
+			}
+		})
+	}
+}
+
+func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire.PrepareReply, err error) {
+	p := t.prepare
+	p.pending.Remove(slot)
+	if t.errors[slot] = wire.GetReplyError(reply.Status, err); err != nil {
+		return
+	}
+	if reply.LowSpace {
+		t.lowSpace.Add(slot)
+	}
+	t.isBacklogged = t.isBacklogged || reply.IsBacklogged
+	switch reply.Status {
+	case wire.StatusOK:
+		v, err := parseVote(slot, reply)
+		if t.errors[slot] = err; err != nil {
+			return
+		}
+		p.votes = append(p.votes, v)
+		p.voting.Add(slot)
+	case wire.StatusJoining:
+		p.joining.Add(slot)
+	default:
+		c.observeRefusal(t, slot, reply.Status, reply.Promised)
+		return
+	}
+	p.plan, p.planError = planRecovery(p.votes, p.joining.Count())
+	if errors.Is(p.planError, errTooFewFragments) {
+		if plan, err := planWithoutDamagedVotes(p.votes, p.joining.Count()); err == nil {
+			p.plan, p.planError = plan, nil
+		}
+	}
+	if p.getAnswered().Count() >= cluster.WriteQuorum {
+		p.quorumAt = min(p.quorumAt, c.now)
+	}
+}
+
+// activateTerm starts the chain with the kept batches and one new batch.
+func (c *Coordinator) activateTerm(t *term) {
+	plan := t.prepare.plan
+	t.prepare = nil
+	t.head, t.decided, t.certifiable = plan.base, plan.base, plan.covered
+	t.fastPathLimit = plan.base.Version
+	c.ObserveVersion(plan.base.Version)
+	for _, kept := range plan.kept {
+		t.appendEntry(kept, c.now, true)
+	}
+	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
+	for _, s := range c.queue {
+		s.termBase = t.head.Version
+		if s.firstTerm <= t.number {
+			// The kept chain has every write that was acknowledged before Prepare was sent.
+			s.confirmedBase = min(s.confirmedBase, s.termBase)
+		}
+	}
+	if t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
+		c.endTerm()
+	}
+}

@@ -1,0 +1,330 @@
+package coordinator
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// hedgeCount further members are asked each time that a read's timer fires.
+	hedgeCount = 2
+	// spareCount further members are asked from the start if the transport advises it, so that the slowest two set no latency.
+	spareCount       = 2
+	maxHedgeInterval = 100 * time.Millisecond
+)
+
+// ReadOptions describes a linearizable read.
+type ReadOptions struct {
+	Query history.Query
+	// WithData also returns the content of a file that is one inline blob, unless that blob is CachedBlob.
+	WithData   bool
+	CachedBlob cluster.UniqueID
+	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
+	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
+	WithCurrentVersion bool
+}
+
+// ReadResult is a decided answer that is no older than any write acknowledged before the read began.
+type ReadResult struct {
+	Answer history.Answer
+	// Data is nil unless ReadOptions.WithData applied.
+	Data []byte
+	// BaseVersion is that of a write which began just before the read. Unlike Answer.Version, it holds
+	// for every path, and leaves out the writes that were acknowledged only while the read waited.
+	BaseVersion uint64
+}
+
+// Read calls done once, within a few seconds.
+func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
+	c.startRead(options, c.env.Clock.GetElapsed(), 0, done)
+}
+
+func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
+	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
+	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
+	if c.env.Transport.ShouldSendSpares() {
+		r.spareCount = spareCount
+	}
+	if r.group = c.env.Directory.GetGroup(c.allocation.Group); r.hasStaleMap() {
+		c.env.Directory.RequestRefresh()
+	} else {
+		r.rule.leadership = c.getLeadership(r.group)
+	}
+	r.mutex.Lock()
+	r.timer = c.env.Clock.AfterFunc(r.interval, r.handleTimer)
+	r.endEvent()
+}
+
+func (c *Coordinator) getLeadership(group *cluster.Group) *leadership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t := c.term; t != nil && t.isEstablished() && t.ballot.Epoch == group.Epoch {
+		return &leadership{ballot: t.ballot, decided: t.decided}
+	}
+	return nil
+}
+
+// readPhase is what a read is waiting for.
+type readPhase uint8
+
+const (
+	phaseQuorum    readPhase = iota // K voting replies
+	phaseDecision                   // the outcome of the tentative batches that affect the answer
+	phaseAnswer                     // an answer at the resolved version or above
+	phaseFragments                  // K fragments of the answer's blob
+)
+
+// quorumRead drives one readRule. A newer map restarts it as a new quorumRead.
+type quorumRead struct {
+	coordinator *Coordinator
+	options     ReadOptions
+	startedAt   time.Duration
+	spareCount  int
+	group       *cluster.Group
+	done        func(*ReadResult, error)
+
+	mutex    sync.Mutex
+	minEpoch cluster.Epoch
+	rule     readRule
+	base     baseBound
+	phase    readPhase
+	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
+	asked, pending cluster.SlotSet
+	// timerCount is the number of times that the timer has fired in this phase.
+	timerCount int
+	errors     slotErrors
+	// answerers are the members that the quorum phase asked for an answer.
+	answerers cluster.SlotSet
+	// request is reused, because the transport encodes it during the call.
+	request   wire.Read
+	result    ReadResult
+	fragments erasure.Fragments
+	timer     wire.Timer
+	interval  time.Duration
+	recovery  recoverySchedule
+	// conclusion is set once, and runs after the mutex is released.
+	conclusion  func()
+	isConcluded bool
+}
+
+func (r *quorumRead) hasStaleMap() bool { return r.group == nil || r.group.Epoch < r.minEpoch }
+
+func (r *quorumRead) endEvent() {
+	if r.conclusion == nil && !r.hasStaleMap() {
+		r.advance()
+	}
+	mustConclude := r.conclusion != nil && !r.isConcluded
+	r.isConcluded = r.conclusion != nil
+	r.mutex.Unlock()
+	if mustConclude {
+		r.timer.Stop()
+		r.conclusion()
+	}
+}
+
+func (r *quorumRead) failRead(err error) { r.conclusion = func() { r.done(nil, err) } }
+
+func (r *quorumRead) enterPhase(phase readPhase) {
+	if r.phase != phase {
+		r.phase, r.asked, r.pending, r.timerCount = phase, 0, 0, 0
+	}
+}
+
+func (r *quorumRead) advance() {
+	switch {
+	case r.phase == phaseFragments:
+		r.gatherFragments()
+	case !r.rule.hasQuorum():
+		if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
+			r.failRead(wire.ErrPermission)
+			return
+		}
+		r.askMembers(cluster.DataCount-r.rule.replied.Count(), r.rule.replied)
+	case !r.rule.isResolved():
+		r.enterPhase(phaseDecision)
+		r.askMembers(r.getAnswerCount(), 0)
+	default:
+		if reply := r.rule.chooseAnswer(r.options.CachedBlob); reply != nil {
+			r.adoptAnswer(reply)
+		} else if r.phase != phaseQuorum || r.pending&r.answerers == 0 || r.timerCount > 0 {
+			r.enterPhase(phaseAnswer)
+			r.askMembers(r.getAnswerCount(), 0)
+		}
+	}
+}
+
+// getAnswerCount returns how many members to ask for a newer answer.
+func (r *quorumRead) getAnswerCount() int {
+	if r.options.WithData {
+		return cluster.DataCount
+	}
+	return 1
+}
+
+// askMembers keeps count requests pending, plus the hedges. It prefers healthy members, then low slots, whose fragments need no decoding.
+func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
+	count += r.spareCount + hedgeCount*r.timerCount - r.pending.Count()
+	if count <= 0 {
+		return
+	}
+	health := getGroupHealth(r.coordinator.env.Transport, r.group)
+	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
+		for slot := range (preferred &^ (excluded | r.asked)).All() {
+			r.askMember(slot)
+			if count--; count == 0 {
+				return
+			}
+		}
+	}
+}
+
+func (r *quorumRead) askMember(slot cluster.Slot) {
+	request := &r.request
+	*request = wire.Read{
+		Allocation: r.coordinator.allocation,
+		Query:      r.options.Query,
+		// A listing is costly, so only one member and the spares compute it.
+		WithAnswer:         r.phase != phaseQuorum || r.answerers.Count() <= r.spareCount || r.options.Query.IsSinglePath(),
+		WithFragment:       r.options.WithData,
+		CachedBlob:         r.options.CachedBlob,
+		WithCurrentVersion: r.options.WithCurrentVersion,
+	}
+	if r.rule.leadership != nil {
+		request.Decided = &r.rule.leadership.decided
+	}
+	// A member's first reply must not wait for a batch that it lacks: it may show that a candidate has too few holders.
+	if r.rule.replied.Has(slot) {
+		request.MinVersion = r.rule.getAwaitedVersion()
+	}
+	if request.WithAnswer {
+		r.answerers.Add(slot)
+	}
+	r.asked.Add(slot)
+	r.pending.Add(slot)
+	phase, reply := r.phase, new(wire.ReadReply)
+	r.coordinator.env.Transport.Call(r.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
+		r.mutex.Lock()
+		defer r.endEvent()
+		if phase == r.phase || r.phase == phaseFragments {
+			r.pending.Remove(slot)
+		}
+		if r.conclusion == nil {
+			r.handleReply(slot, reply, err)
+		}
+	})
+}
+
+func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err error) {
+	if r.errors[slot] = wire.GetReplyError(reply.Status, err); err != nil {
+		return
+	}
+	if reply.Status == wire.StatusNotMember {
+		r.coordinator.env.Directory.RequestRefresh()
+	}
+	if reply.Promised.Epoch > r.group.Epoch && r.phase != phaseFragments {
+		r.minEpoch = max(r.minEpoch, reply.Promised.Epoch)
+		r.coordinator.env.Directory.RequestRefresh()
+		r.restartOnNewerMap()
+		return
+	}
+	if reply.Status == wire.StatusOK {
+		r.rule.addReply(slot, reply)
+		r.base.addReport(r.group.Epoch, slot, reply.Promised, reply.Acknowledged)
+	}
+}
+
+func (r *quorumRead) restartOnNewerMap() {
+	c := r.coordinator
+	if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= r.minEpoch && (r.group == nil || group.Epoch > r.group.Epoch) {
+		minEpoch := r.minEpoch
+		r.conclusion = func() { c.startRead(r.options, r.startedAt, minEpoch, r.done) }
+	}
+}
+
+func (r *quorumRead) adoptAnswer(reply *wire.ReadReply) {
+	if err := codec.Decode(reply.Answer, &r.result.Answer); err != nil {
+		r.failRead(fmt.Errorf("%w: answer at version %d: %w", wire.ErrUnavailable, reply.AnswerVersion, err))
+		return
+	}
+	r.coordinator.ObserveVersion(reply.AnswerVersion)
+	r.result.BaseVersion = r.base.getVersion()
+	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
+		r.conclusion = func() { r.done(&r.result, nil) }
+		return
+	}
+	r.phase = phaseFragments
+	r.gatherFragments()
+}
+
+// gatherFragments uses only fragments whose checksum binds them to the answer's blob, whatever their member's version.
+func (r *quorumRead) gatherFragments() {
+	blob, _ := r.result.Answer.GetInlineBlob()
+	var present cluster.SlotSet
+	for slot := range r.rule.replied.All() {
+		if fragment := r.rule.replies[slot].Fragment; r.fragments[slot] == nil && erasure.Verify(blob.ID, 0, slot, fragment) {
+			r.fragments[slot] = fragment
+		}
+		if r.fragments[slot] != nil {
+			present.Add(slot)
+		}
+	}
+	decode := func(fragments *erasure.Fragments, err error) {
+		if err == nil {
+			r.result.Data, err = erasure.Decode(make([]byte, 0, blob.Size), fragments, int(blob.Size))
+		}
+		if err != nil {
+			r.done(nil, err)
+			return
+		}
+		r.done(&r.result, nil)
+	}
+	switch {
+	case present.Count() >= cluster.DataCount:
+		r.conclusion = func() { decode(&r.fragments, nil) }
+	case (present|r.pending).Count() < cluster.DataCount || r.timerCount > 0:
+		request := StripeRequest{Allocation: r.coordinator.allocation, Blob: blob.ID, Class: wire.ClassForeground, Present: r.fragments}
+		r.conclusion = func() { FetchStripe(r.coordinator.env, request, decode) }
+	}
+}
+
+func (r *quorumRead) handleTimer() {
+	r.mutex.Lock()
+	if r.conclusion == nil && r.phase != phaseFragments {
+		r.restartOnNewerMap()
+	}
+	mustRecover := false
+	if r.conclusion == nil {
+		env := r.coordinator.env
+		elapsed := env.Clock.GetElapsed() - r.startedAt
+		r.expireRead(elapsed)
+		r.timerCount++
+		r.asked = r.pending
+		r.interval = min(2*r.interval, maxHedgeInterval)
+		r.timer.Reset(r.interval)
+		mustRecover = r.phase == phaseDecision && r.recovery.claimIfDue(env, r.rule.getHighestPromise(), elapsed)
+	}
+	r.endEvent()
+	if mustRecover {
+		r.runRecovery()
+	}
+}
+
+func (r *quorumRead) expireRead(elapsed time.Duration) {
+	isHopeless := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
+	switch {
+	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isHopeless:
+	case r.hasStaleMap():
+		r.failRead(makeStaleMapError(r.coordinator.allocation))
+	case r.phase == phaseDecision:
+		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes", wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
+	default:
+		r.failRead(r.errors.makeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
+	}
+}

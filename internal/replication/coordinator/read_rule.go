@@ -1,0 +1,131 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// leadership is a coordinator's standing at the start of a read, if it has decided a batch of its own ballot.
+type leadership struct {
+	ballot  cluster.Ballot
+	decided history.Head
+}
+
+// readRule finds the lowest version at which a read may be answered. It takes
+// only replies from voting members, requested after the read began.
+type readRule struct {
+	// leadership is nil for a reader that is not the coordinator.
+	leadership *leadership
+	// replies has each member's latest reply.
+	replies [cluster.MemberCount]*wire.ReadReply
+	replied cluster.SlotSet
+	// candidates are the batches in the first K replies that may have been acknowledged before the read began.
+	candidates []history.Head
+	// version is final once isResolved.
+	version uint64
+	// decidedVersion is the highest that any member has reported as committed.
+	decidedVersion uint64
+}
+
+func (r *readRule) hasQuorum() bool { return r.replied.Count() >= cluster.DataCount }
+
+func (r *readRule) isResolved() bool { return r.hasQuorum() && len(r.candidates) == 0 }
+
+func (r *readRule) addReply(slot cluster.Slot, reply *wire.ReadReply) {
+	hadQuorum, wasResolved := r.hasQuorum(), r.isResolved()
+	r.replies[slot] = reply
+	r.replied.Add(slot)
+	if wasResolved {
+		return
+	}
+	r.decidedVersion = max(r.decidedVersion, reply.Committed, reply.AnswerVersion)
+	if !hadQuorum {
+		r.version = max(r.version, reply.Committed)
+		if r.hasQuorum() {
+			r.collectCandidates()
+		}
+	}
+	silentCount := cluster.MemberCount - r.replied.Count()
+	r.candidates = slices.DeleteFunc(r.candidates, func(candidate history.Head) bool {
+		if r.countHolders(candidate)+silentCount < cluster.DataCount {
+			return true
+		}
+		if candidate.Version <= r.decidedVersion {
+			r.version = max(r.version, candidate.Version)
+		}
+		return candidate.Version <= r.version
+	})
+}
+
+func (r *readRule) getHighestPromise() (highest cluster.Ballot) {
+	for slot := range r.replied.All() {
+		if promised := r.replies[slot].Promised; highest.IsBelow(promised) {
+			highest = promised
+		}
+	}
+	return highest
+}
+
+func (r *readRule) collectCandidates() {
+	for slot := range r.replied.All() {
+		for _, head := range r.replies[slot].Tentative {
+			if !slices.Contains(r.candidates, head) {
+				r.candidates = append(r.candidates, head)
+			}
+		}
+	}
+	if r.leadership != nil && !r.leadership.ballot.IsBelow(r.getHighestPromise()) {
+		// No higher ballot had decided anything, and only the coordinator declares decisions of its own.
+		r.candidates, r.version = nil, max(r.version, r.leadership.decided.Version)
+	}
+}
+
+// countHolders includes the members that have committed the version, because that may be this batch.
+func (r *readRule) countHolders(head history.Head) (count int) {
+	for slot := range r.replied.All() {
+		if reply := r.replies[slot]; reply.Committed >= head.Version || slices.Contains(reply.Tentative, head) {
+			count++
+		}
+	}
+	return count
+}
+
+// getAwaitedVersion returns the committed version that would resolve the read.
+func (r *readRule) getAwaitedVersion() uint64 {
+	version := r.version
+	for _, candidate := range r.candidates {
+		version = max(version, candidate.Version)
+	}
+	return version
+}
+
+// chooseAnswer returns a reply whose answer a resolved read may return, or nil. Of
+// several it prefers the cached blob, and then the blob with the most fragments at hand.
+func (r *readRule) chooseAnswer(cachedBlob cluster.UniqueID) (chosen *wire.ReadReply) {
+	chosenCount := 0
+	for slot := range r.replied.All() {
+		reply := r.replies[slot]
+		if reply.Answer == nil || reply.AnswerVersion < r.version || chosen != nil && chosen.Blob == reply.Blob {
+			continue
+		}
+		if reply.Blob == cachedBlob && !cachedBlob.IsZero() {
+			return reply
+		}
+		if count := r.countFragments(reply.Blob); chosen == nil || count > chosenCount {
+			chosen, chosenCount = reply, count
+		}
+	}
+	return chosen
+}
+
+func (r *readRule) countFragments(blob cluster.UniqueID) (count int) {
+	for slot := range r.replied.All() {
+		if reply := r.replies[slot]; reply.Blob == blob && reply.Fragment != nil {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,238 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// vote is a voting member's reply to Prepare.
+type vote struct {
+	slot        cluster.Slot
+	committed   history.Head
+	certificate wire.Certificate
+	tail        []heldBatch
+	// hasUnreadable is PrepareReply.HasUnreadable.
+	hasUnreadable bool
+}
+
+type heldBatch struct {
+	batch            *history.SealedBatch
+	withoutFragments bool
+	// fragments has one verified fragment, or nil, for each inline blob. It is empty if withoutFragments is set.
+	fragments [][]byte
+}
+
+func parseVote(slot cluster.Slot, reply *wire.PrepareReply) (*vote, error) {
+	v := &vote{slot: slot, committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable}
+	parent := reply.Committed
+	for _, payload := range reply.Tail {
+		batch, err := history.ParseBatch(payload.Encoded)
+		if err != nil {
+			return nil, err
+		}
+		expectedCount := len(batch.InlineBlobs)
+		if payload.WithoutFragments {
+			expectedCount = 0
+		}
+		if batch.GetParent() != parent || len(payload.Fragments) != expectedCount {
+			return nil, fmt.Errorf("tentative version %d does not match its parent or its fragments", batch.Version)
+		}
+		for i, fragment := range payload.Fragments {
+			if !erasure.Verify(batch.InlineBlobs[i].ID, 0, slot, fragment) {
+				payload.Fragments[i] = nil
+			}
+		}
+		v.tail = append(v.tail, heldBatch{batch: batch, withoutFragments: payload.WithoutFragments, fragments: payload.Fragments})
+		parent = batch.GetHead()
+	}
+	return v, nil
+}
+
+// getBatch returns the tentative batch at version, or nil.
+func (v *vote) getBatch(version uint64) *heldBatch {
+	if version <= v.committed.Version || version-v.committed.Version > uint64(len(v.tail)) {
+		return nil
+	}
+	return &v.tail[version-v.committed.Version-1]
+}
+
+// findBatch returns the member's copy of batch, or nil if it is not a holder.
+func (v *vote) findBatch(batch *history.SealedBatch) *heldBatch {
+	if held := v.getBatch(batch.Version); held != nil && held.batch.Hash == batch.Hash {
+		return held
+	}
+	return nil
+}
+
+// isCertified reports whether the member's certificate covers batch, in the member's own history.
+func (v *vote) isCertified(batch *history.SealedBatch) bool {
+	return batch.Version <= v.certificate.Version && v.findBatch(batch) != nil
+}
+
+// getCoveredVersion returns the version up to which the member's history is known to have had W fragments.
+func (v *vote) getCoveredVersion() uint64 {
+	version := v.certificate.Version
+	for _, held := range v.tail {
+		if held.withoutFragments {
+			version = max(version, held.batch.Version)
+		}
+	}
+	return version
+}
+
+func (v *vote) hasDamagedFragment() bool {
+	return slices.ContainsFunc(v.tail, func(held heldBatch) bool {
+		return slices.ContainsFunc(held.fragments, func(fragment []byte) bool { return fragment == nil })
+	})
+}
+
+// recoveryPlan is the verdict on every tentative batch above base.
+type recoveryPlan struct {
+	// base is the highest committed batch among the votes.
+	base history.Head
+	kept []keptBatch
+	// covered is the version of the covered prefix.
+	covered uint64
+	undone  []cluster.UniqueID
+}
+
+type keptBatch struct {
+	batch *history.SealedBatch
+	// fragments is nil for a covered batch that could not be rebuilt.
+	fragments []erasure.Fragments
+}
+
+// Reasons why votes allow no verdict yet.
+var (
+	errTooFewVotes     = errors.New("too few members have replied")
+	errSeventhVote     = errors.New("an undecided batch needs a seventh voting member")
+	errTooFewFragments = errors.New("an undecided batch has too few readable fragments")
+)
+
+// planRecovery applies the verdict table to votes. joiningCount further members answered "joining".
+func planRecovery(votes []*vote, joiningCount int) (*recoveryPlan, error) {
+	if len(votes) < cluster.DataCount || len(votes)+joiningCount < cluster.WriteQuorum {
+		return nil, errTooFewVotes
+	}
+	plan := new(recoveryPlan)
+	highest := votes[0]
+	for _, v := range votes {
+		if v.committed.Version > plan.base.Version {
+			plan.base = v.committed
+		}
+		if highest.certificate.IsBelow(v.certificate) {
+			highest = v
+		}
+	}
+	plan.covered = plan.base.Version
+	for head := plan.base; ; {
+		batch, err := chooseChild(votes, highest, joiningCount, head)
+		if err != nil {
+			return nil, err
+		}
+		if batch == nil {
+			break
+		}
+		head = batch.GetHead()
+		plan.kept = append(plan.kept, keptBatch{batch: batch, fragments: rebuildFragments(votes, batch)})
+		if slices.ContainsFunc(votes, func(v *vote) bool { return v.findBatch(batch) != nil && batch.Version <= v.getCoveredVersion() }) {
+			plan.covered = batch.Version
+		}
+	}
+	for _, kept := range plan.kept {
+		if kept.batch.Version > plan.covered && len(kept.fragments) < len(kept.batch.InlineBlobs) {
+			return nil, errTooFewFragments
+		}
+	}
+	plan.listUndone(votes)
+	return plan, nil
+}
+
+// planWithoutDamagedVotes is for votes that end in errTooFewFragments. Any quorum gives a safe verdict.
+// A member with a damaged fragment has lost state, so it may count as a joining one: it does not vote, but it accepts.
+// A member whose read has failed may have lost nothing, and any number of members may fail at once. It counts as silent.
+func planWithoutDamagedVotes(votes []*vote, joiningCount int) (*recoveryPlan, error) {
+	var intact []*vote
+	for _, v := range votes {
+		if !v.hasDamagedFragment() {
+			intact = append(intact, v)
+		} else if !v.hasUnreadable {
+			joiningCount++
+		}
+	}
+	return planRecovery(intact, joiningCount)
+}
+
+// chooseChild returns the child of parent that must be kept, or nil. At most
+// one child qualifies: K holders leave any other too few, even with every silent member.
+func chooseChild(votes []*vote, highest *vote, joiningCount int, parent history.Head) (*history.SealedBatch, error) {
+	silentCount := cluster.MemberCount - len(votes)
+	var kept *history.SealedBatch
+	for _, v := range votes {
+		held := v.getBatch(parent.Version + 1)
+		if held == nil || held.batch.Parent != parent.Hash {
+			continue
+		}
+		switch holderCount := countHolders(votes, held.batch); {
+		case holderCount >= cluster.DataCount:
+			return held.batch, nil
+		case holderCount+silentCount < cluster.DataCount:
+			// It cannot have been acknowledged.
+		case highest.isCertified(held.batch):
+			kept = held.batch
+		case len(votes) == cluster.DataCount && holderCount == cluster.DataCount-1 && joiningCount < silentCount:
+			// It may have been decided on the fast path, if the sixth member has lost it undetected.
+			return nil, errSeventhVote
+		}
+	}
+	return kept, nil
+}
+
+func countHolders(votes []*vote, batch *history.SealedBatch) (count int) {
+	for _, v := range votes {
+		if v.findBatch(batch) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// rebuildFragments returns all fragments of the batch's inline blobs, or nil if any blob has fewer than K.
+func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.Fragments {
+	fragments := make([]erasure.Fragments, len(batch.InlineBlobs))
+	for _, v := range votes {
+		if held := v.findBatch(batch); held != nil {
+			for i, fragment := range held.fragments {
+				fragments[i][v.slot] = fragment
+			}
+		}
+	}
+	for i, blob := range batch.InlineBlobs {
+		if erasure.Rebuild(blob.ID, 0, &fragments[i], int(blob.Size)) != nil {
+			return nil
+		}
+	}
+	return fragments
+}
+
+// listUndone fills the rollback record.
+func (p *recoveryPlan) listUndone(votes []*vote) {
+	for _, v := range votes {
+		for _, held := range v.tail {
+			if held.batch.Version <= p.base.Version {
+				continue
+			}
+			index := held.batch.Version - p.base.Version - 1
+			isKept := index < uint64(len(p.kept)) && p.kept[index].batch.Hash == held.batch.Hash
+			if !isKept && !slices.Contains(p.undone, held.batch.ID) {
+				p.undone = append(p.undone, held.batch.ID)
+			}
+		}
+	}
+}

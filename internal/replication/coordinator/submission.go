@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// Submission is one write. The coordinator owns it from Submit until it calls done or Withdraw returns.
+type Submission struct {
+	// Operation must be valid and have its ID. The coordinator assigns its inline blob IDs.
+	Operation history.Operation
+	// Payloads has the content of each inline blob, in order.
+	Payloads [][]byte
+	// ConfirmedEpoch is the result of ConfirmDurability for this submission, or 0 if the operation has no staged or shared content.
+	ConfirmedEpoch cluster.Epoch
+	// KnownVersionFixed says that Operation.KnownVersion is final. Otherwise the coordinator sets it, and then the flag.
+	KnownVersionFixed bool
+	// BaseVersionFixed says that Operation.BaseVersion includes every write that was acknowledged before this one began.
+	// The coordinator may lower the version. It sets both fields when the submission ends, if it has such a version by then.
+	BaseVersionFixed bool
+	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
+	PreemptionLimit int
+	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
+	HasShortBackoff bool
+
+	// done is nil once the submission has ended.
+	done        func(history.Result, error)
+	byteCount   int
+	submittedAt time.Duration
+	// isRecovery marks a submission without an operation, which only needs a batch of a new ballot to be decided.
+	isRecovery bool
+	// firstTerm is the first term whose Prepare was sent after the submission arrived.
+	firstTerm       uint64
+	preemptionCount int
+	// arrival is nil for a submission that needs no base version.
+	arrival *arrivalGroup
+	// confirmedBase is a base version under any ballot, and termBase one under the present ballot.
+	// Each is history.NoBaseVersion until known.
+	confirmedBase, termBase uint64
+	// exposures has one element for each batch that the operation entered.
+	exposures []*exposure
+	// settledCopyCount replaces exposures, which the coordinator still changes, when the submission ends.
+	settledCopyCount int
+}
+
+// exposure counts the Accepts of one batch that a member may have stored.
+type exposure struct{ acceptCount int }
+
+// countCopies returns the number of batches with the operation that a member may hold.
+func (s *Submission) countCopies() int {
+	count := s.settledCopyCount
+	for _, e := range s.exposures {
+		if e.acceptCount > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// isConfirmationOutdated reports whether the members have changed since the confirmation, or this would be a resubmission.
+func (s *Submission) isConfirmationOutdated(epoch cluster.Epoch) bool {
+	isResubmission := len(s.exposures) > 0 || s.preemptionCount > 0
+	return s.ConfirmedEpoch != 0 && (s.ConfirmedEpoch != epoch || isResubmission)
+}
+
+// MayBeApplied reports whether a member may hold the operation. It is valid once the submission has ended.
+func (s *Submission) MayBeApplied() bool { return s.countCopies() > 0 }
+
+// IsRepeated reports whether members may hold several copies of the operation, so that
+// history.StatusStale does not rule out an earlier one. It is valid once the submission has ended.
+func (s *Submission) IsRepeated() bool { return s.countCopies() > 1 }
+
+// endSubmission detaches s from the coordinator's state, so that its caller owns it again.
+func (c *Coordinator) endSubmission(s *Submission) {
+	s.settledCopyCount, s.exposures, s.done = s.countCopies(), nil, nil
+	c.bases.removeSubmission(s)
+	c.pendingCount--
+	c.pendingBytes -= s.byteCount
+}
+
+func (c *Coordinator) completeSubmission(s *Submission, result history.Result, err error) {
+	c.completions = append(c.completions, completion{done: s.done, result: result, err: err})
+	c.endSubmission(s)
+}
+
+// failSubmission reports cause only if the operation can never be applied.
+func (c *Coordinator) failSubmission(s *Submission, cause error) {
+	if s.MayBeApplied() {
+		// The text alone is kept, because cause would claim that the write was not applied.
+		cause = fmt.Errorf("%w: %s", wire.ErrOutcomeUnknown, cause.Error())
+	}
+	c.completeSubmission(s, history.Result{}, cause)
+}
+
+// failQueued ends the queued submissions for which getCause returns an error.
+func (c *Coordinator) failQueued(getCause func(*Submission) error) {
+	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
+		cause := getCause(s)
+		if cause != nil {
+			c.failSubmission(s, cause)
+		}
+		return cause != nil
+	})
+}

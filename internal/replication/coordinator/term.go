@@ -1,0 +1,199 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// term is a coordinator's state under one ballot. It sends one chain, which only grows.
+type term struct {
+	number uint64
+	ballot cluster.Ballot
+	// group is the epoch of the ballot. Only its members count.
+	group *cluster.Group
+	// prepare is nil once the recovery has its verdict.
+	prepare *preparation
+	errors  slotErrors
+	// fenced members have promised a higher ballot.
+	fenced   cluster.SlotSet
+	lowSpace cluster.SlotSet
+	// isBacklogged is set if any reply to Prepare was.
+	isBacklogged bool
+
+	// chain holds the undecided batches, after those decided ones that a member may still need.
+	chain []*chainEntry
+	// decided.Version <= certifiable <= head.Version.
+	head, decided history.Head
+	// certifiable is the version up to which each batch has had its fragments on W members.
+	certifiable uint64
+	// fastPathLimit is the last version that is kept from an earlier ballot, or has chainEntry.allowsFastPath.
+	fastPathLimit uint64
+	// recoveryVersion is that of the first batch created under the ballot.
+	recoveryVersion uint64
+	// undone is the rollback record, until that batch takes it.
+	undone  []cluster.UniqueID
+	members [cluster.MemberCount]memberProgress
+	// decisionTime is the moving average of the time from a batch's creation to its decision.
+	decisionTime time.Duration
+	clock        groupClock
+	// yieldAt, unless 0, ends the wait of a fenced term for the bound of awaitedGroup.
+	yieldAt      time.Duration
+	awaitedGroup *arrivalGroup
+}
+
+// chainEntry is a batch that the term sends.
+type chainEntry struct {
+	keptBatch
+	// submissions has one element for each operation, then those of Recover. A withdrawn one is nil.
+	submissions []*Submission
+	exposure    *exposure
+	byteCount   int
+	// allowsFastPath is false if a member was down or slow when the batch was created. Only a certificate then decides it, so
+	// another coordinator can tell from the other members that it is not acknowledged yet.
+	allowsFastPath bool
+	// outcomes has more than one element only if a member's state has diverged.
+	outcomes                 []countedOutcome
+	createdAt, certifiableAt time.Duration
+}
+
+type countedOutcome struct {
+	history.Outcome
+	replyCount int
+}
+
+// memberProgress holds versions of the term's chain, for one member.
+type memberProgress struct {
+	sent, accepted             uint64
+	certificateSent, certified uint64
+	commitSent                 uint64
+	callCount                  int
+	// failed members get nothing until their calls have ended and retryAt has passed, and then all from accepted on.
+	failed              bool
+	retryAt, retryDelay time.Duration
+	// refusesFragments makes covered batches go without fragments.
+	refusesFragments bool
+}
+
+func (t *term) isActive() bool { return t.prepare == nil }
+
+// isEstablished reports whether the term has decided a batch of its own, and has seen no higher ballot.
+func (t *term) isEstablished() bool {
+	return t.isActive() && t.decided.Version >= t.recoveryVersion && t.fenced == 0
+}
+
+// getAcknowledgedVersion returns the highest version that this active term or an earlier ballot may have acknowledged.
+func (t *term) getAcknowledgedVersion() uint64 { return max(t.decided.Version, t.recoveryVersion-1) }
+
+// needsEmptyBatch reports whether the next batch must have no write, because only its commit makes a member take fragments again.
+func (t *term) needsEmptyBatch() bool { return t.isBacklogged && t.head.Version < t.recoveryVersion }
+
+// recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.
+func (t *term) recordDecisionTime(sample time.Duration) {
+	t.decisionTime += (min(sample, 5*max(t.decisionTime, time.Millisecond)) - t.decisionTime) / 4
+}
+
+// getEntriesAbove returns the retained batches above version.
+func (t *term) getEntriesAbove(version uint64) []*chainEntry {
+	count := min(t.head.Version-min(version, t.head.Version), uint64(len(t.chain)))
+	return t.chain[uint64(len(t.chain))-count:]
+}
+
+func (t *term) getUndecided() []*chainEntry { return t.getEntriesAbove(t.decided.Version) }
+
+// getAcceptors returns the members that have accepted version.
+func (t *term) getAcceptors(version uint64) (slots cluster.SlotSet) {
+	for slot := range t.members {
+		if t.members[slot].accepted >= version {
+			slots.Add(cluster.Slot(slot))
+		}
+	}
+	return slots
+}
+
+// getCertifiers returns the members that have stored a certificate which covers version.
+func (t *term) getCertifiers(version uint64) (slots cluster.SlotSet) {
+	for slot := range t.members {
+		if t.members[slot].certified >= version {
+			slots.Add(cluster.Slot(slot))
+		}
+	}
+	return slots
+}
+
+func (t *term) appendEntry(kept keptBatch, now time.Duration, allowsFastPath bool) *chainEntry {
+	entry := &chainEntry{keptBatch: kept, exposure: new(exposure), byteCount: wire.EstimateBatchBytes(kept.batch), createdAt: now}
+	t.chain, t.head = append(t.chain, entry), kept.batch.GetHead()
+	if allowsFastPath {
+		entry.allowsFastPath, t.fastPathLimit = true, t.head.Version
+	}
+	return entry
+}
+
+func (t *term) describeStall() error {
+	if t.isActive() {
+		version := t.decided.Version + 1
+		answered := t.getAcceptors(version)
+		if answered.Count() >= cluster.WriteQuorum {
+			answered = t.getCertifiers(version)
+		}
+		return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, answered)
+	}
+	if p := t.prepare; p.planError != nil && p.getAnswered().Count() >= cluster.WriteQuorum {
+		cause := wire.ErrUnavailable
+		if p.getAnswered()|t.errors.getUnreachable() == cluster.AllSlots {
+			cause = wire.ErrUndecidable
+		}
+		return fmt.Errorf("%w: %w (%d voting and %d joining nodes)", cause, p.planError, len(p.votes), p.joining.Count())
+	}
+	return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered())
+}
+
+func (e *chainEntry) makePayload(slot cluster.Slot, omitFragments bool) wire.BatchPayload {
+	payload := wire.BatchPayload{Encoded: e.batch.Encoded}
+	if len(e.batch.InlineBlobs) == 0 {
+		return payload
+	}
+	if omitFragments || e.fragments == nil {
+		payload.WithoutFragments = true
+		return payload
+	}
+	payload.Fragments = make([][]byte, len(e.fragments))
+	for i := range e.fragments {
+		payload.Fragments[i] = e.fragments[i][slot]
+	}
+	return payload
+}
+
+func (e *chainEntry) recordOutcome(outcome history.Outcome) {
+	if len(outcome.Results) != len(e.batch.Operations) {
+		return
+	}
+	i := slices.IndexFunc(e.outcomes, func(counted countedOutcome) bool { return counted.Digest == outcome.Digest })
+	if i < 0 {
+		i, e.outcomes = len(e.outcomes), append(e.outcomes, countedOutcome{Outcome: outcome})
+	}
+	e.outcomes[i].replyCount++
+}
+
+// getResults returns the results that most replies gave, or nil if every reply for this batch was lost.
+func (e *chainEntry) getResults() []history.Result {
+	if len(e.outcomes) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(e.outcomes, func(a, b countedOutcome) int { return a.replyCount - b.replyCount }).Results
+}
+
+// encodeInlineBlobs gives the operation's inline blobs new IDs, so that collecting
+// an undone or repeated copy of the operation never touches the copy that is applied.
+func encodeInlineBlobs(fragments []erasure.Fragments, s *Submission, ids *cluster.IDSource) []erasure.Fragments {
+	for i, blob := range s.Operation.AssignInlineBlobs(ids.NewInlineID) {
+		fragments = append(fragments, erasure.Encode(blob.ID, 0, s.Payloads[i]))
+	}
+	return fragments
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"iter"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// blobRecord counts the extents that refer to a blob, in current files, superseded files and parts.
+//
+// An inline blob with one reference has no record, which saves a key for each
+// small file. A staged blob keeps its record forever once it is named or aborted;
+// without references that is an abort record, and no operation can name it again.
+type blobRecord struct {
+	isStaged       bool
+	referenceCount uint64
+}
+
+var implicitBlobRecord = blobRecord{referenceCount: 1}
+
+// Code implements codec.Value.
+func (r *blobRecord) Code(c *codec.Codec) {
+	c.Bool(&r.isStaged)
+	codec.Uint(c, &r.referenceCount)
+}
+
+func (a *applier) getBlobRecord(key []byte) (blobRecord, bool) {
+	value := a.getValue(key)
+	if value == nil {
+		return implicitBlobRecord, false
+	}
+	var record blobRecord
+	decodeStored(value, &record)
+	return record, true
+}
+
+func (a *applier) setBlobRecord(key []byte, record blobRecord) {
+	if !record.isStaged && record.referenceCount <= 1 {
+		a.setValue(key, nil)
+		return
+	}
+	a.setValue(key, codec.Append(make([]byte, 0, 8), &record))
+}
+
+// nameContent returns the extents of content, with one reference to each.
+func (a *applier) nameContent(content *Content) ([]Extent, Status) {
+	if content.IsInline() {
+		blob := Blob{ID: content.Inline, Size: content.Size}
+		a.named = append(a.named, blob)
+		return []Extent{makeWholeExtent(blob)}, StatusOK
+	}
+	extents := make([]Extent, len(content.Staged))
+	for i, blob := range content.Staged {
+		key := a.keys.makeBlobKey(blob.ID)
+		record, found := a.getBlobRecord(key)
+		switch {
+		case !found:
+			record = blobRecord{isStaged: true}
+			a.named = append(a.named, blob)
+			a.work += int(blob.Size / stagedBytesPerWork)
+		case record.referenceCount == 0:
+			return nil, StatusBlobAborted
+		}
+		record.referenceCount++
+		a.setBlobRecord(key, record)
+		extents[i] = makeWholeExtent(blob)
+	}
+	return extents, StatusOK
+}
+
+// retainExtents adds one reference for each of extents, which must be referenced already.
+func (a *applier) retainExtents(extents []Extent) {
+	for i := range extents {
+		key := a.keys.makeBlobKey(extents[i].Blob.ID)
+		record, _ := a.getBlobRecord(key)
+		record.referenceCount++
+		a.setBlobRecord(key, record)
+	}
+}
+
+// releaseExtents removes one reference for each of extents.
+func (a *applier) releaseExtents(extents []Extent) {
+	for i := range extents {
+		key := a.keys.makeBlobKey(extents[i].Blob.ID)
+		record, found := a.getBlobRecord(key)
+		// The count is 0 already only if a client has reused or aborted the ID of an inline blob.
+		record.referenceCount = max(record.referenceCount, 1) - 1
+		if found {
+			a.setBlobRecord(key, record)
+		}
+		if record.referenceCount == 0 {
+			a.released = append(a.released, extents[i].Blob)
+		}
+	}
+}
+
+// applyAbortBlob releases an aborted blob again, because a delayed fragment may have arrived since.
+func (a *applier) applyAbortBlob(change *Change) Status {
+	key := a.keys.makeBlobKey(change.Blob)
+	record, found := a.getBlobRecord(key)
+	if !found {
+		a.setBlobRecord(key, blobRecord{isStaged: true})
+	}
+	if !found || record.referenceCount == 0 {
+		a.released = append(a.released, Blob{ID: change.Blob})
+	}
+	return StatusOK
+}
+
+// IsBlobReleased reports whether a staged blob was aborted or has lost its last reference. No operation can name it again.
+func IsBlobReleased(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	record := implicitBlobRecord
+	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.referenceCount == 0
+}
+
+// ScanBlobs iterates over every referenced blob of an allocation that is not deleted, possibly more than once.
+// The second value is true for the references of current files and uploads, which come first.
+func ScanBlobs(reader kv.Reader, allocation cluster.AllocationID) iter.Seq2[Blob, bool] {
+	return func(yield func(Blob, bool) bool) {
+		for reference := range ScanReferences(reader, allocation, nil) {
+			for _, extent := range reference.Extents {
+				if !yield(extent.Blob, reference.Kind != ReferenceSuperseded) {
+					return
+				}
+			}
+		}
+	}
+}

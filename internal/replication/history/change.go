@@ -1,0 +1,262 @@
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// ChangeKind selects what a Change does. Values never change.
+type ChangeKind uint8
+
+// The kinds of change, each with the fields of Change that it uses.
+const (
+	// ChangePut sets Path to Content and Attributes.
+	ChangePut ChangeKind = 1 + iota
+	// ChangeDelete removes Path. An absent path is StatusNotFound unless IgnoreAbsent.
+	ChangeDelete
+	// ChangeRename moves Source to Path, and replaces any file there.
+	ChangeRename
+	// ChangeCopy sets Path to the content of Source, which may equal Path. With ReplaceAttributes it uses Attributes.
+	ChangeCopy
+	// ChangeDeletePrefix removes each path that starts with Path. No match is StatusNotFound unless IgnoreAbsent.
+	ChangeDeletePrefix
+	// ChangeRenamePrefix replaces the prefix Source by Path in each path, and replaces files at the new paths.
+	ChangeRenamePrefix
+	// ChangeRestore returns Path to its state at Version, which deletes it if it was absent then.
+	ChangeRestore
+	// ChangeRestorePrefix restores each path that starts with Path and changed above Version. The empty prefix is the whole allocation.
+	ChangeRestorePrefix
+	// ChangeCreateUpload starts the multipart upload (Path, Upload), with the Attributes of the future file.
+	ChangeCreateUpload
+	// ChangePutPart sets PartNumber of (Path, Upload) to Content and Attributes.
+	ChangePutPart
+	// ChangeCopyPart sets PartNumber of (Path, Upload) to Length bytes of Source from Offset. Length may be ToEnd.
+	ChangeCopyPart
+	// ChangeCompleteUpload sets Path to the concatenation of Parts and ends the upload. Attributes override the upload's by key.
+	ChangeCompleteUpload
+	// ChangeAbortUpload ends (Path, Upload) and releases its parts. If Version is not 0, a change of the upload above it is StatusConflict.
+	ChangeAbortUpload
+	// ChangeAbortBlob releases the staged blob Blob, and bars later operations from naming it. It does nothing if the blob
+	// is named. The ID of an inline blob is invalid.
+	ChangeAbortBlob
+	// ChangeSettings applies Settings.
+	ChangeSettings
+	// ChangePrune advances the horizon towards Version. Its work is bounded, also by WorkLimit unless that is 0: repeat it until State.IsPrunedTo(Version).
+	ChangePrune
+	// ChangeDeleteAllocation is final. With OnlyIfEmpty it needs an allocation without files.
+	ChangeDeleteAllocation
+	// ChangeCreateCheckedUpload is ChangeCreateUpload for an upload whose completion has this operation's BaseVersion too.
+	ChangeCreateCheckedUpload
+)
+
+// ToEnd is the Change.Length that selects the remainder of the source.
+const ToEnd = -1
+
+// fieldSet says which fields of a Change a kind encodes and validates.
+type fieldSet uint16
+
+const (
+	fieldPath fieldSet = 1 << iota
+	fieldSource
+	fieldContent
+	fieldAttributes
+	fieldFlags
+	fieldVersion
+	fieldUpload
+	fieldPartNumber
+	fieldRange
+	fieldParts
+	fieldBlob
+	fieldSettings
+	fieldWorkLimit
+)
+
+var changeKinds = [...]struct {
+	name     string
+	fields   fieldSet
+	isPrefix bool
+	addsData bool
+}{
+	ChangePut:              {name: "put", fields: fieldPath | fieldContent | fieldAttributes, addsData: true},
+	ChangeDelete:           {name: "delete", fields: fieldPath | fieldFlags},
+	ChangeRename:           {name: "rename", fields: fieldPath | fieldSource, addsData: true},
+	ChangeCopy:             {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags, addsData: true},
+	ChangeDeletePrefix:     {name: "delete-prefix", fields: fieldPath | fieldFlags, isPrefix: true},
+	ChangeRenamePrefix:     {name: "rename-prefix", fields: fieldPath | fieldSource, isPrefix: true, addsData: true},
+	ChangeRestore:          {name: "restore", fields: fieldPath | fieldVersion, addsData: true},
+	ChangeRestorePrefix:    {name: "restore-prefix", fields: fieldPath | fieldVersion, isPrefix: true, addsData: true},
+	ChangeCreateUpload:     {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
+	ChangePutPart:          {name: "put-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldContent | fieldAttributes, addsData: true},
+	ChangeCopyPart:         {name: "copy-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldSource | fieldRange, addsData: true},
+	ChangeCompleteUpload:   {name: "complete-upload", fields: fieldPath | fieldUpload | fieldParts | fieldAttributes, addsData: true},
+	ChangeAbortUpload:      {name: "abort-upload", fields: fieldPath | fieldUpload | fieldVersion},
+	ChangeAbortBlob:        {name: "abort-blob", fields: fieldBlob},
+	ChangeSettings:         {name: "settings", fields: fieldSettings},
+	ChangePrune:            {name: "prune", fields: fieldVersion | fieldWorkLimit},
+	ChangeDeleteAllocation: {name: "delete-allocation", fields: fieldFlags},
+
+	ChangeCreateCheckedUpload: {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
+}
+
+func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
+
+func (k ChangeKind) hasField(field fieldSet) bool {
+	return k.isValid() && changeKinds[k].fields&field != 0
+}
+
+func (k ChangeKind) String() string {
+	if !k.isValid() {
+		return fmt.Sprintf("change kind %d", uint8(k))
+	}
+	return changeKinds[k].name
+}
+
+// Content is the data of a put. It is empty if Size is 0, staged if Staged is set, and otherwise one inline blob.
+type Content struct {
+	Size int64
+	ETag ETag
+	// Inline is set by Operation.AssignInlineBlobs.
+	Inline cluster.UniqueID
+	// Staged lists blobs that concatenate to Size bytes.
+	Staged []Blob
+}
+
+// IsInline reports whether the content's fragments travel with the batch.
+func (t *Content) IsInline() bool { return t.Size > 0 && len(t.Staged) == 0 }
+
+// Code implements codec.Value.
+func (t *Content) Code(c *codec.Codec) {
+	codec.Int(c, &t.Size)
+	t.ETag.Code(c)
+	codeBoundedSlice(c, &t.Staged, (*Blob).Code, func(*Blob) int { return blobEncodedSize })
+	if t.IsInline() {
+		t.Inline.Code(c)
+	}
+}
+
+// CompletedPart selects one part for ChangeCompleteUpload.
+type CompletedPart struct {
+	Number uint32
+	ETag   ETag
+}
+
+// Code implements codec.Value.
+func (p *CompletedPart) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Number)
+	p.ETag.Code(c)
+}
+
+// SettingsUpdate changes the settings whose fields are not nil.
+type SettingsUpdate struct {
+	LastWriterWins *bool
+	// QuotaBytes of 0 removes the quota.
+	QuotaBytes *int64
+	Retention  *time.Duration
+}
+
+// Code implements codec.Value.
+func (u *SettingsUpdate) Code(c *codec.Codec) {
+	codec.Optional(c, &u.LastWriterWins, func(value *bool, c *codec.Codec) { c.Bool(value) })
+	codec.Optional(c, &u.QuotaBytes, func(value *int64, c *codec.Codec) { codec.Int(c, value) })
+	codec.Optional(c, &u.Retention, func(value *time.Duration, c *codec.Codec) { codec.Int(c, value) })
+}
+
+// Change is one modification. Fields that its Kind does not use are ignored, and not encoded.
+// Paths are arbitrary bytes; only a prefix may be empty.
+type Change struct {
+	Kind              ChangeKind
+	IgnoreAbsent      bool
+	ReplaceAttributes bool
+	OnlyIfEmpty       bool
+	PartNumber        uint32
+	// WorkLimit is in approximate bytes read and written.
+	WorkLimit uint32
+
+	// Path is the path or prefix that is written.
+	Path       string
+	Source     string
+	Content    Content
+	Attributes []Attribute
+	Version    uint64
+	// Upload is chosen by the creator of the upload.
+	Upload         cluster.UniqueID
+	Offset, Length int64
+	Parts          []CompletedPart
+	Blob           cluster.UniqueID
+	Settings       SettingsUpdate
+}
+
+// Code implements codec.Value.
+func (h *Change) Code(c *codec.Codec) {
+	codec.Uint(c, &h.Kind)
+	h.codeFileFields(c)
+	h.codeUploadFields(c)
+	if h.Kind.hasField(fieldFlags) {
+		codeFlags(c, &h.IgnoreAbsent, &h.ReplaceAttributes, &h.OnlyIfEmpty)
+	}
+	if h.Kind.hasField(fieldVersion) {
+		codec.Uint(c, &h.Version)
+	}
+	if h.Kind.hasField(fieldWorkLimit) {
+		codec.Uint(c, &h.WorkLimit)
+	}
+	if h.Kind.hasField(fieldBlob) {
+		h.Blob.Code(c)
+	}
+	if h.Kind.hasField(fieldSettings) {
+		h.Settings.Code(c)
+	}
+}
+
+func (h *Change) codeFileFields(c *codec.Codec) {
+	if h.Kind.hasField(fieldPath) {
+		c.String(&h.Path)
+	}
+	if h.Kind.hasField(fieldSource) {
+		c.String(&h.Source)
+	}
+	if h.Kind.hasField(fieldContent) {
+		h.Content.Code(c)
+	}
+	if h.Kind.hasField(fieldAttributes) {
+		codeBoundedSlice(c, &h.Attributes, (*Attribute).Code, (*Attribute).getEncodedSize)
+	}
+}
+
+func (h *Change) codeUploadFields(c *codec.Codec) {
+	if h.Kind.hasField(fieldUpload) {
+		h.Upload.Code(c)
+	}
+	if h.Kind.hasField(fieldPartNumber) {
+		codec.Uint(c, &h.PartNumber)
+	}
+	if h.Kind.hasField(fieldRange) {
+		codec.Int(c, &h.Offset)
+		codec.Int(c, &h.Length)
+	}
+	if h.Kind.hasField(fieldParts) {
+		codeBoundedSlice(c, &h.Parts, (*CompletedPart).Code, func(*CompletedPart) int { return partEncodedSize })
+	}
+}
+
+// Upper bounds of encoded sizes, for values that are within the limits.
+const (
+	blobEncodedSize   = 25
+	partEncodedSize   = 26
+	changeEncodedSize = 52
+	uploadEncodedSize = 21
+)
+
+func (h *Change) getEncodedSize() int {
+	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
+		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts)
+	if h.Kind.hasField(fieldUpload) {
+		size += uploadEncodedSize
+	}
+	return size
+}
+
+func (h *Change) hasInlineBlob() bool { return h.Kind.hasField(fieldContent) && h.Content.IsInline() }

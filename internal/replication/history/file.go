@@ -1,0 +1,176 @@
+package history
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+)
+
+// Blob is an immutable, erasure-coded byte string.
+type Blob struct {
+	ID   cluster.UniqueID
+	Size int64
+}
+
+// Code implements codec.Value.
+func (b *Blob) Code(c *codec.Codec) {
+	b.ID.Code(c)
+	codec.Int(c, &b.Size)
+}
+
+// Extent is a non-empty byte range of a blob.
+type Extent struct {
+	Blob           Blob
+	Offset, Length int64
+}
+
+func makeWholeExtent(blob Blob) Extent { return Extent{Blob: blob, Length: blob.Size} }
+
+// Code implements codec.Value.
+func (e *Extent) Code(c *codec.Codec) {
+	e.Blob.Code(c)
+	codec.Int(c, &e.Offset)
+	// Nearly every extent ends with its blob, so this takes one byte.
+	remainder := e.Blob.Size - e.Offset - e.Length
+	codec.Int(c, &remainder)
+	if c.IsDecoding() {
+		e.Length = e.Blob.Size - e.Offset - remainder
+	}
+}
+
+// SliceExtents returns the extents of bytes [offset, offset+length) of the concatenation of extents.
+func SliceExtents(extents []Extent, offset, length int64) []Extent {
+	var sliced []Extent
+	for i := 0; i < len(extents) && length > 0; i++ {
+		if extent := extents[i]; extent.clipToRange(&offset, &length) {
+			sliced = append(sliced, extent)
+		}
+	}
+	return sliced
+}
+
+// clipToRange reduces e to its part of a range that is relative to its start, and reports whether
+// it has one. It then makes the range's remainder relative to the following extent.
+func (e *Extent) clipToRange(offset, length *int64) bool {
+	if *offset >= e.Length {
+		*offset -= e.Length
+		return false
+	}
+	e.Offset, e.Length = e.Offset+*offset, min(e.Length-*offset, *length)
+	*offset, *length = 0, *length-e.Length
+	return e.Length > 0
+}
+
+func (e *Extent) isInlineBlob() bool {
+	return *e == makeWholeExtent(e.Blob) && e.Length <= erasure.InlineLimit
+}
+
+// ETag identifies a file's content as S3 does.
+type ETag struct {
+	// MD5 is the digest of the content if PartCount is 0, else that of the parts' concatenated digests.
+	MD5       [md5.Size]byte
+	PartCount uint32
+}
+
+// String returns "hex" or "hex-N", without quotes.
+func (e ETag) String() string {
+	if e.PartCount == 0 {
+		return hex.EncodeToString(e.MD5[:])
+	}
+	return hex.EncodeToString(e.MD5[:]) + "-" + strconv.FormatUint(uint64(e.PartCount), 10)
+}
+
+// ParseETag reverses ETag.String, and also accepts surrounding quotes.
+func ParseETag(text string) (ETag, bool) {
+	digestText, countText, hasCount := strings.Cut(strings.Trim(text, `"`), "-")
+	digest, err := hex.DecodeString(digestText)
+	if err != nil || len(digest) != md5.Size {
+		return ETag{}, false
+	}
+	etag := ETag{MD5: [md5.Size]byte(digest)}
+	if hasCount {
+		partCount, err := strconv.ParseUint(countText, 10, 32)
+		if err != nil || partCount == 0 {
+			return ETag{}, false
+		}
+		etag.PartCount = uint32(partCount)
+	}
+	return etag, true
+}
+
+// Code implements codec.Value.
+func (e *ETag) Code(c *codec.Codec) {
+	c.Array(e.MD5[:])
+	codec.Uint(c, &e.PartCount)
+}
+
+// Attribute is a content header, user metadata item, checksum or POSIX property. This package does not interpret it.
+type Attribute struct {
+	Key, Value string
+}
+
+// Code implements codec.Value.
+func (a *Attribute) Code(c *codec.Codec) {
+	c.String(&a.Key)
+	c.String(&a.Value)
+}
+
+func (a *Attribute) getEncodedSize() int { return 6 + len(a.Key) + len(a.Value) }
+
+// mergeAttributes returns the elements of base whose keys are not in overrides, followed by overrides.
+func mergeAttributes(base, overrides []Attribute) []Attribute {
+	overridden := make(map[string]bool, len(overrides))
+	for _, attribute := range overrides {
+		overridden[attribute.Key] = true
+	}
+	kept := slices.DeleteFunc(slices.Clone(base), func(attribute Attribute) bool { return overridden[attribute.Key] })
+	return append(kept, overrides...)
+}
+
+// File is the metadata of one path, or of one part of an upload.
+type File struct {
+	// Version is that of the batch that last changed the path.
+	Version uint64
+	// Time is the modification time in Unix nanoseconds: State.Time at Version.
+	Time       int64
+	Size       int64
+	ETag       ETag
+	Attributes []Attribute
+	// Extents concatenate to the content. An empty file has none, and listings omit them.
+	Extents []Extent
+}
+
+// Code implements codec.Value.
+func (f *File) Code(c *codec.Codec) {
+	f.codeHeader(c)
+	codec.Slice(c, &f.Extents, (*Extent).Code)
+}
+
+func (f *File) codeHeader(c *codec.Codec) {
+	f.codeSummary(c)
+	codec.Slice(c, &f.Attributes, (*Attribute).Code)
+}
+
+func (f *File) codeSummary(c *codec.Codec) {
+	codec.Uint(c, &f.Version)
+	codec.Int(c, &f.Time)
+	codec.Int(c, &f.Size)
+	f.ETag.Code(c)
+}
+
+func (f *File) getEncodedSize() int {
+	return 56 + sumSizes(f.Attributes, (*Attribute).getEncodedSize) + 40*len(f.Extents)
+}
+
+// hasSameContent reports whether a reader could tell the files apart only by version and time.
+// A zero ETag says nothing about the content.
+func (f *File) hasSameContent(other *File) bool {
+	return f.Size == other.Size && f.ETag == other.ETag && slices.Equal(f.Attributes, other.Attributes) &&
+		(f.ETag.MD5 != [md5.Size]byte{} || slices.Equal(f.Extents, other.Extents))
+}

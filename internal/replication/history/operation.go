@@ -1,0 +1,124 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// ConditionKind selects what a Condition requires. Values never change.
+type ConditionKind uint8
+
+// The kinds of condition.
+const (
+	// ConditionAbsent requires that Path has no file.
+	ConditionAbsent ConditionKind = 1 + iota
+	// ConditionPresent requires that Path has a file.
+	ConditionPresent
+	// ConditionVersion requires that Path has a file with Version.
+	ConditionVersion
+	// ConditionETag requires that Path has a file with ETag.
+	ConditionETag
+	// ConditionAllocationVersion requires that Version exists and that no file has changed since.
+	// Batches that change no file, such as those of recovery and pruning, do not fail it.
+	ConditionAllocationVersion
+	// ConditionSourceVersion is ConditionVersion for a path that the operation only reads. It leaves the check of BaseVersion in effect.
+	ConditionSourceVersion
+	// ConditionPrefixAbsent requires that no path starts with Path.
+	ConditionPrefixAbsent
+	// ConditionOtherPathsUnchanged always holds. It keeps the check of BaseVersion in effect for the paths that no condition names.
+	ConditionOtherPathsUnchanged
+	// ConditionNotRenamedOnto requires that the file at Path, if any, did not arrive there by a rename above Version.
+	// Like ConditionSourceVersion, it leaves the check of BaseVersion in effect.
+	ConditionNotRenamedOnto
+)
+
+// Condition is a precondition, evaluated before any change of its operation.
+type Condition struct {
+	Kind    ConditionKind
+	Path    string
+	Version uint64
+	ETag    ETag
+}
+
+// Code implements codec.Value.
+func (n *Condition) Code(c *codec.Codec) {
+	codec.Uint(c, &n.Kind)
+	c.String(&n.Path)
+	codec.Uint(c, &n.Version)
+	if n.Kind == ConditionETag {
+		n.ETag.Code(c)
+	}
+}
+
+func (n *Condition) getEncodedSize() int { return 34 + len(n.Path) }
+
+// NoBaseVersion is the Operation.BaseVersion that disables the conflict check.
+const NoBaseVersion = math.MaxUint64
+
+// Operation is the unit of atomicity: all of its changes apply, in order, or none does.
+type Operation struct {
+	// ID makes the operation apply at most once.
+	ID cluster.UniqueID
+	// KnownVersion was decided before the operation was first sent, so only later batches can contain ID.
+	// It is the same in every retry.
+	KnownVersion uint64
+	// BaseVersion makes an operation without Conditions fail with StatusConflict if it writes a path that
+	// changed above that version, unless the path already has the same content. Last-writer-wins ignores it.
+	// ConditionOtherPathsUnchanged extends it to an operation with Conditions.
+	BaseVersion uint64
+	// Author is shown in the log.
+	Author     string
+	Conditions []Condition
+	Changes    []Change
+}
+
+// Code implements codec.Value.
+func (o *Operation) Code(c *codec.Codec) {
+	o.ID.Code(c)
+	codec.Uint(c, &o.KnownVersion)
+	codec.Uint(c, &o.BaseVersion)
+	c.String(&o.Author)
+	codeBoundedSlice(c, &o.Conditions, (*Condition).Code, (*Condition).getEncodedSize)
+	codeBoundedSlice(c, &o.Changes, (*Change).Code, (*Change).getEncodedSize)
+}
+
+// GetEncodedSize returns an upper bound of the encoded size of a valid operation.
+// AssignInlineBlobs and the version fields do not change it.
+func (o *Operation) GetEncodedSize() int {
+	return 48 + len(o.Author) + sumSizes(o.Conditions, (*Condition).getEncodedSize) + sumSizes(o.Changes, (*Change).getEncodedSize)
+}
+
+// AddsData is false for operations that must work on a full disk: deletes, prunes, aborts and settings.
+func (o *Operation) AddsData() bool {
+	for i := range o.Changes {
+		if kind := o.Changes[i].Kind; kind.isValid() && changeKinds[kind].addsData {
+			return true
+		}
+	}
+	return false
+}
+
+// AssignInlineBlobs gives each inline blob a new ID, and returns the blobs in the order of Changes.
+// It replaces Changes by a copy, so a batch that contains an earlier copy of the operation is unaffected.
+func (o *Operation) AssignInlineBlobs(newID func() cluster.UniqueID) []Blob {
+	o.Changes = slices.Clone(o.Changes)
+	for i := range o.Changes {
+		if change := &o.Changes[i]; change.hasInlineBlob() {
+			change.Content.Inline = newID()
+		}
+	}
+	return o.AppendInlineBlobs(nil)
+}
+
+// AppendInlineBlobs appends the inline blobs in the order of Changes.
+func (o *Operation) AppendInlineBlobs(blobs []Blob) []Blob {
+	for i := range o.Changes {
+		if change := &o.Changes[i]; change.hasInlineBlob() {
+			blobs = append(blobs, Blob{ID: change.Content.Inline, Size: change.Content.Size})
+		}
+	}
+	return blobs
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// maxChunkWork ends a pathChunk. A prune stops only between chunks.
+const maxChunkWork = 16 << 10
+
+// pathChunk lists paths whose files one batch superseded. It is the index of kv.SpaceOld by version.
+type pathChunk []string
+
+// Code implements codec.Value.
+func (p *pathChunk) Code(c *codec.Codec) {
+	codec.Slice(c, (*[]string)(p), func(path *string, c *codec.Codec) { c.String(path) })
+}
+
+// indexSupersededPaths stores the batch's chunks: the first in record, and the others in their own keys.
+func (a *applier) indexSupersededPaths(record *Record) {
+	for writes := a.pathWrites; len(writes) > 0; {
+		var paths []string
+		for work := 0; len(writes) > 0 && work < maxChunkWork; writes = writes[1:] {
+			if writes[0].pruneWork > 0 {
+				paths, work = append(paths, writes[0].path), work+writes[0].pruneWork
+			}
+		}
+		if len(paths) == 0 {
+			return
+		}
+		chunk := pathChunk(paths)
+		if encoded := codec.Encode(&chunk); record.firstChunk == nil {
+			record.firstChunk = encoded
+		} else {
+			a.setValue(a.keys.makeChunkKey(a.version, record.extraChunkCount), encoded)
+			record.extraChunkCount++
+		}
+	}
+}
+
+// applyPrune advances the horizon one version at a time. A file that version V
+// superseded is visible only below V, so it is released when the horizon reaches V.
+func (a *applier) applyPrune(change *Change) Status {
+	state := &a.state
+	for workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork); a.work < workLimit; {
+		switch {
+		case state.PendingChunks > 0:
+			state.PendingChunks--
+			key := a.keys.makeChunkKey(state.Horizon, state.PendingChunks)
+			a.pruneChunk(a.getValue(key))
+			a.setValue(key, nil)
+		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version)):
+			state.PrunedVersion++
+			a.setValue(MakeRecordKey(a.keys.allocation, state.PrunedVersion), nil)
+		case state.Horizon < min(change.Version, state.Head.Version):
+			state.Horizon++
+			record := mustLoadRecord(a.effects.Writes, a.keys.allocation, state.Horizon)
+			a.work += keyWork + len(record.Encoded)
+			state.HorizonTime, state.PendingChunks = record.Time, record.extraChunkCount
+			a.pruneChunk(record.firstChunk)
+		default:
+			return StatusOK
+		}
+	}
+	return StatusOK
+}
+
+// pruneChunk releases the files that the version at the horizon superseded at the paths of an encoded pathChunk.
+func (a *applier) pruneChunk(encoded []byte) {
+	if encoded == nil {
+		return
+	}
+	var chunk pathChunk
+	decodeStored(encoded, &chunk)
+	for _, path := range chunk {
+		key := a.keys.makeOldFileKey(path, a.state.Horizon)
+		a.releaseExtents(decodeFile(a.getValue(key)).Extents)
+		a.setValue(key, nil)
+	}
+}
+
+// applyDeleteAllocation deletes no key, so it takes constant time. From then on, Apply and
+// AnswerQuery read only the records above PrunedVersion, and CollectDeleted removes the other keys.
+func (a *applier) applyDeleteAllocation(change *Change) Status {
+	state := &a.state
+	if change.OnlyIfEmpty && state.FileCount > 0 {
+		return StatusNotEmpty
+	}
+	*state = State{
+		Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
+		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version),
+	}
+	return StatusOK
+}
+
+// CollectDeleted returns the deletions of up to limit replicated keys that a deleted allocation no longer needs.
+// state must be committed. Each member writes them locally, until none remain, and also deletes its fragments.
+func CollectDeleted(reader kv.Reader, allocation cluster.AllocationID, state *State, limit int) []kv.Mutation {
+	if !state.Deleted {
+		return nil
+	}
+	var deletions []kv.Mutation
+	for _, space := range kv.ReplicatedSpaces {
+		lower := kv.MakeKey(space, allocation, 0)
+		upper := kv.GetPrefixEnd(lower)
+		if space == kv.SpaceHistory {
+			upper = MakeRecordKey(allocation, state.PrunedVersion+1)
+		}
+		for key := range kv.ScanRange(reader, lower, upper) {
+			if len(deletions) >= limit {
+				return deletions
+			}
+			deletions = append(deletions, kv.Mutation{Key: bytes.Clone(key)})
+		}
+	}
+	return deletions
+}

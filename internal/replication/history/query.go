@@ -1,0 +1,218 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// QueryKind selects what a Query reads. Values never change.
+type QueryKind uint8
+
+// The kinds of query, each with the fields of Query that it uses and the fields of Answer that it sets.
+const (
+	// QueryFile reads Path, optionally AtVersion and with HasRange. It sets File, or StatusNotFound.
+	QueryFile QueryKind = 1 + iota
+	// QueryList lists the files whose paths start with Path, by Delimiter, StartAfter and Limit, optionally AtVersion. It sets Entries.
+	QueryList
+	// QueryState sets State.
+	QueryState
+	// QueryLog lists up to Limit retained batches in ascending or Descending order. With AtVersion it
+	// starts at Version, inclusive; otherwise at the first batch in that order. It sets Log.
+	QueryLog
+	// QueryVersionAtTime sets FoundVersion to the last version whose time is at most Time.
+	QueryVersionAtTime
+	// QueryUploads lists the uploads whose paths start with Path, by Delimiter and Limit. It starts
+	// after (StartAfter, Upload), or after all uploads of StartAfter if Upload is zero. It sets Uploads.
+	QueryUploads
+	// QueryParts lists up to Limit parts of (Path, Upload) above AfterPart. It sets Upload and Parts, or StatusNoSuchUpload.
+	QueryParts
+)
+
+// Query is a read of the replicated state.
+type Query struct {
+	Kind QueryKind
+	// Path is a path or a prefix.
+	Path string
+	// AtVersion selects Version instead of the current version.
+	AtVersion bool
+	Version   uint64
+	// HasRange reduces File.Extents to those of Length bytes from Offset, unless the file is one inline blob.
+	// Otherwise each read of a small range would transfer up to MaxExtents from every member.
+	HasRange       bool
+	Offset, Length int64
+	// Delimiter groups the paths that contain it after the prefix into one entry for each common prefix.
+	Delimiter string
+	// StartAfter excludes the entries, also common prefixes, that do not sort after it. The next page starts after the last entry.
+	StartAfter string
+	// Limit is the maximum number of entries. 0 and values above MaxQueryLimit mean MaxQueryLimit.
+	Limit uint32
+	// WithoutAttributes omits the attributes from Entries.
+	WithoutAttributes bool
+	// WithExtents adds the extents to Parts.
+	WithExtents bool
+	Descending  bool
+	// Time is in Unix nanoseconds.
+	Time      int64
+	Upload    cluster.UniqueID
+	AfterPart uint32
+	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights.
+	OldestVersion uint64
+}
+
+// Code implements codec.Value.
+func (q *Query) Code(c *codec.Codec) {
+	codec.Uint(c, &q.Kind)
+	c.String(&q.Path)
+	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents)
+	codec.Uint(c, &q.Version)
+	if q.HasRange {
+		codec.Int(c, &q.Offset)
+		codec.Int(c, &q.Length)
+	}
+	if q.Kind == QueryFile {
+		return
+	}
+	c.String(&q.Delimiter)
+	c.String(&q.StartAfter)
+	codec.Uint(c, &q.Limit)
+	codec.Int(c, &q.Time)
+	q.Upload.Code(c)
+	codec.Uint(c, &q.AfterPart)
+}
+
+// Validate checks the kind, the range and the lengths.
+func (q *Query) Validate() error {
+	if q.Kind < QueryFile || q.Kind > QueryParts {
+		return fmt.Errorf("unknown query kind %d", q.Kind)
+	}
+	if q.Offset < 0 || q.Length < 0 {
+		return fmt.Errorf("range has offset %d and length %d", q.Offset, q.Length)
+	}
+	return cmp.Or(
+		validatePath(q.Path, q.Kind != QueryFile && q.Kind != QueryParts),
+		checkLimit("delimiter length", len(q.Delimiter), MaxPathLength),
+		checkLimit("start path length", len(q.StartAfter), MaxPathLength),
+	)
+}
+
+// IsSinglePath reports whether the answer is small enough for every member to return it.
+func (q *Query) IsSinglePath() bool {
+	return q.Kind == QueryFile || q.Kind == QueryState || q.Kind == QueryVersionAtTime
+}
+
+// Entry is a file without its extents, or a common prefix.
+type Entry struct {
+	Path     string
+	IsPrefix bool
+	File     File
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Codec) {
+	c.String(&e.Path)
+	c.Bool(&e.IsPrefix)
+	if !e.IsPrefix {
+		e.File.Code(c)
+	}
+}
+
+// LogEntry is one batch with its results. It is a rollback record if Batch.Undone is set.
+type LogEntry struct {
+	Batch Batch
+	Hash  Hash
+	// Time is State.Time after the batch.
+	Time    int64
+	Results []Result
+}
+
+// Code implements codec.Value.
+func (e *LogEntry) Code(c *codec.Codec) {
+	e.Batch.Code(c)
+	e.Hash.Code(c)
+	codec.Int(c, &e.Time)
+	codec.Slice(c, &e.Results, (*Result).Code)
+}
+
+// Upload is an incomplete multipart upload, or in a listing a common prefix.
+type Upload struct {
+	Path     string
+	IsPrefix bool
+	ID       cluster.UniqueID
+	// Time is the creation time in Unix nanoseconds.
+	Time       int64
+	Author     string
+	Attributes []Attribute
+}
+
+// Code implements codec.Value.
+func (u *Upload) Code(c *codec.Codec) {
+	c.String(&u.Path)
+	c.Bool(&u.IsPrefix)
+	u.ID.Code(c)
+	codec.Int(c, &u.Time)
+	c.String(&u.Author)
+	codec.Slice(c, &u.Attributes, (*Attribute).Code)
+}
+
+// Part is one part of an upload. It has its extents only for Query.WithExtents.
+type Part struct {
+	Number uint32
+	File   File
+}
+
+// Code implements codec.Value.
+func (p *Part) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Number)
+	p.File.Code(c)
+}
+
+// Answer is the reply to a Query.
+type Answer struct {
+	Status Status
+	// Version is that of the State that answered, also for a query AtVersion.
+	Version uint64
+	// Deleted is set exactly if Status is StatusDeleted.
+	Deleted bool
+	// Truncated means that more entries follow. The page is then never empty.
+	Truncated bool
+
+	File         *File
+	State        *State
+	FoundVersion uint64
+	Entries      []Entry
+	Log          []LogEntry
+	Uploads      []Upload
+	Upload       *Upload
+	Parts        []Part
+}
+
+// Code implements codec.Value.
+func (a *Answer) Code(c *codec.Codec) {
+	codec.Uint(c, &a.Status)
+	codec.Uint(c, &a.Version)
+	codeFlags(c, &a.Deleted, &a.Truncated)
+	codec.Optional(c, &a.File, (*File).Code)
+	codec.Optional(c, &a.State, (*State).Code)
+	codec.Uint(c, &a.FoundVersion)
+	codec.Slice(c, &a.Entries, (*Entry).Code)
+	codec.Slice(c, &a.Log, (*LogEntry).Code)
+	codec.Slice(c, &a.Uploads, (*Upload).Code)
+	codec.Optional(c, &a.Upload, (*Upload).Code)
+	codec.Slice(c, &a.Parts, (*Part).Code)
+}
+
+// GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.
+// The fragments of a larger one would delay other replies on the foreground connection.
+func (a *Answer) GetInlineBlob() (Blob, bool) {
+	if a.File == nil || len(a.File.Extents) != 1 {
+		return Blob{}, false
+	}
+	extent := a.File.Extents[0]
+	if !extent.isInlineBlob() || extent.Length != a.File.Size {
+		return Blob{}, false
+	}
+	return extent.Blob, true
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// ReferenceKind says what refers to blobs.
+type ReferenceKind uint8
+
+// The kinds, in the order of ScanReferences.
+const (
+	ReferenceCurrent ReferenceKind = iota
+	ReferencePart
+	ReferenceSuperseded
+)
+
+// Reference is a stored file: a current one, a part of an upload, or an earlier version.
+type Reference struct {
+	Kind ReferenceKind
+	// Key is valid for one step of the iteration.
+	Key     []byte
+	Extents []Extent
+}
+
+// GetPath returns the path of the file, or that of the upload.
+func (r *Reference) GetPath() string {
+	switch r.Kind {
+	case ReferencePart:
+		return parseEscapedPath(r.Key, cluster.UniqueKeyLength+numberKeyLength)
+	case ReferenceSuperseded:
+		return parseEscapedPath(r.Key, versionKeyLength)
+	default:
+		return string(r.Key[kv.PrefixLength:])
+	}
+}
+
+// ScanReferences iterates over the references of an allocation. start is nil, or the Key of the one to begin with.
+func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []byte) iter.Seq[Reference] {
+	keys := keyBuilder{allocation}
+	prefixes := [][]byte{keys.makeFileKey(""), keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeOldFilePrefix("")}
+	return func(yield func(Reference) bool) {
+		first := slices.IndexFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(start, prefix) })
+		for kind := max(first, 0); kind < len(prefixes); kind++ {
+			lower := prefixes[kind]
+			if kind == first {
+				lower = start
+			}
+			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
+				if !yield(Reference{Kind: ReferenceKind(kind), Key: key, Extents: decodeFile(value).Extents}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasReference reports whether the Reference with key exists and refers to blob.
+func HasReference(reader kv.Reader, key []byte, blob Blob) bool {
+	file := decodeFile(reader.Get(key))
+	return file != nil && slices.ContainsFunc(file.Extents, func(extent Extent) bool { return extent.Blob == blob })
+}
+
+// GetSupersededExtents returns the extents of the file that write retains as an earlier version, or nil for any other write.
+func GetSupersededExtents(write kv.Mutation) []Extent {
+	if write.Value == nil || kv.Space(write.Key[0]) != kv.SpaceOld || write.Key[kv.PrefixLength] != tagOldFile {
+		return nil
+	}
+	return decodeFile(write.Value).Extents
+}
+
+// IsBlobShared reports whether more than one extent refers to blob.
+func IsBlobShared(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	var record blobRecord
+	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
+		decodeStored(value, &record)
+	}
+	return record.referenceCount > 1
+}

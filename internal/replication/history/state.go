@@ -1,0 +1,134 @@
+package history
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// Settings are the replicated options of an allocation. The zero value is the default.
+type Settings struct {
+	// LastWriterWins disables the check of Operation.BaseVersion.
+	LastWriterWins bool
+	// QuotaBytes limits State.GetUsedBytes, unless it is 0.
+	QuotaBytes int64
+	// retentionOffset is relative to DefaultRetention, so that a retention of 0 differs from the zero value.
+	retentionOffset time.Duration
+}
+
+// GetRetention returns how long earlier versions should stay readable. The sender of ChangePrune applies it.
+func (s Settings) GetRetention() time.Duration { return DefaultRetention + s.retentionOffset }
+
+func (s *Settings) applyUpdate(update *SettingsUpdate) {
+	if update.LastWriterWins != nil {
+		s.LastWriterWins = *update.LastWriterWins
+	}
+	if update.QuotaBytes != nil {
+		s.QuotaBytes = *update.QuotaBytes
+	}
+	if update.Retention != nil {
+		s.retentionOffset = *update.Retention - DefaultRetention
+	}
+}
+
+// Code implements codec.Value.
+func (s *Settings) Code(c *codec.Codec) {
+	c.Bool(&s.LastWriterWins)
+	codec.Int(c, &s.QuotaBytes)
+	codec.Int(c, &s.retentionOffset)
+}
+
+// State is the part of an allocation's replicated state that is not in keys. The zero value is the empty allocation.
+type State struct {
+	Head Head
+	// Digest is a rolling hash of all writes and results. Equal heads with different digests mean a diverged member.
+	Digest uint64
+	// Time is the highest Batch.Time so far, except that it follows a step back of more than maxClockSkew or maxVerifiedClockSkew.
+	Time     int64
+	Deleted  bool
+	Settings Settings
+
+	// Horizon is the lowest version that can be read or restored.
+	Horizon uint64
+	// HorizonTime is Time at Horizon.
+	HorizonTime int64
+	// PendingChunks counts the chunks of superseded paths of version Horizon that remain to be pruned.
+	PendingChunks uint32
+	// PrunedVersion is the highest version whose batch record is pruned. It is at most Horizon.
+	PrunedVersion uint64
+
+	// LastChangeVersion is the last version that changed a file.
+	LastChangeVersion uint64
+	// LastSupersedeVersion is the last version that overwrote or deleted a file.
+	LastSupersedeVersion uint64
+	// LastDeleteVersion is the last version that deleted a file.
+	LastDeleteVersion uint64
+
+	// FileCount and FileBytes cover current files; UploadCount and UploadBytes cover incomplete uploads.
+	FileCount, FileBytes     int64
+	UploadCount, UploadBytes int64
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Codec) {
+	s.Head.Code(c)
+	c.Fixed64(&s.Digest)
+	codec.Int(c, &s.Time)
+	c.Bool(&s.Deleted)
+	s.Settings.Code(c)
+	codec.Uint(c, &s.Horizon)
+	codec.Int(c, &s.HorizonTime)
+	codec.Uint(c, &s.PendingChunks)
+	codec.Uint(c, &s.PrunedVersion)
+	codec.Uint(c, &s.LastChangeVersion)
+	codec.Uint(c, &s.LastSupersedeVersion)
+	codec.Uint(c, &s.LastDeleteVersion)
+	codec.Int(c, &s.FileCount)
+	codec.Int(c, &s.FileBytes)
+	codec.Int(c, &s.UploadCount)
+	codec.Int(c, &s.UploadBytes)
+}
+
+// GetUsedBytes returns the usage that counts towards the quota. Earlier versions do not count.
+func (s *State) GetUsedBytes() int64 { return s.FileBytes + s.UploadBytes }
+
+// IsStale reports whether the next batch would give StatusStale to an operation with knownVersion.
+func (s *State) IsStale(knownVersion uint64) bool {
+	return knownVersion < s.PrunedVersion || IsOutsideWindow(knownVersion, s.Head.Version)
+}
+
+// IsOutsideWindow reports whether an operation with knownVersion is certainly stale in a batch after version.
+func IsOutsideWindow(knownVersion, version uint64) bool {
+	return knownVersion < version && version-knownVersion > DuplicateWindow
+}
+
+// MayBeStale reports whether some State at version makes an operation with knownVersion stale.
+func MayBeStale(knownVersion, version uint64) bool {
+	return knownVersion < getPrunableVersion(version)
+}
+
+// getPrunableVersion returns the highest version whose record may be pruned in a State at version.
+func getPrunableVersion(version uint64) uint64 { return version - min(version, RetainedRecords) }
+
+// IsPrunedTo reports whether everything that only versions below horizon needed is released.
+func (s *State) IsPrunedTo(horizon uint64) bool {
+	return s.Horizon > horizon || s.Horizon == horizon && s.PendingChunks == 0
+}
+
+// HasPrunableData reports whether pruning to the head would be worth a batch.
+// It is false afterwards, so the prune batches of an idle allocation do not cause further ones.
+func (s *State) HasPrunableData() bool {
+	return !s.Deleted && (!s.IsPrunedTo(s.LastSupersedeVersion) || getPrunableVersion(s.Head.Version) > s.PrunedVersion+RetainedRecords)
+}
+
+// checkVersion reports whether files can be read at version.
+func (s *State) checkVersion(version uint64) Status {
+	switch {
+	case version > s.Head.Version:
+		return StatusVersionInFuture
+	case version < s.Horizon:
+		return StatusVersionPruned
+	default:
+		return StatusOK
+	}
+}

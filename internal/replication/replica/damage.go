@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// A failed read never deletes a fragment, because the next read may succeed, and the same fault may hit every member.
+// The fragment stays and is served whenever it is readable. It counts as missing until a verified one replaces it.
+
+// maxDamagedStripes bounds a MissingBlob. A later read or the scrub finds further damage again.
+const maxDamagedStripes = 4096
+
+// IsDamaged reports whether the stored fragment of stripe awaits its replacement.
+func (m *MissingBlob) IsDamaged(stripe uint32) bool {
+	_, isListed := slices.BinarySearch(m.DamagedStripes, stripe)
+	return isListed
+}
+
+// IsLacking reports whether the fragment at address, which belongs to the blob, is absent or damaged.
+func (m *MissingBlob) IsLacking(reader kv.Reader, allocation cluster.AllocationID, address wire.FragmentAddress) bool {
+	return m.IsDamaged(address.Stripe) || reader.Get(MakeFragmentKey(allocation, address)) == nil
+}
+
+// LoadMissingBlob returns a FragmentCount of 0 for a blob that is not missing.
+func LoadMissingBlob(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) MissingBlob {
+	missing := MissingBlob{Blob: history.Blob{ID: blob}}
+	if value := reader.Get(makeBlobKey(kv.SpaceMissing, allocation, blob)); value != nil {
+		decodeStored(value, &missing)
+	}
+	return missing
+}
+
+// RequestReplacement records a damaged or absent fragment of a blob that the committed history names, so that repair rebuilds it.
+// It reports whether the fragment was not recorded yet.
+func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
+	t := r.beginTransaction()
+	missing := r.loadMissing(t, blob.ID)
+	isStored := r.store.Get(r.makeFragmentKey(blob.ID, stripe)) != nil
+	if index, isListed := slices.BinarySearch(missing.DamagedStripes, stripe); isStored && !isListed {
+		missing.DamagedStripes = slices.Insert(missing.DamagedStripes, index, stripe)
+	}
+	fragmentCount := r.countAbsentFragments(t, blob) + uint32(len(missing.DamagedStripes))
+	if fragmentCount == missing.FragmentCount || len(missing.DamagedStripes) > maxDamagedStripes {
+		t.release()
+		return false
+	}
+	missing.Blob, missing.Version = blob, r.GetCommitted().Version
+	r.updateMissing(t, missing, fragmentCount)
+	r.writeTransaction(t)
+	return true
+}
+
+// ConfirmDamage is RequestReplacement for a caller that found the damage without the replica's lock.
+// referenceKey is that of a history.Reference to blob.
+func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address wire.FragmentAddress) bool {
+	hasFiles := !r.header.Installing && !r.header.State.Deleted
+	if address.Slot != r.header.Slot || !hasFiles || !history.HasReference(r.store, referenceKey, blob) {
+		return false
+	}
+	_, err := ReadFragment(r.store, r.allocation, address)
+	return kv.NeedsReplacement(err) && r.RequestReplacement(blob, address.Stripe)
+}
+
+// StoreSalvaged stores a verified fragment from an earlier store of the node, if it is missing. It uses the reserve of space,
+// because the source is deleted next. It returns false while the replica cannot tell whether it needs the fragment.
+func (r *Replica) StoreSalvaged(address wire.FragmentAddress, fragment []byte) bool {
+	if r.header.Installing {
+		return false
+	}
+	t := r.beginTransaction()
+	missing := r.loadMissing(t, address.Blob)
+	isNeeded := missing.FragmentCount > 0 && address.Slot == r.header.Slot && missing.IsLacking(r.store, r.allocation, address)
+	if isNeeded && r.storeMissingFragment(t, address.Blob, address.Stripe, fragment) {
+		r.writeTransaction(t)
+	}
+	return true
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// VotingState is what a member knows of an allocation beyond its committed history and its fragments.
+// The zero value describes a replica that was never written.
+type VotingState struct {
+	// Committed is the version that a successor must have committed before it installs the state.
+	Committed     uint64
+	Certificate   wire.Certificate
+	AdmittedEpoch cluster.Epoch
+	// Tail has no fragments. They are fetched separately, because they may exceed the size of a message.
+	Tail   []wire.BatchPayload
+	undone []undoneBatch
+}
+
+// Code implements codec.Value.
+func (s *VotingState) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Committed)
+	s.Certificate.Code(c)
+	codec.Uint(c, &s.AdmittedEpoch)
+	codec.Slice(c, &s.Tail, (*wire.BatchPayload).Code)
+	codec.Slice(c, &s.undone, (*undoneBatch).Code)
+}
+
+// ReadVotingState returns the state of the replica whose header is from reader.
+func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *Header) VotingState {
+	state := VotingState{Committed: header.State.Head.Version, Certificate: header.Certificate, AdmittedEpoch: header.AdmittedEpoch}
+	state.undone = header.undone
+	for i, withoutFragments := range header.TailWithoutFragments {
+		version := state.Committed + 1 + uint64(i)
+		record, isFound := history.LoadRecord(reader, allocation, version)
+		if !isFound {
+			panic(fmt.Sprintf("allocation %v: tentative version %d has no record", allocation, version))
+		}
+		state.Tail = append(state.Tail, wire.BatchPayload{Encoded: record.Encoded, WithoutFragments: withoutFragments})
+	}
+	return state
+}
+
+// ListBlobs returns the inline blobs of the tentative and undone batches above version of which the member stored a fragment.
+func (s *VotingState) ListBlobs(version uint64) (blobs []cluster.UniqueID, err error) {
+	for _, payload := range s.Tail {
+		batch, err := history.ParseBatch(payload.Encoded)
+		if err != nil {
+			return nil, err
+		}
+		if batch.Version > version && !payload.WithoutFragments {
+			blobs = appendBlobIDs(blobs, batch)
+		}
+	}
+	for _, undone := range s.undone {
+		if undone.head.Version > version {
+			blobs = append(blobs, undone.blobs...)
+		}
+	}
+	return blobs, nil
+}
+
+func appendBlobIDs(ids []cluster.UniqueID, batch *history.SealedBatch) []cluster.UniqueID {
+	for _, blob := range batch.InlineBlobs {
+		ids = append(ids, blob.ID)
+	}
+	return ids
+}
+
+// listUncommittedBlobs is VotingState.ListBlobs for this replica.
+func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
+	for _, entry := range r.tail {
+		if !entry.withoutFragments {
+			blobs = appendBlobIDs(blobs, entry.batch)
+		}
+	}
+	for _, undone := range r.header.undone {
+		blobs = append(blobs, undone.blobs...)
+	}
+	return blobs
+}
+
+// InstallVotingState replaces the replica's voting state by that of its stopped predecessor, in one write.
+// fragments must have the verified fragment of each of state.ListBlobs above the committed version,
+// because a commit takes it to be present and records no need for repair.
+//
+// The replica may have committed more than the predecessor. The result is then the predecessor's
+// state after CopyCommitted: only the batches that are above the committed history and extend it remain.
+func (r *Replica) InstallVotingState(state *VotingState, fragments map[cluster.UniqueID][]byte) error {
+	committed := r.GetCommitted()
+	if r.header.Installing || committed.Version < state.Committed {
+		return fmt.Errorf("allocation %v: history is not yet copied up to version %d", r.allocation, state.Committed)
+	}
+	batches := make([]*history.SealedBatch, len(state.Tail))
+	for i, payload := range state.Tail {
+		batch, err := history.ParseBatch(payload.Encoded)
+		if err != nil {
+			return fmt.Errorf("allocation %v: tentative batch: %w", r.allocation, err)
+		}
+		batches[i] = batch
+	}
+	previousBlobs := r.listUncommittedBlobs()
+	t := r.beginTransaction()
+	r.undoTail(t, committed.Version+1)
+	r.header.undone = slices.DeleteFunc(slices.Clone(state.undone), func(u undoneBatch) bool { return u.head.Version <= committed.Version })
+	r.collectUndone(t, committed)
+	// The certificate covers the predecessor's history, so it holds only as far as this one agrees.
+	agreedVersion := state.Committed
+	for i, batch := range batches {
+		if batch.GetParent() == r.GetHead() {
+			r.mergeBatch(t, batch).withoutFragments = state.Tail[i].WithoutFragments
+		}
+		if r.hasBatch(batch.GetHead()) {
+			agreedVersion = batch.Version
+		}
+	}
+	r.header.Certificate = wire.Certificate{Ballot: state.Certificate.Ballot, Version: min(state.Certificate.Version, agreedVersion)}
+	r.header.AdmittedEpoch = state.AdmittedEpoch
+	r.replaceUncommittedFragments(t, previousBlobs, fragments)
+	r.writeTransaction(t)
+	return nil
+}
+
+// replaceUncommittedFragments stores the fragments that the tail and the undone batches need, and deletes the rest of previousBlobs.
+func (r *Replica) replaceUncommittedFragments(t *transaction, previousBlobs []cluster.UniqueID, fragments map[cluster.UniqueID][]byte) {
+	isNeeded := map[cluster.UniqueID]bool{}
+	for _, blob := range r.listUncommittedBlobs() {
+		isNeeded[blob] = true
+		t.setKey(r.makeFragmentKey(blob, 0), fragments[blob])
+	}
+	for _, blob := range previousBlobs {
+		if !isNeeded[blob] {
+			t.deleteKey(r.makeFragmentKey(blob, 0))
+		}
+	}
+}
+
+// ScanStagedFragments iterates, in key order, over the fragments of the allocation's staged blobs, from start on.
+func ScanStagedFragments(reader kv.Reader, allocation cluster.AllocationID, start wire.FragmentAddress) iter.Seq[wire.FragmentAddress] {
+	return func(yield func(wire.FragmentAddress) bool) {
+		upper := kv.GetPrefixEnd(kv.MakeKey(kv.SpaceStaged, allocation, 0))
+		for stagedKey := range kv.ScanRange(reader, makeBlobKey(kv.SpaceStaged, allocation, start.Blob), upper) {
+			first := wire.FragmentAddress{Blob: cluster.ParseUniqueKey(stagedKey[kv.PrefixLength:])}
+			if first.Blob == start.Blob {
+				first = start
+			}
+			blobEnd := kv.GetPrefixEnd(makeBlobKey(kv.SpaceFragment, allocation, first.Blob))
+			for key := range kv.ScanRange(reader, MakeFragmentKey(allocation, first), blobEnd) {
+				if _, address := ParseFragmentKey(key); !yield(address) {
+					return
+				}
+			}
+		}
+	}
+}

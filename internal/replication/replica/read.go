@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// historyPageBytes ends a page of FetchHistory, which bounds how long it holds the replica.
+const historyPageBytes = 256 << 10
+
+// BeginRead reports the committed version, and the tentative batches that would change the answer.
+// The caller first handles Decided, and may wait for Read.GetAwaitedVersion before FinishRead.
+func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
+	reply := &wire.ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version, Acknowledged: r.getAcknowledgements()}
+	switch {
+	case request.Query.Validate() != nil:
+		reply.Status = wire.StatusInvalid
+	case !r.IsVoting():
+		reply.Status = wire.StatusJoining
+	case r.header.Installing:
+		reply.Status = wire.StatusNotReady
+	default:
+		for i := range r.tail {
+			if entry := &r.tail[i]; request.WithCurrentVersion || entry.effects.Affects(&request.Query) {
+				reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
+			}
+		}
+	}
+	return reply
+}
+
+// FinishRead adds the answer from the present committed state. It returns the error of a fragment that it cannot add.
+// A damaged one is returned only when it is first recorded for replacement.
+func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
+	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
+		reply.Status = wire.StatusNotReady
+	}
+	reply.AnswerVersion = r.GetCommitted().Version
+	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
+	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
+		return nil
+	}
+	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
+	reply.Answer = codec.Encode(answer)
+	blob, inline := answer.GetInlineBlob()
+	if !inline || !request.WithFragment {
+		return nil
+	}
+	var err error
+	if blob.ID != request.CachedBlob {
+		reply.Fragment, err = ReadFragment(r.store, r.allocation, wire.FragmentAddress{Blob: blob.ID, Slot: r.header.Slot})
+	}
+	switch {
+	case err == nil:
+		reply.Blob = blob.ID
+	case errors.Is(err, kv.ErrFragmentAbsent):
+		return nil
+	case errors.Is(err, kv.ErrFragmentDamaged):
+		if isRecorded := r.RequestReplacement(blob, 0); !isRecorded {
+			return nil
+		}
+	}
+	return err
+}
+
+// FetchHistory returns a page of committed batches. A joining member answers too, because they are decided.
+func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryReply {
+	if r.header.Installing {
+		return &wire.FetchHistoryReply{Status: wire.StatusNotReady}
+	}
+	reply := &wire.FetchHistoryReply{Committed: r.GetCommitted().Version}
+	for version, byteCount := request.After, 0; version < reply.Committed && byteCount < historyPageBytes; version++ {
+		record, found := history.LoadRecord(r.store, r.allocation, version+1)
+		if !found || version < request.OldestVersion {
+			reply.Pruned = true
+			break
+		}
+		reply.Batches = append(reply.Batches, record.Encoded)
+		if byteCount += len(record.Encoded); len(reply.Batches) == int(request.MaxBatches) {
+			break
+		}
+	}
+	return reply
+}
+
+// Inspect summarizes the replica.
+func (r *Replica) Inspect() *wire.InspectReply {
+	if r.header.Installing {
+		return &wire.InspectReply{Status: wire.StatusNotReady}
+	}
+	return &wire.InspectReply{
+		Voting:           r.IsVoting(),
+		Committed:        r.GetCommitted(),
+		StateDigest:      r.header.State.Digest,
+		TentativeBatches: uint64(len(r.tail)),
+		MissingFragments: r.header.MissingFragments,
+	}
+}

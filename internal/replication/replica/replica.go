@@ -1,0 +1,241 @@
+package replica
+
+import (
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// Membership is a node's entry in the allocation's group.
+type Membership struct {
+	Slot      cluster.Slot
+	JoinEpoch cluster.Epoch
+	// HandoverEpoch is that of cluster.Member.
+	HandoverEpoch cluster.Epoch
+}
+
+// Header is the stored state of a replica, apart from its history and fragments.
+type Header struct {
+	Slot        cluster.Slot
+	Promised    cluster.Ballot
+	Certificate wire.Certificate
+	// AdmittedEpoch is the JoinEpoch for which a recovery has admitted this member.
+	AdmittedEpoch cluster.Epoch
+	// State is the committed state. The store's replicated keys are at its version.
+	State history.State
+	// TailWithoutFragments has one element for each tentative batch.
+	TailWithoutFragments []bool
+	MissingFragments     uint64
+	// Installing marks the replicated keys as incomplete, until a snapshot at or
+	// above State's version replaces them. The replica answers nothing meanwhile.
+	Installing bool
+	undone     []undoneBatch
+}
+
+// Code implements codec.Value.
+func (h *Header) Code(c *codec.Codec) {
+	codec.Uint(c, &h.Slot)
+	h.Promised.Code(c)
+	h.Certificate.Code(c)
+	codec.Uint(c, &h.AdmittedEpoch)
+	h.State.Code(c)
+	codec.Slice(c, &h.TailWithoutFragments, func(flag *bool, c *codec.Codec) { c.Bool(flag) })
+	codec.Uint(c, &h.MissingFragments)
+	c.Bool(&h.Installing)
+	codec.Slice(c, &h.undone, (*undoneBatch).Code)
+}
+
+// IsVoting reports whether a member that joined at joinEpoch may vote on the allocation.
+func (h *Header) IsVoting(allocation cluster.AllocationID, joinEpoch cluster.Epoch) bool {
+	return joinEpoch <= max(allocation.CreationEpoch, h.AdmittedEpoch)
+}
+
+// Replica is one member's state machine for one allocation. It is not safe for concurrent use.
+//
+// Each method makes at most one atomic change. A reply to Prepare, Accept,
+// Certify or Stage may be sent only once GetSyncPosition is durable. A read
+// need not wait: unsynced promises and batches only make a reader more cautious.
+type Replica struct {
+	store      kv.Store
+	allocation cluster.AllocationID
+	headerKey  []byte
+	joinEpoch  cluster.Epoch
+	machine    *history.Machine
+	header     Header
+	// tail holds the tentative batches. Each one's writes overlay those of the one before.
+	tail         []tailEntry
+	syncPosition kv.Position
+	replies      replyTracker
+}
+
+// LoadReplica reads a replica from store. One that was never written is empty.
+func LoadReplica(store kv.Store, allocation cluster.AllocationID, membership Membership) *Replica {
+	r := &Replica{store: store, allocation: allocation, headerKey: kv.MakeKey(kv.SpaceReplica, allocation, 0), machine: history.NewMachine(allocation)}
+	r.header.Slot = membership.Slot
+	if value := store.Get(r.headerKey); value != nil {
+		decodeStored(value, &r.header)
+	}
+	for _, withoutFragments := range r.header.TailWithoutFragments {
+		version := r.GetHead().Version + 1
+		record, found := history.LoadRecord(store, allocation, version)
+		if !found {
+			panic(fmt.Sprintf("allocation %v: tentative version %d has no record", allocation, version))
+		}
+		batch, err := history.ParseBatch(record.Encoded)
+		if err != nil {
+			panic(fmt.Sprintf("allocation %v: record of version %d: %v", allocation, version, err))
+		}
+		r.evaluateBatch(batch).withoutFragments = withoutFragments
+	}
+	r.SetMembership(membership)
+	return r
+}
+
+// decodeStored decodes a value that this package wrote. The store has verified its checksum.
+func decodeStored(data []byte, value codec.Value) {
+	if err := codec.Decode(data, value); err != nil {
+		panic(fmt.Sprintf("stored %T: %v", value, err))
+	}
+}
+
+// ScanReplicas iterates over the stored replicas of group, or of all groups if it is 0, without loading them.
+func ScanReplicas(reader kv.Reader, group cluster.GroupID) iter.Seq2[cluster.AllocationID, *Header] {
+	return ScanReplicasFrom(reader, cluster.AllocationID{Group: group})
+}
+
+// ScanReplicasFrom is ScanReplicas for the group of start, without the allocations below start.
+func ScanReplicasFrom(reader kv.Reader, start cluster.AllocationID) iter.Seq2[cluster.AllocationID, *Header] {
+	return func(yield func(cluster.AllocationID, *Header) bool) {
+		lower := kv.MakeKey(kv.SpaceReplica, start, 0)
+		upper := kv.MakeKey(kv.SpaceReplica, cluster.AllocationID{Group: start.Group + 1}, 0)
+		if start.Group == 0 {
+			upper = kv.GetPrefixEnd(lower[:1])
+		}
+		for key, value := range kv.ScanRange(reader, lower, upper) {
+			header := new(Header)
+			decodeStored(value, header)
+			if !yield(cluster.ParseAllocationKey(key[1:]), header) {
+				return
+			}
+		}
+	}
+}
+
+// SetMembership applies a change of the map. Fragments of another slot are useless, so a new slot starts empty.
+func (r *Replica) SetMembership(membership Membership) {
+	if membership.Slot != r.header.Slot {
+		r.Erase()
+		r.header.Slot = membership.Slot
+	}
+	r.joinEpoch = membership.JoinEpoch
+	if floor := (cluster.Ballot{Epoch: max(membership.JoinEpoch, membership.HandoverEpoch)}); r.header.Promised.IsBelow(floor) {
+		r.header.Promised = floor
+	}
+}
+
+// GetHeader returns the present header, which the caller must not modify.
+func (r *Replica) GetHeader() *Header { return &r.header }
+
+// GetCommitted returns the last committed batch.
+func (r *Replica) GetCommitted() history.Head { return r.header.State.Head }
+
+// GetHead returns the last batch, tentative or committed.
+func (r *Replica) GetHead() history.Head {
+	if len(r.tail) == 0 {
+		return r.GetCommitted()
+	}
+	return r.tail[len(r.tail)-1].batch.GetHead()
+}
+
+// IsVoting reports whether the member's answers count toward quorums.
+func (r *Replica) IsVoting() bool { return r.header.IsVoting(r.allocation, r.joinEpoch) }
+
+// GetSyncPosition returns the position of the replica's last write.
+func (r *Replica) GetSyncPosition() kv.Position { return r.syncPosition }
+
+// raisePromise returns the status of a request under ballot.
+func (r *Replica) raisePromise(ballot cluster.Ballot) wire.Status {
+	switch {
+	case r.header.Installing:
+		return wire.StatusNotReady
+	case ballot.IsBelow(r.header.Promised):
+		return wire.StatusPreempted
+	}
+	r.header.Promised = ballot
+	return wire.StatusOK
+}
+
+func (r *Replica) storeCertificate(certificate wire.Certificate) {
+	if r.header.Certificate.IsBelow(certificate) {
+		r.header.Certificate = certificate
+	}
+}
+
+func (r *Replica) isLowOnSpace() bool { return r.store.GetSpaceLevel() != kv.SpaceAvailable }
+
+// transaction collects the mutations of one atomic write.
+type transaction struct {
+	store     kv.Store
+	mutations []kv.Mutation
+	// view shows mutations[:viewLength] over store. The common path never reads its own writes, so view is built on demand.
+	view       *kv.Overlay
+	viewLength int
+}
+
+// transactions recycles the transactions that writeTransaction has stored.
+var transactions = sync.Pool{New: func() any { return new(transaction) }}
+
+func (r *Replica) beginTransaction() *transaction {
+	t := transactions.Get().(*transaction)
+	t.store = r.store
+	return t
+}
+
+func (t *transaction) release() {
+	clear(t.mutations)
+	*t = transaction{mutations: t.mutations[:0]}
+	transactions.Put(t)
+}
+
+func (t *transaction) setKey(key, value []byte) {
+	t.mutations = append(t.mutations, kv.Mutation{Key: key, Value: value})
+}
+
+func (t *transaction) deleteKey(key []byte) { t.setKey(key, nil) }
+
+func (t *transaction) getReader() kv.Reader {
+	if t.view == nil {
+		t.view = kv.NewOverlay(t.store)
+	}
+	for _, mutation := range t.mutations[t.viewLength:] {
+		if mutation.Value == nil {
+			t.view.Delete(mutation.Key)
+		} else {
+			t.view.Set(mutation.Key, mutation.Value)
+		}
+	}
+	t.viewLength = len(t.mutations)
+	return t.view
+}
+
+// writeTransaction stores t with the header, and ends t. It writes even if nothing changed,
+// so that the reply to a repeated request also waits for the first one's sync.
+func (r *Replica) writeTransaction(t *transaction) {
+	flags := r.header.TailWithoutFragments[:0]
+	for i := range r.tail {
+		flags = append(flags, r.tail[i].withoutFragments)
+	}
+	r.header.TailWithoutFragments = flags
+	t.setKey(r.headerKey, codec.Encode(&r.header))
+	r.syncPosition = r.store.Write(t.mutations)
+	t.release()
+	if len(r.tail) > 0 {
+		r.tail[0].effects.Writes.SetBase(r.store)
+	}
+}

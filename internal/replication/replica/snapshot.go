@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
+const bulkWriteLength = 4096
+
+// maxAdvanceLength bounds the batches that a snapshot applies at once, and holds in memory.
+const maxAdvanceLength = 4096
+
+// Snapshot is a replica's committed state at one version, for a member that the pruned history can no longer bring up to date.
+type Snapshot struct {
+	State      history.State
+	allocation cluster.AllocationID
+	base       kv.Snapshot
+	// view is base, with the writes of the batches that AdvanceTo has applied.
+	view *kv.Overlay
+}
+
+// OpenSnapshot returns a snapshot that the caller must close, or nil if the replica itself is incomplete.
+func (r *Replica) OpenSnapshot() *Snapshot {
+	if r.header.Installing {
+		return nil
+	}
+	base := r.store.NewSnapshot()
+	return &Snapshot{State: r.header.State, allocation: r.allocation, base: base, view: kv.NewOverlay(base)}
+}
+
+// AdvanceTo applies the batches up to version, which the replica must have committed in store.
+// It reports whether the snapshot is then at version.
+func (s *Snapshot) AdvanceTo(version uint64, store kv.Reader) bool {
+	machine := history.NewMachine(s.allocation)
+	for s.State.Head.Version < version && version-s.State.Head.Version <= maxAdvanceLength {
+		record, isFound := history.LoadRecord(store, s.allocation, s.State.Head.Version+1)
+		if !isFound {
+			return false
+		}
+		batch, err := history.ParseBatch(record.Encoded)
+		if err != nil || batch.GetParent() != s.State.Head {
+			return false
+		}
+		effects := machine.Apply(s.view, s.State, batch)
+		for _, write := range effects.Writes.AppendMutations(nil) {
+			s.view.Set(write.Key, write.Value)
+		}
+		s.State = effects.State
+	}
+	return s.State.Head.Version == version
+}
+
+// ReadPage returns the keys above after, which is nil at first, until they have maxBytes. A smaller page is the last.
+// All members return the same pages at one version.
+func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
+	for _, space := range kv.ReplicatedSpaces {
+		lower := kv.MakeKey(space, s.allocation, 0)
+		upper := kv.GetPrefixEnd(lower)
+		if space == kv.SpaceHistory {
+			lower = history.MakeRecordKey(s.allocation, s.State.PrunedVersion+1)
+			upper = history.MakeRecordKey(s.allocation, s.State.Head.Version+1)
+		} else if s.State.Deleted {
+			// Each member deletes these keys at its own pace.
+			continue
+		}
+		if bytes.Compare(after, lower) >= 0 {
+			lower = append(bytes.Clone(after), 0)
+		}
+		if bytes.Compare(lower, upper) >= 0 {
+			continue
+		}
+		for key, value := range kv.ScanRange(s.view, lower, upper) {
+			page = append(page, kv.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			if maxBytes -= len(key) + len(value); maxBytes <= 0 {
+				return page
+			}
+		}
+	}
+	return page
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() { s.base.Close() }
+
+// BeginSnapshot starts to replace the committed state with state. It returns
+// false if that is not needed or state is too old. The replica then answers
+// nothing until FinishSnapshot, also across restarts, after which the node begins again.
+func (r *Replica) BeginSnapshot(state history.State) bool {
+	if r.header.Installing {
+		// The dropped tail may have been decided, up to the first snapshot's version.
+		if state.Head.Version < r.GetCommitted().Version {
+			return false
+		}
+	} else if r.Commit(state.Head) {
+		return false
+	}
+	// The tail lacks the snapshot's last batch, so no part of it extends the snapshot.
+	r.beginInstallation(state)
+	return true
+}
+
+func (r *Replica) beginInstallation(state history.State) {
+	t := r.beginTransaction()
+	r.undoTail(t, r.GetCommitted().Version+1)
+	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
+	r.machine = history.NewMachine(r.allocation)
+	r.writeTransaction(t)
+	for _, space := range append([]kv.Space{kv.SpaceMissing}, kv.ReplicatedSpaces...) {
+		r.deleteKeys(space, func([]byte) bool { return true })
+	}
+}
+
+// GetSnapshotHead returns the committed head of the snapshot that is being installed. It returns false
+// otherwise, and after DiscardState, which records no digest and whose head may be tentative.
+func (r *Replica) GetSnapshotHead() (history.Head, bool) {
+	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
+}
+
+// InstallSnapshotPage stores a page that Snapshot.ReadPage returned.
+func (r *Replica) InstallSnapshotPage(page []kv.Mutation) error {
+	if !r.header.Installing {
+		return fmt.Errorf("allocation %v: no snapshot is being installed", r.allocation)
+	}
+	for _, entry := range page {
+		if len(entry.Key) < kv.PrefixLength || len(entry.Value) == 0 ||
+			!slices.Contains(kv.ReplicatedSpaces, kv.Space(entry.Key[0])) || cluster.ParseAllocationKey(entry.Key[1:]) != r.allocation {
+			return fmt.Errorf("allocation %v: snapshot has the invalid entry %q", r.allocation, entry.Key)
+		}
+	}
+	if len(page) > 0 {
+		r.syncPosition = r.store.Write(page)
+	}
+	return nil
+}
+
+// FinishSnapshot records the missing fragments, deletes those that the skipped
+// history released, and lets the replica answer again. The promise is unchanged.
+func (r *Replica) FinishSnapshot() {
+	var named []history.Blob
+	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}
+	for blob, isCurrent := range history.ScanBlobs(r.store, r.allocation) {
+		if !isNamed[blob.ID] {
+			isNamed[blob.ID], isSuperseded[blob.ID] = true, !isCurrent
+			named = append(named, blob)
+		}
+	}
+	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u undoneBatch) bool { return u.head.Version <= r.GetCommitted().Version })
+	isRetained := map[cluster.UniqueID]bool{}
+	for _, undone := range r.header.undone {
+		for _, blob := range undone.blobs {
+			isRetained[blob] = true
+		}
+	}
+	r.deleteKeys(kv.SpaceStaged, func(key []byte) bool {
+		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
+		isRetained[blob] = true
+		return isNamed[blob]
+	})
+	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
+		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
+		return !isNamed[blob] && !isRetained[blob]
+	})
+	for blobs := range slices.Chunk(named, bulkWriteLength) {
+		t := r.beginTransaction()
+		for _, blob := range blobs {
+			r.recordMissing(t, blob)
+			if isSuperseded[blob.ID] {
+				r.markSuperseded(t, blob.ID)
+			}
+		}
+		r.writeTransaction(t)
+	}
+	r.header.Installing = false
+	r.writeTransaction(r.beginTransaction())
+}
+
+// Erase deletes the replica, promise included. It is for a node that has left the slot.
+func (r *Replica) Erase() {
+	// A crash in between leaves an incomplete replica, which must not answer.
+	r.header, r.tail = Header{Slot: r.header.Slot, Installing: true}, nil
+	r.writeTransaction(r.beginTransaction())
+	for _, space := range slices.Concat(kv.ReplicatedSpaces, []kv.Space{kv.SpaceFragment, kv.SpaceMissing, kv.SpaceStaged, kv.SpaceReplica}) {
+		r.deleteKeys(space, func([]byte) bool { return true })
+	}
+	r.header = Header{Slot: r.header.Slot, Promised: cluster.Ballot{Epoch: r.joinEpoch}}
+	r.machine = history.NewMachine(r.allocation)
+}
+
+// deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.
+func (r *Replica) deleteKeys(space kv.Space, matches func(key []byte) bool) {
+	lower := kv.MakeKey(space, r.allocation, 0)
+	upper := kv.GetPrefixEnd(lower)
+	for {
+		var mutations []kv.Mutation
+		for key := range kv.ScanRange(r.store, lower, upper) {
+			if matches(key) {
+				mutations = append(mutations, kv.Mutation{Key: bytes.Clone(key)})
+			}
+			if len(mutations) == bulkWriteLength {
+				break
+			}
+		}
+		if len(mutations) == 0 {
+			return
+		}
+		lower = mutations[len(mutations)-1].Key
+		r.syncPosition = r.store.Write(mutations)
+	}
+}

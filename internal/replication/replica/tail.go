@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// tailEntry is a tentative batch. Undoing it is dropping its overlay.
+type tailEntry struct {
+	batch   *history.SealedBatch
+	effects *history.Effects
+	// withoutFragments is durable proof that a certificate covered the batch.
+	withoutFragments bool
+}
+
+// undoneBatch retains the inline fragments of an undone batch, because a later
+// recovery may still keep it. They go once a conflicting batch is committed.
+type undoneBatch struct {
+	head   history.Head
+	parent history.Hash
+	blobs  []cluster.UniqueID
+}
+
+// Code implements codec.Value.
+func (u *undoneBatch) Code(c *codec.Codec) {
+	u.head.Code(c)
+	c.Array(u.parent[:])
+	codec.Slice(c, &u.blobs, (*cluster.UniqueID).Code)
+}
+
+// getTailEntry returns the tentative batch at version, or nil.
+func (r *Replica) getTailEntry(version uint64) *tailEntry {
+	committed := r.GetCommitted().Version
+	if version <= committed || version-committed > uint64(len(r.tail)) {
+		return nil
+	}
+	return &r.tail[version-committed-1]
+}
+
+// hasBatch reports whether head is in the history. It is false for a pruned batch.
+func (r *Replica) hasBatch(head history.Head) bool {
+	if entry := r.getTailEntry(head.Version); entry != nil {
+		return entry.batch.Hash == head.Hash
+	}
+	if committed := r.GetCommitted(); head.Version >= committed.Version {
+		return head == committed
+	}
+	record, found := history.LoadRecord(r.store, r.allocation, head.Version)
+	return found && record.GetHash() == head.Hash
+}
+
+// evaluateBatch appends batch, whose parent is the head, to the tail in memory.
+func (r *Replica) evaluateBatch(batch *history.SealedBatch) *tailEntry {
+	var reader kv.Reader = r.store
+	parent := r.header.State
+	if len(r.tail) > 0 {
+		last := r.tail[len(r.tail)-1].effects
+		reader, parent = last.Writes, last.State
+	}
+	r.tail = append(r.tail, tailEntry{batch: batch, effects: r.machine.Apply(reader, parent, batch)})
+	return &r.tail[len(r.tail)-1]
+}
+
+// mergeBatch makes batch part of the tail. Its parent must be in the history,
+// and its version above the committed one. A tail that agrees stays.
+func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEntry {
+	if entry := r.getTailEntry(batch.Version); entry != nil {
+		if entry.batch.Hash == batch.Hash {
+			return entry
+		}
+		r.undoTail(t, batch.Version)
+	}
+	entry := r.evaluateBatch(batch)
+	t.mutations = append(t.mutations, entry.effects.Record)
+	entry.withoutFragments = len(batch.InlineBlobs) > 0
+	if i := slices.IndexFunc(r.header.undone, func(u undoneBatch) bool { return u.head.Hash == batch.Hash }); i >= 0 {
+		entry.withoutFragments = len(r.header.undone[i].blobs) < len(batch.InlineBlobs)
+		r.header.undone = slices.Delete(r.header.undone, i, i+1)
+	}
+	return entry
+}
+
+// undoTail removes the tentative batches from version on, and clips the certificate.
+func (r *Replica) undoTail(t *transaction, version uint64) {
+	keptCount := int(version - r.GetCommitted().Version - 1)
+	for _, entry := range r.tail[keptCount:] {
+		undone := undoneBatch{head: entry.batch.GetHead(), parent: entry.batch.Parent}
+		if !entry.withoutFragments {
+			for _, blob := range entry.batch.InlineBlobs {
+				undone.blobs = append(undone.blobs, blob.ID)
+			}
+		}
+		// An entry without blobs only lets those of its descendants go sooner.
+		if len(undone.blobs) > 0 || len(r.header.undone) < wire.MaxUndoneBatches/2 {
+			r.header.undone = append(r.header.undone, undone)
+		}
+		t.deleteKey(entry.effects.Record.Key)
+	}
+	r.tail = slices.Delete(r.tail, keptCount, len(r.tail))
+	r.header.Certificate.Version = min(r.header.Certificate.Version, version-1)
+}
+
+// commitTail commits the tail up to head if head is in it, and reports whether it did.
+// It must be the last change to the tail in t, because the store shows the committed writes only after t.
+func (r *Replica) commitTail(t *transaction, head history.Head) bool {
+	if entry := r.getTailEntry(head.Version); entry == nil || entry.batch.Hash != head.Hash {
+		return false
+	}
+	count := int(head.Version - r.GetCommitted().Version)
+	for i := range r.tail[:count] {
+		r.commitEntry(t, &r.tail[i])
+	}
+	r.tail = slices.Delete(r.tail, 0, count)
+	return true
+}
+
+func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
+	start, recordKey := len(t.mutations), entry.effects.Record.Key
+	t.mutations = entry.effects.Writes.AppendMutations(t.mutations)
+	// The record was stored when the batch was accepted.
+	added := slices.DeleteFunc(t.mutations[start:], func(m kv.Mutation) bool { return bytes.Equal(m.Key, recordKey) })
+	t.mutations = t.mutations[:start+len(added)]
+	r.header.State = entry.effects.State
+	r.trackNamedBlobs(t, entry)
+	r.trackSupersededBlobs(t, added)
+	for _, blob := range entry.effects.Released {
+		r.releaseBlob(t, blob)
+	}
+	if len(r.header.undone) > 0 {
+		r.collectUndone(t, entry.batch.GetHead())
+	}
+}
+
+// collectUndone deletes the fragments of undone batches that conflict with committed.
+func (r *Replica) collectUndone(t *transaction, committed history.Head) {
+	slices.SortStableFunc(r.header.undone, func(a, b undoneBatch) int { return cmp.Compare(a.head.Version, b.head.Version) })
+	conflicting := map[history.Hash]bool{}
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u undoneBatch) bool {
+		// A batch in the history is never in undone, so one at a committed version conflicts.
+		if u.head.Version > committed.Version && !conflicting[u.parent] &&
+			(u.head.Version > committed.Version+1 || u.parent == committed.Hash) {
+			return false
+		}
+		conflicting[u.head.Hash] = true
+		for _, blob := range u.blobs {
+			t.deleteKey(r.makeFragmentKey(blob, 0))
+		}
+		return true
+	})
+}
+
+// CountUndone returns the number of undone batches whose fragments the replica retains.
+func (h *Header) CountUndone() int { return len(h.undone) }

@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// Environment is all that a state machine knows of its process. No method of
+// its fields blocks, or invokes a callback before it returns.
+type Environment struct {
+	Transport Transport
+	Clock     Clock
+	Directory Directory
+	IDs       *cluster.IDSource
+	// Random returns uniformly distributed values. It is safe for concurrent use.
+	Random func() uint64
+}
+
+// TrafficClass selects the connection to a node, so that one class cannot queue behind another.
+type TrafficClass uint8
+
+// The traffic classes.
+const (
+	ClassForeground TrafficClass = iota // metadata and inline fragments
+	ClassBulk                           // fragments of staged blobs
+	ClassRepair                         // background traffic
+)
+
+// Health is the transport's present estimate of a node. It affects only latency, never safety.
+type Health uint8
+
+const (
+	// HealthUp also stands for a node that has not been contacted yet.
+	HealthUp Health = iota
+	// HealthSlow is a connected node whose replies are overdue.
+	HealthSlow
+	// HealthDown is a node whose last connection attempt failed, or whose connection broke.
+	HealthDown
+)
+
+// Request is a message to a node.
+type Request interface {
+	codec.Value
+	GetKind() Kind
+}
+
+// PayloadOwner is a reply to which a Transport may pass the buffer that its decoded fields alias, for bufferpool.Release.
+type PayloadOwner interface {
+	SetPayload(payload []byte)
+}
+
+// Transport exchanges messages with nodes. It encodes a request before the
+// method returns. Messages may be lost, delayed or reordered.
+type Transport interface {
+	// Call sends request, decodes the answer into reply and calls done exactly
+	// once, with an error after a connection failure or a timeout. A call to a
+	// node that is down fails quickly and prompts a reconnection.
+	Call(node cluster.NodeID, class TrafficClass, request Request, reply codec.Value, done func(error))
+	// Send sends a request that has no reply.
+	Send(node cluster.NodeID, class TrafficClass, request Request)
+	// GetHealth is cheap enough to call for each message. Asking about a node
+	// that is down or slow prompts a rate-limited probe, so the estimate recovers.
+	GetHealth(node cluster.NodeID) Health
+	// HasRepairStalled reports whether the node's ClassRepair connection had a long silence in the last seconds.
+	// Unlike GetHealth it outlasts the silence, because repair chooses its next source just after a reply.
+	HasRepairStalled(node cluster.NodeID) bool
+	// GetHedgeDelay returns how long a foreground read may take before further members are asked.
+	GetHedgeDelay() time.Duration
+	// ShouldSendSpares reports whether requests beyond a quorum are worth their cost:
+	// reply times vary widely, and the transport is not busy.
+	ShouldSendSpares() bool
+}
+
+// Clock provides timeouts and timestamps. No safety rule depends on it.
+type Clock interface {
+	// GetElapsed returns monotonic time since an arbitrary start.
+	GetElapsed() time.Duration
+	// GetWallTime may jump in either direction.
+	GetWallTime() time.Time
+	// AfterFunc calls f once after delay.
+	AfterFunc(delay time.Duration, f func()) Timer
+}
+
+// Timer is a pending AfterFunc call, with the semantics of time.Timer.
+type Timer interface {
+	Stop() bool
+	Reset(delay time.Duration) bool
+}
+
+// Directory is the process's cached cluster map.
+type Directory interface {
+	// GetGroup returns the newest known epoch of the group, or nil.
+	GetGroup(id cluster.GroupID) *cluster.Group
+	// RequestRefresh asks for the map to be brought up to date soon.
+	RequestRefresh()
+}

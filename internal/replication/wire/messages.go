@@ -1,0 +1,270 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Kind identifies the type of a request on the wire. Values never change.
+type Kind uint8
+
+// The requests of this package.
+const (
+	KindPrepare Kind = 1 + iota
+	KindAccept
+	KindCertify
+	KindCommit
+	KindRead
+	KindRecover
+	KindStage
+	KindFetchFragments
+	KindFetchHistory
+	KindInspect
+	KindRenewStaging
+	KindCheckStripes
+	KindNameAllocation
+	KindReportStaging
+)
+
+// Other packages number their requests from these bases.
+const (
+	KindRepairBase     Kind = 32
+	KindHandoverBase   Kind = 48
+	KindCollectionBase Kind = 56
+	KindForwardBase    Kind = 64
+)
+
+// Status is a member's answer to a request. It is the first field of every reply.
+type Status uint8
+
+// The statuses. With any but StatusOK, the member stored no batch or fragment of the request.
+const (
+	StatusOK Status = iota
+	// StatusPreempted: the ballot is below the reply's Promised.
+	StatusPreempted
+	// StatusJoining: the member raised its promise, but may not vote yet.
+	StatusJoining
+	// StatusBehind: the member lacks the batch that the request builds on.
+	StatusBehind
+	// StatusSuperseded: the request conflicts with the member's committed history.
+	StatusSuperseded
+	// StatusNotMember: by the node's map, it is no longer a member, or it has stopped for a handover. The sender refreshes its map.
+	StatusNotMember
+	// StatusNotReady: the node is starting, installs a snapshot, or does not know the epoch yet.
+	StatusNotReady
+	// StatusDenied: the sender's key lacks the grant.
+	StatusDenied
+	// StatusNoSpace: the node's disk is full.
+	StatusNoSpace
+	// StatusInvalid: the request is malformed.
+	StatusInvalid
+	// StatusBacklogged: the member holds too many undecided batches or staged blobs to store more.
+	StatusBacklogged
+)
+
+func (s Status) String() string {
+	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too much uncommitted data"}
+	if int(s) < len(names) {
+		return names[s]
+	}
+	return fmt.Sprintf("status %d", uint8(s))
+}
+
+// StatusReply answers Recover and Stage.
+type StatusReply struct{ Status Status }
+
+// Code implements codec.Value.
+func (r *StatusReply) Code(c *codec.Codec) { codec.Uint(c, &r.Status) }
+
+// Certificate says that each batch up to Version, in the history of the member
+// that stores it, has had its fragments on WriteQuorum members.
+type Certificate struct {
+	Ballot  cluster.Ballot
+	Version uint64
+}
+
+// IsBelow orders certificates by ballot, then version.
+func (t Certificate) IsBelow(other Certificate) bool {
+	return t.Ballot.IsBelow(other.Ballot) || t.Ballot == other.Ballot && t.Version < other.Version
+}
+
+// Code implements codec.Value.
+func (t *Certificate) Code(c *codec.Codec) {
+	t.Ballot.Code(c)
+	codec.Uint(c, &t.Version)
+}
+
+// BatchPayload is a batch with one member's fragments.
+type BatchPayload struct {
+	Encoded []byte
+	// WithoutFragments marks a batch with inline blobs that goes, or was accepted, without them.
+	WithoutFragments bool
+	// Fragments has one element for each inline blob, unless WithoutFragments is set.
+	// In a PrepareReply, a damaged fragment is nil.
+	Fragments [][]byte
+}
+
+// Code implements codec.Value.
+func (p *BatchPayload) Code(c *codec.Codec) {
+	c.Bytes(&p.Encoded)
+	c.Bool(&p.WithoutFragments)
+	codec.LimitedSlice(c, &p.Fragments, uint64(len(p.Encoded))/minInlineBlobBytes, func(fragment *[]byte, c *codec.Codec) { c.Bytes(fragment) })
+}
+
+// Prepare fences lower ballots and asks for the member's state.
+type Prepare struct {
+	Allocation cluster.AllocationID
+	Ballot     cluster.Ballot
+}
+
+// GetKind implements Request.
+func (*Prepare) GetKind() Kind { return KindPrepare }
+
+// Code implements codec.Value.
+func (m *Prepare) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Ballot.Code(c)
+}
+
+// PrepareReply answers Prepare. The tail has its fragments, so a recovery needs no further round.
+type PrepareReply struct {
+	Status   Status
+	Promised cluster.Ballot
+	LowSpace bool
+	// IsBacklogged means that the member takes no new fragments until a batch is committed.
+	IsBacklogged bool
+	// Acknowledged is set also with StatusPreempted.
+	Acknowledged Acknowledgements
+	// WallTime is the member's clock in Unix nanoseconds. Its node sets it.
+	WallTime    int64
+	Committed   history.Head
+	Certificate Certificate
+	Tail        []BatchPayload
+	// HasUnreadable means that a nil fragment in Tail may be intact: its read has failed.
+	HasUnreadable bool
+}
+
+// Code implements codec.Value.
+func (r *PrepareReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	r.Promised.Code(c)
+	c.Bool(&r.LowSpace)
+	c.Bool(&r.IsBacklogged)
+	r.Acknowledged.Code(c)
+	codec.Int(c, &r.WallTime)
+	r.Committed.Code(c)
+	r.Certificate.Code(c)
+	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
+	c.Bool(&r.HasUnreadable)
+}
+
+// Accept appends consecutive batches. The first one names the parent.
+type Accept struct {
+	Allocation cluster.AllocationID
+	Ballot     cluster.Ballot
+	// Decided is a piggybacked Commit.
+	Decided history.Head
+	// Certified is the version of the certificate, which every Accept carries.
+	Certified uint64
+	// FastPathLimit is the highest of the versions up to the last batch that a fast path may have decided, or may yet decide.
+	FastPathLimit uint64
+	// Recovery lets a node use its reserved space, because deletes wait for the recovery.
+	Recovery bool
+	Batches  []BatchPayload
+	// Rights is not encoded. The member's node sets it to the sender's.
+	Rights history.Rights
+}
+
+// GetKind implements Request.
+func (*Accept) GetKind() Kind { return KindAccept }
+
+// Code implements codec.Value.
+func (m *Accept) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Ballot.Code(c)
+	m.Decided.Code(c)
+	codec.Uint(c, &m.Certified)
+	codec.Uint(c, &m.FastPathLimit)
+	c.Bool(&m.Recovery)
+	codec.LimitedSlice(c, &m.Batches, maxAcceptBatches, (*BatchPayload).Code)
+}
+
+// Certify stores a certificate for the history up to Head.
+type Certify struct {
+	Allocation cluster.AllocationID
+	Ballot     cluster.Ballot
+	Head       history.Head
+}
+
+// GetKind implements Request.
+func (*Certify) GetKind() Kind { return KindCertify }
+
+// Code implements codec.Value.
+func (m *Certify) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Ballot.Code(c)
+	m.Head.Code(c)
+}
+
+// AcceptReply answers Accept and Certify.
+type AcceptReply struct {
+	Status Status
+	// Promised is set with StatusPreempted and StatusSuperseded.
+	Promised cluster.Ballot
+	LowSpace bool
+	// Acknowledged and WallTime are as in a PrepareReply, and answer only an Accept. Acknowledged leaves out this reply.
+	Acknowledged Acknowledgements
+	WallTime     int64
+	// Outcomes has one element for each batch of an Accept.
+	Outcomes []history.Outcome
+	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
+	NeedsMember bool
+}
+
+// Code implements codec.Value.
+func (r *AcceptReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	if r.Status != StatusOK {
+		r.Promised.Code(c)
+	}
+	c.Bool(&r.LowSpace)
+	r.Acknowledged.Code(c)
+	codec.Int(c, &r.WallTime)
+	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
+}
+
+// Commit announces a decision. It has no reply.
+type Commit struct {
+	Allocation cluster.AllocationID
+	Decided    history.Head
+	// Missed names members that may lack a batch. It is a hint for repair.
+	Missed cluster.SlotSet
+	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
+	Abandoned *Abandonment
+}
+
+// GetKind implements Request.
+func (*Commit) GetKind() Kind { return KindCommit }
+
+// Code implements codec.Value.
+func (m *Commit) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Decided.Code(c)
+	codec.Uint(c, &m.Missed)
+	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
+}
+
+// Recover asks a member to run a recovery, for a reader that has no write grant.
+// The member answers with a StatusReply when the recovery has ended.
+type Recover struct {
+	Allocation cluster.AllocationID
+}
+
+// GetKind implements Request.
+func (*Recover) GetKind() Kind { return KindRecover }
+
+// Code implements codec.Value.
+func (m *Recover) Code(c *codec.Codec) { m.Allocation.Code(c) }

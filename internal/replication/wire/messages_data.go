@@ -1,0 +1,219 @@
+package wire
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Read asks one member for its part of a quorum read.
+type Read struct {
+	Allocation cluster.AllocationID
+	Query      history.Query
+	// Decided is a piggybacked Commit, or nil. It is ignored unless the sender may write.
+	Decided *history.Head
+	// MinVersion delays the answer, for a bounded time, until the member has committed that version. See GetAwaitedVersion.
+	MinVersion uint64
+	// WithCurrentVersion makes every tentative batch count as one that changes the answer.
+	WithCurrentVersion bool
+	WithAnswer         bool
+	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
+	WithFragment bool
+	CachedBlob   cluster.UniqueID
+}
+
+// GetKind implements Request.
+func (*Read) GetKind() Kind { return KindRead }
+
+// Code implements codec.Value.
+func (m *Read) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	m.Query.Code(c)
+	codec.Optional(c, &m.Decided, (*history.Head).Code)
+	codec.Uint(c, &m.MinVersion)
+	c.Bool(&m.WithCurrentVersion)
+	c.Bool(&m.WithAnswer)
+	c.Bool(&m.WithFragment)
+	m.CachedBlob.Code(c)
+}
+
+// GetAwaitedVersion returns the version that a member should commit before it finishes reply.
+// A first request waits for the member's own tentative batches, which saves the reader a second
+// round. The coordinator's does not, because it skips them.
+func (m *Read) GetAwaitedVersion(reply *ReadReply) uint64 {
+	if m.MinVersion == 0 && m.Decided == nil && len(reply.Tentative) > 0 {
+		return reply.Tentative[len(reply.Tentative)-1].Version
+	}
+	return m.MinVersion
+}
+
+// ReadReply answers Read. The fields up to Tentative are the member's state when the request
+// arrived. The others may be later, and count as a second reply of the same member.
+type ReadReply struct {
+	Status       Status
+	Promised     cluster.Ballot
+	Committed    uint64
+	Acknowledged Acknowledgements
+	// Tentative lists the batches of the tail that change the query's answer.
+	Tentative []history.Head
+
+	// AnswerVersion is the committed version when the reply was sent.
+	AnswerVersion uint64
+	// Answer is an encoded history.Answer at AnswerVersion. The reader decodes only the one that it uses.
+	Answer []byte
+	// Blob is that of Fragment, or the request's CachedBlob if the answer names it.
+	Blob     cluster.UniqueID
+	Fragment []byte
+}
+
+// Code implements codec.Value.
+func (r *ReadReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	r.Promised.Code(c)
+	codec.Uint(c, &r.Committed)
+	r.Acknowledged.Code(c)
+	codec.Slice(c, &r.Tentative, (*history.Head).Code)
+	codec.Uint(c, &r.AnswerVersion)
+	c.Bytes(&r.Answer)
+	r.Blob.Code(c)
+	c.Bytes(&r.Fragment)
+}
+
+// FragmentAddress names one fragment within an allocation.
+type FragmentAddress struct {
+	Blob   cluster.UniqueID
+	Stripe uint32
+	Slot   cluster.Slot
+}
+
+// Code implements codec.Value.
+func (a *FragmentAddress) Code(c *codec.Codec) {
+	a.Blob.Code(c)
+	codec.Uint(c, &a.Stripe)
+	codec.Uint(c, &a.Slot)
+}
+
+// Stage stores one fragment outside any batch. The reply is a StatusReply, sent after the sync.
+type Stage struct {
+	Allocation cluster.AllocationID
+	// Epoch is that of the sender's map.
+	Epoch   cluster.Epoch
+	Address FragmentAddress
+	// Committed marks a rebuilt fragment of a blob that the committed history already names.
+	Committed bool
+	Fragment  []byte
+}
+
+// GetKind implements Request.
+func (*Stage) GetKind() Kind { return KindStage }
+
+// Code implements codec.Value.
+func (m *Stage) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Epoch)
+	m.Address.Code(c)
+	c.Bool(&m.Committed)
+	c.Bytes(&m.Fragment)
+}
+
+// FetchFragments reads fragments by address. Blobs are immutable, so any node that has them may answer.
+type FetchFragments struct {
+	Allocation cluster.AllocationID
+	Addresses  []FragmentAddress
+}
+
+// GetKind implements Request.
+func (*FetchFragments) GetKind() Kind { return KindFetchFragments }
+
+// Code implements codec.Value.
+func (m *FetchFragments) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
+}
+
+// FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.
+type FetchFragmentsReply struct {
+	Status    Status
+	Fragments [][]byte
+	// HasUnreadable means that a nil element may stand for an intact fragment whose read has failed.
+	HasUnreadable bool
+	Payload       []byte
+}
+
+// SetPayload implements PayloadOwner.
+func (r *FetchFragmentsReply) SetPayload(payload []byte) { r.Payload = payload }
+
+// Code implements codec.Value.
+func (r *FetchFragmentsReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	c.Bool(&r.HasUnreadable)
+	c.ByteSlices(&r.Fragments)
+}
+
+// FetchHistory asks for the committed batches above version After.
+type FetchHistory struct {
+	Allocation cluster.AllocationID
+	After      uint64
+	// MaxBatches, unless it is 0, bounds the page.
+	MaxBatches uint32
+	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights, and earlier batches count as pruned.
+	OldestVersion uint64
+}
+
+// GetKind implements Request.
+func (*FetchHistory) GetKind() Kind { return KindFetchHistory }
+
+// Code implements codec.Value.
+func (m *FetchHistory) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.MaxBatches)
+}
+
+// FetchHistoryReply is one page of committed batches.
+type FetchHistoryReply struct {
+	Status    Status
+	Committed uint64
+	// Pruned means that the member no longer has the batch after After, so a snapshot is needed.
+	Pruned  bool
+	Batches [][]byte
+}
+
+// Code implements codec.Value.
+func (r *FetchHistoryReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Committed)
+	c.Bool(&r.Pruned)
+	c.ByteSlices(&r.Batches)
+}
+
+// Inspect asks for a summary of one replica, and changes nothing.
+type Inspect struct {
+	Allocation cluster.AllocationID
+}
+
+// GetKind implements Request.
+func (*Inspect) GetKind() Kind { return KindInspect }
+
+// Code implements codec.Value.
+func (m *Inspect) Code(c *codec.Codec) { m.Allocation.Code(c) }
+
+// InspectReply summarizes a replica.
+type InspectReply struct {
+	Status           Status
+	Voting           bool
+	Committed        history.Head
+	StateDigest      uint64
+	TentativeBatches uint64
+	MissingFragments uint64
+}
+
+// Code implements codec.Value.
+func (r *InspectReply) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Status)
+	c.Bool(&r.Voting)
+	r.Committed.Code(c)
+	c.Fixed64(&r.StateDigest)
+	codec.Uint(c, &r.TentativeBatches)
+	codec.Uint(c, &r.MissingFragments)
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// convergenceTimeout allows for several periodic comparisons, which repair needs if every hint was lost.
+	convergenceTimeout = 5 * time.Minute
+	minPollInterval    = 200 * time.Millisecond
+	// lateMessageDelay is the longest time for which the fault phase leaves a message or a retry under way.
+	lateMessageDelay = 9 * time.Second
+)
+
+// waitUntilConverged requires that all members reach the decided state, with exactly its fragments.
+func (s *simulation) waitUntilConverged() {
+	s.clock.Advance(lateMessageDelay)
+	startedAt := s.clock.GetElapsed()
+	for err := s.findDivergence(); err != nil; err = s.findDivergence() {
+		elapsed := s.clock.GetElapsed() - startedAt
+		if elapsed > convergenceTimeout {
+			s.failf("convergence: %v", err)
+		}
+		s.clock.Advance(minPollInterval + elapsed/4)
+	}
+	s.logf("converged")
+}
+
+func (s *simulation) findDivergence() error {
+	for _, c := range s.clients {
+		if !c.isDead && c.pendingCount > 0 {
+			return fmt.Errorf("%s has %d requests that have not returned", c.name, c.pendingCount)
+		}
+	}
+	for _, model := range s.models {
+		for slot := range cluster.AllSlots.All() {
+			if err := s.compareReplica(model, s.getMember(slot)); err != nil {
+				return fmt.Errorf("%s, allocation %v: %w", s.getMember(slot).process.name, model.id, err)
+			}
+		}
+		if err := s.compareFragments(model); err != nil {
+			return fmt.Errorf("allocation %v: %w", model.id, err)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareReplica(model *allocationModel, m *machine) error {
+	header, expected := m.disk.getHeader(model), model.getLatest().state
+	switch {
+	case !m.process.node.IsReady() || header.Installing || m.disk.CountUnsyncedWrites() > 0:
+		return fmt.Errorf("ready %t, installing %t, %d unsynced writes", m.process.node.IsReady(), header.Installing, m.disk.CountUnsyncedWrites())
+	case !header.IsVoting(model.id, s.getGroup().Members[m.slot].JoinEpoch):
+		return fmt.Errorf("member was admitted at epoch %d, and is joining", header.AdmittedEpoch)
+	case header.State != expected || len(header.TailWithoutFragments) > 0:
+		return fmt.Errorf("version %d with %d tentative batches, expected version %d", header.State.Head.Version, len(header.TailWithoutFragments), expected.Head.Version)
+	case !expected.Deleted && hashReplicatedKeys(m.disk, model.id) != hashReplicatedKeys(model.store, model.id):
+		return fmt.Errorf("keys at version %d differ from the decided ones", expected.Head.Version)
+	}
+	return nil
+}
+
+// compareFragments requires each live blob on all members, unless faults have destroyed it, and no other fragment.
+func (s *simulation) compareFragments(model *allocationModel) error {
+	isLive := map[cluster.UniqueID]bool{}
+	var divergence error
+	for _, blob := range model.listLiveBlobs() {
+		isLive[blob.ID] = true
+		if err := s.compareBlob(model, blob.ID); err != nil {
+			divergence = err
+		}
+	}
+	for slot := range cluster.AllSlots.All() {
+		for key := range kv.ScanPrefix(s.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
+			if _, address := replica.ParseFragmentKey(key); !isLive[address.Blob] {
+				return fmt.Errorf("slot %d has a fragment of blob %v, which nothing names", slot, address.Blob)
+			}
+		}
+	}
+	return divergence
+}
+
+func (s *simulation) compareBlob(model *allocationModel, id cluster.UniqueID) (divergence error) {
+	blob := model.getBlob(id)
+	for slot := range cluster.AllSlots.All() {
+		m, address := s.getMember(slot), wire.FragmentAddress{Blob: id, Slot: slot}
+		isIntact := m.disk.hasFragment(model.id, address)
+		if isIntact && replica.IsBlobMissing(m.disk, model.id, id) {
+			divergence = fmt.Errorf("slot %d has not taken back its intact fragment of blob %v", slot, id)
+		}
+		if blob.isLost || isIntact {
+			continue
+		}
+		// An acknowledged write survives the loss of any one member.
+		if s.getFragmentSlots(model, id).Count() < cluster.DataCount {
+			if blob.isLost = true; s.lossSlots.Count() < 2 {
+				s.failf("durability: blob %v is lost, although only slots %010b lost data", id, s.lossSlots)
+			}
+			continue
+		}
+		divergence = fmt.Errorf("slot %d lacks an intact fragment of blob %v", slot, id)
+	}
+	return divergence
+}
+
+// getFragmentSlots returns the slots of which a running node has an intact fragment of blob.
+func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.UniqueID) (slots cluster.SlotSet) {
+	for _, id := range s.getGroup().GetNodes() {
+		if m := s.machines[id]; id != s.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, wire.FragmentAddress{Blob: blob, Slot: m.slot}) {
+			slots.Add(m.slot)
+		}
+	}
+	return slots
+}
+
+func hashReplicatedKeys(reader kv.Reader, allocation cluster.AllocationID) (hash uint64) {
+	for _, space := range kv.ReplicatedSpaces {
+		for key, value := range kv.ScanPrefix(reader, kv.MakeKey(space, allocation, 0)) {
+			hash = xxh3.HashSeed(value, xxh3.HashSeed(key, hash))
+		}
+	}
+	return hash
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	baseLatency = 100 * time.Microsecond
+	hedgeDelay  = 2 * time.Millisecond
+	callTimeout = 10 * time.Second
+)
+
+var (
+	errConnectionLost = errors.New("connection lost")
+	errNodeDown       = fmt.Errorf("%w: node is down", wire.ErrNotSent)
+)
+
+// call is one delivery of a request. It implements node.Responder.
+type call struct {
+	sender, server *process
+	target         *machine
+	kind           wire.Kind
+	// reply and done are nil for a request without a reply, and for a duplicate.
+	reply      codec.Value
+	done       func(error)
+	isAnswered bool
+	vote       pendingVote
+	witness    witnessedCall
+	// isToStopped means that the target had stopped for a handover when the request arrived.
+	isToStopped bool
+}
+
+// Call implements wire.Transport.
+func (p *process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	s := p.sim
+	c := &call{sender: p, target: s.machines[to], kind: request.GetKind(), reply: reply, done: done}
+	c.vote, c.witness.attempts = s.observeRequest(p, to, request), p.listInformedAttempts(request)
+	if p.sendsUntilCrash > 0 {
+		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
+			p.crashProcess()
+		}
+	}
+	switch {
+	case p.isDead:
+	case p.GetHealth(to) == wire.HealthDown:
+		c.finishAfter(baseLatency, errNodeDown)
+	case p.isCutOff(c.target):
+		c.failAfterLoss()
+	default:
+		c.sendRequest(request)
+	}
+}
+
+// Send implements wire.Transport.
+func (p *process) Send(to cluster.NodeID, class wire.TrafficClass, request wire.Request) {
+	p.Call(to, class, request, nil, nil)
+}
+
+// GetHealth implements wire.Transport.
+func (p *process) GetHealth(to cluster.NodeID) wire.Health {
+	switch target := p.sim.machines[to]; {
+	case !p.sim.profile.detectsFailures:
+		return wire.HealthUp
+	case target.process.isDead || target.isIsolated:
+		return wire.HealthDown
+	case target.process.isPaused:
+		return wire.HealthSlow
+	default:
+		return wire.HealthUp
+	}
+}
+
+// HasRepairStalled implements wire.Transport. It names other nodes in each second, because no choice may affect safety.
+func (p *process) HasRepairStalled(to cluster.NodeID) bool {
+	return p.sim.profile.detectsFailures && (int(to)+int(p.GetElapsed().Seconds()))%4 == 0
+}
+
+// GetHedgeDelay implements wire.Transport.
+func (p *process) GetHedgeDelay() time.Duration { return hedgeDelay }
+
+// ShouldSendSpares implements wire.Transport.
+func (p *process) ShouldSendSpares() bool { return p.sim.random.Uint64()%2 == 0 }
+
+func (p *process) isCutOff(target *machine) bool {
+	return p.machine != target && (p.unreachable.Has(target.slot) || target.isIsolated || p.machine != nil && p.machine.isIsolated)
+}
+
+func (c *call) sendRequest(request wire.Request) {
+	s := c.sender.sim
+	delay, isDelivered := s.drawTransit(c.sender.isRouted(request, c.target.slot))
+	if !isDelivered {
+		c.failAfterLoss()
+		return
+	}
+	payload := codec.Encode(request)
+	var summary string
+	if s.trace != nil {
+		summary = describeMessage(request, payload)
+	}
+	if s.drawChance(s.profile.duplicationRate) {
+		duplicate := &call{sender: c.sender, target: c.target, kind: c.kind, vote: c.vote}
+		duplicate.deliverAfter(delay+s.drawLongDelay(), bytes.Clone(payload), summary)
+	}
+	c.deliverAfter(delay, payload, summary)
+}
+
+// deliverAfter hands payload to the process that then runs on the target, which may be a later one.
+func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string) {
+	s := c.sender.sim
+	s.clock.AfterFunc(delay, func() {
+		server := c.target.process
+		if c.server = server; server.isDead {
+			c.failAfterLoss()
+			return
+		}
+		if len(server.servedCalls) == cap(server.servedCalls) {
+			server.servedCalls = slices.DeleteFunc(server.servedCalls, func(served *call) bool { return served.isAnswered })
+		}
+		server.servedCalls = append(server.servedCalls, c)
+		server.runEvent(func() {
+			if s.trace != nil {
+				s.logf("%s -> %s: %s", c.sender.name, server.name, summary)
+			}
+			membership, _ := repair.GetMembership(server.group, c.target.id)
+			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
+			c.isToStopped = c.target.isStopped()
+			c.recordMemberState()
+			server.node.Handle(c.sender, c.kind, payload, c)
+		})
+	})
+}
+
+// Reply implements node.Responder.
+func (c *call) Reply(reply codec.Value) {
+	s := c.sender.sim
+	if c.server.isDead {
+		return
+	}
+	if c.isAnswered {
+		s.failf("%s answered a request of kind %d twice", c.server.name, c.kind)
+	}
+	c.isAnswered = true
+	s.observeReply(c, reply)
+	c.recordMemberState()
+	s.observeStop(c, reply)
+	if c.done == nil || c.sender.isDead {
+		return
+	}
+	delay, isDelivered := s.drawTransit(true)
+	if !isDelivered || c.sender.machine != nil && c.server.isCutOff(c.sender.machine) || s.drawChance(s.profile.replyLossRate) {
+		c.failAfterLoss()
+		return
+	}
+	payload := codec.Encode(reply)
+	if err := codec.Decode(payload, c.reply); err != nil {
+		s.failf("%T of %s does not decode: %v", reply, c.server.name, err)
+	}
+	if s.trace != nil {
+		s.logf("%s <- %s: %s, arrives in %v", c.sender.name, c.server.name, describeMessage(reply, payload), delay)
+	}
+	c.finishAfter(delay, nil)
+}
+
+// Fail implements node.Responder. No process of the simulation sends an invalid request.
+func (c *call) Fail(err error) {
+	c.sender.sim.failf("%s refused a request of kind %d from %s: %v", c.server.name, c.kind, c.sender.name, err)
+}
+
+func (c *call) finishAfter(delay time.Duration, err error) {
+	if c.done != nil {
+		c.sender.AfterFunc(delay, func() {
+			if err == nil {
+				c.recordWitness()
+			}
+			c.done(err)
+		})
+	}
+}
+
+// failAfterLoss reports a lost request or reply to the sender, as a reset or as a timeout.
+func (c *call) failAfterLoss() {
+	if c.done != nil {
+		s := c.sender.sim
+		c.finishAfter(s.drawDuration(s.profile.resetDelay, time.Second, callTimeout), errConnectionLost)
+	}
+}
+
+// drawTransit decides the fate of one message. One outside its sender's route is lost or late.
+func (s *simulation) drawTransit(isRouted bool) (delay time.Duration, isDelivered bool) {
+	if isRouted && !s.drawChance(s.profile.disruptionRate) {
+		return baseLatency + time.Duration(s.random.Int64N(int64(s.profile.jitter)+1)), true
+	}
+	return s.drawLongDelay(), s.drawChance(s.profile.lateDeliveryRate)
+}
+
+func (s *simulation) drawLongDelay() time.Duration {
+	return s.drawDuration(3*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, 4*time.Second)
+}
+
+// describeMessage includes a hash of payload, so that equal traces mean equal bytes.
+func describeMessage(message codec.Value, payload []byte) string {
+	var details string
+	switch m := message.(type) {
+	case *wire.Prepare:
+		details = fmt.Sprintf("%v ballot %v", m.Allocation, m.Ballot)
+	case *wire.PrepareReply:
+		details = fmt.Sprintf("%v, committed %d, tail %d, certificate %v", m.Status, m.Committed.Version, len(m.Tail), m.Certificate)
+	case *wire.Accept:
+		details = fmt.Sprintf("%v ballot %v, decided %d, certified %d, batches %s", m.Allocation, m.Ballot, m.Decided.Version, m.Certified, describeBatches(m.Batches))
+	case *wire.AcceptReply:
+		details = m.Status.String()
+	case *wire.Certify:
+		details = fmt.Sprintf("%v ballot %v, version %d", m.Allocation, m.Ballot, m.Head.Version)
+	case *wire.Commit:
+		details = fmt.Sprintf("%v version %d", m.Allocation, m.Decided.Version)
+	case *wire.ReadReply:
+		details = fmt.Sprintf("%v, committed %d, tentative %d, fragment bytes %d", m.Status, m.Committed, len(m.Tentative), len(m.Fragment))
+	case *wire.FetchHistoryReply:
+		details = fmt.Sprintf("%v, committed %d, batches %d, pruned %t", m.Status, m.Committed, len(m.Batches), m.Pruned)
+	case *wire.Stage:
+		details = fmt.Sprintf("%v blob %v", m.Allocation, m.Address.Blob)
+	case *wire.StatusReply:
+		details = m.Status.String()
+	}
+	return fmt.Sprintf("%T %s #%08x", message, details, uint32(xxh3.Hash(payload)))
+}

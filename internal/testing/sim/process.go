@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/node"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// process is one run of a node or a client. It implements the interfaces of
+// wire.Environment, node.Sender and repair.Catalog.
+type process struct {
+	sim  *simulation
+	name string
+	env  *wire.Environment
+	// machine and node are nil for a client.
+	machine *machine
+	node    *node.Node
+
+	// group is the cached map. While isMapFrozen, the process cannot reach the controllers.
+	group                         *cluster.Group
+	isMapFrozen, isRefreshPending bool
+	isReadOnly                    bool
+	wallOffset                    time.Duration
+
+	// ballots has that of the last Prepare for each allocation, by serial.
+	ballots [maxAllocationCount + 1]cluster.Ballot
+
+	isDead, isPaused bool
+	// backlog holds the events that arrived during a pause.
+	backlog []func()
+	// sendsUntilCrash, unless 0, counts down to a crash in the middle of an event.
+	sendsUntilCrash int
+
+	// unreachable has the slots that receive nothing from this process. It is one direction of a partition.
+	unreachable cluster.SlotSet
+	routes      [routeCount]route
+	// servedCalls includes each call that the process has received and not answered.
+	servedCalls []*call
+	// attempts are the writes that a client coordinates now.
+	attempts []*attempt
+}
+
+func (s *simulation) newProcess(name string) *process {
+	p := &process{sim: s, name: name, group: s.getGroup()}
+	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
+	return p
+}
+
+// runEvent is the only way in which code of the process runs.
+func (p *process) runEvent(event func()) {
+	switch {
+	case p.isDead:
+	case p.isPaused:
+		p.backlog = append(p.backlog, event)
+	default:
+		if p.sim.eventCount++; p.sim.eventCount > maxEventCount {
+			p.sim.failf("more than %d events", maxEventCount)
+		}
+		event()
+	}
+}
+
+// crashProcess drops the process's future events, and fails the calls that it has not answered.
+func (p *process) crashProcess() {
+	if p.isDead {
+		return
+	}
+	p.sim.logf("%s crashes", p.name)
+	p.isDead = true
+	for _, served := range p.servedCalls {
+		if !served.isAnswered {
+			served.failAfterLoss()
+		}
+	}
+}
+
+func (p *process) resumeProcess() {
+	backlog := p.backlog
+	p.isPaused, p.backlog = false, nil
+	for _, event := range backlog {
+		p.runEvent(event)
+	}
+}
+
+// AfterFunc implements wire.Clock.
+func (p *process) AfterFunc(delay time.Duration, f func()) wire.Timer {
+	return p.sim.clock.AfterFunc(delay, func() { p.runEvent(f) })
+}
+
+// GetElapsed implements wire.Clock.
+func (p *process) GetElapsed() time.Duration { return p.sim.clock.GetElapsed() }
+
+// GetWallTime implements wire.Clock.
+func (p *process) GetWallTime() time.Time { return p.sim.clock.GetWallTime().Add(p.wallOffset) }
+
+// GetGroup implements wire.Directory.
+func (p *process) GetGroup(id cluster.GroupID) *cluster.Group {
+	if id != groupID {
+		return nil
+	}
+	return p.group
+}
+
+// RequestRefresh implements wire.Directory.
+func (p *process) RequestRefresh() {
+	if !p.isRefreshPending && !p.isMapFrozen && p.group != p.sim.getGroup() {
+		p.isRefreshPending = true
+		p.AfterFunc(p.sim.drawDuration(time.Millisecond, 30*time.Millisecond), func() {
+			p.isRefreshPending = false
+			p.refreshMap()
+		})
+	}
+}
+
+func (p *process) refreshMap() {
+	if p.isMapFrozen || p.group == p.sim.getGroup() {
+		return
+	}
+	if p.group = p.sim.getGroup(); p.node != nil {
+		p.node.HandleMapChange()
+		p.eraseIfLeft()
+	}
+}
+
+// eraseIfLeft does what the node's server does when a group leaves its map.
+func (p *process) eraseIfLeft() {
+	if p.node.HasLeft(groupID) {
+		for allocation, header := range replica.ScanReplicas(p.machine.disk.NewSnapshot(), groupID) {
+			p.sim.markIf(p.node.EraseReplica(allocation, header.Slot), markReplicaErased)
+		}
+	}
+}
+
+// isCurrentMember reports whether the process's own map and the controller's agree that it is the member of slot.
+func (p *process) isCurrentMember(slot cluster.Slot) bool {
+	member := p.group.Members[slot]
+	return member.Node == p.machine.id && member == p.sim.getGroup().Members[slot]
+}
+
+// GetGroups implements repair.Catalog.
+func (p *process) GetGroups() []*cluster.Group {
+	if _, isMember := p.group.FindReplicaSlot(p.machine.id); !isMember {
+		return nil
+	}
+	return []*cluster.Group{p.group}
+}
+
+// IsRemoved implements repair.Catalog. A simulated node that was replaced may return.
+func (p *process) IsRemoved(cluster.NodeID) bool { return false }
+
+// ListAllocations implements repair.Catalog.
+func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.AllocationID, error)) {
+	p.AfterFunc(p.sim.drawDuration(time.Millisecond, p.sim.profile.listingDelay), func() {
+		var ids []cluster.AllocationID
+		for _, model := range p.sim.models {
+			ids = append(ids, model.id)
+		}
+		done(ids, nil)
+	})
+}
+
+// IsNode implements node.Sender.
+func (p *process) IsNode() bool { return p.machine != nil }
+
+// GetRights implements node.Sender.
+func (p *process) GetRights(cluster.AllocationID) history.Rights {
+	return history.Rights{IsUser: p.isReadOnly}
+}
+
+// HasCachedGrant implements node.Sender.
+func (p *process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {
+	return access == node.AccessRead || !p.isReadOnly
+}
+
+// Authorize implements node.Sender. Every grant is cached, so it only denies.
+func (p *process) Authorize(_ cluster.AllocationID, _ node.Access, done func(wire.Status)) {
+	done(wire.StatusDenied)
+}
+
+// listProcesses returns the running nodes and clients.
+func (s *simulation) listProcesses() (processes []*process) {
+	for _, m := range s.machines[1:] {
+		processes = append(processes, m.process)
+	}
+	for _, c := range s.clients {
+		processes = append(processes, c.process)
+	}
+	return slices.DeleteFunc(processes, func(p *process) bool { return p.isDead })
+}

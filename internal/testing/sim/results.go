@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// operation is one write of the workload, across all attempts at it.
+type operation struct {
+	// submission is the template of each attempt.
+	submission    coordinator.Submission
+	stagedContent []byte
+	// writtenPaths has bit i set if the operation may change paths[i].
+	writtenPaths uint
+	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
+	startedAt, acknowledgedAt int
+	// declaredAtStart is allocationModel.declared at startedAt.
+	declaredAtStart uint64
+	// creation is the operation that created the upload which this one completes, or nil.
+	creation *operation
+	// unresolvedCount counts the attempts that have not been reported as certainly not applied.
+	unresolvedCount int
+	// result is that of the one evaluation, or nil. hasStaleCopy means that a decided copy was too old to be evaluated.
+	result       *history.Result
+	hasStaleCopy bool
+}
+
+// recordResult checks one decided copy of an operation.
+func (m *allocationModel) recordResult(decided *history.Operation, result history.Result) {
+	s, o := m.sim, m.operations[decided.ID]
+	s.markResult(&decided.Changes[0], &result)
+	switch {
+	case decided.Author == gc.Author:
+		m.checkCollection(decided, &result)
+	case o == nil:
+		s.failf("operation %v is decided at version %d, but no client has submitted it", decided.ID, result.Version)
+	case result.Duplicate:
+	case result.Status == history.StatusStale:
+		o.hasStaleCopy = true
+	case o.result != nil && result.Status != history.StatusDeleted:
+		s.failf("at most once: operation %v is evaluated at versions %d and %d", decided.ID, o.result.Version, result.Version)
+	case o.unresolvedCount == 0:
+		s.failf("operation %v was reported as not applied, and is decided at version %d", decided.ID, result.Version)
+	case o.result == nil:
+		o.result = &result
+		m.checkBaseVersion(o, decided.BaseVersion)
+		if result.Status == history.StatusOK {
+			m.checkCompletion(o)
+			m.applied = append(m.applied, o)
+		} else if result.Status == history.StatusConflict && o.writtenPaths != 0 {
+			m.checkConflict(o, decided.BaseVersion)
+		}
+	}
+}
+
+// checkCollection requires that a file is pruned only after each member has stored a later state of its path.
+func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
+	s, kind := m.sim, decided.Changes[0].Kind
+	if result.Status != history.StatusOK {
+		return
+	}
+	s.markIf(kind == history.ChangeAbortBlob, markBlobExpired)
+	s.markIf(kind == history.ChangeAbortUpload, markUploadExpired)
+	oldHorizon, horizon := m.versions[result.Version-1].state.Horizon, min(m.getLatest().state.Horizon, decided.Changes[0].Version)
+	if kind != history.ChangePrune || horizon <= oldHorizon || m.getLatest().state.Deleted {
+		return
+	}
+	for _, path := range paths {
+		pruned, successor := m.getFile(path, oldHorizon), m.getFile(path, horizon)
+		if pruned == nil || successor != nil && successor.Version == pruned.Version {
+			continue
+		}
+		s.mark(markFileExpired)
+		for slot := range cluster.AllSlots.All() {
+			if !m.hasStoredPath(slot, path, horizon) {
+				s.failf("collection: version %d of %q is pruned before slot %d has a later one", pruned.Version, path, slot)
+			}
+		}
+	}
+}
+
+// hasStoredPath reports whether slot has ever had all that it needs of path at minVersion or later.
+func (m *allocationModel) hasStoredPath(slot cluster.Slot, path string, minVersion uint64) bool {
+	for version := minVersion; version < uint64(len(m.versions)); version++ {
+		if file := m.getFile(path, version); file == nil || len(file.Extents) == 0 || m.getBlob(file.Extents[0].Blob.ID).joinEpochs[slot] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *allocationModel) getFile(path string, version uint64) *history.File {
+	return history.AnswerQuery(m.versions[version].view, m.id, &m.versions[version].state, &history.Query{Kind: history.QueryFile, Path: path}).File
+}
+
+// checkConflict requires an earlier write of the same path that was not acknowledged before o began.
+func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
+	startedAt := o.startedAt
+	if o.creation != nil {
+		startedAt, baseVersion = o.creation.startedAt, o.creation.declaredAtStart
+	}
+	overlaps := func(other *operation) bool {
+		return other.writtenPaths&o.writtenPaths != 0 && other.result.Version > baseVersion &&
+			(other.acknowledgedAt == 0 || other.acknowledgedAt > startedAt)
+	}
+	if !slices.ContainsFunc(m.applied, overlaps) {
+		m.sim.failf("operation %v with base version %d conflicts, but overlaps no write of its paths", o.submission.Operation.ID, baseVersion)
+	}
+}
+
+// recordRefusal handles an attempt that is reported as certainly not applied.
+func (m *allocationModel) recordRefusal(o *operation) {
+	if o.unresolvedCount--; o.unresolvedCount == 0 && o.result != nil {
+		m.sim.failf("operation %v is reported as not applied, but was decided at version %d", o.submission.Operation.ID, o.result.Version)
+	}
+}
+
+func (m *allocationModel) checkWriteResult(o *operation, submission *coordinator.Submission, result history.Result, err error) {
+	s := m.sim
+	s.markWriteError(err)
+	switch {
+	case err == nil:
+		m.checkAcknowledgement(o, submission, result)
+	case errors.Is(err, wire.ErrOutcomeUnknown):
+	case errors.Is(err, wire.ErrContended), errors.Is(err, wire.ErrUnconfirmed):
+		if !submission.MayBeApplied() {
+			m.recordRefusal(o)
+		}
+	default:
+		m.recordRefusal(o)
+	}
+}
+
+func (m *allocationModel) checkAcknowledgement(o *operation, submission *coordinator.Submission, result history.Result) {
+	s, id := m.sim, submission.Operation.ID
+	result.Duplicate = false
+	switch {
+	case result.Status == history.StatusStale && o.hasStaleCopy:
+		if !submission.IsRepeated() {
+			m.recordRefusal(o)
+		}
+	case result.Status == history.StatusDeleted && m.getLatest().state.Deleted:
+	case o.result == nil || *o.result != result:
+		s.failf("operation %v is acknowledged with %+v, but its decided result is %+v", id, result, o.result)
+	case o.acknowledgedAt == 0:
+		o.acknowledgedAt = s.eventCount
+	}
+	m.declared = max(m.declared, result.Version)
+	s.mark(markAcknowledgedWrites)
+}
+
+// checkReadResult checks linearizability. minVersion had been declared decided when the read began.
+func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minVersion uint64, result *coordinator.ReadResult, err error) {
+	s, query := m.sim, &options.Query
+	if err != nil {
+		if !errors.Is(err, wire.ErrUnavailable) {
+			s.failf("read of %q fails with an unexpected error: %v", query.Path, err)
+		}
+		return
+	}
+	answer := result.Answer
+	if answer.Version > m.declared {
+		s.failf("read of %q returns version %d, which is not decided", query.Path, answer.Version)
+	}
+	if result.BaseVersion < minVersion || (options.WithCurrentVersion && answer.Version < minVersion) {
+		s.failf("read of %q reports version %d and base version %d, but began after version %d was declared decided",
+			query.Path, answer.Version, result.BaseVersion, minVersion)
+	}
+	// An answer may have a lower version if no later batch changes it.
+	version := &m.versions[max(answer.Version, minVersion)]
+	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
+	expected.Version = answer.Version
+	if !bytes.Equal(codec.Encode(&answer), codec.Encode(expected)) {
+		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d", *query, answer.Version, version.state.Head.Version)
+	}
+	if _, hasData := answer.GetInlineBlob(); hasData && md5.Sum(result.Data) != getContentDigest(answer.File) {
+		s.failf("read of %q at version %d returns wrong bytes", query.Path, answer.Version)
+	}
+	s.mark(markAnsweredReads)
+	s.markIf(answer.Deleted, markDeletedAnswer)
+	s.markIf(query.Kind == history.QueryList && len(answer.Entries) > 0, markListing)
+}
+
+// getContentDigest returns the MD5 that the workload stores in the first attribute of each file that has content.
+func getContentDigest(file *history.File) (digest [md5.Size]byte) {
+	copy(digest[:], file.Attributes[0].Value)
+	return digest
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// profile holds the parameters of one schedule. Each schedule draws its own (swarm testing), because
+// a fault that is always on hides the states that need its absence. A rate of n means 1 in n, and 0 never.
+type profile struct {
+	partialRates                                                     [routeCount]int
+	disruptionRate, lateDeliveryRate, duplicationRate, replyLossRate int
+	jitter, resetDelay                                               time.Duration
+	// detectsFailures makes GetHealth truthful. Otherwise every node seems up.
+	detectsFailures                   bool
+	syncDelay, flushDelay             time.Duration
+	mapDelay, listingDelay            time.Duration
+	newClientRate, otherOperationRate int
+	// isFocused limits the schedule to what recovery verdicts depend on: each broadcast is partial, and commits rarely spread.
+	isFocused bool
+}
+
+var healthyProfile = profile{
+	jitter: baseLatency, resetDelay: 20 * time.Millisecond, detectsFailures: true, syncDelay: 300 * time.Microsecond,
+	flushDelay: 5 * time.Millisecond, mapDelay: time.Millisecond, listingDelay: time.Millisecond,
+}
+
+func (s *simulation) drawProfile() profile {
+	p := profile{
+		disruptionRate:     drawElement(s, 0, 0, 0, 100, 15),
+		lateDeliveryRate:   drawElement(s, 0, 4, 2, 1),
+		duplicationRate:    drawElement(s, 0, 0, 50, 8),
+		replyLossRate:      drawElement(s, 0, 0, 0, 50, 8),
+		jitter:             drawElement(s, baseLatency, baseLatency, 2*time.Millisecond),
+		resetDelay:         drawElement(s, 20*time.Millisecond, time.Second),
+		detectsFailures:    s.drawChance(2),
+		syncDelay:          drawElement(s, 300*time.Microsecond, 300*time.Microsecond, 4*time.Millisecond),
+		flushDelay:         drawElement(s, 5*time.Millisecond, 500*time.Millisecond),
+		mapDelay:           drawElement(s, time.Millisecond, 100*time.Millisecond, 5*time.Second),
+		listingDelay:       drawElement(s, time.Millisecond, 2*time.Second),
+		newClientRate:      drawElement(s, 1, 2, 2, 5),
+		otherOperationRate: drawElement(s, 0, 3, 1, 1),
+	}
+	for kind := range p.partialRates {
+		p.partialRates[kind] = drawElement(s, 0, 4, 2, 1, 1, 1)
+	}
+	if p.isFocused = s.drawChance(2); p.isFocused {
+		p.partialRates = [routeCount]int{1, 1, 1, 1, 1, 1, 1}
+		p.disruptionRate, p.replyLossRate, p.jitter, p.syncDelay = 0, 0, baseLatency, healthyProfile.syncDelay
+		p.lateDeliveryRate, p.listingDelay = drawElement(s, 0, 0, 4), 2*time.Second
+	}
+	return p
+}
+
+// step is one kind of action of the scheduler. Unless isRequired, a schedule may leave it out.
+type step struct {
+	// focusedWeight replaces weight in a focused schedule.
+	weight, focusedWeight int
+	isRequired            bool
+	run                   func(*simulation)
+}
+
+var steps = []step{
+	{weight: 60, focusedWeight: 60, isRequired: true, run: (*simulation).startWrite},
+	{weight: 30, focusedWeight: 15, run: (*simulation).startRead},
+	{weight: 10, run: (*simulation).startForwardedWrite},
+	{weight: 10, focusedWeight: 5, run: (*simulation).startRecovery},
+	{weight: 2, run: func(s *simulation) { s.drawClient().startUpload() }},
+	{weight: 1, run: (*simulation).writeLongHistory},
+	{weight: 2, run: (*simulation).addAllocation},
+	{weight: 20, focusedWeight: 10, isRequired: true, run: (*simulation).crashClient},
+	{weight: 8, focusedWeight: 2, run: (*simulation).crashNodes},
+	{weight: 4, run: (*simulation).pauseProcess},
+	{weight: 4, run: (*simulation).partitionNetwork},
+	{weight: 12, focusedWeight: 40, run: (*simulation).revertAmnesiac},
+	{weight: 6, focusedWeight: 12, run: (*simulation).replaceMembers},
+	{weight: 12, run: (*simulation).advanceMembership},
+	{weight: 12, focusedWeight: 12, run: (*simulation).advanceHandover},
+	{weight: 4, focusedWeight: 2, run: (*simulation).corruptFragments},
+	{weight: 6, focusedWeight: 4, run: (*simulation).failReads},
+	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
+	{weight: 3, run: (*simulation).jumpClock},
+}
+
+// runFaultPhase runs random steps. The time between two ranges from less than a message delay to more than a timeout.
+func (s *simulation) runFaultPhase() {
+	s.profile = s.drawProfile()
+	if s.drawChance(2) {
+		s.amnesiac = s.drawSlots(1)
+	}
+	s.logf("profile: %+v, amnesiac %010b", s.profile, s.amnesiac)
+	cumulativeWeights, totalWeight := make([]int, len(steps)), 0
+	for i, step := range steps {
+		if s.profile.isFocused {
+			step.weight = step.focusedWeight
+		}
+		totalWeight += step.weight * max(drawElement(s, 0, 0, 1, 1, 1, 3), countTrue(step.isRequired))
+		cumulativeWeights[i] = totalWeight
+	}
+	if !s.profile.isFocused && s.drawChance(3) {
+		c := s.newClient(s.models[0])
+		c.submitWrite(c.newOperation(makeRetentionChange(0)), nil)
+	}
+	longGapRate := drawElement(s, 0, 30, 8)
+	for range 4 + s.random.IntN(10+s.random.IntN(50)) {
+		for _, m := range []*machine{s.drawMachine(), s.getAmnesiac()} {
+			if m != nil {
+				m.images = append(m.images, m.disk.makeImage())
+			}
+		}
+		index, _ := slices.BinarySearch(cumulativeWeights, 1+s.random.IntN(totalWeight))
+		s.eventCount++
+		steps[index].run(s)
+		switch {
+		case s.profile.isFocused:
+			s.clock.Advance(s.drawDuration(3*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond))
+		case s.drawChance(longGapRate):
+			s.clock.Advance(s.drawDuration(400*time.Millisecond, 5*time.Second))
+		default:
+			s.clock.Advance(s.drawDuration(0, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond))
+		}
+	}
+}
+
+func (s *simulation) drawMachine() *machine { return drawElement(s, s.machines[1:]...) }
+
+// drawClient returns a new client, which competes for the ballot, or one of the latest that can write.
+func (s *simulation) drawClient() *client {
+	if len(s.clients) > 0 && !s.drawChance(s.profile.newClientRate) {
+		c := s.clients[max(0, len(s.clients)-1-drawElement(s, 0, 0, 0, 1, 2, 4))]
+		if !c.isDead && !c.isPaused && !c.isReadOnly {
+			return c
+		}
+	}
+	c := s.newClient(drawElement(s, s.models...))
+	if len(s.epochs) > 2 && s.drawChance(3) {
+		c.group = drawElement(s, s.epochs[1:]...)
+		s.freezeMap(c.process)
+	}
+	return c
+}
+
+func (s *simulation) startWrite() {
+	c := s.drawClient()
+	for range drawElement(s, 1, 1, 1, 1, 2, 4) {
+		o := c.drawOperation()
+		if o.stagedContent != nil {
+			c.stageBlob(o, func() { c.submitWrite(o, nil) })
+			continue
+		}
+		if s.drawChance(8) {
+			o.submission.PreemptionLimit = 2
+		}
+		if submission := c.submitWrite(o, nil); s.drawChance(16) {
+			c.AfterFunc(s.drawDuration(time.Millisecond, 30*time.Millisecond), func() { c.withdrawWrite(o, submission) })
+		}
+	}
+}
+
+// startForwardedWrite gives one operation to two coordinators, as an origin does whose gateway seems dead.
+func (s *simulation) startForwardedWrite() {
+	first := s.drawClient()
+	o := first.newInlinePut(s.drawPath())
+	o.submission.Operation.KnownVersion, o.submission.KnownVersionFixed = first.coordinator.GetKnownVersion(), true
+	first.submitWrite(o, nil)
+	// The origin counts its forwarded copy as unresolved.
+	o.unresolvedCount++
+	second := s.newClient(first.model)
+	second.AfterFunc(s.drawLongDelay(), func() { second.submitWrite(o, nil) })
+}
+
+func (s *simulation) startRead() {
+	c := s.drawClient()
+	if s.drawChance(6) {
+		c = s.newClient(c.model)
+		c.isReadOnly = true
+	}
+	c.startRead(c.drawQuery(), nil)
+}
+
+func (s *simulation) startRecovery() {
+	for range drawElement(s, 1, 1, 2, 3) {
+		s.drawClient().coordinator.Recover(func(error) {})
+	}
+}
+
+func (s *simulation) runWithHealthyNetwork(run func()) {
+	saved := s.profile
+	s.profile = healthyProfile
+	run()
+	s.profile = saved
+}
+
+// writeLongHistory decides more batches than are retained while some members are
+// cut off, and prunes them, so that those members need a snapshot.
+func (s *simulation) writeLongHistory() {
+	if s.models[0].declared > history.RetainedRecords {
+		return
+	}
+	isolated := s.drawSlots(1, 2, 3)
+	s.setIsolation(isolated, true)
+	c, remainingCount := s.newClient(s.models[0]), history.RetainedRecords+3
+	var submitNext func(history.Result, error)
+	submitNext = func(_ history.Result, err error) {
+		if remainingCount--; remainingCount > 0 && err == nil {
+			c.submitWrite(c.newOperation(history.Change{Kind: history.ChangePrune, Version: c.model.declared}), submitNext)
+		}
+	}
+	s.runWithHealthyNetwork(func() {
+		c.submitWrite(c.newInlinePut(s.drawPath()), submitNext)
+		s.clock.AdvanceUntil(time.Second, func() bool { return c.pendingCount == 0 })
+	})
+	s.setIsolation(isolated, false)
+	// An operation from before the pruning, whose copies may no longer be recognized.
+	o := c.newInlinePut(s.drawPath())
+	if len(c.model.applied) > 0 && c.model.applied[0].submission.KnownVersionFixed {
+		o = c.model.applied[0]
+	}
+	o.submission.KnownVersionFixed = true
+	c.submitWrite(o, nil)
+}
+
+func (s *simulation) addAllocation() {
+	if len(s.models) < maxAllocationCount {
+		s.createAllocation()
+	}
+}

@@ -1,0 +1,97 @@
+// Package sim is a deterministic simulator of one placement group. It runs the
+// production coordinator, node and repair code on a virtual network, clock and
+// disk, under faults that one seed decides. It checks safety at each message,
+// store write and client result, and convergence once the faults stop.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
+)
+
+// maxEventCount turns a livelock that takes no virtual time into a failure.
+const maxEventCount = 5_000_000
+
+// simulation is the state of one schedule. It runs on one goroutine.
+type simulation struct {
+	clock    *virtualtime.Clock
+	random   *rand.Rand
+	trace    io.Writer
+	coverage *Coverage
+	// eventCount orders the events of all processes.
+	eventCount    int
+	profile       profile
+	timeouts      gc.Timeouts
+	scrubInterval time.Duration
+
+	// epochs[e] is the group at epoch e. The last element is the controller's present map.
+	epochs []*cluster.Group
+	// machines[id] is the machine of node id. Element 0 is nil.
+	machines []*machine
+	clients  []*client
+	models   []*allocationModel
+
+	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
+	amnesiac cluster.SlotSet
+	// previousSlots is the last result of drawSlots.
+	previousSlots cluster.SlotSet
+	// lossSlots have lost durable data to a fault. corruptSlots are those of them that had a fragment corrupted.
+	lossSlots, corruptSlots cluster.SlotSet
+	// areFaultsStopped is set when the final phase begins.
+	areFaultsStopped bool
+}
+
+// violation is the panic value that ends a schedule.
+type violation string
+
+// Run executes the schedule of seed and adds the branches that it reaches to coverage. It returns the
+// first violation or panic. Unless trace is nil, it receives a line for each step, message and result.
+func Run(seed uint64, coverage *Coverage, trace io.Writer) (err error) {
+	s := &simulation{clock: virtualtime.NewClock(), random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), trace: trace, coverage: coverage}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("seed %d, at %v: %s", seed, s.clock.GetElapsed(), cause)
+		default:
+			err = fmt.Errorf("seed %d, at %v: panic: %v\n%s", seed, s.clock.GetElapsed(), cause, debug.Stack())
+		}
+		coverage[markEvents] += int64(s.eventCount)
+	}()
+	s.startCluster()
+	s.runFaultPhase()
+	s.runFinalPhase()
+	return nil
+}
+
+func (s *simulation) failf(format string, arguments ...any) {
+	panic(violation(fmt.Sprintf(format, arguments...)))
+}
+
+func (s *simulation) logf(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%12.6f %s\n", s.clock.GetElapsed().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// drawChance returns true with probability 1/denominator, and never if denominator is 0.
+func (s *simulation) drawChance(denominator int) bool {
+	return denominator != 0 && s.random.IntN(denominator) == 0
+}
+
+func drawElement[T any](s *simulation, elements ...T) T {
+	return elements[s.random.IntN(len(elements))]
+}
+
+// drawDuration draws one of limits, and then a duration between half of it and all of it.
+func (s *simulation) drawDuration(limits ...time.Duration) time.Duration {
+	limit := drawElement(s, limits...)
+	return limit - time.Duration(s.random.Int64N(int64(limit/2)+1))
+}
