@@ -106,7 +106,7 @@ func (c *Client) readAllocation(ctx context.Context, id cluster.AllocationID, op
 		cached = c.cache.Get(key)
 		options.CachedBlob = cached.ID
 	}
-	read, err := c.coordinators.GetEntry(id).ReadQuorum(ctx, options)
+	read, err := c.readQuorum(ctx, id, options)
 	if err != nil {
 		return snapshot{}, err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
-	"github.com/picoleta/ostraka/internal/engine/coordinators"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -25,6 +24,8 @@ const (
 	closeTimeout = time.Second
 	// maxQueuedBytes admits one fragment for each of 500 concurrent uploads. Coordinators and uploads bound their own backlog.
 	maxQueuedBytes = 128 << 20
+	// coordinatorCapacity holds every allocation of a large cluster, because an evicted coordinator's next write costs a takeover.
+	coordinatorCapacity = 128 << 10
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -34,13 +35,12 @@ type Client struct {
 	credentials *security.Credentials
 	logger      *slog.Logger
 
-	nodes        *rpc.Pool[cluster.NodeID]
-	gateways     *rpc.Pool[cluster.GatewayID]
-	env          *wire.Environment
-	coordinators *coordinators.Table
-	router       *router.Router
-	uploader     *transfer.Uploader
-	cache        *blobcache.Cache
+	nodes    *rpc.Pool[cluster.NodeID]
+	gateways *rpc.Pool[cluster.GatewayID]
+	env      *wire.Environment
+	router   *router.Router
+	uploader *transfer.Uploader
+	cache    *blobcache.Cache
 
 	// lifetime ends at Close, and bounds background work.
 	lifetime context.Context
@@ -72,13 +72,14 @@ func newClient(controlClient *api.Client, credentials *security.Credentials, cac
 	c.nodes = rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: controlClient.ResolveNode, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
 	c.gateways = rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: controlClient.ResolveGateway, MaxQueuedBytes: maxQueuedBytes, Logger: c.logger})
 	c.env = clock.NewEnvironment(c.nodes, controlClient)
-	c.coordinators = coordinators.NewTable(c.env, coordinators.DefaultCapacity)
 	c.uploader = transfer.NewUploader(c.env)
-	routerConfig := router.RouterConfig{Environment: c.env, Coordinators: c.coordinators, Gateways: c.gateways, GetMap: controlClient.GetMap, Logger: c.logger}
-	if credentials.Self.Role == security.RoleGateway {
-		routerConfig.Self = cluster.GatewayID(credentials.Self.ID)
+	routerConfig := router.Config{
+		Environment: c.env, Gateways: c.gateways, ListGateways: controlClient.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
 	}
-	c.router = router.NewRouter(routerConfig)
+	if credentials.Self.Role == security.RoleGateway {
+		routerConfig.Self.Gateway = cluster.GatewayID(credentials.Self.ID)
+	}
+	c.router = router.New(routerConfig)
 	return c
 }
 

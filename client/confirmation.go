@@ -48,8 +48,8 @@ func (c *Client) commitConfirmed(ctx context.Context, m *mutation) (history.Resu
 	}
 	for range maxSourceChanges {
 		write := m.makeWrite()
-		write.Confirm = confirmation.confirmSubmission
-		result, err := c.router.Commit(ctx, write)
+		write.Confirm = makeConfirmer(ctx, confirmation.confirmSubmission)
+		result, err := c.commitWrite(ctx, write)
 		if err == nil && result.Status != history.StatusOK {
 			err = confirmation.convertResult(&result)
 		}

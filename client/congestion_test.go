@@ -45,7 +45,7 @@ func (f *fixture) congestHome() {
 func TestCongestedHomeMakesTheClientStageFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
-	f.ForwardAllWrites(t.Context())
+	f.ForwardAllWrites()
 	content := makeContent("content", router.MinCongestedStagingBytes)
 	// The second write follows a reply of the idle home.
 	for range 2 {

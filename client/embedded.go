@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/forward"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
@@ -62,7 +64,7 @@ func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
-	return c.router.NewHandler(ctx, peer, c.control)
+	return forward.NewHandler(ctx, c.router, peer, c.control)
 }
 
 // WithKey is for Ostraka's gateway. It returns a handle that acts for key, which the caller has authenticated:
@@ -70,3 +72,6 @@ func (c *Client) acceptForwarder(ctx context.Context, state tls.ConnectionState,
 func (a *Allocation) WithKey(key *Key) *Allocation {
 	return &Allocation{client: a.client, name: a.name, author: key.ID, key: key, version: a.version}
 }
+
+// GetSchedulingDelay is for Ostraka's gateway. It returns the mean lateness of the process's timers while it takes writes.
+func (c *Client) GetSchedulingDelay() time.Duration { return c.router.GetSchedulingDelay() }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // PruneHistory does at once what members do after the retention period.
@@ -26,9 +28,11 @@ func (a *Allocation) GetCachedData(ctx context.Context, path string) []byte {
 }
 
 // ForwardAllWrites makes the client use the allocation's home, as it does under contention.
-func (a *Allocation) ForwardAllWrites(ctx context.Context) {
-	id, _ := a.resolveID(ctx, AccessWrite)
-	a.client.coordinators.GetEntry(id).ForwardUntil.Store(math.MaxInt64)
+func (a *Allocation) ForwardAllWrites() {
+	c, unlisted := a.client, wire.Home{Gateway: math.MaxUint32}
+	c.router = router.New(router.Config{
+		Environment: c.env, Gateways: c.gateways, ListGateways: c.control.ListCachedGateways, Self: unlisted, CoordinatorCapacity: 1,
+	})
 }
 
 // IsStaged reports whether the content of path was staged before its commit.
@@ -47,10 +51,10 @@ func (a *Allocation) CopyWithHook(ctx context.Context, source, target string, af
 		return false, err
 	}
 	write := m.makeWrite()
-	write.Confirm = func(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
+	write.Confirm = makeConfirmer(ctx, func(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
 		defer afterConfirmation()
 		return confirmation.confirmSubmission(ctx, submission, timeout)
-	}
-	result, err := a.client.router.Commit(ctx, write)
+	})
+	result, err := a.client.commitWrite(ctx, write)
 	return errors.Is(confirmation.convertResult(&result), errSourceChanged), err
 }

@@ -140,7 +140,7 @@ func (c *Client) commitTo(ctx context.Context, id cluster.AllocationID, m *mutat
 	if len(m.blobs) > 0 || m.hasSharedContent() {
 		return c.commitConfirmed(ctx, m)
 	}
-	result, err := c.router.Commit(ctx, m.makeWrite())
+	result, err := c.commitWrite(ctx, m.makeWrite())
 	if err == nil && result.Status != history.StatusOK {
 		err = convertResult(&m.operation, &result)
 	}

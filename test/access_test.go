@@ -17,7 +17,6 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
-	"github.com/picoleta/ostraka/internal/engine/coordinators"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -104,6 +103,9 @@ func checkRevocationOnOpenConnections(t *testing.T, c *clustertest.Cluster, _ *c
 	writes := []func() error{
 		func() error { return s3.put("file", nil, false) },
 		func() error { return <-direct.StartPut("file", []byte("content")) },
+		func() error {
+			return u.forwardChange(t, "", history.Change{Kind: history.ChangePut, Path: "forwarded"})
+		},
 	}
 	reads := []func() error{
 		func() error { _, err := s3.get("file"); return err },
@@ -144,12 +146,13 @@ func (u *user) forwardChange(t *testing.T, author string, change history.Change)
 	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported }})
 	defer nodes.Close()
 	environment := clock.NewEnvironment(nodes, directory)
-	origin := router.NewRouter(router.RouterConfig{
-		Environment: environment, Coordinators: coordinators.NewTable(environment, coordinators.DefaultCapacity), Gateways: gateways, GetMap: directory.GetMap, IsBackground: true,
-	})
 	operation := history.Operation{Author: author, Changes: []history.Change{change}}
-	_, err = origin.Commit(t.Context(), router.Write{Allocation: allocation.ID, Submission: coordinator.Submission{Operation: operation}})
-	return err
+	origin := router.New(router.Config{
+		Environment: environment, Gateways: gateways, ListGateways: directory.ListCachedGateways, Self: wire.Home{Node: 1}, CoordinatorCapacity: 1,
+	})
+	write, done := router.Write{Allocation: allocation.ID, Submission: coordinator.Submission{Operation: operation}}, make(chan error, 1)
+	origin.Commit(write, func(_ history.Result, err error) { done <- err })
+	return <-done
 }
 
 func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {

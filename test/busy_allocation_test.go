@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -66,7 +67,7 @@ func TestClientsWithoutAGatewayShareAMembersBatches(t *testing.T) {
 	requireFiles(t, c, "film", files)
 }
 
-func TestSlowGatewayDeclinesWithoutAFailedWrite(t *testing.T) {
+func TestStarvedGatewayReportsItsDelayWithoutAFailedWrite(t *testing.T) {
 	t.Parallel()
 	const allocationCount, pauseDuration = 8, 150 * time.Millisecond
 	c := clustertest.Start(t, clustertest.Options{Gateways: 3, Controllers: 1})
@@ -89,14 +90,16 @@ func TestSlowGatewayDeclinesWithoutAFailedWrite(t *testing.T) {
 			return nil
 		})
 	}
-	for deadline, declinedCount := time.Now().Add(clustertest.ConvergenceTimeout), 0; declinedCount < 5; {
-		require.True(t, time.Now().Before(deadline), "gateway-0 did not decline")
+	// This is at least 10 ms, far above the delay at which origins move their writes.
+	starvedPattern := regexp.MustCompile(`\nostraka_gateway_scheduling_delay_seconds 0\.0[1-9]`)
+	for deadline, starvedCount := time.Now().Add(clustertest.ConvergenceTimeout), 0; starvedCount < 5; {
+		require.True(t, time.Now().Before(deadline), "gateway-0 did not report a delay")
 		c.Pause("gateway-0")
 		time.Sleep(pauseDuration)
 		c.Resume("gateway-0")
 		time.Sleep(pollInterval)
-		if countLogMatches(t, c, "gateway-0", "gateway declines to coordinate writes") > 0 {
-			declinedCount++
+		if _, metrics := fetchMonitoring(c.GetProcess("gateway-0"), "/metrics"); starvedPattern.MatchString(metrics) {
+			starvedCount++
 		}
 	}
 	stopWriters()

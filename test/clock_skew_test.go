@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/engine/coordinators"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/apitest"
@@ -37,8 +36,9 @@ func putWithSkewedClock(t *testing.T, c *clustertest.Cluster, allocationName, pa
 	environment := clock.NewEnvironment(pool, controlClient)
 	environment.Clock = skewedClock{offset: offset}
 	operation := history.Operation{ID: environment.IDs.NewID(), Changes: []history.Change{{Kind: history.ChangePut, Path: path}}}
-	_, err = coordinators.NewTable(environment, 1).GetEntry(entry.ID).SubmitAndWait(t.Context(), &coordinator.Submission{Operation: operation})
-	require.NoError(t, err)
+	writer, done := coordinator.NewCoordinator(environment, entry.ID, coordinator.Options{}), make(chan error, 1)
+	writer.Submit(&coordinator.Submission{Operation: operation}, func(_ history.Result, err error) { done <- err })
+	require.NoError(t, <-done)
 }
 
 func TestWriterWithASkewedClockFreezesNoTime(t *testing.T) {

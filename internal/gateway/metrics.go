@@ -35,7 +35,8 @@ type metrics struct {
 	// errorCounts is indexed by HTTP status.
 	errorCounts [600]atomic.Uint64
 	// certificate is nil without HTTPS.
-	certificate *security.HTTPSCertificate
+	certificate        *security.HTTPSCertificate
+	getSchedulingDelay func() time.Duration
 }
 
 func classifyRequest(r *request) operation {
@@ -79,6 +80,7 @@ func (m *metrics) WriteMetrics(w monitoring.Writer) {
 		expiry := m.certificate.LoadLeaf().NotAfter
 		w.WriteGauge("gateway_certificate_expiry_timestamp_seconds", "Time at which the S3 certificate expires.", float64(expiry.Unix()))
 	}
+	w.WriteGauge("gateway_scheduling_delay_seconds", "Mean lateness of the gateway's timers.", m.getSchedulingDelay().Seconds())
 	for index, label := range operationLabels {
 		w.WithLabel("operation", label).WriteHistogram("gateway_request_duration_seconds", "Duration of S3 requests, with the transfer of their bodies.", &m.latencies[index])
 	}

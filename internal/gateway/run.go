@@ -107,6 +107,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	store := client.OpenEmbedded(client.EmbeddedConfig{
 		Control: controlClient, Credentials: credentials, CacheBytes: config.CacheBytes, Logger: config.Logger,
 	})
+	measured.getSchedulingDelay = store.GetSchedulingDelay
 	store.ConnectToCluster()
 	group, ctx := errgroup.WithContext(ctx)
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.

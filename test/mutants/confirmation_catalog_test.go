@@ -29,8 +29,8 @@ var _ = registerMutants([]mutant{
 	{"resubmission-keeps-confirmation", "TestStagedBlobCollectedWithBatch", []edit{
 		{"replication/coordinator/submission.go", "len(s.exposures) > 0 || s.preemptionCount > 0", "false"},
 	}},
-	{"substitute-keeps-confirmation", "internal/engine/router.TestSubstituteGetsANewConfirmation", []edit{
-		{"engine/router/confirmation.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
+	{"substitute-keeps-confirmation", "internal/engine/router.TestNextHomeGetsANewConfirmation", []edit{
+		{"engine/router/write.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},
 	}},
 	{"rename-confirms-content", "internal/replication/history.TestConditionNotRenamedOnto", []edit{
 		{"replication/history/renames.go", "change.Kind == ChangeRename && change.Path == path", "false"},

@@ -36,9 +36,9 @@ type edit struct{ path, original, replacement string }
 var mutants []mutant
 
 // registerMutants has a result so that a catalog file can call it in a declaration.
-func registerMutants(catalog []mutant) (totalCount int) {
+func registerMutants(catalog []mutant) struct{} {
 	mutants = append(mutants, catalog...)
-	return len(mutants)
+	return struct{}{}
 }
 
 // locateTest returns the package and the function that a value of mutant.detectedBy names.

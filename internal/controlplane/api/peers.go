@@ -33,3 +33,6 @@ func (c *Client) IsRemoved(peer security.Peer) bool {
 		peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID)) ||
 		peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil
 }
+
+// ListCachedGateways returns the gateways of the cached map.
+func (c *Client) ListCachedGateways() []cluster.Gateway { return c.GetMap().Gateways }

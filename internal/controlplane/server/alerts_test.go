@@ -32,9 +32,11 @@ func findSubmatches(t *testing.T, path, pattern string) (values []string) {
 
 // listFindingKinds searches the source code, because each package declares its own kinds.
 func listFindingKinds(t *testing.T) (kinds []string) {
-	paths, err := fs.Glob(repository, "internal/*/*.go")
+	paths, err := fs.Glob(repository, "internal/*/*/*.go")
 	require.NoError(t, err)
-	for _, path := range paths {
+	gatewayPaths, err := fs.Glob(repository, "internal/gateway/*.go")
+	require.NoError(t, err)
+	for _, path := range append(paths, gatewayPaths...) {
 		if !strings.HasSuffix(path, "_test.go") {
 			kinds = append(kinds, findSubmatches(t, path, `FindingKind\s+= "([^"]+)"`)...)
 		}

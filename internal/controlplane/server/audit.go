@@ -17,7 +17,7 @@ func (c *controller) beginAudit(path, address string, from caller, request any) 
 	if from.key != nil {
 		attributes = append(attributes, "caller", from.key.ID, "caller_name", from.key.Name)
 	} else if from.kind != anonymous {
-		attributes = append(attributes, "caller", from.Peer.String())
+		attributes = append(attributes, "caller", from.String())
 	}
 	attributes = append(attributes, c.describeRequest(request)...)
 	return func(err error) {

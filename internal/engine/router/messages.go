@@ -13,53 +13,67 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// The requests that a home serves.
 const (
-	kindWrite = wire.KindForwardBase + iota
-	kindProbe
-	kindReport
+	KindWrite = wire.KindForwardBase + iota
+	KindProbe
 )
 
 // probe is answered with a homeState.
 type probe struct{}
 
-func (*probe) GetKind() wire.Kind { return kindProbe }
+func (*probe) GetKind() wire.Kind { return KindProbe }
 func (*probe) Code(*codec.Codec)  {}
 
 // homeState is part of every reply to a probe or a write.
 type homeState struct {
-	// remainingDecline is how much longer, at least, the gateway refuses all writes with errDeclined.
-	remainingDecline time.Duration
+	// delay is the mean lateness of the home's timers.
+	delay time.Duration
 }
 
-func (s *homeState) Code(c *codec.Codec) { codec.Int(c, &s.remainingDecline) }
+func (s *homeState) Code(c *codec.Codec) { codec.Int(c, &s.delay) }
 
-// writeRequest asks a gateway to coordinate one operation, whose ID and KnownVersion are final.
-type writeRequest struct {
+// WriteRequest asks a gateway to coordinate one operation, whose ID and KnownVersion are final.
+type WriteRequest struct {
 	Allocation cluster.AllocationID
 	Submission *coordinator.Submission
 	// MayRefuseVersion lets the gateway answer errVersionBehind.
 	MayRefuseVersion bool
-	// IsSubstitute means that the origin has bypassed a gateway that it suspects, so this one yields sooner.
-	IsSubstitute bool
 }
 
-func (*writeRequest) GetKind() wire.Kind { return kindWrite }
+// GetKind implements wire.Request.
+func (*WriteRequest) GetKind() wire.Kind { return KindWrite }
 
-func (m *writeRequest) Code(c *codec.Codec) {
+// Code implements codec.Value.
+func (m *WriteRequest) Code(c *codec.Codec) {
 	if c.IsDecoding() {
 		m.Submission = &coordinator.Submission{KnownVersionFixed: true}
 	}
 	m.Allocation.Code(c)
 	c.Bool(&m.MayRefuseVersion)
-	c.Bool(&m.IsSubstitute)
+	m.Submission.Displaced.Code(c)
+	c.Bool(&m.Submission.ReturnsIfCutOff)
+	codec.Int(c, &m.Submission.Timeout)
 	c.Bool(&m.Submission.BaseVersionFixed)
 	m.Submission.Operation.Code(c)
 	c.ByteSlices(&m.Submission.Payloads)
 	codec.Uint(c, &m.Submission.ConfirmedEpoch)
 }
 
+// DecodeWrite returns a valid request, or codec.ErrMalformed.
+func DecodeWrite(payload []byte) (*WriteRequest, error) {
+	request := new(WriteRequest)
+	if err := codec.Decode(payload, request); err != nil {
+		return nil, err
+	}
+	if err := request.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	return request, nil
+}
+
 // validate establishes what the coordinator assumes of a submission.
-func (m *writeRequest) validate() error {
+func (m *WriteRequest) validate() error {
 	operation := &m.Submission.Operation
 	if err := operation.Validate(); err != nil {
 		return err
@@ -91,14 +105,10 @@ func countPayloadBytes(submission *coordinator.Submission) (byteCount int) {
 // errVersionBehind refuses a write, before any member sees it, because its KnownVersion may be stale.
 var errVersionBehind = errors.New("known version is far behind")
 
-// errDeclined refuses a write, before any member sees it, because the gateway is slow or cut off.
-var errDeclined = errors.New("gateway declines to be a home")
-
 // wireErrors lists the errors of a writeReply by code, starting at 1. Codes never change.
 // The first match counts, and the last element stands for any other error.
 var wireErrors = []error{
 	errVersionBehind,
-	errDeclined,
 	wire.ErrContended,
 	wire.ErrOutcomeUnknown,
 	wire.ErrUnconfirmed,
@@ -121,6 +131,8 @@ func (e *remoteError) Unwrap() error { return e.class }
 type attempt struct {
 	result history.Result
 	err    error
+	// holder is the home that the members named, with wire.ErrContended. It is zero if they named none.
+	holder wire.Home
 	// hasUnresolvedCopy means that members may hold a copy of the operation that result does not describe.
 	hasUnresolvedCopy bool
 	// baseVersion, if isBaseVersionFixed, includes every write that was acknowledged before the operation arrived.
@@ -129,16 +141,19 @@ type attempt struct {
 	isBaseVersionFixed bool
 }
 
-func makeAttempt(submission *coordinator.Submission, result history.Result, err error) attempt {
-	base := submission.Operation.BaseVersion
+// makeAttempt describes a submission that has ended.
+func makeAttempt(s *coordinator.Submission, result history.Result, err error) attempt {
+	ended := attempt{result: result, err: err, holder: s.Holder, baseVersion: s.Operation.BaseVersion}
 	if err != nil {
-		return attempt{err: err, hasUnresolvedCopy: submission.MayBeApplied(), baseVersion: base, isBaseVersionFixed: submission.BaseVersionFixed}
+		ended.hasUnresolvedCopy, ended.isBaseVersionFixed = s.MayBeApplied(), s.BaseVersionFixed
+		return ended
 	}
 	// A decision proves that the ballot which gave the base version still stood.
-	return attempt{result: result, hasUnresolvedCopy: submission.IsRepeated(), baseVersion: base, isBaseVersionFixed: true}
+	ended.hasUnresolvedCopy, ended.isBaseVersionFixed = s.IsRepeated(), true
+	return ended
 }
 
-// writeReply answers writeRequest.
+// writeReply answers WriteRequest.
 type writeReply struct {
 	attempt
 	homeState
@@ -152,6 +167,7 @@ func (r *writeReply) Code(c *codec.Codec) {
 	r.homeState.Code(c)
 	codec.Uint(c, &r.knownVersion)
 	c.Bool(&r.isCongested)
+	r.holder.Code(c)
 	c.Bool(&r.hasUnresolvedCopy)
 	codec.Uint(c, &r.baseVersion)
 	c.Bool(&r.isBaseVersionFixed)

@@ -24,6 +24,7 @@ type cacheEntry struct {
 	group *cluster.Group
 	// summary is the last one that the repairer has observed.
 	summary repair.Summary
+	holder  ballotHolder
 	// parkedReads is in order of deadline.
 	parkedReads    []parkedRead
 	isTimerPending bool

@@ -1,39 +1,47 @@
 package node
 
 import (
+	"time"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// serveWrite runs write on the locked replica, and sends its reply once all of the replica's writes are durable.
-func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write func(*replica.Replica) codec.Value) wire.Status {
+// writeHandler changes the locked entry. isFromHolder means that it has called ballotHolder.beginAccept.
+type writeHandler func(entry *cacheEntry, now time.Duration) (reply codec.Value, isFromHolder bool)
+
+// serveWrite runs write, and sends its reply once all of the replica's writes are durable.
+func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write writeHandler) wire.Status {
 	start := n.env.Clock.GetElapsed()
 	entry, status := n.lockReplica(allocation, epoch)
 	if status != wire.StatusOK {
 		return status
 	}
-	replica := entry.replica
-	previous := replica.GetStoredAcknowledgements()
-	reply := write(replica)
-	replica.DeferAcknowledgement(previous)
-	position := replica.GetSyncPosition()
+	written := entry.replica
+	previous := written.GetStoredAcknowledgements()
+	reply, isFromHolder := write(entry, start)
+	written.DeferAcknowledgement(previous)
+	position := written.GetSyncPosition()
 	n.unlockReplica(entry)
 	n.collector.ObserveSpaceLevel()
 	n.store.AfterSync(position, func() {
-		replica.ReleaseAcknowledgements(position)
+		written.ReleaseAcknowledgements(position)
 		responder.Reply(reply)
+		now := n.env.Clock.GetElapsed()
+		if isFromHolder {
+			entry.holder.endAccept(now)
+		}
 		n.repairer.ObserveWrite(start)
-		n.writeLatency.AddDuration(n.env.Clock.GetElapsed() - start)
+		n.writeLatency.AddDuration(now - start)
 	})
 	return wire.StatusOK
 }
 
 // serveBallot is serveWrite for a request that may raise the promise.
-func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballot, responder Responder, write func(*replica.Replica) codec.Value) wire.Status {
+func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballot, responder Responder, write writeHandler) wire.Status {
 	if !wire.IsCounterAllowed(ballot.Counter, n.env.Clock) {
 		return wire.StatusInvalid
 	}
@@ -41,29 +49,39 @@ func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballo
 }
 
 func (n *Node) servePrepare(request *wire.Prepare, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
-		reply := replica.Prepare(request)
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
+		if entry.holder.shouldRefuse(request, now) {
+			return entry.replica.RefusePrepare(entry.holder.home), false
+		}
+		reply := entry.replica.Prepare(request)
 		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
-		return reply
+		if reply.Promised == request.Ballot {
+			entry.holder.recordPromise(request.Home, now)
+		}
+		return reply, false
 	})
 }
 
 // serveAccept starts a catch-up if the member is behind. The coordinator
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *wire.Accept, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
-		reply := replica.Accept(request)
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+		reply := entry.replica.Accept(request)
 		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
 			n.repairer.ObserveRequest()
 		}
-		if reply.Status == wire.StatusBehind && request.Decided.Version > replica.GetCommitted().Version {
+		if reply.Status == wire.StatusBehind && request.Decided.Version > entry.replica.GetCommitted().Version {
 			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
 		} else if reply.NeedsMember {
-			n.repairer.ResolveForUser(request.Allocation, replica.GetHeader().Slot)
+			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot)
 		}
-		return reply
+		isFromHolder := reply.Promised == request.Ballot
+		if isFromHolder {
+			entry.holder.beginAccept(request.Home)
+		}
+		return reply, isFromHolder
 	})
 }
 
@@ -73,13 +91,13 @@ func hasOperations(reply *wire.AcceptReply) bool {
 }
 
 func (n *Node) serveCertify(request *wire.Certify, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(replica *replica.Replica) codec.Value {
-		reply := replica.Certify(request)
+	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+		reply := entry.replica.Certify(request)
 		if reply.Status == wire.StatusBehind {
 			// Certify names no decided version.
 			n.repairer.CatchUp(request.Allocation, 0)
 		}
-		return reply
+		return reply, false
 	})
 }
 
@@ -87,15 +105,15 @@ func (n *Node) serveStage(request *wire.Stage, responder Responder) wire.Status 
 	if !request.Committed && !n.collector.HasStagingCapacity(request.Allocation, request.Address.Blob) {
 		return wire.StatusBacklogged
 	}
-	return n.serveWrite(request.Allocation, request.Epoch, responder, func(replica *replica.Replica) codec.Value {
-		status := replica.Stage(request)
+	return n.serveWrite(request.Allocation, request.Epoch, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+		status := entry.replica.Stage(request)
 		if status == wire.StatusOK && !request.Committed {
 			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
 		} else if status == wire.StatusBehind {
 			// A restore needs this member for its quorum, and retries.
 			n.repairer.CatchUp(request.Allocation, 0)
 		}
-		return &wire.StatusReply{Status: status}
+		return &wire.StatusReply{Status: status}, false
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/coordinators"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -21,16 +20,19 @@ const coordinatorCapacity = 256
 func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environment) gc.Options {
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
 	context.AfterFunc(ctx, gateways.Close)
-	table := coordinators.NewTable(env, coordinatorCapacity)
-	s.router = router.NewRouter(router.RouterConfig{Environment: env, Coordinators: table, Gateways: gateways, GetMap: s.control.GetMap, IsBackground: true})
+	s.router = router.New(router.Config{
+		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways,
+		Self: wire.Home{Node: cluster.NodeID(s.credentials.Self.ID)}, CoordinatorCapacity: coordinatorCapacity,
+	})
 	return gc.Options{
 		Timeouts: s.config.Collection,
 		Submit: func(allocation cluster.AllocationID, operation history.Operation, done func(history.Result, error)) {
-			go func() {
-				table.GetEntry(allocation).ObserveVersion(operation.KnownVersion)
-				result, err := s.router.Commit(ctx, router.Write{Allocation: allocation, Submission: coordinator.Submission{Operation: operation}})
-				s.gate.run(func() { done(result, err) })
-			}()
+			s.router.GetCoordinator(allocation).ObserveVersion(operation.KnownVersion)
+			write := router.Write{Allocation: allocation, Submission: coordinator.Submission{Operation: operation}}
+			s.router.Commit(write, func(result history.Result, err error) {
+				// The router may call back at once, and the collector expects no call before Submit returns.
+				go s.gate.run(func() { done(result, err) })
+			})
 		},
 		RemoveCatalogEntry: func(allocation cluster.AllocationID, done func(error)) {
 			go func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/forward"
 	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -29,8 +30,8 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
 	}
-	// The router authenticates the peer, for the whole connection.
-	handleForwarded, err := s.router.NewHandler(ctx, peer, s.control)
+	// Package forward authenticates the peer, for the whole connection.
+	handleForwarded, err := forward.NewHandler(ctx, s.router, peer, s.control)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		switch {
 		case kind == wire.KindNameAllocation:
 			sender.serveNaming(payload, responder)
-		case kind >= wire.KindForwardBase && peer.Role == security.RoleAccessKey:
+		case kind >= wire.KindForwardBase:
 			handleForwarded(kind, payload, responder)
 		default:
 			if isReusable := s.node.Handle(sender, kind, payload, responder); isReusable {

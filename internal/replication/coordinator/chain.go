@@ -28,14 +28,19 @@ const (
 	maxSlowRetainedAge = 100 * time.Millisecond
 )
 
-// groupHealth is the transport's estimate for each member.
-type groupHealth struct{ slow, down cluster.SlotSet }
+// groupHealth is the transport's estimate for each member. slow includes silent.
+type groupHealth struct{ slow, silent, down cluster.SlotSet }
+
+func (h groupHealth) getUnresponsive() cluster.SlotSet { return h.silent | h.down }
 
 func getGroupHealth(transport wire.Transport, group *cluster.Group) (health groupHealth) {
 	for slot := range cluster.Slot(cluster.MemberCount) {
 		switch transport.GetHealth(group.Members[slot].Node) {
 		case wire.HealthSlow:
 			health.slow.Add(slot)
+		case wire.HealthSilent:
+			health.slow.Add(slot)
+			health.silent.Add(slot)
 		case wire.HealthDown:
 			health.down.Add(slot)
 		case wire.HealthUp:
@@ -51,7 +56,7 @@ func (c *Coordinator) advanceChain(t *term) {
 		return
 	}
 	health := getGroupHealth(c.env.Transport, t.group)
-	hasQuorum := (cluster.AllSlots &^ (health.down | t.fenced | t.errors.getDenied())).Count() >= cluster.WriteQuorum
+	hasQuorum := (cluster.AllSlots &^ (health.getUnresponsive() | t.fenced | t.errors.getDenied())).Count() >= cluster.WriteQuorum
 	for hasQuorum && t.fenced == 0 && t.hasPipelineCapacity() && c.isBatchDue(t) && c.appendBatch(t, health) {
 		continue
 	}

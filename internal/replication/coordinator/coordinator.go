@@ -37,6 +37,12 @@ type Options struct {
 	WaitForAllMembers bool
 	// RecoveryPreemptionLimit is the Submission.PreemptionLimit of Recover.
 	RecoveryPreemptionLimit int
+	// Home is this process, if it takes forwarded writes. Members name it to contenders.
+	Home wire.Home
+	// YieldsToHolder ends writes with wire.ErrContended while the members name another home. A recovery never yields.
+	YieldsToHolder bool
+	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
+	MaxIdleTime time.Duration
 }
 
 // Coordinator runs the writes and reads of one allocation. It is safe for
@@ -59,6 +65,8 @@ type Coordinator struct {
 	// pendingCount and pendingBytes cover all submissions that have not ended.
 	pendingCount, pendingBytes int
 	bases                      baseTracker
+	// shortestTimeout is at most the timeout of each pending submission.
+	shortestTimeout time.Duration
 	// term is nil while the coordinator has no ballot.
 	term          *term
 	termCount     uint64
@@ -86,7 +94,7 @@ type completion struct {
 
 // NewCoordinator returns a coordinator without a ballot. An idle one needs no cleanup.
 func NewCoordinator(env *wire.Environment, allocation cluster.AllocationID, options Options) *Coordinator {
-	return &Coordinator{env: env, allocation: allocation, options: options, id: env.Random(), timerAt: never}
+	return &Coordinator{env: env, allocation: allocation, options: options, id: env.Random(), timerAt: never, shortestTimeout: stallTimeout}
 }
 
 // GetKnownVersion returns the highest version that the coordinator knows to be decided.
@@ -94,13 +102,6 @@ func (c *Coordinator) GetKnownVersion() uint64 { return c.knownVersion.Load() }
 
 // ObserveVersion records that version is decided.
 func (c *Coordinator) ObserveVersion(version uint64) { cluster.RaiseAtomic(&c.knownVersion, version) }
-
-// GetProgressTime returns the last Clock.GetElapsed at which a quorum was known to be reachable.
-func (c *Coordinator) GetProgressTime() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.progressAt
-}
 
 // GetPendingBytes returns the size of the submissions that have not ended.
 func (c *Coordinator) GetPendingBytes() int {
@@ -128,6 +129,8 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	if c.pendingCount == 0 && c.isTermOutdated() {
 		c.endTerm()
 	}
+	s.Holder = wire.Home{}
+	c.shortestTimeout = min(c.shortestTimeout, s.getTimeout())
 	c.pendingCount++
 	c.pendingBytes += s.byteCount
 	if c.pendingCount > maxPendingCount || c.pendingCount > 1 && c.pendingBytes > maxPendingBytes {
@@ -149,6 +152,9 @@ func (c *Coordinator) isTermOutdated() bool {
 	t := c.term
 	if t == nil || !t.isActive() {
 		return false
+	}
+	if c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime {
+		return true
 	}
 	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
 	return c.GetKnownVersion() > t.head.Version || t.clock.mayHaveBeenSuspended(c.env.Clock.GetWallTime(), c.now)
@@ -258,10 +264,19 @@ func (c *Coordinator) isMapNewer(t *term) bool {
 	return group != nil && group.Epoch > t.ballot.Epoch
 }
 
-// expireSubmissions ends the term and the submissions that have seen no progress for stallTimeout.
+// expireSubmissions ends the submissions that have seen no progress for their timeout, and with them the term.
 func (c *Coordinator) expireSubmissions() {
 	oldest := c.findOldestSubmission()
-	if oldest == nil || !c.hasReached(max(oldest.submittedAt, c.progressAt)+stallTimeout) {
+	if oldest == nil || !c.hasReached(max(oldest.submittedAt, c.progressAt)+c.shortestTimeout) {
+		return
+	}
+	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
+	earliestExpiry := never
+	c.shortestTimeout = stallTimeout
+	for s := range c.listPending {
+		earliestExpiry, c.shortestTimeout = min(earliestExpiry, getExpiry(s)), min(c.shortestTimeout, s.getTimeout())
+	}
+	if !c.hasReached(earliestExpiry) {
 		return
 	}
 	cause := makeStaleMapError(c.allocation)
@@ -270,41 +285,38 @@ func (c *Coordinator) expireSubmissions() {
 		c.endTerm()
 	}
 	c.failQueued(func(s *Submission) error {
-		if c.hasReached(max(s.submittedAt, c.progressAt) + stallTimeout) {
+		if c.hasReached(getExpiry(s)) {
 			return cause
 		}
 		return nil
 	})
 }
 
-func (c *Coordinator) findOldestSubmission() *Submission {
+// listPending iterates over the submissions that have not ended, oldest first.
+func (c *Coordinator) listPending(yield func(*Submission) bool) {
 	if c.pendingCount > len(c.queue) {
 		for _, entry := range c.term.getUndecided() {
 			for _, s := range entry.submissions {
-				if s != nil {
-					return s
+				if s != nil && !yield(s) {
+					return
 				}
 			}
 		}
 	}
-	if len(c.queue) == 0 {
-		return nil
+	slices.Values(c.queue)(yield)
+}
+
+func (c *Coordinator) findOldestSubmission() *Submission {
+	for s := range c.listPending {
+		return s
 	}
-	return c.queue[0]
+	return nil
 }
 
 // endTerm gives up the ballot. Undecided operations return to the queue: the next
 // recovery keeps or undoes their batches, and members answer a repeat with the recorded result.
 func (c *Coordinator) endTerm() {
-	var undecided []*Submission
-	for _, entry := range c.term.getUndecided() {
-		for _, s := range entry.submissions {
-			if s != nil {
-				undecided = append(undecided, s)
-			}
-		}
-	}
-	c.queue = append(undecided, c.queue...)
+	c.queue = slices.Collect(c.listPending)
 	c.announceAbandonment(c.term)
 	c.term = nil
 }

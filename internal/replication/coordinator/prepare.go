@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -15,13 +19,20 @@ const (
 	longVoteWait = time.Second
 	// minWriteTime remains for the batch after a quorum has formed just before the timeout.
 	minWriteTime = 250 * time.Millisecond
+	// toleratedCount members may be missing from a write quorum.
+	toleratedCount = cluster.MemberCount - cluster.WriteQuorum
 )
+
+var errCutOff = fmt.Errorf("%w: more than %d of its nodes do not answer the coordinator", wire.ErrUnavailable, toleratedCount)
 
 // preparation collects the replies to Prepare.
 type preparation struct {
 	votes                    []*vote
 	voting, joining, pending cluster.SlotSet
-	startedAt, retryAt       time.Duration
+	// held members named holder, or another home, in their last reply.
+	held               cluster.SlotSet
+	holder             wire.Home
+	startedAt, retryAt time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
 	// plan and planError are the verdict on the present votes.
@@ -57,10 +68,13 @@ func (c *Coordinator) getRequiredEpoch() cluster.Epoch {
 func (c *Coordinator) advancePrepare(t *term) {
 	p := t.prepare
 	c.refuseWithoutQuorum(t)
+	hasEnoughReplies := (t.fenced | p.held | p.getAnswered()).Count() >= cluster.WriteQuorum
 	switch {
 	case len(c.queue) == 0:
 		c.endTerm()
-	case t.fenced != 0 && (t.fenced|p.getAnswered()).Count() >= cluster.WriteQuorum:
+	case hasEnoughReplies && p.held.Count() > toleratedCount:
+		c.yieldToHolder(p.holder)
+	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
 		c.yieldWithBaseVersions(t)
 	case p.plan != nil && !c.shouldAwaitVotes(t):
@@ -71,6 +85,19 @@ func (c *Coordinator) advancePrepare(t *term) {
 	}
 }
 
+// yieldToHolder ends the term, and returns the submissions that may go to holder.
+func (c *Coordinator) yieldToHolder(holder wire.Home) {
+	c.endTerm()
+	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
+		if s.isRecovery || s.Displaced == holder {
+			return false
+		}
+		s.Holder = holder
+		c.completeSubmission(s, history.Result{}, wire.ErrContended)
+		return true
+	})
+}
+
 // getPrepareProgress returns progressAt after W members have answered. They may never have
 // been reachable at one time, so it dates from the first Prepare, but leaves time to write.
 func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
@@ -79,12 +106,19 @@ func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
 func (c *Coordinator) refuseWithoutQuorum(t *term) {
-	const tolerated = cluster.MemberCount - cluster.WriteQuorum
+	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > toleratedCount {
+		c.failQueued(func(s *Submission) error {
+			if s.ReturnsIfCutOff {
+				return errCutOff
+			}
+			return nil
+		})
+	}
 	// Every member's reply is awaited, because an earlier Accept counts as exposed until it is denied too.
-	if t.errors.getDenied().Count() > tolerated && c.getHealthy(t, t.prepare.pending) == 0 {
+	if t.errors.getDenied().Count() > toleratedCount && c.getHealthy(t, t.prepare.pending) == 0 {
 		c.failQueued(func(*Submission) error { return wire.ErrPermission })
 	}
-	if t.errors.getUnreachable().Count() > tolerated && c.hasReached(t.prepare.startedAt+refusalDelay/4) {
+	if t.errors.getUnreachable().Count() > toleratedCount && c.hasReached(t.prepare.startedAt+refusalDelay/4) {
 		var cause error
 		c.failQueued(func(s *Submission) error {
 			if s.MayBeApplied() || !c.hasReached(s.submittedAt+refusalDelay) {
@@ -127,7 +161,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 	p.retryAt = c.now + retryInterval
 	c.scheduleRetry()
 	p.pending |= slots
-	request := &wire.Prepare{Allocation: c.allocation, Ballot: t.ballot}
+	request := c.makePrepare(t)
 	for slot := range slots.All() {
 		serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
@@ -144,9 +178,19 @@ func (c *Coordinator) sendPrepares(t *term) {
 	}
 }
 
+func (c *Coordinator) makePrepare(t *term) *wire.Prepare {
+	request := &wire.Prepare{Allocation: c.allocation, Ballot: t.ballot, Home: c.options.Home, YieldsToHolder: c.options.YieldsToHolder}
+	for _, s := range c.queue {
+		request.YieldsToHolder = request.YieldsToHolder && !s.isRecovery
+		request.Displaced = cmp.Or(request.Displaced, s.Displaced)
+	}
+	return request
+}
+
 func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire.PrepareReply, err error) {
 	p := t.prepare
 	p.pending.Remove(slot)
+	p.held.Remove(slot)
 	if t.errors[slot] = wire.GetReplyError(reply.Status, err); err != nil {
 		return
 	}
@@ -164,6 +208,10 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		p.voting.Add(slot)
 	case wire.StatusJoining:
 		p.joining.Add(slot)
+	case wire.StatusHeld:
+		p.held.Add(slot)
+		p.holder = reply.Holder
+		return
 	default:
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
 		return

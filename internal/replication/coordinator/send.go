@@ -45,6 +45,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	request := &wire.Accept{
 		Allocation:    c.allocation,
 		Ballot:        t.ballot,
+		Home:          c.options.Home,
 		Decided:       t.decided,
 		Certified:     t.certifiable,
 		FastPathLimit: t.fastPathLimit,

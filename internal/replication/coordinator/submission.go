@@ -27,6 +27,14 @@ type Submission struct {
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
 	HasShortBackoff bool
+	// Timeout, unless 0, shortens the time that the submission may wait without progress.
+	Timeout time.Duration
+	// Displaced is a home to which the submission does not yield.
+	Displaced wire.Home
+	// ReturnsIfCutOff ends the submission at once if too many members are down or silent, because another process may reach them.
+	ReturnsIfCutOff bool
+	// Holder is an output. With wire.ErrContended, it is the home that the members named, if any.
+	Holder wire.Home
 
 	// done is nil once the submission has ended.
 	done        func(history.Result, error)
@@ -106,4 +114,11 @@ func (c *Coordinator) failQueued(getCause func(*Submission) error) {
 		}
 		return cause != nil
 	})
+}
+
+func (s *Submission) getTimeout() time.Duration {
+	if s.Timeout <= 0 {
+		return stallTimeout
+	}
+	return min(s.Timeout, stallTimeout)
 }

@@ -10,6 +10,11 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// RefusePrepare returns the reply of a member that names holder, and changes nothing.
+func (r *Replica) RefusePrepare(holder wire.Home) *wire.PrepareReply {
+	return &wire.PrepareReply{Status: wire.StatusHeld, Holder: holder, Promised: r.header.Promised, Acknowledged: r.getAcknowledgements()}
+}
+
 // Prepare raises the promise, and returns what a recovery needs.
 func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 	reply := &wire.PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace(), IsBacklogged: r.isBacklogged()}

@@ -8,6 +8,7 @@ const baseCounterLimit = 1 << 62
 // A refusal is always safe, so a wrong clock costs only time, and only after such a promise.
 func GetMaxCounter(clock Clock) uint64 { return baseCounterLimit + GetClockCounter(clock) }
 
+// GetClockCounter returns the wall time as a ballot counter.
 func GetClockCounter(clock Clock) uint64 {
 	return uint64(min(max(clock.GetWallTime().UnixMicro(), 0), baseCounterLimit))
 }

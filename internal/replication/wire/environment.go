@@ -26,6 +26,7 @@ const (
 	ClassForeground TrafficClass = iota // metadata and inline fragments
 	ClassBulk                           // fragments of staged blobs
 	ClassRepair                         // background traffic
+	ClassProbe                          // the failure detector of package router
 )
 
 // Health is the transport's present estimate of a node. It affects only latency, never safety.
@@ -36,6 +37,8 @@ const (
 	HealthUp Health = iota
 	// HealthSlow is a connected node whose replies are overdue.
 	HealthSlow
+	// HealthSilent is a slow node that has long answered nothing, not even a ping.
+	HealthSilent
 	// HealthDown is a node whose last connection attempt failed, or whose connection broke.
 	HealthDown
 )

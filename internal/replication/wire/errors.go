@@ -12,13 +12,13 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
 	ErrPermission     = errors.New("permission denied")
 	ErrNoSpace        = errors.New("no space left")
-	// ErrOverloaded refuses a write because the coordinator's queue is full.
+	// ErrOverloaded refuses a write because a queue is full.
 	ErrOverloaded = fmt.Errorf("%w: too many writes are queued", ErrUnavailable)
 	// ErrUndecidable means that WriteQuorum members have answered Prepare, the others are unreachable, and the replies allow no verdict.
 	ErrUndecidable = fmt.Errorf("%w: the reachable members cannot decide", ErrUnavailable)
-	// ErrContended ends a submission that reached its PreemptionLimit. The
-	// caller checks Submission.MayBeApplied and continues elsewhere.
-	ErrContended = errors.New("another coordinator keeps preempting this one")
+	// ErrContended ends a submission that reached its PreemptionLimit, or whose members
+	// name another holder. The caller checks Submission.MayBeApplied and continues elsewhere.
+	ErrContended = errors.New("another coordinator holds the ballot")
 	// ErrUnconfirmed ends a submission whose content must be confirmed again, after a change of members or a lost ballot.
 	// An earlier copy of the operation may still apply, if Submission.MayBeApplied.
 	ErrUnconfirmed = errors.New("the confirmation of the write's content is outdated")

@@ -63,10 +63,12 @@ const (
 	StatusInvalid
 	// StatusBacklogged: the member holds too many undecided batches or staged blobs to store more.
 	StatusBacklogged
+	// StatusHeld: the member hears from the reply's Holder, and has not raised its promise.
+	StatusHeld
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too much uncommitted data"}
+	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too much uncommitted data", "held by another coordinator"}
 	if int(s) < len(names) {
 		return names[s]
 	}
@@ -118,6 +120,11 @@ func (p *BatchPayload) Code(c *codec.Codec) {
 type Prepare struct {
 	Allocation cluster.AllocationID
 	Ballot     cluster.Ballot
+	// Home is the sender, if it takes forwarded writes.
+	Home Home
+	// YieldsToHolder asks for StatusHeld while the member hears from another home, unless that one is Displaced.
+	YieldsToHolder bool
+	Displaced      Home
 }
 
 // GetKind implements Request.
@@ -127,6 +134,9 @@ func (*Prepare) GetKind() Kind { return KindPrepare }
 func (m *Prepare) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	m.Ballot.Code(c)
+	m.Home.Code(c)
+	c.Bool(&m.YieldsToHolder)
+	m.Displaced.Code(c)
 }
 
 // PrepareReply answers Prepare. The tail has its fragments, so a recovery needs no further round.
@@ -136,7 +146,9 @@ type PrepareReply struct {
 	LowSpace bool
 	// IsBacklogged means that the member takes no new fragments until a batch is committed.
 	IsBacklogged bool
-	// Acknowledged is set also with StatusPreempted.
+	// Holder is set with StatusHeld.
+	Holder Home
+	// Acknowledged is set also with StatusPreempted and StatusHeld.
 	Acknowledged Acknowledgements
 	// WallTime is the member's clock in Unix nanoseconds. Its node sets it.
 	WallTime    int64
@@ -153,6 +165,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Promised.Code(c)
 	c.Bool(&r.LowSpace)
 	c.Bool(&r.IsBacklogged)
+	r.Holder.Code(c)
 	r.Acknowledged.Code(c)
 	codec.Int(c, &r.WallTime)
 	r.Committed.Code(c)
@@ -165,6 +178,8 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 type Accept struct {
 	Allocation cluster.AllocationID
 	Ballot     cluster.Ballot
+	// Home is that of Prepare.
+	Home Home
 	// Decided is a piggybacked Commit.
 	Decided history.Head
 	// Certified is the version of the certificate, which every Accept carries.
@@ -185,6 +200,7 @@ func (*Accept) GetKind() Kind { return KindAccept }
 func (m *Accept) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	m.Ballot.Code(c)
+	m.Home.Code(c)
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Certified)
 	codec.Uint(c, &m.FastPathLimit)

@@ -15,7 +15,7 @@ var (
 	// ErrTimeout means that no reply arrived in time.
 	ErrTimeout = errors.New("timeout")
 	// ErrOverloaded means that a queue of the connection is full.
-	ErrOverloaded = errors.New("connection overloaded")
+	ErrOverloaded = fmt.Errorf("%w for the connection", wire.ErrOverloaded)
 	// ErrTooLarge means that the request or the reply exceeds MaxPayloadSize.
 	ErrTooLarge = errors.New("message too large")
 	// ErrRemote means that the server answered with an error.

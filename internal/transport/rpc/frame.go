@@ -29,11 +29,11 @@ const (
 	initialPayloadSize = 288 << 10
 	// initialRepairReplySize holds a batch of fragments without a second allocation and a copy. Only nodes send these replies.
 	initialRepairReplySize = 1 << 20
-	classCount             = int(wire.ClassRepair) + 1
+	classCount             = int(wire.ClassProbe) + 1
 )
 
 // protocolNames holds the ALPN name of each traffic class. Any change to a frame or a message needs a new version.
-var protocolNames = [classCount]string{"ostraka/1/foreground", "ostraka/1/bulk", "ostraka/1/repair"}
+var protocolNames = [classCount]string{"ostraka/1/foreground", "ostraka/1/bulk", "ostraka/1/repair", "ostraka/1/probe"}
 
 type frameType uint8
 

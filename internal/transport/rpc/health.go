@@ -10,6 +10,8 @@ const (
 	stallIntervalCount = 2
 	// A dial takes three round trips and public-key operations.
 	dialStallIntervalCount = 4
+	// minSilence makes a stalled peer silent. It exceeds the delays of a machine that is merely busy.
+	minSilence = 250 * time.Millisecond
 	// repairInterval is the monitor interval of ClassRepair, whose stalls thus exceed a wait for a core.
 	repairInterval = 50 * time.Millisecond
 	// stallLifetime is how long HasRepairStalled reports a stall.
@@ -32,9 +34,9 @@ type lateRun struct {
 // nothing, or lagging, because its replies are persistently later than those of other peers.
 // The connection's mutex guards all but the reading of the atomic fields.
 type connectionHealth struct {
-	isStalled    atomic.Bool
-	laggingUntil atomic.Int64 // 0 if the connection does not lag
-	stallExpiry  atomic.Int64
+	isStalled, isSilent atomic.Bool
+	laggingUntil        atomic.Int64 // 0 if the connection does not lag
+	stallExpiry         atomic.Int64
 
 	hasProgress         bool // since the last interval
 	silence             time.Duration
@@ -60,6 +62,7 @@ func (h *connectionHealth) recordHandshake(now time.Duration) {
 func (h *connectionHealth) recordProgress(now time.Duration) {
 	h.hasProgress, h.silence, h.silentIntervalCount = true, 0, 0
 	if h.isStalled.Load() {
+		h.isSilent.Store(false)
 		h.isStalled.Store(false)
 		h.responsiveSince = now
 	}
@@ -75,6 +78,7 @@ func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool
 	h.silentIntervalCount++
 	if h.silentIntervalCount >= dialStallIntervalCount || h.silentIntervalCount >= stallIntervalCount && !isDialing {
 		h.isStalled.Store(true)
+		h.isSilent.Store(h.silence >= minSilence)
 		h.stallExpiry.Store(int64(getElapsed() + stallLifetime))
 	}
 	return h.silentIntervalCount == 1 && !isDialing

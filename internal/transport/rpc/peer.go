@@ -161,6 +161,9 @@ func (p *peer) getHealth() wire.Health {
 	}
 	if connection := p.connections[wire.ClassForeground].Load(); connection != nil && connection.health.isSlow() {
 		p.probe()
+		if connection.health.isSilent.Load() {
+			return wire.HealthSilent
+		}
 		return wire.HealthSlow
 	}
 	return wire.HealthUp

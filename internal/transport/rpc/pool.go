@@ -76,6 +76,7 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	p.monitors[wire.ClassForeground].getInterval = func() time.Duration { return min(p.latency.getStallInterval(), p.callTimeout/10) }
 	p.monitors[wire.ClassRepair].getInterval = func() time.Duration { return min(repairInterval, p.callTimeout/10) }
 	p.monitors[wire.ClassBulk].getInterval = func() time.Duration { return p.callTimeout / 10 }
+	p.monitors[wire.ClassProbe].getInterval = p.monitors[wire.ClassBulk].getInterval
 	p.peers.Store(&map[K]*peer{})
 	return p
 }

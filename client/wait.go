@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// outcome carries the arguments of a state machine's callback to the goroutine that waits for it.
+type outcome[Value any] struct {
+	value Value
+	err   error
+}
+
+// readQuorum is coordinator.Coordinator.Read until ctx ends.
+func (c *Client) readQuorum(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (*coordinator.ReadResult, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	done := make(chan outcome[*coordinator.ReadResult], 1)
+	c.router.GetCoordinator(id).Read(options, func(result *coordinator.ReadResult, err error) {
+		done <- outcome[*coordinator.ReadResult]{result, err}
+	})
+	select {
+	case ended := <-done:
+		return ended.value, ended.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// commitWrite is router.Router.Commit until ctx ends.
+func (c *Client) commitWrite(ctx context.Context, write router.Write) (history.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return history.Result{}, err
+	}
+	write.Deadline = c.env.Clock.GetElapsed() + router.RefusalTimeout - quorumwait.GetDuration(ctx)
+	done := make(chan outcome[history.Result], 1)
+	cancel := c.router.Commit(write, func(result history.Result, err error) { done <- outcome[history.Result]{result, err} })
+	var ended outcome[history.Result]
+	select {
+	case ended = <-done:
+	case <-ctx.Done():
+		cancel(ctx.Err())
+		ended = <-done
+	}
+	return ended.value, ended.err
+}
+
+// makeConfirmer returns a router.Write.Confirm that runs confirm on its own goroutine.
+func makeConfirmer(ctx context.Context, confirm func(context.Context, *coordinator.Submission, time.Duration) error) router.Confirmer {
+	return func(submission *coordinator.Submission, timeout time.Duration, done func(error)) func() {
+		ctx, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			done(confirm(ctx, submission, timeout))
+		}()
+		return cancel
+	}
+}

@@ -1,0 +1,131 @@
+package router
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// route is the destination of one attempt.
+type route struct {
+	// home is Config.Self for the local coordinator.
+	home wire.Home
+	// displaced is a home that the members should not name, or zero.
+	displaced wire.Home
+}
+
+// chooseRoute probes each home that it passes over, so that the home regains its writes when it recovers.
+func (w *routedWrite) chooseRoute(now time.Duration) route {
+	r, hint := w.router, w.entry.getHolder(now)
+	chosen := route{home: r.config.Self, displaced: w.findDisplacedHome(hint, now)}
+	if w.prefersLocalCoordinator(hint, now) {
+		return chosen
+	}
+	var first wire.Home
+	for home := range r.rankHomes(w.Allocation, hint) {
+		if home == first || home == w.failedHome {
+			continue
+		}
+		if home != r.config.Self && r.getPeer(home).isSuspected() {
+			r.probeHome(home)
+			continue
+		}
+		if first.IsZero() {
+			first, chosen.home = home, home
+		}
+		if r.getDelay(first) < minStarvedDelay {
+			break
+		}
+		if home != first {
+			return r.avoidStarvedHome(chosen, home)
+		}
+	}
+	return chosen
+}
+
+// avoidStarvedHome returns chosen, unless its home is far more delayed than next.
+func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
+	if next.Gateway == 0 || r.getDelay(chosen.home) < starvedFactor*r.getDelay(next) {
+		return chosen
+	}
+	if chosen.home != r.config.Self {
+		r.probeHome(chosen.home)
+	}
+	return route{home: next, displaced: chosen.home}
+}
+
+func (w *routedWrite) prefersLocalCoordinator(hint *holderHint, now time.Duration) bool {
+	isOnlyWriter := w.router.isGoClient() && hint == nil && w.attemptCount == 0
+	// Many hung homes in a row would use up the write's time.
+	isSearchTooLong := w.firstBypassAt != 0 && now-w.firstBypassAt >= idlePeriod
+	// Two homes have found no quorum, and this process may be the one that reaches it.
+	isLastAttempt := w.quorumFailureCount == maxQuorumFailures-1 && w.failedHome != w.router.config.Self
+	return isOnlyWriter || isSearchTooLong || isLastAttempt
+}
+
+// findDisplacedHome returns the holder if this write cannot use it. A recent suspicion is not
+// enough: members that still hear from the holder are better evidence than one origin's timeout.
+func (w *routedWrite) findDisplacedHome(hint *holderHint, now time.Duration) wire.Home {
+	if hint != nil && !hint.home.IsZero() && w.router.getPeer(hint.home).isHung(now) {
+		return hint.home
+	}
+	return w.failedHome
+}
+
+// rankHomes iterates over the allocation's homes in order of preference. For a Go client, the members follow the gateways.
+func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint) iter.Seq[wire.Home] {
+	return func(yield func(wire.Home) bool) {
+		if hint != nil && !hint.home.IsZero() && !yield(hint.home) {
+			return
+		}
+		for gateway := range rankGateways(r.config.ListGateways(), r.config.Self.Gateway, allocation) {
+			if !yield(wire.Home{Gateway: gateway}) {
+				return
+			}
+		}
+		group := r.env.Directory.GetGroup(allocation.Group)
+		if group == nil || !r.isGoClient() {
+			return
+		}
+		firstSlot := computeScore(allocation, 0) % cluster.MemberCount
+		for _, member := range slices.Concat(group.Members[firstSlot:], group.Members[:firstSlot]) {
+			if !yield(wire.Home{Node: member.Node}) {
+				return
+			}
+		}
+	}
+}
+
+// rankGateways iterates over self and the gateways that are up, in the allocation's
+// rendezvous order. Each step costs one pass, and nearly every write takes only the first.
+func rankGateways(gateways []cluster.Gateway, self cluster.GatewayID, allocation cluster.AllocationID) iter.Seq[cluster.GatewayID] {
+	return func(yield func(cluster.GatewayID) bool) {
+		for bound := uint64(math.MaxUint64); ; {
+			var best cluster.GatewayID
+			var bestScore uint64
+			for index := range gateways {
+				gateway := &gateways[index]
+				isCandidate, score := gateway.Up || gateway.ID == self, computeScore(allocation, gateway.ID)
+				if isCandidate && score < bound && score >= bestScore {
+					best, bestScore = gateway.ID, score
+				}
+			}
+			if best == 0 || !yield(best) {
+				return
+			}
+			bound = bestScore
+		}
+	}
+}
+
+// computeScore is the SplitMix64 finalizer. It is a bijection, so the gateways of an allocation have distinct scores.
+func computeScore(allocation cluster.AllocationID, gateway cluster.GatewayID) uint64 {
+	score := allocation.HashSerial() ^ uint64(gateway)
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>27) * 0x94d049bb133111eb
+	return score ^ score>>31
+}

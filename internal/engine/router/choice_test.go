@@ -1,0 +1,184 @@
+package router
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
+)
+
+func TestHungHomeIsBypassedWithTheSameOperationAndRegainsItsWrites(t *testing.T) {
+	b := newTestbed(t)
+	b.requireCommit()
+	b.gateways[0] = hungGateway
+	require.Equal(t, 48*time.Millisecond, b.requireCommit())
+	require.Equal(t, b.getOperation(0, 0), b.getOperation(1, 0))
+	require.False(t, b.gateways[1].requests[0].MayRefuseVersion)
+	require.Zero(t, b.requireCommit(), "a suspected gateway costs no further time")
+	b.requireRequestCounts(1, 2, 0)
+
+	b.clock.Advance(hungLatency)
+	require.Equal(t, 48*time.Millisecond, b.requireCommit(), "a long pause does not raise the timeout")
+	b.requireRequestCounts(2, 3, 0)
+}
+
+func TestFirstContactAllowsTimeForTheHandshake(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0] = hungGateway
+	require.Equal(t, 256*time.Millisecond, b.requireCommit())
+}
+
+func TestSlowWriteOfAResponsiveHomeIsNotBypassed(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0] = fakeGateway{writeLatency: 3 * time.Second, probeLatency: 10 * time.Millisecond}
+	b.requireCommit()
+	b.requireRequestCounts(1, 0, 0)
+}
+
+func TestOverloadedHomeIsBypassedOnlyOnce(t *testing.T) {
+	b := newTestbed(t)
+	b.requireCommit()
+	b.gateways[0] = fakeGateway{writeLatency: 300 * time.Millisecond, probeLatency: 200 * time.Millisecond}
+	for range 50 {
+		b.requireCommit()
+		b.clock.Advance(300 * time.Millisecond)
+	}
+	b.requireRequestCounts(50, 1, 0)
+}
+
+func TestManyHungHomesLeaveTimeForTheLocalCoordinator(t *testing.T) {
+	b := newTestbedWithGateways(t, 35)
+	for rank := range b.gateways {
+		b.gateways[rank] = hungGateway
+	}
+	b.router.Commit(makeTestWrite(), func(history.Result, error) {})
+	b.clock.Advance(2 * time.Second)
+	require.True(t, b.hasLocalAttempt)
+}
+
+func makeRedirection(holder wire.Home) writeReply {
+	return writeReply{attempt: attempt{err: wire.ErrContended, holder: holder}}
+}
+
+func TestWritesFollowTheNamedHolderWhileOthersUseItToo(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{makeRedirection(b.getHome(2))}
+	shared := writeReply{attempt: attempt{result: history.Result{Version: 100}}}
+	b.gateways[2].replies = []writeReply{shared, shared, shared}
+	for range 4 {
+		require.Zero(t, b.requireCommit())
+		b.clock.Advance(idlePeriod * 3 / 4)
+	}
+	b.requireRequestCounts(1, 0, 4)
+	b.requireCommit()
+	b.requireRequestCounts(2, 0, 4)
+}
+
+func TestHolderThatMembersHearIsDisplacedOnlyAfterALastingSuspicion(t *testing.T) {
+	b := newTestbed(t)
+	b.requireCommit()
+	b.gateways[0] = hungGateway
+	b.gateways[1].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(0))}, 1000)
+	b.router.Commit(makeTestWrite(), func(history.Result, error) {})
+	isDisplaced := func(request *WriteRequest) bool { return request.Submission.Displaced == b.getHome(0) }
+	b.clock.Advance(maxProbeLatency)
+	require.False(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced))
+	require.Less(t, len(b.gateways[1].requests), 2*int(maxProbeLatency/checkInterval), "the detours are paced")
+	b.clock.Advance(100 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced))
+}
+
+func TestHomeWithoutAQuorumIsDisplacedForThatAllocation(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{makeRefusal(wire.ErrUnavailable)}
+	b.requireCommit()
+	require.True(t, b.getSubmission(0, 0).ReturnsIfCutOff)
+	require.False(t, b.getSubmission(1, 0).ReturnsIfCutOff, "the nodes may be down for everyone")
+	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+	b.requireCommit()
+	b.requireRequestCounts(1, 2, 0)
+	require.False(t, b.router.getPeer(b.getHome(0)).isSuspected())
+}
+
+func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].delay = minStarvedDelay
+	b.requireCommit()
+	b.clock.Advance(checkInterval)
+	b.gateways[0].delay = 0
+	b.requireCommit()
+	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+	b.clock.Advance(checkInterval)
+	b.requireCommit()
+	b.requireRequestCounts(2, 1, 0)
+}
+
+// In release 0.1.0, each home that shed its writes made the next one slow, until none was left.
+func TestDelayThatTheNextHomeSharesMovesNothing(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].delay, b.gateways[1].delay = 40*time.Millisecond, 11*time.Millisecond
+	for range 100 {
+		b.requireCommit()
+		b.clock.Advance(checkInterval)
+	}
+	// One write finds out the second gateway's delay. The idle third one is never a candidate.
+	b.requireRequestCounts(99, 1, 0)
+}
+
+// lateClock fires each timer late by the next element of latenesses, and then on time.
+type lateClock struct {
+	*virtualtime.Clock
+	latenesses []time.Duration
+}
+
+func (c *lateClock) AfterFunc(delay time.Duration, f func()) wire.Timer {
+	if len(c.latenesses) > 0 {
+		delay, c.latenesses = delay+c.latenesses[0], c.latenesses[1:]
+	}
+	return c.Clock.AfterFunc(delay, f)
+}
+
+func TestOnlyRepeatedLatenessCountsAsStarvation(t *testing.T) {
+	measurePeak := func(latenesses ...time.Duration) (peak time.Duration) {
+		clock := &lateClock{virtualtime.NewClock(), latenesses}
+		meter := &delayMeter{clock: clock}
+		for range 100 {
+			meter.keepRunning(clock.GetElapsed())
+			clock.Advance(checkInterval)
+			peak = max(peak, meter.getDelay())
+		}
+		clock.Advance(2 * idlePeriod)
+		require.False(t, meter.isRunning.Load(), "an idle gateway keeps waking up")
+		return peak
+	}
+	require.Less(t, measurePeak(time.Second), minStarvedDelay)
+	require.Greater(t, measurePeak(slices.Repeat([]time.Duration{22 * time.Millisecond, 0, 0, 0}, 15)...), minStarvedDelay)
+}
+
+func TestRendezvousIsBalancedAndMovesOnlyTheLostGatewaysAllocations(t *testing.T) {
+	const gatewayCount, allocationCount = 8, 8000
+	var gateways []cluster.Gateway
+	for id := range cluster.GatewayID(gatewayCount) {
+		gateways = append(gateways, cluster.Gateway{ID: id + 1, Up: true})
+	}
+	reduced := slices.Clone(gateways)
+	reduced[0].Up = false
+	homeCounts := map[cluster.GatewayID]int{}
+	for serial := range uint64(allocationCount) {
+		allocation := cluster.AllocationID{Serial: serial + 1}
+		order := slices.Collect(rankGateways(gateways, 0, allocation))
+		require.Len(t, order, gatewayCount)
+		homeCounts[order[0]]++
+		expected := slices.DeleteFunc(order, func(id cluster.GatewayID) bool { return id == 1 })
+		require.Equal(t, expected, slices.Collect(rankGateways(reduced, 0, allocation)))
+	}
+	for _, gateway := range gateways {
+		require.InEpsilon(t, allocationCount/gatewayCount, homeCounts[gateway.ID], 0.1)
+	}
+}

@@ -1,0 +1,116 @@
+package router
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// checkInterval is how often a waiting write checks its home, and the least time between two probes or two detours.
+	checkInterval = 16 * time.Millisecond
+	// minSilentChecks without any reply make a home suspected. The first of them sends a probe.
+	minSilentChecks = 3
+	// firstSilentChecks applies to a new connection, whose first reply waits for a TLS handshake and a key lookup.
+	firstSilentChecks = 16
+	// maxProbeLatency separates an overloaded home, which raises the timeout and keeps its ballots, from one that hangs.
+	maxProbeLatency = 500 * time.Millisecond
+	// latencyHalfLife is the rate at which the timeout falls again after an overload.
+	latencyHalfLife = 5 * time.Second
+)
+
+// peer is the failure detector for one home. A slow write proves nothing, because the allocation's nodes may be slow.
+// A home is suspected only when it answers nothing for several times its recent probe latency.
+// Probes have their own connection, so they do not wait behind writes.
+type peer struct {
+	replyCount atomic.Uint64
+	// suspectedSince is an elapsed time, or 0 while the home is not suspected.
+	suspectedSince atomic.Int64
+	// delay is the scheduling delay that the home last reported.
+	delay atomic.Int64
+
+	mutex       sync.Mutex
+	isProbing   bool
+	nextProbeAt time.Duration
+	// peakLatency is the highest recent probe latency, as of peakAt.
+	peakLatency, peakAt time.Duration
+}
+
+func (r *Router) getPeer(home wire.Home) *peer {
+	stored, isFound := r.peers.Load(home)
+	if !isFound {
+		stored, _ = r.peers.LoadOrStore(home, new(peer))
+	}
+	return stored.(*peer)
+}
+
+func (p *peer) isSuspected() bool { return p.suspectedSince.Load() != 0 }
+
+// isHung reports whether the suspicion has lasted longer than an overload would explain.
+func (p *peer) isHung(now time.Duration) bool {
+	since := time.Duration(p.suspectedSince.Load())
+	return since != 0 && now-since > maxProbeLatency
+}
+
+func (p *peer) markSuspected(now time.Duration) {
+	p.suspectedSince.CompareAndSwap(0, int64(max(now, 1)))
+}
+
+func (p *peer) recordReply(state homeState) {
+	p.replyCount.Add(1)
+	p.delay.Store(int64(state.delay))
+	p.suspectedSince.Store(0)
+}
+
+// probeHome does nothing while an earlier probe is unanswered or recent.
+func (r *Router) probeHome(home wire.Home) {
+	target, sentAt := r.getPeer(home), r.getElapsed()
+	if !target.beginProbe(sentAt) {
+		return
+	}
+	reply := new(homeState)
+	r.callHome(home, wire.ClassProbe, &probe{}, reply, func(err error) {
+		target.endProbe(sentAt, r.getElapsed(), err == nil)
+		if err == nil {
+			target.recordReply(*reply)
+		}
+	})
+}
+
+// beginProbe reports whether the caller must send a probe, and then call endProbe.
+func (p *peer) beginProbe(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isProbing || now < p.nextProbeAt {
+		return false
+	}
+	p.isProbing, p.nextProbeAt = true, now+checkInterval
+	return true
+}
+
+func (p *peer) endProbe(sentAt, now time.Duration, isAnswered bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isProbing = false
+	if latency := now - sentAt; isAnswered && latency <= maxProbeLatency && latency > p.getPeakLatency(now) {
+		p.peakLatency, p.peakAt = latency, now
+	}
+}
+
+// getPeakLatency requires mutex.
+func (p *peer) getPeakLatency(now time.Duration) time.Duration {
+	return p.peakLatency >> uint((now-p.peakAt)/latencyHalfLife)
+}
+
+// getSilenceLimit returns the number of consecutive checks without a reply at which the home is suspected.
+func (p *peer) getSilenceLimit(now time.Duration, mayBeDialing bool) int {
+	limit := minSilentChecks
+	if mayBeDialing || p.replyCount.Load() == 0 {
+		limit = firstSilentChecks
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(limit, 1+int(3*p.getPeakLatency(now)/checkInterval))
+}

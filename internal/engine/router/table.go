@@ -1,0 +1,93 @@
+package router
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// entry is the state that a process keeps for one allocation.
+type entry struct {
+	*coordinator.Coordinator
+	// holder is nil until the process has met another writer.
+	holder atomic.Pointer[holderHint]
+	// congestedUntil is an elapsed time, or 0.
+	congestedUntil atomic.Int64
+	isRecentlyUsed atomic.Bool
+}
+
+// holderHint says that another coordinator is writing. home is zero if that one takes no forwarded writes.
+type holderHint struct {
+	home      wire.Home
+	expiresAt time.Duration
+}
+
+func (e *entry) setHolder(home wire.Home, now time.Duration) {
+	e.holder.Store(&holderHint{home: home, expiresAt: now + idlePeriod})
+}
+
+// getHolder returns nil unless a hint is in force.
+func (e *entry) getHolder(now time.Duration) *holderHint {
+	if hint := e.holder.Load(); hint != nil && now < hint.expiresAt {
+		return hint
+	}
+	return nil
+}
+
+// coordinatorTable maps allocations to entries. Eviction needs no reference counts: a
+// caller that still holds an evicted coordinator merely competes with its successor for the ballot.
+type coordinatorTable struct {
+	env      *wire.Environment
+	options  coordinator.Options
+	capacity int64
+
+	entries    sync.Map // cluster.AllocationID to *entry
+	entryCount atomic.Int64
+	isEvicting atomic.Bool
+}
+
+// getEntry creates the entry if necessary.
+func (t *coordinatorTable) getEntry(allocation cluster.AllocationID) *entry {
+	stored, isLoaded := t.entries.Load(allocation)
+	if !isLoaded {
+		created := &entry{Coordinator: coordinator.NewCoordinator(t.env, allocation, t.options)}
+		stored, isLoaded = t.entries.LoadOrStore(allocation, created)
+	}
+	found := stored.(*entry)
+	if !found.isRecentlyUsed.Load() {
+		found.isRecentlyUsed.Store(true)
+	}
+	if !isLoaded {
+		t.countEntry()
+	}
+	return found
+}
+
+func (t *coordinatorTable) countEntry() {
+	isFull := t.entryCount.Add(1) > t.capacity
+	if isFull && t.isEvicting.CompareAndSwap(false, true) {
+		t.env.Clock.AfterFunc(0, t.evictIdleEntries)
+	}
+}
+
+// evictIdleEntries frees an eighth of the capacity by the second-chance algorithm.
+func (t *coordinatorTable) evictIdleEntries() {
+	defer t.isEvicting.Store(false)
+	for range 2 {
+		for allocation, stored := range t.entries.Range {
+			if t.entryCount.Load() <= t.capacity-t.capacity/8 {
+				return
+			}
+			candidate := stored.(*entry)
+			wasRecentlyUsed := candidate.isRecentlyUsed.Swap(false)
+			if !wasRecentlyUsed && candidate.IsIdle() {
+				t.entries.Delete(allocation)
+				t.entryCount.Add(-1)
+			}
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package router
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
+)
+
+const hungLatency = 10 * time.Second
+
+var (
+	testAllocation = cluster.AllocationID{Group: 1, CreationEpoch: 1, Serial: 7}
+	hungGateway    = fakeGateway{writeLatency: hungLatency, probeLatency: hungLatency}
+)
+
+// fakeGateway answers after its latencies.
+type fakeGateway struct {
+	writeLatency, probeLatency time.Duration
+	callError                  error
+	delay                      time.Duration
+	// replies answer the first writes. Later ones succeed.
+	replies []writeReply
+	// lacksQuorum makes each write fail at the timeout that a coordinator would have.
+	lacksQuorum bool
+
+	requests []*WriteRequest
+}
+
+// testbed is a router in virtual time, whose fake gateways are listed in the allocation's rendezvous order.
+type testbed struct {
+	t        *testing.T
+	clock    *virtualtime.Clock
+	router   *Router
+	order    []cluster.GatewayID
+	gateways []fakeGateway
+	// hasLocalAttempt is set when the local coordinator asks for the missing group.
+	hasLocalAttempt bool
+}
+
+func newTestbed(t *testing.T) *testbed { return newTestbedWithGateways(t, 3) }
+
+func newTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID) *testbed {
+	var listed []cluster.Gateway
+	for id := range gatewayCount {
+		listed = append(listed, cluster.Gateway{ID: id + 1, Up: true})
+	}
+	b := &testbed{t: t, clock: virtualtime.NewClock(), gateways: make([]fakeGateway, gatewayCount)}
+	b.order = slices.Collect(rankGateways(listed, 0, testAllocation))
+	random := rand.New(rand.NewPCG(1, 2)).Uint64
+	b.router = New(Config{
+		Environment: &wire.Environment{Clock: b.clock, Directory: b, IDs: cluster.NewIDSource(random), Random: random},
+		Gateways:    b, ListGateways: func() []cluster.Gateway { return listed },
+		Self: wire.Home{Gateway: gatewayCount + 1}, CoordinatorCapacity: 10,
+	})
+	return b
+}
+
+// GetGroup has no group, which makes the local coordinator unavailable.
+func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
+func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt = true }
+
+func (b *testbed) Call(id cluster.GatewayID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	gateway := &b.gateways[slices.Index(b.order, id)]
+	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&homeState{gateway.delay})
+	if request.GetKind() == KindWrite {
+		decoded, err := DecodeWrite(codec.Encode(request))
+		require.NoError(b.t, err)
+		latency, answer = gateway.answerWrite(decoded)
+	}
+	b.clock.AfterFunc(latency, func() { done(errors.Join(callError, codec.Decode(codec.Encode(answer), reply))) })
+}
+
+func (g *fakeGateway) answerWrite(request *WriteRequest) (time.Duration, *writeReply) {
+	latency, answer := g.writeLatency, writeReply{attempt: attempt{result: history.Result{Version: 1}}}
+	if index := len(g.requests); index < len(g.replies) {
+		answer = g.replies[index]
+	}
+	if g.lacksQuorum {
+		latency, answer = min(request.Submission.Timeout, 4*time.Second), makeRefusal(wire.ErrUnavailable)
+	}
+	answer.delay = g.delay
+	g.requests = append(g.requests, request)
+	return latency, &answer
+}
+
+func makeRefusal(err error) writeReply { return writeReply{attempt: attempt{err: err}} }
+
+func makeTestWrite() Write {
+	content := []byte("data")
+	change := history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: int64(len(content))}}
+	submission := coordinator.Submission{Operation: history.Operation{Changes: []history.Change{change}}, Payloads: [][]byte{content}}
+	return Write{Allocation: testAllocation, Submission: submission}
+}
+
+// commitWrite returns the virtual time that write took.
+func (b *testbed) commitWrite(write Write) (duration time.Duration, err error) {
+	start, isDone := b.clock.GetElapsed(), false
+	b.router.Commit(write, func(_ history.Result, result error) { isDone, err = true, result })
+	require.True(b.t, b.clock.AdvanceUntil(3*time.Hour, func() bool { return isDone }))
+	return b.clock.GetElapsed() - start, err
+}
+
+func (b *testbed) requireCommit() time.Duration {
+	b.t.Helper()
+	duration, err := b.commitWrite(makeTestWrite())
+	require.NoError(b.t, err)
+	return duration
+}
+
+func (b *testbed) requireFailureInTime(write Write, expected error) {
+	b.t.Helper()
+	duration, err := b.commitWrite(write)
+	require.ErrorIs(b.t, err, expected)
+	require.Less(b.t, duration, 5*time.Second)
+}
+
+func (b *testbed) getHome(rank int) wire.Home { return wire.Home{Gateway: b.order[rank]} }
+
+func (b *testbed) getSubmission(rank, index int) *coordinator.Submission {
+	return b.gateways[rank].requests[index].Submission
+}
+
+func (b *testbed) getOperation(rank, index int) history.Operation {
+	return b.getSubmission(rank, index).Operation
+}
+
+func (b *testbed) requireRequestCounts(expected ...int) {
+	b.t.Helper()
+	for rank := range b.gateways {
+		require.Len(b.t, b.gateways[rank].requests, expected[rank], "gateway of rank %d", rank)
+	}
+}

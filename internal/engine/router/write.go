@@ -1,0 +1,273 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// RefusalTimeout is the time from the start of a call after which no further attempt begins.
+	// Together with minAttemptTimeout, it keeps a write without a quorum within the promised 5 s.
+	RefusalTimeout    = 4400 * time.Millisecond
+	minAttemptTimeout = 500 * time.Millisecond
+	// maxQuorumFailures coordinators may find no quorum for one write. Each alone may be cut off from the nodes.
+	maxQuorumFailures = 3
+	// maxRepeatCount bounds the new operations for one write, after decided copies that the members did not evaluate.
+	maxRepeatCount = 8
+)
+
+var errNoCoordinator = fmt.Errorf("%w: no coordinator reached a quorum within %v", wire.ErrUnavailable, RefusalTimeout)
+
+// Write is one operation with its data.
+type Write struct {
+	Allocation cluster.AllocationID
+	// Submission has a valid operation, its payloads and possibly its base version. The router sets the rest.
+	Submission coordinator.Submission
+	// Deadline is the elapsed time after which no further attempt begins. If it is 0, it is RefusalTimeout from now.
+	// A coordinator that makes progress keeps a write beyond it.
+	Deadline time.Duration
+	// Confirm is required for an operation with staged or shared content, and precedes each attempt.
+	Confirm Confirmer
+	// FinalChanges, if set, receives the changes of a decided operation, with any inline blob IDs that this process last assigned.
+	FinalChanges *[]history.Change
+}
+
+// Confirmer sets the submission's ConfirmedEpoch, and may replace its conditions.
+// It fails after timeout if no quorum answers, and calls done once, also after cancel.
+type Confirmer func(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func())
+
+// routedWrite is the state of a Write across its attempts. Only the tasks of events use it.
+type routedWrite struct {
+	Write
+	router *Router
+	entry  *entry
+	events taskqueue.Serial
+	// done is nil once the write has ended.
+	done func(history.Result, error)
+	// interruptStep ends the present confirmation, attempt or pause early.
+	interruptStep func()
+	cancelCause   error
+
+	// hasUnresolvedCopy means that members may hold, or may yet receive, a copy whose result is unknown.
+	hasUnresolvedCopy bool
+	// isVersionRefused means that a home has supplied the known version, so that no other may refuse it.
+	isVersionRefused                              bool
+	attemptCount, repeatCount, quorumFailureCount int
+	// failedHome is the last one that found no quorum, and quorumFailure its error, which names the nodes.
+	failedHome    wire.Home
+	quorumFailure error
+	// firstBypassAt is 0 until a home has not answered.
+	firstBypassAt time.Duration
+}
+
+// Commit calls done once, possibly before it returns. A result is decided, and its status is neither StatusStale nor
+// StatusBatchFull. After any error but wire.ErrOutcomeUnknown, the operation was not applied and never will be.
+// cancel ends the write soon, with an error that wraps cause.
+func (r *Router) Commit(write Write, done func(history.Result, error)) (cancel func(cause error)) {
+	now := r.getElapsed()
+	r.recordActivity(now)
+	w := &routedWrite{Write: write, router: r, entry: r.coordinators.getEntry(write.Allocation), done: done}
+	w.Deadline = cmp.Or(w.Deadline, now+RefusalTimeout)
+	w.assignID()
+	w.events.Run(w.confirmContent)
+	return w.cancelWrite
+}
+
+func (w *routedWrite) cancelWrite(cause error) {
+	w.events.Run(func() {
+		if w.done != nil && w.cancelCause == nil {
+			w.cancelCause = cause
+			w.interruptStep()
+		}
+	})
+}
+
+// assignID makes the write a new operation. No copy with an earlier ID may be able to apply.
+func (w *routedWrite) assignID() {
+	s := &w.Submission
+	*s = coordinator.Submission{Operation: s.Operation, Payloads: s.Payloads, BaseVersionFixed: s.BaseVersionFixed}
+	s.Operation.ID = w.router.env.IDs.NewID()
+	w.hasUnresolvedCopy, w.isVersionRefused = false, false
+}
+
+func (w *routedWrite) getTimeout(now time.Duration) time.Duration {
+	return max(w.Deadline-now, minAttemptTimeout)
+}
+
+// confirmContent precedes each attempt, because a holder of the write's content may have been lost since the last one.
+func (w *routedWrite) confirmContent() {
+	if w.Confirm == nil {
+		w.startAttempt()
+		return
+	}
+	startedAt := w.router.getElapsed()
+	w.interruptStep = w.Confirm(&w.Submission, w.getTimeout(startedAt), func(err error) {
+		w.events.Run(func() {
+			if cause := cmp.Or(w.cancelCause, err); cause != nil {
+				w.failWrite(cause)
+				return
+			}
+			// A quorum has answered, and a rebuild may take long.
+			w.Deadline += w.router.getElapsed() - startedAt
+			w.startAttempt()
+		})
+	})
+}
+
+func (w *routedWrite) startAttempt() {
+	now, s := w.router.getElapsed(), &w.Submission
+	chosen := w.chooseRoute(now)
+	w.attemptCount++
+	if !w.hasUnresolvedCopy {
+		s.Operation.KnownVersion = w.entry.GetKnownVersion()
+	}
+	s.KnownVersionFixed = w.hasUnresolvedCopy
+	s.Timeout, s.Displaced = w.getTimeout(now), chosen.displaced
+	s.ReturnsIfCutOff = w.quorumFailureCount == 0 && !chosen.home.IsZero()
+	if chosen.home == w.router.config.Self {
+		w.submitLocally()
+	} else {
+		w.forwardWrite(chosen.home)
+	}
+}
+
+func (w *routedWrite) submitLocally() {
+	self, s := w.router.config.Self, &w.Submission
+	w.interruptStep = func() {
+		if w.entry.Withdraw(s) {
+			w.endAttempt(self, makeAttempt(s, history.Result{}, w.cancelCause))
+		}
+	}
+	w.router.submitToCoordinator(w.entry, s, func(ended attempt) {
+		w.events.Run(func() { w.endAttempt(self, ended) })
+	})
+}
+
+// endAttempt ends the write, or begins its next attempt.
+func (w *routedWrite) endAttempt(home wire.Home, ended attempt) {
+	now := w.router.getElapsed()
+	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
+	if ended.isBaseVersionFixed {
+		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.baseVersion, true
+	}
+	switch err := ended.err; {
+	case err == nil:
+		w.handleResult(home, ended.result, now)
+	case errors.Is(err, errVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
+		w.isVersionRefused = true
+		w.retryWrite(now)
+	case errors.Is(err, errBypassed):
+		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
+		w.retryWrite(now)
+	case errors.Is(err, wire.ErrContended):
+		w.entry.setHolder(ended.holder, now)
+		w.retryAfterDetour(now)
+	case isQuorumFailure(err) && w.mayTryAnotherCoordinator(home):
+		w.quorumFailureCount++
+		w.failedHome, w.quorumFailure = home, err
+		w.retryWrite(now)
+	default:
+		w.failWrite(err)
+	}
+}
+
+// isQuorumFailure reports whether a coordinator found no quorum, before or after it sent the write.
+// It excludes overload, which a takeover would make worse.
+func isQuorumFailure(err error) bool {
+	isUnavailable := errors.Is(err, wire.ErrUnavailable) && !errors.Is(err, wire.ErrOverloaded)
+	return isUnavailable || errors.Is(err, wire.ErrOutcomeUnknown)
+}
+
+// mayTryAnotherCoordinator is false after a Go client's own attempt: a client that cannot reach the nodes cannot read either.
+func (w *routedWrite) mayTryAnotherCoordinator(home wire.Home) bool {
+	return !home.IsZero() && w.quorumFailureCount+1 < maxQuorumFailures
+}
+
+func (w *routedWrite) handleResult(home wire.Home, result history.Result, now time.Duration) {
+	isStale := result.Status == history.StatusStale
+	switch {
+	case isStale && w.hasUnresolvedCopy:
+		w.failWrite(errors.New("members no longer have the result of an earlier attempt"))
+	case !isStale && result.Status != history.StatusBatchFull:
+		w.renewHolder(home, result, now)
+		if w.FinalChanges != nil {
+			*w.FinalChanges = w.Submission.Operation.Changes
+		}
+		w.endWrite(result, nil)
+	default:
+		// The only copy is decided and had no effect, so the write starts again.
+		w.assignID()
+		w.repeatCount++
+		if w.repeatCount == maxRepeatCount {
+			w.failWrite(fmt.Errorf("%w: write was refused %d times", wire.ErrUnavailable, maxRepeatCount))
+			return
+		}
+		w.Deadline = now + RefusalTimeout
+		w.retryWrite(now)
+	}
+}
+
+// renewHolder keeps the allocation's writes at home while other writers use it too, or in place of a home without a quorum.
+func (w *routedWrite) renewHolder(home wire.Home, result history.Result, now time.Duration) {
+	hasOtherWriters := result.Version > w.Submission.Operation.KnownVersion+1
+	isStillShared := hasOtherWriters && w.entry.getHolder(now) != nil
+	if !home.IsZero() && (isStillShared || w.quorumFailureCount > 0) {
+		w.entry.setHolder(home, now)
+	}
+}
+
+// retryAfterDetour follows the first hint at once. Further ones mean that homes disagree, which takes time to settle.
+func (w *routedWrite) retryAfterDetour(now time.Duration) {
+	if w.attemptCount == 1 || w.cancelCause != nil {
+		w.retryWrite(now)
+		return
+	}
+	resume := func() { w.retryWrite(w.router.getElapsed()) }
+	delay := time.Duration(w.router.env.Random() % uint64(2*checkInterval))
+	timer := w.router.env.Clock.AfterFunc(delay, func() { w.events.Run(resume) })
+	w.interruptStep = func() {
+		if timer.Stop() {
+			resume()
+		}
+	}
+}
+
+func (w *routedWrite) retryWrite(now time.Duration) {
+	// The first attempt may have been long because its queue advanced, or because this process was paused.
+	isFirstDetour := w.attemptCount == 1 && w.quorumFailure == nil
+	switch {
+	case w.cancelCause != nil:
+		w.failWrite(w.cancelCause)
+	case now >= w.Deadline && !isFirstDetour:
+		w.failWrite(cmp.Or(w.quorumFailure, errNoCoordinator))
+	default:
+		w.confirmContent()
+	}
+}
+
+// failWrite reports cause only if the write can never be applied.
+func (w *routedWrite) failWrite(cause error) {
+	switch {
+	case !w.hasUnresolvedCopy, errors.Is(cause, wire.ErrOutcomeUnknown):
+	case errors.Is(cause, w.cancelCause):
+		cause = fmt.Errorf("%w: %w", wire.ErrOutcomeUnknown, w.cancelCause)
+	default:
+		// The text alone is kept, because cause would claim that the write was not applied.
+		cause = fmt.Errorf("%w: %s", wire.ErrOutcomeUnknown, cause.Error())
+	}
+	w.endWrite(history.Result{}, cause)
+}
+
+func (w *routedWrite) endWrite(result history.Result, err error) {
+	done := w.done
+	w.done = nil
+	done(result, err)
+}

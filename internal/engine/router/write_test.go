@@ -1,0 +1,183 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+func TestRefusalIsFinalOnlyWithoutAnEarlierCopy(t *testing.T) {
+	for homeError, expected := range map[error]error{
+		fmt.Errorf("%w: connection refused", wire.ErrNotSent): wire.ErrNoSpace,
+		errors.New("connection reset"):                        wire.ErrOutcomeUnknown,
+	} {
+		b := newTestbed(t)
+		b.gateways[0].callError = homeError
+		b.gateways[1].replies = []writeReply{{attempt: attempt{err: wire.ErrNoSpace}}}
+		_, err := b.commitWrite(makeTestWrite())
+		require.ErrorIs(t, err, expected)
+		require.NotEqual(t, errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrOutcomeUnknown))
+	}
+}
+
+func TestOverloadRefusalCausesNoTakeover(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrOverloaded}}}
+	duration, err := b.commitWrite(makeTestWrite())
+	require.ErrorIs(t, err, wire.ErrUnavailable)
+	require.Zero(t, duration)
+	b.requireRequestCounts(1, 0, 0)
+}
+
+func TestRefusedVersionIsReplaced(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{{attempt: attempt{err: errVersionBehind}, knownVersion: 9000}}
+	b.requireCommit()
+	require.EqualValues(t, 9000, b.getOperation(0, 1).KnownVersion)
+	require.False(t, b.gateways[0].requests[1].MayRefuseVersion)
+}
+
+func makeStaleReply() writeReply {
+	return writeReply{attempt: attempt{result: history.Result{Status: history.StatusStale}}, knownVersion: 9000}
+}
+
+func TestStaleOnlyCopyIsRepeatedWithANewID(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{makeStaleReply()}
+	b.requireCommit()
+	require.NotEqual(t, b.getOperation(0, 0).ID, b.getOperation(0, 1).ID)
+	require.EqualValues(t, 9000, b.getOperation(0, 1).KnownVersion)
+}
+
+func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].callError = errors.New("connection reset")
+	b.gateways[1].replies = []writeReply{makeStaleReply()}
+	_, err := b.commitWrite(makeTestWrite())
+	require.ErrorIs(t, err, wire.ErrOutcomeUnknown)
+	b.requireRequestCounts(1, 1, 0)
+}
+
+func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
+	for name, first := range map[string]attempt{
+		"lost ballot": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true}, history.Result{}, wire.ErrContended),
+		"full batch":  makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{Status: history.StatusBatchFull}, nil),
+	} {
+		b := newTestbed(t)
+		b.gateways[0].replies = []writeReply{{attempt: first}}
+		b.requireCommit()
+		require.True(t, b.gateways[0].requests[1].Submission.BaseVersionFixed, name)
+		require.EqualValues(t, 40, b.getOperation(0, 1).BaseVersion, name)
+	}
+}
+
+// A base version from a ballot that was already lost may precede acknowledged writes, and would cause a false conflict.
+func TestUnconfirmedBaseVersionIsNotKept(t *testing.T) {
+	b := newTestbed(t)
+	first := makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{}, wire.ErrContended)
+	b.gateways[0].replies = []writeReply{{attempt: first}}
+	b.requireCommit()
+	require.False(t, b.gateways[0].requests[1].Submission.BaseVersionFixed)
+}
+
+func TestReportedCongestionLastsForItsPeriodAndOneAllocation(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{{}, {isCongested: true}}
+	b.requireCommit()
+	require.False(t, b.router.IsHomeCongested(testAllocation))
+	b.requireCommit()
+
+	b.clock.Advance(congestionPeriod - time.Millisecond)
+	b.requireCommit()
+	require.True(t, b.router.IsHomeCongested(testAllocation), "a reply without congestion does not end the period")
+	otherAllocation := testAllocation
+	otherAllocation.Serial++
+	require.False(t, b.router.IsHomeCongested(otherAllocation))
+
+	b.clock.Advance(time.Millisecond)
+	require.False(t, b.router.IsHomeCongested(testAllocation))
+}
+
+func TestDecidedRepetitionLeavesItsEarlierCopyUnresolved(t *testing.T) {
+	b := newTestbed(t)
+	repeated := makeStaleReply()
+	repeated.hasUnresolvedCopy = true
+	b.gateways[0].replies = []writeReply{repeated}
+	b.requireFailureInTime(makeTestWrite(), wire.ErrOutcomeUnknown)
+}
+
+func TestKnownVersionIsFinalOnceMembersMayHoldACopy(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrContended, hasUnresolvedCopy: true}, knownVersion: 9000}}
+	b.requireCommit()
+	require.Equal(t, b.getOperation(0, 0), b.getOperation(0, 1))
+}
+
+func TestHomesWithoutAQuorumLeadToALocalAttemptWithinFiveSeconds(t *testing.T) {
+	for _, latency := range []time.Duration{0, time.Second, 2 * time.Second} {
+		for _, homeError := range []error{wire.ErrUnavailable, wire.ErrOutcomeUnknown} {
+			b := newTestbed(t)
+			refusal := writeReply{attempt: attempt{err: homeError, hasUnresolvedCopy: errors.Is(homeError, wire.ErrOutcomeUnknown)}}
+			b.gateways[0] = fakeGateway{writeLatency: latency, replies: []writeReply{refusal}}
+			b.gateways[1] = b.gateways[0]
+			b.requireFailureInTime(makeTestWrite(), homeError)
+			require.True(t, b.hasLocalAttempt, "latency %v, error %v", latency, homeError)
+		}
+	}
+}
+
+func TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeHangs(t *testing.T) {
+	for _, hangAt := range []time.Duration{time.Second, 3 * time.Second, 4400 * time.Millisecond} {
+		b := newTestbed(t)
+		b.gateways[0].writeLatency = hungLatency
+		b.clock.AfterFunc(hangAt, func() { b.gateways[0].probeLatency = hungLatency })
+		b.gateways[1].lacksQuorum, b.gateways[2].lacksQuorum = true, true
+		b.requireFailureInTime(makeTestWrite(), wire.ErrOutcomeUnknown)
+		require.Len(t, b.gateways[1].requests, 1)
+	}
+}
+
+func TestAttemptsEndAtTheDeadlineOfTheCall(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].lacksQuorum = true
+	write := makeTestWrite()
+	write.Deadline = time.Second
+	duration, err := b.commitWrite(write)
+	require.ErrorIs(t, err, wire.ErrUnavailable)
+	require.Equal(t, time.Second, duration)
+}
+
+func TestEndlessDetoursEndAtTheDeadline(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(1))}, 1000)
+	b.gateways[1].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(0))}, 1000)
+	b.requireFailureInTime(makeTestWrite(), errNoCoordinator)
+}
+
+func TestCancellationIsUnknownOnlyAfterSending(t *testing.T) {
+	for _, isSent := range []bool{true, false} {
+		b := newTestbed(t)
+		b.gateways[0].writeLatency = time.Second
+		write := makeTestWrite()
+		if !isSent {
+			write = b.makeConfirmedWrite(2 * time.Millisecond)
+		}
+		var results []error
+		cancel := b.router.Commit(write, func(_ history.Result, err error) { results = append(results, err) })
+		b.clock.Advance(time.Millisecond)
+		cancel(context.Canceled)
+		b.clock.Advance(time.Minute)
+		require.Len(t, results, 1)
+		require.ErrorIs(t, results[0], context.Canceled)
+		require.Equal(t, isSent, errors.Is(results[0], wire.ErrOutcomeUnknown))
+	}
+}

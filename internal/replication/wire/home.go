@@ -1,0 +1,30 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// Home is a process that coordinates forwarded writes. At most one field is set, and the zero value means none.
+type Home struct {
+	Gateway cluster.GatewayID
+	Node    cluster.NodeID
+}
+
+// IsZero reports whether h names no process.
+func (h Home) IsZero() bool { return h == Home{} }
+
+func (h Home) String() string {
+	if h.Node != 0 {
+		return fmt.Sprint("node ID ", h.Node)
+	}
+	return fmt.Sprint("gateway ID ", h.Gateway)
+}
+
+// Code implements codec.Value.
+func (h *Home) Code(c *codec.Codec) {
+	codec.Uint(c, &h.Gateway)
+	codec.Uint(c, &h.Node)
+}
