@@ -132,7 +132,7 @@ func encodeReply[Reply any](reply *Reply, err error) ([]byte, error) {
 }
 
 func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
-	peer, err := r.Context().Value(connectionKey{}).(*connection).identifyPeer(c.credentials, r)
+	peer, err := getConnection(r.Context()).identifyPeer(c.credentials, r)
 	if err != nil {
 		return caller{}, api.NewError(api.ErrPermission, "%v", err)
 	}

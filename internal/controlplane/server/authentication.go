@@ -54,6 +54,8 @@ func (c *controller) checkNotReplaced(peer security.Peer) error {
 
 // connection verifies a client's certificate once for all of its requests.
 type connection struct {
+	remoteAddress string
+
 	once sync.Once
 	peer security.Peer
 	err  error
@@ -61,9 +63,11 @@ type connection struct {
 
 type connectionKey struct{}
 
-func attachConnection(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &connection{})
+func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connection{remoteAddress: conn.RemoteAddr().String()})
 }
+
+func getConnection(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
 // identifyPeer returns the zero Peer for a client without a certificate.
 func (c *connection) identifyPeer(credentials *security.Credentials, r *http.Request) (security.Peer, error) {

@@ -47,7 +47,7 @@ func (c *controller) registerGateway(ctx context.Context, from caller, request *
 	if err := validateAddress(request.Address); err != nil {
 		return nil, err
 	}
-	c.liveness.recordHeartbeat(getProcess(from))
+	c.liveness.recordHeartbeat(ctx, getProcess(from))
 	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true}
 	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
 		if err := t.checkJoined(from.Peer); err != nil {

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -28,36 +30,54 @@ type process struct {
 
 func getProcess(from caller) process { return process{from.Role, from.ID} }
 
+// lease is the time until which a process counts as up, and the client's address of the connection that renewed it last.
+type lease struct {
+	deadline      time.Time
+	remoteAddress string
+}
+
 // liveness is the leader's soft state. Only changes between up and down are stored.
 type liveness struct {
-	mutex     sync.Mutex
-	deadlines map[process]time.Time
+	mutex  sync.Mutex
+	leases map[process]lease
 	// defaultDeadline applies to a process without a heartbeat since the last reset.
 	defaultDeadline time.Time
 }
 
-func newLiveness() *liveness { return &liveness{deadlines: map[process]time.Time{}} }
+func newLiveness() *liveness { return &liveness{leases: map[process]lease{}} }
 
 func (l *liveness) reset() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	clear(l.deadlines)
+	clear(l.leases)
 	l.defaultDeadline = time.Now().Add(heartbeatTimeout)
 }
 
-func (l *liveness) recordHeartbeat(p process) (deadline time.Time) {
+// recordHeartbeat takes the context of a request of p.
+func (l *liveness) recordHeartbeat(ctx context.Context, p process) lease {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.deadlines[p] = time.Now().Add(heartbeatTimeout)
-	return l.deadlines[p]
+	l.leases[p] = lease{time.Now().Add(heartbeatTimeout), getConnection(ctx).remoteAddress}
+	return l.leases[p]
 }
 
-// recordDisconnect shortens a heartbeat's deadline, unless a later heartbeat has replaced it.
-func (l *liveness) recordDisconnect(p process, deadline time.Time) {
+// shortenLeases limits each lease that satisfies isDisconnected to disconnectTimeout.
+func (l *liveness) shortenLeases(isDisconnected func(lease) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.deadlines[p].Equal(deadline) {
-		l.deadlines[p] = time.Now().Add(disconnectTimeout)
+	deadline := time.Now().Add(disconnectTimeout)
+	for p, current := range l.leases {
+		if isDisconnected(current) && deadline.Before(current.deadline) {
+			l.leases[p] = lease{deadline: deadline}
+		}
+	}
+}
+
+// handleConnectionState notices a process that exits between two heartbeats, when it has no request to cancel.
+func (l *liveness) handleConnectionState(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		remoteAddress := conn.RemoteAddr().String()
+		l.shortenLeases(func(current lease) bool { return current.remoteAddress == remoteAddress })
 	}
 }
 
@@ -65,8 +85,8 @@ func (l *liveness) recordDisconnect(p process, deadline time.Time) {
 func (l *liveness) isUp(p process, wasUp bool, now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if deadline, isKnown := l.deadlines[p]; isKnown {
-		return now.Before(deadline)
+	if current, isKnown := l.leases[p]; isKnown {
+		return now.Before(current.deadline)
 	}
 	return wasUp && now.Before(l.defaultDeadline)
 }
@@ -147,10 +167,11 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 		}
 	}
 	c.overview.recordHeartbeat(getProcess(from), request)
-	deadline := c.liveness.recordHeartbeat(getProcess(from))
+	renewed := c.liveness.recordHeartbeat(ctx, getProcess(from))
 	delta, err := c.waitForDelta(ctx, from, *request, api.HeartbeatEndpoint.Wait)
 	if ctx.Err() != nil {
-		c.liveness.recordDisconnect(getProcess(from), deadline)
+		// The connection may have closed before the renewal. A later heartbeat's lease stays.
+		c.liveness.shortenLeases(func(current lease) bool { return current == renewed })
 	}
 	return delta, err
 }

@@ -46,7 +46,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		}
 		lostState, err := t.startIncarnation(node, request.Proof)
 		if err == nil {
-			c.liveness.recordHeartbeat(getProcess(from))
+			c.liveness.recordHeartbeat(ctx, getProcess(from))
 			c.repairing.addNode(node.ID)
 		}
 		return api.RegistrationReply{LostState: lostState}, err

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// While the map changes often, a process spends much of its time between two heartbeats, with no request to cancel.
+func TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	config, err := c.joinCluster(security.RoleGateway, "gateway-0", t.TempDir())
+	require.NoError(t, err)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Credentials.NewControllerClientConfig()}}
+	postRequest := func(path, body string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.addresses[0]+path, strings.NewReader(body))
+		require.NoError(t, err)
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		reply, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode, "%s", reply)
+	}
+	waitForUpCount := func(expected int) { waitUntil(t, func() bool { return c.getStatus().GatewaysUp == expected }) }
+
+	// A new leader's monitor discards the heartbeats that precede its first check. This outage shows that it has run.
+	postRequest(api.RegisterGatewayEndpoint.Path, `{"address": "gateway-0.invalid:1"}`)
+	client.CloseIdleConnections()
+	waitForUpCount(0)
+
+	sentAt := time.Now()
+	postRequest(api.HeartbeatEndpoint.Path, "{}")
+	waitForUpCount(1)
+	client.CloseIdleConnections()
+	waitForUpCount(0)
+	require.Less(t, time.Since(sentAt), heartbeatTimeout)
+}
