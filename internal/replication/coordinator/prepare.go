@@ -29,6 +29,8 @@ var errCutOff = fmt.Errorf("%w: more than %d of its nodes do not answer the coor
 type preparation struct {
 	votes                    []*vote
 	voting, joining, pending cluster.SlotSet
+	// withheld members are responsive, and get no Prepare while too many others are not.
+	withheld cluster.SlotSet
 	// held members named holder, or another home, in their last reply.
 	held               cluster.SlotSet
 	holder             wire.Home
@@ -160,6 +162,12 @@ func (c *Coordinator) sendPrepares(t *term) {
 	}
 	p.retryAt = c.now + retryInterval
 	c.scheduleRetry()
+	// A ballot that cannot reach a quorum would only fence a coordinator that can. The other calls find out when that changes.
+	p.withheld = 0
+	if unresponsive := getGroupHealth(c.env.Transport, t.group).getUnresponsive(); unresponsive.Count() > toleratedCount {
+		p.withheld = slots &^ unresponsive
+	}
+	slots &^= p.withheld
 	p.pending |= slots
 	request := c.makePrepare(t)
 	for slot := range slots.All() {

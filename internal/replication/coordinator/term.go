@@ -151,7 +151,7 @@ func (t *term) describeStall() error {
 		}
 		return fmt.Errorf("%w: %w (%d voting and %d joining nodes)", cause, p.planError, len(p.votes), p.joining.Count())
 	}
-	return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered())
+	return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered()|t.prepare.withheld)
 }
 
 func (e *chainEntry) makePayload(slot cluster.Slot, omitFragments bool) wire.BatchPayload {

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+func TestCoordinatorWithoutAQuorumFencesNobody(t *testing.T) {
+	for _, health := range []wire.Health{wire.HealthSilent, wire.HealthDown} {
+		s := newScenario(t)
+		holder := s.decideWrite(allMembers, "x", "X")
+		holder.run(allMembers)
+		promised := s.getMember(0).replica.GetHeader().Promised
+		cutOff := s.newClient()
+		for slot := range parseSlots("6789").All() {
+			cutOff.health[slot] = health
+		}
+		write := cutOff.put("y", "Y")
+		cutOff.advanceClock(retryInterval)
+		cutOff.deliver(0, "012345")
+		require.Equal(t, promised, s.getMember(0).replica.GetHeader().Promised)
+
+		cutOff.health[6] = wire.HealthUp
+		cutOff.run(firstSeven)
+		write.requireApplied()
+	}
+}
+
+func TestMovableWriteReturnsAtOnceFromACoordinatorThatIsCutOff(t *testing.T) {
+	s := newScenario(t)
+	client := s.decideWrite(allMembers, "x", "X")
+	for slot := range parseSlots("6789").All() {
+		client.health[slot] = wire.HealthSilent
+	}
+	submission := makePut("y", "Y")
+	submission.ReturnsIfCutOff = true
+	require.ErrorIs(t, client.submit(submission).err, errCutOff)
+	require.False(t, submission.MayBeApplied())
+}
+
+func TestSubmissionExpiresAtItsOwnTimeout(t *testing.T) {
+	client := newScenario(t).newClient()
+	long, submission := client.put("x", "X"), makePut("y", "Y")
+	submission.Timeout = time.Second
+	short := client.submit(submission)
+	client.advanceClock(time.Second - time.Millisecond)
+	require.NoError(t, short.err)
+	client.advanceClock(time.Millisecond)
+	require.ErrorIs(t, short.err, wire.ErrUnavailable)
+	client.advanceClock(stallTimeout - time.Second - time.Millisecond)
+	require.NoError(t, long.err)
+	client.advanceClock(time.Millisecond)
+	require.ErrorIs(t, long.err, wire.ErrUnavailable)
+}
