@@ -1,5 +1,7 @@
 # Forwarding writes to a home gateway
 
+Status: superseded by [router.md](router.md), except for the rules on repeating a write.
+
 ## Problem
 
 Writes to one allocation are serialised by ballots, and a coordinator that has the ballot batches and pipelines them. Independent
