@@ -18,13 +18,26 @@ type route struct {
 	displaced wire.Home
 }
 
-// chooseRoute probes each home that it passes over, so that the home regains its writes when it recovers.
 func (w *routedWrite) chooseRoute(now time.Duration) route {
 	r, hint := w.router, w.entry.getHolder(now)
-	chosen := route{home: r.config.Self, displaced: w.findDisplacedHome(hint, now)}
-	if w.prefersLocalCoordinator(hint, now) {
-		return chosen
+	if isOnlyWriter := r.isGoClient() && hint == nil && w.attemptCount == 0; isOnlyWriter {
+		return route{}
 	}
+	chosen := w.findUsableHome(hint, now)
+	// Many hung homes in a row would use up the write's time.
+	isSearchTooLong := w.firstBypassAt != 0 && now-w.firstBypassAt >= idlePeriod
+	// Two homes have found no quorum, and this process may be the one that reaches it.
+	isLastAttempt := w.quorumFailureCount == maxQuorumFailures-1 && w.failedHome != r.config.Self
+	if isSearchTooLong || isLastAttempt {
+		chosen.home = r.config.Self
+	}
+	return chosen
+}
+
+// findUsableHome probes each home that it passes over, so that the home regains its writes when it recovers.
+func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration) route {
+	r := w.router
+	chosen := route{home: r.config.Self, displaced: w.failedHome}
 	var first wire.Home
 	for home := range r.rankHomes(w.Allocation, hint) {
 		if home == first || home == w.failedHome {
@@ -32,6 +45,10 @@ func (w *routedWrite) chooseRoute(now time.Duration) route {
 		}
 		if home != r.config.Self && r.getPeer(home).isSuspected() {
 			r.probeHome(home)
+			// A recent suspicion displaces nothing: members that still hear from the home are better evidence than one timeout.
+			if isFirstDisplaced := chosen.displaced == w.failedHome; isFirstDisplaced && r.getPeer(home).isHung(now) {
+				chosen.displaced = home
+			}
 			continue
 		}
 		if first.IsZero() {
@@ -56,24 +73,6 @@ func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
 		r.probeHome(chosen.home)
 	}
 	return route{home: next, displaced: chosen.home}
-}
-
-func (w *routedWrite) prefersLocalCoordinator(hint *holderHint, now time.Duration) bool {
-	isOnlyWriter := w.router.isGoClient() && hint == nil && w.attemptCount == 0
-	// Many hung homes in a row would use up the write's time.
-	isSearchTooLong := w.firstBypassAt != 0 && now-w.firstBypassAt >= idlePeriod
-	// Two homes have found no quorum, and this process may be the one that reaches it.
-	isLastAttempt := w.quorumFailureCount == maxQuorumFailures-1 && w.failedHome != w.router.config.Self
-	return isOnlyWriter || isSearchTooLong || isLastAttempt
-}
-
-// findDisplacedHome returns the holder if this write cannot use it. A recent suspicion is not
-// enough: members that still hear from the holder are better evidence than one origin's timeout.
-func (w *routedWrite) findDisplacedHome(hint *holderHint, now time.Duration) wire.Home {
-	if hint != nil && !hint.home.IsZero() && w.router.getPeer(hint.home).isHung(now) {
-		return hint.home
-	}
-	return w.failedHome
 }
 
 // rankHomes iterates over the allocation's homes in order of preference. For a Go client, the members follow the gateways.

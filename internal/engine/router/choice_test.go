@@ -182,3 +182,11 @@ func TestRendezvousIsBalancedAndMovesOnlyTheLostGatewaysAllocations(t *testing.T
 		require.InEpsilon(t, allocationCount/gatewayCount, homeCounts[gateway.ID], 0.1)
 	}
 }
+
+func TestHomeWithABrokenConnectionIsDisplacedAtOnce(t *testing.T) {
+	b := newTestbed(t)
+	b.clock.Advance(time.Second)
+	b.gateways[0].callError = wire.ErrNotSent
+	require.Zero(t, b.requireCommit())
+	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+}

@@ -26,8 +26,8 @@ const (
 // Probes have their own connection, so they do not wait behind writes.
 type peer struct {
 	replyCount atomic.Uint64
-	// suspectedSince is an elapsed time, or 0 while the home is not suspected.
-	suspectedSince atomic.Int64
+	// hungAt is 0 while the home is not suspected. From that elapsed time, an overload no longer explains its silence.
+	hungAt atomic.Int64
 	// delay is the scheduling delay that the home last reported.
 	delay atomic.Int64
 
@@ -46,22 +46,19 @@ func (r *Router) getPeer(home wire.Home) *peer {
 	return stored.(*peer)
 }
 
-func (p *peer) isSuspected() bool { return p.suspectedSince.Load() != 0 }
+func (p *peer) isSuspected() bool { return p.hungAt.Load() != 0 }
 
-// isHung reports whether the suspicion has lasted longer than an overload would explain.
 func (p *peer) isHung(now time.Duration) bool {
-	since := time.Duration(p.suspectedSince.Load())
-	return since != 0 && now-since > maxProbeLatency
+	return p.isSuspected() && int64(now) >= p.hungAt.Load()
 }
 
-func (p *peer) markSuspected(now time.Duration) {
-	p.suspectedSince.CompareAndSwap(0, int64(max(now, 1)))
-}
+// markSuspected keeps an earlier suspicion.
+func (p *peer) markSuspected(hungAt time.Duration) { p.hungAt.CompareAndSwap(0, int64(max(hungAt, 1))) }
 
 func (p *peer) recordReply(state homeState) {
 	p.replyCount.Add(1)
 	p.delay.Store(int64(state.delay))
-	p.suspectedSince.Store(0)
+	p.hungAt.Store(0)
 }
 
 // probeHome does nothing while an earlier probe is unanswered or recent.

@@ -58,6 +58,9 @@ func (a *remoteAttempt) receiveReply(err error) {
 		}
 	case errors.Is(err, wire.ErrOverloaded):
 		ended.err = err
+	default:
+		// A broken connection is no sign of overload.
+		a.peer.markSuspected(w.router.getElapsed())
 	}
 	w.events.Run(func() { a.endAttempt(ended) })
 }
@@ -76,6 +79,7 @@ func (a *remoteAttempt) checkHome() {
 	// A node writes so rarely that its connections to gateways are usually closed.
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(r.getElapsed(), r.config.Self.Node != 0)
 	if isSilent || a.peer.isSuspected() {
+		a.peer.markSuspected(r.getElapsed() + maxProbeLatency)
 		a.endAttempt(attempt{err: errBypassed, hasUnresolvedCopy: true})
 	} else {
 		a.timer.Reset(checkInterval)
@@ -88,8 +92,5 @@ func (a *remoteAttempt) endAttempt(ended attempt) {
 	}
 	a.isEnded = true
 	a.timer.Stop()
-	if errors.Is(ended.err, errBypassed) {
-		a.peer.markSuspected(a.write.router.getElapsed())
-	}
 	a.write.endAttempt(a.home, ended)
 }
