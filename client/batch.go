@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/engine/quorumwait"
-	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 var errBatchEnded = makeInvalidError("batch is already committed or aborted")
@@ -78,7 +78,7 @@ func (b *Batch) beginPut() error {
 func (b *Batch) reserveInline(size int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.inlineBytes+size > router.MaxPayloadBytes {
+	if b.inlineBytes+size > wire.MaxPayloadBytes {
 		return false
 	}
 	b.inlineBytes += size

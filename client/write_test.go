@@ -18,8 +18,8 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -228,7 +228,7 @@ func testBatch(t *testing.T, f *fixture) {
 }
 
 func testBatchAboveInlineLimit(t *testing.T, f *fixture) {
-	const fileCount = router.MaxPayloadBytes/erasure.InlineLimit + 4
+	const fileCount = wire.MaxPayloadBytes/erasure.InlineLimit + 4
 	batch := f.NewBatch()
 	var group errgroup.Group
 	for index := range fileCount {

@@ -14,7 +14,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
@@ -49,7 +48,7 @@ func TestRemovedNodeCertificateStopsWorking(t *testing.T) {
 		t.Cleanup(pool.Close)
 		return func() error {
 			result := make(chan error, 1)
-			pool.Call(peer.ID, wire.ClassRepair, &repair.Announce{}, &wire.StatusReply{}, func(err error) { result <- err })
+			pool.Call(peer.ID, wire.ClassRepair, &wire.Announce{}, &wire.StatusReply{}, func(err error) { result <- err })
 			return <-result
 		}
 	}

@@ -36,7 +36,7 @@ var _ = registerMutants([]mutant{
 	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "if !entry.withoutFragments {", `
 		for _, blob := range entry.effects.Named {
 			if len(entry.batch.InlineBlobs) == 0 {
-				undone.blobs = append(undone.blobs, blob.ID)
+				undone.Blobs = append(undone.Blobs, blob.ID)
 			}
 		}
 		if !entry.withoutFragments {`}}},
@@ -64,7 +64,7 @@ var _ = registerMutants([]mutant{
 	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"replication/coordinator/submission.go", "if s.MayBeApplied() {", "if false {"}}},
 	{"decide-without-certificate", "TestDecideWithoutCertificate", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"}}},
 	{"fast-path-nine", "TestFastPathNine", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"}}},
-	{"delete-at-undo", "TestDeleteAtUndo", []edit{{tailFile, "undone.blobs = append(undone.blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"}}},
+	{"delete-at-undo", "TestDeleteAtUndo", []edit{{tailFile, "undone.Blobs = append(undone.Blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"}}},
 	{"read-skips-tentative", "TestReadSkipsTentative", []edit{{readRuleFile, "r.candidates = append(r.candidates, head)", ""}}},
 	{"joining-votes-at-once", "TestJoiningVotesAtOnce", []edit{{replicaFile, "return r.header.IsVoting(r.allocation, r.joinEpoch)", "return true"}}},
 	{"read-quorum-four", "TestReadQuorumFour", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 4"}}},

@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 	{"handover-omits-tail-fragments", simulatorTest, []edit{
 		{installFile, "batch.Version > version && !payload.WithoutFragments", "false"},
 	}},
-	{"handover-omits-undone", simulatorTest, []edit{{installFile, "state.undone = header.undone", ""}}},
+	{"handover-omits-undone", simulatorTest, []edit{{installFile, "state.Undone = header.undone", ""}}},
 	{"handover-omits-staged", simulatorTest, []edit{{replicaCopyFile, "if c.HasStagedBlobs {", "if false {"}}},
 	{"handover-joining-predecessor", simulatorTest, []edit{
 		{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"},

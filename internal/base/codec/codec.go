@@ -22,6 +22,12 @@ type Value interface {
 	Code(c *Codec)
 }
 
+// Version is the version of a connection's messages. The first is 1.
+type Version uint16
+
+// newestVersion includes every field. It applies where no connection is involved.
+const newestVersion Version = math.MaxUint16
+
 // scratchSize exceeds the size of most messages and stored records.
 const scratchSize = 512
 
@@ -31,6 +37,7 @@ type Codec struct {
 	// buffer is the output when encoding, and the unread input when decoding.
 	buffer   []byte
 	decoding bool
+	version  Version
 	err      error
 	// scratch is the buffer of Encode, which outlasts a pass.
 	scratch [scratchSize]byte
@@ -45,10 +52,13 @@ func (c *Codec) release() {
 }
 
 // Append appends the encoding of value to buffer.
-func Append(buffer []byte, value Value) []byte {
+func Append(buffer []byte, value Value) []byte { return AppendVersion(buffer, value, newestVersion) }
+
+// AppendVersion is Append for a connection of version.
+func AppendVersion(buffer []byte, value Value, version Version) []byte {
 	c := codecs.Get().(*Codec)
 	defer c.release()
-	c.buffer = buffer
+	c.buffer, c.version = buffer, version
 	value.Code(c)
 	return c.buffer
 }
@@ -57,7 +67,7 @@ func Append(buffer []byte, value Value) []byte {
 func Encode(value Value) []byte {
 	c := codecs.Get().(*Codec)
 	defer c.release()
-	c.buffer = c.scratch[:0]
+	c.buffer, c.version = c.scratch[:0], newestVersion
 	if value.Code(c); len(c.buffer) > scratchSize {
 		return c.buffer
 	}
@@ -65,10 +75,13 @@ func Encode(value Value) []byte {
 }
 
 // Decode fills the zero value from all of data. Decoded byte slices alias data.
-func Decode(data []byte, value Value) error {
+func Decode(data []byte, value Value) error { return DecodeVersion(data, value, newestVersion) }
+
+// DecodeVersion is Decode for a connection of version.
+func DecodeVersion(data []byte, value Value, version Version) error {
 	c := codecs.Get().(*Codec)
 	defer c.release()
-	c.buffer, c.decoding = data, true
+	c.buffer, c.decoding, c.version = data, true, version
 	value.Code(c)
 	if len(c.buffer) != 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
@@ -78,6 +91,9 @@ func Decode(data []byte, value Value) error {
 
 // IsDecoding reports whether the pass writes to the fields.
 func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// HasVersion reports whether to code the fields that version has added. A type that is also stored must not call it.
+func (c *Codec) HasVersion(version Version) bool { return c.version >= version }
 
 // HasTrailingFields reports whether to code the last fields of a value, which are omitted unless areSet.
 // The value must end its encoding: it cannot be a part of another.

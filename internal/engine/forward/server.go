@@ -2,6 +2,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,24 +59,20 @@ func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Author
 }
 
 func (c *connection) handleRequest(kind wire.Kind, payload []byte, responder rpc.Responder) {
-	switch kind {
-	case router.KindProbe:
+	request, err := wire.DecodeRequest(kind, payload, responder.GetVersion())
+	switch request := request.(type) {
+	case *wire.Probe:
 		responder.Reply(c.router.AnswerProbe())
-	case router.KindWrite:
-		c.handleWrite(payload, responder)
+	case *wire.WriteRequest:
+		c.handleWrite(request, responder)
 	default:
-		responder.Fail(fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind))
+		responder.Fail(cmp.Or(err, fmt.Errorf("%w: a home does not serve request kind %d", codec.ErrMalformed, kind)))
 	}
 }
 
-func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
-	request, err := router.DecodeWrite(payload)
-	if err != nil {
-		responder.Fail(err)
-		return
-	}
+func (c *connection) handleWrite(request *wire.WriteRequest, responder rpc.Responder) {
 	if c.peer.Role == security.RoleAccessKey {
-		request.Submission.Operation.Author = c.peer.Name
+		request.Operation.Author = c.peer.Name
 	}
 	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, api.AccessWrite) {
 		c.serveGrantedWrite(request, responder)
@@ -93,8 +90,8 @@ func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
 	}()
 }
 
-func (c *connection) serveGrantedWrite(request *router.WriteRequest, responder rpc.Responder) {
-	if c.authorizer.GetCachedRights(c.peer, request.Allocation).Permits(&request.Submission.Operation) {
+func (c *connection) serveGrantedWrite(request *wire.WriteRequest, responder rpc.Responder) {
+	if c.authorizer.GetCachedRights(c.peer, request.Allocation).Permits(&request.Operation) {
 		c.router.ServeWrite(request, responder.Reply)
 	} else {
 		responder.Reply(c.router.RefuseWrite(wire.ErrPermission))

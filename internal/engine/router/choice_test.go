@@ -62,15 +62,15 @@ func TestManyHungHomesLeaveTimeForTheLocalCoordinator(t *testing.T) {
 	require.True(t, b.hasLocalAttempt)
 }
 
-func makeRedirection(holder wire.Home) writeReply {
-	return writeReply{attempt: attempt{err: wire.ErrContended, holder: holder}}
+func makeRedirection(holder wire.Home) wire.WriteReply {
+	return wire.WriteReply{Attempt: wire.Attempt{Err: wire.ErrContended, Holder: holder}}
 }
 
 func TestWritesFollowTheNamedHolderWhileOthersUseItToo(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{makeRedirection(b.getHome(2))}
-	shared := writeReply{attempt: attempt{result: history.Result{Version: 100}}}
-	b.gateways[2].replies = []writeReply{shared, shared, shared}
+	b.gateways[0].replies = []wire.WriteReply{makeRedirection(b.getHome(2))}
+	shared := wire.WriteReply{Attempt: wire.Attempt{Result: history.Result{Version: 100}}}
+	b.gateways[2].replies = []wire.WriteReply{shared, shared, shared}
 	for range 4 {
 		require.Zero(t, b.requireCommit())
 		b.clock.Advance(idlePeriod * 3 / 4)
@@ -84,9 +84,9 @@ func TestHolderThatMembersHearIsDisplacedOnlyAfterALastingSuspicion(t *testing.T
 	b := newTestbed(t)
 	b.requireCommit()
 	b.gateways[0] = hungGateway
-	b.gateways[1].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(0))}, 1000)
+	b.gateways[1].replies = slices.Repeat([]wire.WriteReply{makeRedirection(b.getHome(0))}, 1000)
 	b.router.Commit(makeTestWrite(), func(history.Result, error) {})
-	isDisplaced := func(request *WriteRequest) bool { return request.Submission.Displaced == b.getHome(0) }
+	isDisplaced := func(request *wire.WriteRequest) bool { return request.Displaced == b.getHome(0) }
 	b.clock.Advance(maxProbeLatency)
 	require.False(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced))
 	require.Less(t, len(b.gateways[1].requests), 2*int(maxProbeLatency/checkInterval), "the detours are paced")
@@ -96,11 +96,11 @@ func TestHolderThatMembersHearIsDisplacedOnlyAfterALastingSuspicion(t *testing.T
 
 func TestHomeWithoutAQuorumIsDisplacedForThatAllocation(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{makeRefusal(wire.ErrUnavailable)}
+	b.gateways[0].replies = []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}
 	b.requireCommit()
-	require.True(t, b.getSubmission(0, 0).ReturnsIfCutOff)
-	require.False(t, b.getSubmission(1, 0).ReturnsIfCutOff, "the nodes may be down for everyone")
-	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
+	require.False(t, b.getRequest(1, 0).ReturnsIfCutOff, "the nodes may be down for everyone")
+	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 	b.requireCommit()
 	b.requireRequestCounts(1, 2, 0)
 	require.False(t, b.router.getPeer(b.getHome(0)).isSuspected())
@@ -113,7 +113,7 @@ func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {
 	b.clock.Advance(checkInterval)
 	b.gateways[0].delay = 0
 	b.requireCommit()
-	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 	b.clock.Advance(checkInterval)
 	b.requireCommit()
 	b.requireRequestCounts(2, 1, 0)
@@ -188,5 +188,5 @@ func TestHomeWithABrokenConnectionIsDisplacedAtOnce(t *testing.T) {
 	b.clock.Advance(time.Second)
 	b.gateways[0].callError = wire.ErrNotSent
 	require.Zero(t, b.requireCommit())
-	require.Equal(t, b.getHome(0), b.getSubmission(1, 0).Displaced)
+	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 }

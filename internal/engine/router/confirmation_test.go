@@ -26,13 +26,13 @@ func (b *testbed) makeConfirmedWrite(duration time.Duration) Write {
 
 func TestOutdatedConfirmationIsRepeatedUnderTheSameID(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrUnconfirmed, hasUnresolvedCopy: true}, knownVersion: 9000}}
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrUnconfirmed, HasUnresolvedCopy: true}, KnownVersion: 9000}}
 	// A rebuild may take longer than any timeout of the write.
 	_, err := b.commitWrite(b.makeConfirmedWrite(time.Hour))
 	require.NoError(t, err)
 	require.Equal(t, b.getOperation(0, 0), b.getOperation(0, 1))
-	require.EqualValues(t, 1, b.getSubmission(0, 0).ConfirmedEpoch)
-	require.EqualValues(t, 2, b.getSubmission(0, 1).ConfirmedEpoch)
+	require.EqualValues(t, 1, b.getRequest(0, 0).ConfirmedEpoch)
+	require.EqualValues(t, 2, b.getRequest(0, 1).ConfirmedEpoch)
 }
 
 func TestNextHomeGetsANewConfirmation(t *testing.T) {
@@ -40,14 +40,14 @@ func TestNextHomeGetsANewConfirmation(t *testing.T) {
 	b.gateways[0] = hungGateway
 	_, err := b.commitWrite(b.makeConfirmedWrite(time.Millisecond))
 	require.NoError(t, err)
-	require.EqualValues(t, 2, b.getSubmission(1, 0).ConfirmedEpoch)
+	require.EqualValues(t, 2, b.getRequest(1, 0).ConfirmedEpoch)
 }
 
 func TestFailedConfirmationEndsTheWriteInTime(t *testing.T) {
 	for _, hasEarlierCopy := range []bool{false, true} {
 		b := newTestbed(t)
 		b.gateways[0].writeLatency = 4 * time.Second
-		b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrOutcomeUnknown, hasUnresolvedCopy: true}}}
+		b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrOutcomeUnknown, HasUnresolvedCopy: true}}}
 		write, hasQuorum := makeTestWrite(), hasEarlierCopy
 		write.Confirm = func(_ *coordinator.Submission, timeout time.Duration, done func(error)) func() {
 			if hasQuorum {

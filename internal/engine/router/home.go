@@ -44,32 +44,38 @@ func (r *Router) AnswerProbe() codec.Value {
 	return new(r.getHomeState())
 }
 
-func (r *Router) getHomeState() homeState { return homeState{delay: r.delay.getDelay()} }
+func (r *Router) getHomeState() wire.HomeState { return wire.HomeState{Delay: r.delay.getDelay()} }
 
 // RefuseWrite returns the reply to a write that this process does not submit.
 func (r *Router) RefuseWrite(cause error) codec.Value {
-	return &writeReply{attempt: attempt{err: cause}, homeState: r.getHomeState()}
+	return &wire.WriteReply{Attempt: wire.Attempt{Err: cause}, HomeState: r.getHomeState()}
 }
 
 // ServeWrite coordinates an authorized write, and calls reply once. It never forwards it again, so different maps form no loop.
-func (r *Router) ServeWrite(request *WriteRequest, reply func(codec.Value)) {
+func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value)) {
 	r.recordActivity(r.getElapsed())
-	allocation, submission := request.Allocation, request.Submission
+	allocation, submission := request.Allocation, &coordinator.Submission{
+		Operation: request.Operation, Payloads: request.Payloads, ConfirmedEpoch: request.ConfirmedEpoch, KnownVersionFixed: true,
+		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
+		Displaced: request.Displaced, ReturnsIfCutOff: request.ReturnsIfCutOff,
+	}
 	target := r.coordinators.getEntry(allocation)
-	sendReply := func(ended attempt) {
-		isCongested := ended.err == nil && target.GetPendingBytes() >= congestedBytes
-		reply(&writeReply{attempt: ended, homeState: r.getHomeState(), knownVersion: target.GetKnownVersion(), isCongested: isCongested})
+	sendReply := func(ended wire.Attempt) {
+		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes
+		reply(&wire.WriteReply{
+			Attempt: ended, HomeState: r.getHomeState(), KnownVersion: target.GetKnownVersion(), IsCongested: isCongested,
+		})
 	}
 	if request.MayRefuseVersion && isLikelyStale(submission.Operation.KnownVersion, target.GetKnownVersion()) {
-		sendReply(attempt{err: errVersionBehind})
+		sendReply(wire.Attempt{Err: wire.ErrVersionBehind})
 		return
 	}
-	cost := int64(writeOverheadBytes + submission.Operation.GetEncodedSize() + countPayloadBytes(submission))
+	cost := int64(writeOverheadBytes + submission.Operation.GetEncodedSize() + wire.CountBytes(submission.Payloads))
 	if !r.backlog.TryAcquire(allocation, cost) {
-		sendReply(attempt{err: wire.ErrOverloaded})
+		sendReply(wire.Attempt{Err: wire.ErrOverloaded})
 		return
 	}
-	r.submitToCoordinator(target, submission, func(ended attempt) {
+	r.submitToCoordinator(target, submission, func(ended wire.Attempt) {
 		r.backlog.Release(allocation, cost)
 		sendReply(ended)
 	})
@@ -83,10 +89,22 @@ func isLikelyStale(knownVersion, version uint64) bool {
 }
 
 // submitToCoordinator makes a home insist on its ballot, and a Go client give way at its first loss.
-func (r *Router) submitToCoordinator(target *entry, s *coordinator.Submission, done func(attempt)) {
+func (r *Router) submitToCoordinator(target *entry, s *coordinator.Submission, done func(wire.Attempt)) {
 	s.PreemptionLimit, s.HasShortBackoff = homePreemptionLimit, true
 	if r.isGoClient() {
 		s.PreemptionLimit, s.HasShortBackoff = 1, false
 	}
 	target.Submit(s, func(result history.Result, err error) { done(makeAttempt(s, result, err)) })
+}
+
+// makeAttempt describes a submission that has ended.
+func makeAttempt(s *coordinator.Submission, result history.Result, err error) wire.Attempt {
+	ended := wire.Attempt{Result: result, Err: err, Holder: s.Holder, BaseVersion: s.Operation.BaseVersion}
+	if err != nil {
+		ended.HasUnresolvedCopy, ended.IsBaseVersionFixed = s.MayBeApplied(), s.BaseVersionFixed
+		return ended
+	}
+	// A decision proves that the ballot which gave the base version still stood.
+	ended.HasUnresolvedCopy, ended.IsBaseVersionFixed = s.IsRepeated(), true
+	return ended
 }

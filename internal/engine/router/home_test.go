@@ -8,37 +8,38 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-func makeTestRequest() *WriteRequest {
+func makeTestRequest() *wire.WriteRequest {
 	write := makeTestWrite()
 	write.Submission.Operation.ID = cluster.UniqueID{Origin: 1, Sequence: 1}
-	return &WriteRequest{Allocation: write.Allocation, Submission: &write.Submission, MayRefuseVersion: true}
+	return &wire.WriteRequest{
+		Allocation: write.Allocation, Operation: write.Submission.Operation, Payloads: write.Submission.Payloads, MayRefuseVersion: true,
+	}
 }
 
 func TestInconsistentRequestIsRefused(t *testing.T) {
-	for name, modify := range map[string]func(*coordinator.Submission){
-		"no ID":         func(s *coordinator.Submission) { s.Operation.ID = cluster.UniqueID{} },
-		"no change":     func(s *coordinator.Submission) { s.Operation.Changes, s.Payloads = nil, nil },
-		"no payload":    func(s *coordinator.Submission) { s.Payloads = nil },
-		"short payload": func(s *coordinator.Submission) { s.Payloads[0] = s.Payloads[0][1:] },
+	for name, modify := range map[string]func(*wire.WriteRequest){
+		"no ID":         func(s *wire.WriteRequest) { s.Operation.ID = cluster.UniqueID{} },
+		"no change":     func(s *wire.WriteRequest) { s.Operation.Changes, s.Payloads = nil, nil },
+		"no payload":    func(s *wire.WriteRequest) { s.Payloads = nil },
+		"short payload": func(s *wire.WriteRequest) { s.Payloads[0] = s.Payloads[0][1:] },
 	} {
 		request := makeTestRequest()
-		modify(request.Submission)
-		_, err := DecodeWrite(codec.Encode(request))
+		modify(request)
+		_, err := wire.DecodeRequest(wire.KindWrite, codec.Encode(request), wire.MaxVersion)
 		require.ErrorIs(t, err, codec.ErrMalformed, name)
 	}
 }
 
 func FuzzMessages(f *testing.F) {
 	f.Add(codec.Encode(makeTestRequest()))
-	f.Add(codec.Encode(&writeReply{attempt: attempt{err: wire.ErrNoSpace}}))
+	f.Add(codec.Encode(&wire.WriteReply{Attempt: wire.Attempt{Err: wire.ErrNoSpace}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_, writeErr := DecodeWrite(payload)
-		for _, err := range []error{writeErr, codec.Decode(payload, new(writeReply)), codec.Decode(payload, new(homeState))} {
+		_, writeErr := wire.DecodeRequest(wire.KindWrite, payload, wire.MaxVersion)
+		for _, err := range []error{writeErr, codec.Decode(payload, new(wire.WriteReply)), codec.Decode(payload, new(wire.HomeState))} {
 			if err != nil {
 				require.ErrorIs(t, err, codec.ErrMalformed)
 			}
@@ -48,17 +49,17 @@ func FuzzMessages(f *testing.F) {
 
 func TestHomeRefusesAStaleVersionAndAFullBacklog(t *testing.T) {
 	b := newTestbed(t)
-	var reply *writeReply
-	receiveReply := func(value codec.Value) { reply = value.(*writeReply) }
+	var reply *wire.WriteReply
+	receiveReply := func(value codec.Value) { reply = value.(*wire.WriteReply) }
 	require.True(t, b.router.backlog.TryAcquire(testAllocation, maxBacklogBytes/2))
 	b.router.ServeWrite(makeTestRequest(), receiveReply)
-	require.ErrorIs(t, reply.err, wire.ErrOverloaded)
-	require.False(t, reply.hasUnresolvedCopy)
+	require.ErrorIs(t, reply.Err, wire.ErrOverloaded)
+	require.False(t, reply.HasUnresolvedCopy)
 
 	b.router.GetCoordinator(testAllocation).ObserveVersion(history.DuplicateWindow)
 	b.router.ServeWrite(makeTestRequest(), receiveReply)
-	require.ErrorIs(t, reply.err, errVersionBehind)
-	require.EqualValues(t, history.DuplicateWindow, reply.knownVersion)
+	require.ErrorIs(t, reply.Err, wire.ErrVersionBehind)
+	require.EqualValues(t, history.DuplicateWindow, reply.KnownVersion)
 }
 
 func TestTableEvictsIdleCoordinatorsAboveItsCapacity(t *testing.T) {

@@ -55,9 +55,9 @@ func (p *peer) isHung(now time.Duration) bool {
 // markSuspected keeps an earlier suspicion.
 func (p *peer) markSuspected(hungAt time.Duration) { p.hungAt.CompareAndSwap(0, int64(max(hungAt, 1))) }
 
-func (p *peer) recordReply(state homeState) {
+func (p *peer) recordReply(state wire.HomeState) {
 	p.replyCount.Add(1)
-	p.delay.Store(int64(state.delay))
+	p.delay.Store(int64(state.Delay))
 	p.hungAt.Store(0)
 }
 
@@ -67,8 +67,8 @@ func (r *Router) probeHome(home wire.Home) {
 	if !target.beginProbe(sentAt) {
 		return
 	}
-	reply := new(homeState)
-	r.callHome(home, wire.ClassProbe, &probe{}, reply, func(err error) {
+	reply := new(wire.HomeState)
+	r.callHome(home, wire.ClassProbe, &wire.Probe{}, reply, func(err error) {
 		target.endProbe(sentAt, r.getElapsed(), err == nil)
 		if err == nil {
 			target.recordReply(*reply)

@@ -15,7 +15,7 @@ type remoteAttempt struct {
 	write *routedWrite
 	home  wire.Home
 	peer  *peer
-	reply writeReply
+	reply wire.WriteReply
 	timer wire.Timer
 	// replyCount is that of peer at the last check. Silence is counted in checks,
 	// not read from the clock, so a pause of this process is not blamed on the home.
@@ -33,31 +33,35 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 		r.probeHome(home)
 	}
 	class := wire.ClassForeground
-	if countPayloadBytes(&w.Submission) > erasure.InlineLimit {
+	if wire.CountBytes(w.Submission.Payloads) > erasure.InlineLimit {
 		class = wire.ClassBulk
 	}
-	request := &WriteRequest{Allocation: w.Allocation, Submission: &w.Submission}
+	s := &w.Submission
+	request := &wire.WriteRequest{
+		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
+		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, ReturnsIfCutOff: s.ReturnsIfCutOff,
+	}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	r.callHome(home, class, request, &a.reply, a.receiveReply)
 	a.timer = r.env.Clock.AfterFunc(checkInterval, func() { w.events.Run(a.checkHome) })
-	w.interruptStep = func() { a.endAttempt(attempt{err: w.cancelCause, hasUnresolvedCopy: true}) }
+	w.interruptStep = func() { a.endAttempt(wire.Attempt{Err: w.cancelCause, HasUnresolvedCopy: true}) }
 }
 
 // receiveReply also learns from a reply that arrives after the attempt has ended.
 func (a *remoteAttempt) receiveReply(err error) {
 	w := a.write
-	ended := attempt{err: errBypassed, hasUnresolvedCopy: !errors.Is(err, wire.ErrNotSent)}
+	ended := wire.Attempt{Err: errBypassed, HasUnresolvedCopy: !errors.Is(err, wire.ErrNotSent)}
 	switch {
 	case err == nil:
-		ended = a.reply.attempt
-		a.peer.recordReply(a.reply.homeState)
-		w.entry.ObserveVersion(a.reply.knownVersion)
-		if a.reply.isCongested {
+		ended = a.reply.Attempt
+		a.peer.recordReply(a.reply.HomeState)
+		w.entry.ObserveVersion(a.reply.KnownVersion)
+		if a.reply.IsCongested {
 			w.entry.congestedUntil.Store(int64(w.router.getElapsed() + congestionPeriod))
 		}
 	case errors.Is(err, wire.ErrOverloaded):
-		ended.err = err
+		ended.Err = err
 	default:
 		// A broken connection is no sign of overload.
 		a.peer.markSuspected(w.router.getElapsed())
@@ -80,13 +84,13 @@ func (a *remoteAttempt) checkHome() {
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(r.getElapsed(), r.config.Self.Node != 0)
 	if isSilent || a.peer.isSuspected() {
 		a.peer.markSuspected(r.getElapsed() + maxProbeLatency)
-		a.endAttempt(attempt{err: errBypassed, hasUnresolvedCopy: true})
+		a.endAttempt(wire.Attempt{Err: errBypassed, HasUnresolvedCopy: true})
 	} else {
 		a.timer.Reset(checkInterval)
 	}
 }
 
-func (a *remoteAttempt) endAttempt(ended attempt) {
+func (a *remoteAttempt) endAttempt(ended wire.Attempt) {
 	if a.isEnded {
 		return
 	}

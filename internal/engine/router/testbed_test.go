@@ -30,11 +30,11 @@ type fakeGateway struct {
 	callError                  error
 	delay                      time.Duration
 	// replies answer the first writes. Later ones succeed.
-	replies []writeReply
+	replies []wire.WriteReply
 	// lacksQuorum makes each write fail at the timeout that a coordinator would have.
 	lacksQuorum bool
 
-	requests []*WriteRequest
+	requests []*wire.WriteRequest
 }
 
 // testbed is a router in virtual time, whose fake gateways are listed in the allocation's rendezvous order.
@@ -72,29 +72,29 @@ func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt = t
 
 func (b *testbed) Call(id cluster.GatewayID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	gateway := &b.gateways[slices.Index(b.order, id)]
-	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&homeState{gateway.delay})
-	if request.GetKind() == KindWrite {
-		decoded, err := DecodeWrite(codec.Encode(request))
+	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&wire.HomeState{Delay: gateway.delay})
+	if request.GetKind() == wire.KindWrite {
+		decoded, err := wire.DecodeRequest(wire.KindWrite, codec.Encode(request), wire.MaxVersion)
 		require.NoError(b.t, err)
-		latency, answer = gateway.answerWrite(decoded)
+		latency, answer = gateway.answerWrite(decoded.(*wire.WriteRequest))
 	}
 	b.clock.AfterFunc(latency, func() { done(errors.Join(callError, codec.Decode(codec.Encode(answer), reply))) })
 }
 
-func (g *fakeGateway) answerWrite(request *WriteRequest) (time.Duration, *writeReply) {
-	latency, answer := g.writeLatency, writeReply{attempt: attempt{result: history.Result{Version: 1}}}
+func (g *fakeGateway) answerWrite(request *wire.WriteRequest) (time.Duration, *wire.WriteReply) {
+	latency, answer := g.writeLatency, wire.WriteReply{Attempt: wire.Attempt{Result: history.Result{Version: 1}}}
 	if index := len(g.requests); index < len(g.replies) {
 		answer = g.replies[index]
 	}
 	if g.lacksQuorum {
-		latency, answer = min(request.Submission.Timeout, 4*time.Second), makeRefusal(wire.ErrUnavailable)
+		latency, answer = min(request.Timeout, 4*time.Second), makeRefusal(wire.ErrUnavailable)
 	}
-	answer.delay = g.delay
+	answer.Delay = g.delay
 	g.requests = append(g.requests, request)
 	return latency, &answer
 }
 
-func makeRefusal(err error) writeReply { return writeReply{attempt: attempt{err: err}} }
+func makeRefusal(err error) wire.WriteReply { return wire.WriteReply{Attempt: wire.Attempt{Err: err}} }
 
 func makeTestWrite() Write {
 	content := []byte("data")
@@ -127,12 +127,12 @@ func (b *testbed) requireFailureInTime(write Write, expected error) {
 
 func (b *testbed) getHome(rank int) wire.Home { return wire.Home{Gateway: b.order[rank]} }
 
-func (b *testbed) getSubmission(rank, index int) *coordinator.Submission {
-	return b.gateways[rank].requests[index].Submission
+func (b *testbed) getRequest(rank, index int) *wire.WriteRequest {
+	return b.gateways[rank].requests[index]
 }
 
 func (b *testbed) getOperation(rank, index int) history.Operation {
-	return b.getSubmission(rank, index).Operation
+	return b.getRequest(rank, index).Operation
 }
 
 func (b *testbed) requireRequestCounts(expected ...int) {

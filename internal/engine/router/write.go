@@ -146,29 +146,29 @@ func (w *routedWrite) submitLocally() {
 			w.endAttempt(self, makeAttempt(s, history.Result{}, w.cancelCause))
 		}
 	}
-	w.router.submitToCoordinator(w.entry, s, func(ended attempt) {
+	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) {
 		w.events.Run(func() { w.endAttempt(self, ended) })
 	})
 }
 
 // endAttempt ends the write, or begins its next attempt.
-func (w *routedWrite) endAttempt(home wire.Home, ended attempt) {
+func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	now := w.router.getElapsed()
-	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.hasUnresolvedCopy
-	if ended.isBaseVersionFixed {
-		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.baseVersion, true
+	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.HasUnresolvedCopy
+	if ended.IsBaseVersionFixed {
+		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
 	}
-	switch err := ended.err; {
+	switch err := ended.Err; {
 	case err == nil:
-		w.handleResult(home, ended.result, now)
-	case errors.Is(err, errVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
+		w.handleResult(home, ended.Result, now)
+	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
 		w.retryWrite(now)
 	case errors.Is(err, errBypassed):
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
 		w.retryWrite(now)
 	case errors.Is(err, wire.ErrContended):
-		w.entry.setHolder(ended.holder, now)
+		w.entry.setHolder(ended.Holder, now)
 		w.retryAfterDetour(now)
 	case isQuorumFailure(err) && w.mayTryAnotherCoordinator(home):
 		w.quorumFailureCount++

@@ -22,7 +22,7 @@ func TestRefusalIsFinalOnlyWithoutAnEarlierCopy(t *testing.T) {
 	} {
 		b := newTestbed(t)
 		b.gateways[0].callError = homeError
-		b.gateways[1].replies = []writeReply{{attempt: attempt{err: wire.ErrNoSpace}}}
+		b.gateways[1].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrNoSpace}}}
 		_, err := b.commitWrite(makeTestWrite())
 		require.ErrorIs(t, err, expected)
 		require.NotEqual(t, errors.Is(err, wire.ErrNoSpace), errors.Is(err, wire.ErrOutcomeUnknown))
@@ -31,7 +31,7 @@ func TestRefusalIsFinalOnlyWithoutAnEarlierCopy(t *testing.T) {
 
 func TestOverloadRefusalCausesNoTakeover(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrOverloaded}}}
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrOverloaded}}}
 	duration, err := b.commitWrite(makeTestWrite())
 	require.ErrorIs(t, err, wire.ErrUnavailable)
 	require.Zero(t, duration)
@@ -40,19 +40,19 @@ func TestOverloadRefusalCausesNoTakeover(t *testing.T) {
 
 func TestRefusedVersionIsReplaced(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{{attempt: attempt{err: errVersionBehind}, knownVersion: 9000}}
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrVersionBehind}, KnownVersion: 9000}}
 	b.requireCommit()
 	require.EqualValues(t, 9000, b.getOperation(0, 1).KnownVersion)
 	require.False(t, b.gateways[0].requests[1].MayRefuseVersion)
 }
 
-func makeStaleReply() writeReply {
-	return writeReply{attempt: attempt{result: history.Result{Status: history.StatusStale}}, knownVersion: 9000}
+func makeStaleReply() wire.WriteReply {
+	return wire.WriteReply{Attempt: wire.Attempt{Result: history.Result{Status: history.StatusStale}}, KnownVersion: 9000}
 }
 
 func TestStaleOnlyCopyIsRepeatedWithANewID(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{makeStaleReply()}
+	b.gateways[0].replies = []wire.WriteReply{makeStaleReply()}
 	b.requireCommit()
 	require.NotEqual(t, b.getOperation(0, 0).ID, b.getOperation(0, 1).ID)
 	require.EqualValues(t, 9000, b.getOperation(0, 1).KnownVersion)
@@ -61,21 +61,21 @@ func TestStaleOnlyCopyIsRepeatedWithANewID(t *testing.T) {
 func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0].callError = errors.New("connection reset")
-	b.gateways[1].replies = []writeReply{makeStaleReply()}
+	b.gateways[1].replies = []wire.WriteReply{makeStaleReply()}
 	_, err := b.commitWrite(makeTestWrite())
 	require.ErrorIs(t, err, wire.ErrOutcomeUnknown)
 	b.requireRequestCounts(1, 1, 0)
 }
 
 func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
-	for name, first := range map[string]attempt{
+	for name, first := range map[string]wire.Attempt{
 		"lost ballot": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true}, history.Result{}, wire.ErrContended),
 		"full batch":  makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{Status: history.StatusBatchFull}, nil),
 	} {
 		b := newTestbed(t)
-		b.gateways[0].replies = []writeReply{{attempt: first}}
+		b.gateways[0].replies = []wire.WriteReply{{Attempt: first}}
 		b.requireCommit()
-		require.True(t, b.gateways[0].requests[1].Submission.BaseVersionFixed, name)
+		require.True(t, b.gateways[0].requests[1].BaseVersionFixed, name)
 		require.EqualValues(t, 40, b.getOperation(0, 1).BaseVersion, name)
 	}
 }
@@ -84,14 +84,14 @@ func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
 func TestUnconfirmedBaseVersionIsNotKept(t *testing.T) {
 	b := newTestbed(t)
 	first := makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{}, wire.ErrContended)
-	b.gateways[0].replies = []writeReply{{attempt: first}}
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: first}}
 	b.requireCommit()
-	require.False(t, b.gateways[0].requests[1].Submission.BaseVersionFixed)
+	require.False(t, b.gateways[0].requests[1].BaseVersionFixed)
 }
 
 func TestReportedCongestionLastsForItsPeriodAndOneAllocation(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{{}, {isCongested: true}}
+	b.gateways[0].replies = []wire.WriteReply{{}, {IsCongested: true}}
 	b.requireCommit()
 	require.False(t, b.router.IsHomeCongested(testAllocation))
 	b.requireCommit()
@@ -110,14 +110,14 @@ func TestReportedCongestionLastsForItsPeriodAndOneAllocation(t *testing.T) {
 func TestDecidedRepetitionLeavesItsEarlierCopyUnresolved(t *testing.T) {
 	b := newTestbed(t)
 	repeated := makeStaleReply()
-	repeated.hasUnresolvedCopy = true
-	b.gateways[0].replies = []writeReply{repeated}
+	repeated.HasUnresolvedCopy = true
+	b.gateways[0].replies = []wire.WriteReply{repeated}
 	b.requireFailureInTime(makeTestWrite(), wire.ErrOutcomeUnknown)
 }
 
 func TestKnownVersionIsFinalOnceMembersMayHoldACopy(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = []writeReply{{attempt: attempt{err: wire.ErrContended, hasUnresolvedCopy: true}, knownVersion: 9000}}
+	b.gateways[0].replies = []wire.WriteReply{{Attempt: wire.Attempt{Err: wire.ErrContended, HasUnresolvedCopy: true}, KnownVersion: 9000}}
 	b.requireCommit()
 	require.Equal(t, b.getOperation(0, 0), b.getOperation(0, 1))
 }
@@ -126,8 +126,8 @@ func TestHomesWithoutAQuorumLeadToALocalAttemptWithinFiveSeconds(t *testing.T) {
 	for _, latency := range []time.Duration{0, time.Second, 2 * time.Second} {
 		for _, homeError := range []error{wire.ErrUnavailable, wire.ErrOutcomeUnknown} {
 			b := newTestbed(t)
-			refusal := writeReply{attempt: attempt{err: homeError, hasUnresolvedCopy: errors.Is(homeError, wire.ErrOutcomeUnknown)}}
-			b.gateways[0] = fakeGateway{writeLatency: latency, replies: []writeReply{refusal}}
+			refusal := wire.WriteReply{Attempt: wire.Attempt{Err: homeError, HasUnresolvedCopy: errors.Is(homeError, wire.ErrOutcomeUnknown)}}
+			b.gateways[0] = fakeGateway{writeLatency: latency, replies: []wire.WriteReply{refusal}}
 			b.gateways[1] = b.gateways[0]
 			b.requireFailureInTime(makeTestWrite(), homeError)
 			require.True(t, b.hasLocalAttempt, "latency %v, error %v", latency, homeError)
@@ -158,8 +158,8 @@ func TestAttemptsEndAtTheDeadlineOfTheCall(t *testing.T) {
 
 func TestEndlessDetoursEndAtTheDeadline(t *testing.T) {
 	b := newTestbed(t)
-	b.gateways[0].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(1))}, 1000)
-	b.gateways[1].replies = slices.Repeat([]writeReply{makeRedirection(b.getHome(0))}, 1000)
+	b.gateways[0].replies = slices.Repeat([]wire.WriteReply{makeRedirection(b.getHome(1))}, 1000)
+	b.gateways[1].replies = slices.Repeat([]wire.WriteReply{makeRedirection(b.getHome(0))}, 1000)
 	b.requireFailureInTime(makeTestWrite(), errNoCoordinator)
 }
 

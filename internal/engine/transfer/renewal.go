@@ -9,7 +9,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -103,18 +102,18 @@ func (r *renewer) renewBlobs() {
 	r.mutex.Unlock()
 	for allocation, ids := range byAllocation {
 		for blobs := range slices.Chunk(ids, maxRenewalBlobs) {
-			r.sendRenewal(&replica.RenewStaging{Allocation: allocation, Blobs: blobs})
+			r.sendRenewal(&wire.RenewStaging{Allocation: allocation, Blobs: blobs})
 		}
 	}
 }
 
-func (r *renewer) sendRenewal(request *replica.RenewStaging) {
+func (r *renewer) sendRenewal(request *wire.RenewStaging) {
 	group := r.env.Directory.GetGroup(request.Allocation.Group)
 	if group == nil {
 		return
 	}
 	for _, member := range group.Members {
-		reply := new(replica.RenewStagingReply)
+		reply := new(wire.RenewStagingReply)
 		r.env.Transport.Call(member.Node, wire.ClassForeground, request, reply, func(err error) {
 			if err == nil && reply.Interval > 0 {
 				r.mutex.Lock()

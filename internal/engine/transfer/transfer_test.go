@@ -19,7 +19,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/clock"
 )
@@ -107,7 +106,7 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Re
 	defer g.mutex.Unlock()
 	node := &g.nodes[id]
 	switch request := request.(type) {
-	case *replica.RenewStaging:
+	case *wire.RenewStaging:
 		return
 	case *wire.CheckStripes:
 		reply.(*wire.CheckStripesReply).Held = node.listHeldStripes(cluster.Slot(id%cluster.MemberCount), request.Ranges)

@@ -179,32 +179,17 @@ func (c *Collector) coordinateOperation(allocation cluster.AllocationID, operati
 	coordinator.NewCoordinator(c.env, allocation, coordinator.Options{}).Submit(&coordinator.Submission{Operation: operation}, done)
 }
 
-// Serve answers another node's request of this package, possibly after it returns.
-func (c *Collector) Serve(kind wire.Kind, payload []byte, reply func(codec.Value)) error {
-	var request wire.Request
-	switch kind {
-	case KindCheckPrune:
-		request = &CheckPrune{}
-	case KindCheckStaging:
-		request = &CheckStaging{}
-	case KindReportLowSpace:
-		request = &ReportLowSpace{}
-	default:
-		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
-	}
-	if err := codec.Decode(payload, request); err != nil {
-		return err
-	}
+// Serve answers a request of wire.ServiceCollection. It calls reply once, possibly later.
+func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 	switch request := request.(type) {
-	case *CheckPrune:
-		c.serveCheckPrune(request, func(answer *CheckPruneReply) { reply(answer) })
-	case *CheckStaging:
+	case *wire.CheckPrune:
+		c.serveCheckPrune(request, func(answer *wire.CheckPruneReply) { reply(answer) })
+	case *wire.CheckStaging:
 		reply(c.serveCheckStaging(request))
-	case *ReportLowSpace:
+	case *wire.ReportLowSpace:
 		c.recordPressure(request.Group)
 		reply(&wire.StatusReply{})
 	}
-	return nil
 }
 
 // callPeers sends request to the other members, and calls done with the replies of those that answered.

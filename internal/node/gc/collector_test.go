@@ -11,7 +11,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/gc"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -98,7 +97,7 @@ func TestEachVersionIsKeptForTheRetention(t *testing.T) {
 		require.GreaterOrEqual(t, fragmentCount, min(second+1, retentionSeconds))
 		require.Less(t, fragmentCount, 2*retentionSeconds)
 	}
-	require.Less(t, f.RequestCounts[gc.KindCheckPrune], 25*(cluster.MemberCount-1))
+	require.Less(t, f.RequestCounts[wire.KindCheckPrune], 25*(cluster.MemberCount-1))
 }
 
 type shiftedClock struct {
@@ -134,8 +133,8 @@ func TestMemberWithAnotherEpochPermitsNoPrune(t *testing.T) {
 	f.overwriteFile("a", 2)
 	f.Clock.Advance(time.Second)
 	for epoch, expectedHorizon := range map[cluster.Epoch]uint64{0: 0, 1: 3, 2: 0} {
-		reply := new(gc.CheckPruneReply)
-		request := &gc.CheckPrune{Allocation: f.client.Allocation, Epoch: epoch, Version: 3}
+		reply := new(wire.CheckPruneReply)
+		request := &wire.CheckPrune{Allocation: f.client.Allocation, Epoch: epoch, Version: 3}
 		f.Nodes[responsibleNode].Call(1, wire.ClassRepair, request, reply, func(err error) { require.NoError(t, err) })
 		f.Clock.Advance(time.Second)
 		require.Equal(t, expectedHorizon, reply.MaxHorizon, "epoch %d", epoch)
@@ -162,7 +161,7 @@ func TestPruneWaitsForAllMembers(t *testing.T) {
 	f.requireFragmentCount(time.Minute, 2)
 
 	f.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		batch, isBatch := request.(*repair.FetchBatch)
+		batch, isBatch := request.(*wire.FetchBatch)
 		return isBatch && len(batch.Fragments) > 0
 	}
 	f.RestartNodes(10)
@@ -250,8 +249,8 @@ func TestStagedBlobIsAbortedOnlyWithoutRenewals(t *testing.T) {
 	// The first three holders receive no renewal.
 	for range 10 {
 		for id := cluster.NodeID(4); id <= cluster.MemberCount; id++ {
-			request := &replica.RenewStaging{Allocation: f.client.Allocation, Blobs: []cluster.UniqueID{blob}}
-			require.NoError(t, f.client.CallNode(id, request, new(replica.RenewStagingReply)))
+			request := &wire.RenewStaging{Allocation: f.client.Allocation, Blobs: []cluster.UniqueID{blob}}
+			require.NoError(t, f.client.CallNode(id, request, new(wire.RenewStagingReply)))
 		}
 		f.requireFragmentCount(gc.DefaultStagingTimeout/2, 1)
 	}

@@ -56,7 +56,7 @@ func (c *Collector) sendLowSpaceReports() {
 		if responsible := group.Members[getResponsibleSlot(group.ID)].Node; responsible == c.node {
 			c.recordPressure(group.ID)
 		} else {
-			c.env.Transport.Send(responsible, wire.ClassRepair, &ReportLowSpace{Group: group.ID})
+			c.env.Transport.Send(responsible, wire.ClassRepair, &wire.ReportLowSpace{Group: group.ID})
 		}
 	}
 }

@@ -58,7 +58,9 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	if t.requiredVersion < t.target {
 		t.requiredVersion = head
 	}
-	request := &CheckPrune{Allocation: allocation, Epoch: group.Epoch, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target}
+	request := &wire.CheckPrune{
+		Allocation: allocation, Epoch: group.Epoch, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target,
+	}
 	return func() { c.checkMembers(group, t, request, done) }
 }
 
@@ -81,14 +83,14 @@ func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, hea
 	})
 }
 
-func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *CheckPrune, done func(error)) {
+func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire.CheckPrune, done func(error)) {
 	if slices.ContainsFunc(group.Members[:], func(member cluster.Member) bool {
 		return member.Node != c.node && c.env.Transport.GetHealth(member.Node) != wire.HealthUp
 	}) {
 		done(errMemberUnavailable)
 		return
 	}
-	callPeers(c, group, request, func(replies []*CheckPruneReply) {
+	callPeers(c, group, request, func(replies []*wire.CheckPruneReply) {
 		own, _ := c.checkReplica(request)
 		c.mutex.Lock()
 		err := c.evaluateReplies(request.Allocation, t, append(replies, own))
@@ -101,7 +103,7 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *Chec
 }
 
 // evaluateReplies sets t.permitted, and returns an error unless the prune can advance. It requires the mutex.
-func (c *Collector) evaluateReplies(allocation cluster.AllocationID, t *tracker, replies []*CheckPruneReply) error {
+func (c *Collector) evaluateReplies(allocation cluster.AllocationID, t *tracker, replies []*wire.CheckPruneReply) error {
 	if len(replies) < cluster.MemberCount {
 		// A member that is unreachable may miss many versions before it returns.
 		t.requiredVersion = 0
@@ -118,7 +120,9 @@ func (c *Collector) evaluateReplies(allocation cluster.AllocationID, t *tracker,
 	if !t.state.IsPrunedTo(permitted.version) {
 		return nil
 	}
-	blockedReplies := slices.DeleteFunc(replies, func(reply *CheckPruneReply) bool { return !reply.IsBlocked || reply.MaxHorizon != permitted.version })
+	blockedReplies := slices.DeleteFunc(replies, func(reply *wire.CheckPruneReply) bool {
+		return !reply.IsBlocked || reply.MaxHorizon != permitted.version
+	})
 	if cluster.MemberCount-len(blockedReplies) >= cluster.DataCount {
 		return errNotReplicated
 	}
@@ -142,14 +146,14 @@ func (c *Collector) waiveLostFile(allocation cluster.AllocationID, t *tracker, b
 	return nil
 }
 
-func (c *Collector) serveCheckPrune(request *CheckPrune, done func(*CheckPruneReply)) {
+func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.CheckPruneReply)) {
 	reply, position := c.checkReplica(request)
 	c.store.AfterSync(position, func() { done(reply) })
 }
 
 // checkReplica returns this member's reply, and the position that makes it durable. It scans without the replica's lock.
-func (c *Collector) checkReplica(request *CheckPrune) (reply *CheckPruneReply, position kv.Position) {
-	reply = new(CheckPruneReply)
+func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPruneReply, position kv.Position) {
+	reply = new(wire.CheckPruneReply)
 	if group, _ := c.findMembership(request.Allocation.Group); group == nil || group.Epoch != request.Epoch {
 		return reply, position
 	}

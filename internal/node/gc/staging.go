@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -58,7 +59,7 @@ func (c *Collector) ObserveStage(allocation cluster.AllocationID, blob cluster.U
 }
 
 // RenewStaging records that the uploader of the blobs is running.
-func (c *Collector) RenewStaging(request *replica.RenewStaging) *replica.RenewStagingReply {
+func (c *Collector) RenewStaging(request *wire.RenewStaging) *wire.RenewStagingReply {
 	now := c.getUptime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -68,11 +69,11 @@ func (c *Collector) RenewStaging(request *replica.RenewStaging) *replica.RenewSt
 			entries[blob] = stagedBlob{startedAt: entry.startedAt, renewedAt: now}
 		}
 	}
-	return &replica.RenewStagingReply{Interval: c.Timeouts.Staging / renewalsPerTimeout}
+	return &wire.RenewStagingReply{Interval: c.Timeouts.Staging / renewalsPerTimeout}
 }
 
-func (c *Collector) serveCheckStaging(request *CheckStaging) *CheckStaging {
-	now, reply := c.getUptime(), &CheckStaging{Allocation: request.Allocation}
+func (c *Collector) serveCheckStaging(request *wire.CheckStaging) *wire.CheckStaging {
+	now, reply := c.getUptime(), &wire.CheckStaging{Allocation: request.Allocation}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, blob := range request.Blobs {
@@ -99,8 +100,8 @@ func (c *Collector) runStagingExpiry(allocation cluster.AllocationID, done func(
 		done(nil)
 		return
 	}
-	request := &CheckStaging{Allocation: allocation, Blobs: expired[:min(len(expired), maxAbortCount)]}
-	callPeers(c, group, request, func(replies []*CheckStaging) {
+	request := &wire.CheckStaging{Allocation: allocation, Blobs: expired[:min(len(expired), maxAbortCount)]}
+	callPeers(c, group, request, func(replies []*wire.CheckStaging) {
 		if len(replies)+1 < cluster.WriteQuorum {
 			done(errTooFewReplies)
 			return
@@ -115,10 +116,12 @@ func (c *Collector) runStagingExpiry(allocation cluster.AllocationID, done func(
 }
 
 // abortBlobs aborts the blobs that no reply lists. A running uploader reaches a write quorum, which the replies intersect.
-func (c *Collector) abortBlobs(allocation cluster.AllocationID, head uint64, blobs []cluster.UniqueID, replies []*CheckStaging, done func(error)) {
+func (c *Collector) abortBlobs(
+	allocation cluster.AllocationID, head uint64, blobs []cluster.UniqueID, replies []*wire.CheckStaging, done func(error),
+) {
 	var changes []history.Change
 	for _, blob := range blobs {
-		if !slices.ContainsFunc(replies, func(reply *CheckStaging) bool { return slices.Contains(reply.Blobs, blob) }) {
+		if !slices.ContainsFunc(replies, func(reply *wire.CheckStaging) bool { return slices.Contains(reply.Blobs, blob) }) {
 			changes = append(changes, history.Change{Kind: history.ChangeAbortBlob, Blob: blob})
 		}
 	}

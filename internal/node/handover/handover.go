@@ -9,7 +9,6 @@
 package handover
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -60,14 +59,12 @@ func New(config repair.Config, host Host, repairer *repair.Repairer) *Agent {
 	return a
 }
 
-// Serve answers another node's request of this package. Unless it returns an error, it calls reply once, possibly later.
-func (a *Agent) Serve(kind wire.Kind, payload []byte, reply func(codec.Value)) error {
-	switch kind {
-	case KindListReplicas:
-		return repair.DecodeAndServe(payload, func(request *ListReplicas) { a.serveListReplicas(request, reply) })
-	case KindListStaged:
-		return repair.DecodeAndServe(payload, func(request *ListStaged) { reply(a.listStaged(request)) })
-	default:
-		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
+// Serve answers a request of wire.ServiceHandover. It calls reply once, possibly later.
+func (a *Agent) Serve(request wire.Request, reply func(codec.Value)) {
+	switch request := request.(type) {
+	case *wire.ListReplicas:
+		a.serveListReplicas(request, reply)
+	case *wire.ListStaged:
+		reply(a.listStaged(request))
 	}
 }

@@ -47,7 +47,7 @@ func (p *pass) start(done func(error)) {
 }
 
 func (p *pass) copyPages(start cluster.AllocationID, done func(error)) {
-	request, reply := &ListReplicas{Start: start, StopEpoch: p.group.StopEpoch}, &ListReplicasReply{}
+	request, reply := &wire.ListReplicas{Start: start, StopEpoch: p.group.StopEpoch}, &wire.ListReplicasReply{}
 	p.Environment.Transport.Call(p.predecessor, wire.ClassRepair, request, reply, func(err error) {
 		if err == nil && reply.IsSalvaging {
 			done(errSalvaging)
@@ -72,12 +72,12 @@ func (p *pass) copyPages(start cluster.AllocationID, done func(error)) {
 
 // resetUnlistedReplicas gives the replicas that the predecessor lacks an empty voting state. They may have one from an earlier membership.
 func (p *pass) resetUnlistedReplicas(done func(error)) {
-	var unlisted []ListedReplica
+	var unlisted []wire.ListedReplica
 	if p.group.IsHandingOver() {
 		snapshot := p.Store.NewSnapshot()
 		for allocation := range replica.ScanReplicas(snapshot, p.group.ID) {
 			if !p.isListed[allocation] {
-				unlisted = append(unlisted, ListedReplica{Allocation: allocation})
+				unlisted = append(unlisted, wire.ListedReplica{Allocation: allocation})
 			}
 		}
 		snapshot.Close()
@@ -93,7 +93,7 @@ func (p *pass) waitForSync(done func(error)) {
 }
 
 // copyReplicas continues after a failure, so that the next pass has less to copy, and reports the first.
-func (p *pass) copyReplicas(replicas []ListedReplica, done func(error)) {
+func (p *pass) copyReplicas(replicas []wire.ListedReplica, done func(error)) {
 	var mutex sync.Mutex
 	var firstErr error
 	nextIndex, workerCount := 0, replicaConcurrency

@@ -13,21 +13,21 @@ const (
 	maxPageBytes  = 512 << 10
 )
 
-func (a *Agent) serveListReplicas(request *ListReplicas, reply func(codec.Value)) {
+func (a *Agent) serveListReplicas(request *wire.ListReplicas, reply func(codec.Value)) {
 	group := a.Environment.Directory.GetGroup(request.Start.Group)
 	isPredecessor := group != nil && group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == a.Node
 	switch {
 	case !isPredecessor || request.StopEpoch != 0 && request.StopEpoch != group.StopEpoch:
 		a.Environment.Directory.RequestRefresh()
-		reply(&ListReplicasReply{Status: wire.StatusNotMember})
+		reply(&wire.ListReplicasReply{Status: wire.StatusNotMember})
 	case a.host.IsSalvaging():
 		// The node deletes that store once it has left its groups, so the last copies of fragments could go with it.
-		reply(&ListReplicasReply{Status: wire.StatusNotReady, IsSalvaging: true})
+		reply(&wire.ListReplicasReply{Status: wire.StatusNotReady, IsSalvaging: true})
 	case request.StopEpoch == 0:
 		reply(a.listReplicas(request.Start, group.Incoming.Slot))
 	case !a.host.IsStopped(group) && a.countReachablePeers(group) < cluster.WriteQuorum:
 		// The controller has checked this too, but members may have failed since.
-		reply(&ListReplicasReply{Status: wire.StatusNotReady})
+		reply(&wire.ListReplicasReply{Status: wire.StatusNotReady})
 	default:
 		a.host.Stop(group.ID, request.StopEpoch, func() { reply(a.listReplicas(request.Start, group.Incoming.Slot)) })
 	}
@@ -42,10 +42,10 @@ func (a *Agent) countReachablePeers(group *cluster.Group) (count int) {
 	return count
 }
 
-func (a *Agent) listReplicas(start cluster.AllocationID, slot cluster.Slot) *ListReplicasReply {
+func (a *Agent) listReplicas(start cluster.AllocationID, slot cluster.Slot) *wire.ListReplicasReply {
 	snapshot := a.Store.NewSnapshot()
 	defer snapshot.Close()
-	reply, byteCount := &ListReplicasReply{}, 0
+	reply, byteCount := &wire.ListReplicasReply{}, 0
 	for allocation, header := range replica.ScanReplicasFrom(snapshot, start) {
 		if len(reply.Replicas) >= maxPageLength || byteCount >= maxPageBytes {
 			reply.Next = &allocation
@@ -55,7 +55,7 @@ func (a *Agent) listReplicas(start cluster.AllocationID, slot cluster.Slot) *Lis
 		if header.Slot != slot {
 			continue
 		}
-		listed := ListedReplica{Allocation: allocation, State: replica.ReadVotingState(snapshot, allocation, header)}
+		listed := wire.ListedReplica{Allocation: allocation, State: replica.ReadVotingState(snapshot, allocation, header)}
 		for range replica.ScanStagedFragments(snapshot, allocation, wire.FragmentAddress{}) {
 			listed.HasStagedBlobs = true
 			break
@@ -66,10 +66,10 @@ func (a *Agent) listReplicas(start cluster.AllocationID, slot cluster.Slot) *Lis
 	return reply
 }
 
-func (a *Agent) listStaged(request *ListStaged) *ListStagedReply {
+func (a *Agent) listStaged(request *wire.ListStaged) *wire.ListStagedReply {
 	snapshot := a.Store.NewSnapshot()
 	defer snapshot.Close()
-	reply := &ListStagedReply{}
+	reply := &wire.ListStagedReply{}
 	for address := range replica.ScanStagedFragments(snapshot, request.Allocation, request.Start) {
 		if len(reply.Addresses) >= maxPageLength {
 			reply.Next = &address

@@ -25,7 +25,7 @@ var (
 // replicaCopy is the part of a pass for one allocation.
 type replicaCopy struct {
 	*pass
-	*ListedReplica
+	*wire.ListedReplica
 }
 
 // start copies the committed fragments last. Whatever the successor commits afterwards, it
@@ -63,8 +63,8 @@ func (c *replicaCopy) copyVotingState(done func(error)) {
 		return
 	}
 	var blobs []cluster.UniqueID
-	err := c.withReplica(func(replica *replica.Replica) (err error) {
-		blobs, err = c.State.ListBlobs(replica.GetCommitted().Version)
+	err := c.withReplica(func(target *replica.Replica) (err error) {
+		blobs, err = replica.ListVotingBlobs(&c.State, target.GetCommitted().Version)
 		return err
 	})
 	if err != nil {
@@ -101,8 +101,9 @@ func (c *replicaCopy) copyStagedFragments(done func(error)) {
 }
 
 func (c *replicaCopy) copyStagedPages(start wire.FragmentAddress, done func(error)) {
-	reply := &ListStagedReply{}
-	c.Environment.Transport.Call(c.predecessor, wire.ClassRepair, &ListStaged{c.Allocation, start}, reply, func(err error) {
+	reply := &wire.ListStagedReply{}
+	request := &wire.ListStaged{Allocation: c.Allocation, Start: start}
+	c.Environment.Transport.Call(c.predecessor, wire.ClassRepair, request, reply, func(err error) {
 		if err != nil {
 			done(fmt.Errorf("list the staged fragments of the slot's member: %w", err))
 			return

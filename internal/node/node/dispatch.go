@@ -10,25 +10,18 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// Access is the grant that a request needs.
-type Access uint8
-
-// The grants. AccessWrite includes AccessRead.
-const (
-	AccessRead Access = iota
-	AccessWrite
-)
-
 // Sender is the authenticated origin of a request.
 type Sender interface {
+	// GetWireVersion returns the version of the sender's connection.
+	GetWireVersion() wire.Version
 	// IsNode reports whether the sender is a storage node of this cluster.
 	IsNode() bool
 	// GetRights is cheap, and returns the limits of a grant that the sender is known to have.
 	GetRights(allocation cluster.AllocationID) history.Rights
 	// HasCachedGrant is cheap. False is not a denial: Authorize decides.
-	HasCachedGrant(allocation cluster.AllocationID, access Access) bool
+	HasCachedGrant(allocation cluster.AllocationID, access wire.Access) bool
 	// Authorize calls done with StatusOK, StatusDenied, or StatusNotReady if the grant cannot be looked up.
-	Authorize(allocation cluster.AllocationID, access Access, done func(wire.Status))
+	Authorize(allocation cluster.AllocationID, access wire.Access, done func(wire.Status))
 }
 
 // Responder takes exactly one answer to a request, and encodes it at once. It does not block or call
@@ -40,109 +33,49 @@ type Responder interface {
 
 // Handle serves one request. It may answer after it returns, and keeps payload unless it reports that the caller may reuse it.
 func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder Responder) (isPayloadReusable bool) {
-	request, allocation, access := newRequest(kind)
-	if request == nil {
-		n.handleRepair(sender, kind, payload, responder)
+	message := wire.GetMessage(kind)
+	if message.Service != wire.ServiceReplica {
+		n.handleBackground(sender, kind, payload, responder)
 		return false
 	}
-	if err := codec.Decode(payload, request); err != nil {
-		responder.Reply(makeRefusal(kind, wire.StatusInvalid))
+	request, err := wire.DecodeRequest(kind, payload, sender.GetWireVersion())
+	if err != nil {
+		responder.Reply(message.MakeRefusal(wire.StatusInvalid))
 		return false
 	}
-	if sender.HasCachedGrant(*allocation, access) {
+	allocation := request.(wire.AllocationRequest).GetAllocation()
+	if sender.HasCachedGrant(allocation, message.Access) {
 		n.serveRequest(sender, request, responder)
 		return kind == wire.KindStage // The store has copied the fragment.
 	}
-	sender.Authorize(*allocation, access, func(status wire.Status) {
+	sender.Authorize(allocation, message.Access, func(status wire.Status) {
 		if status == wire.StatusOK {
 			n.serveRequest(sender, request, responder)
 		} else {
-			responder.Reply(makeRefusal(kind, status))
+			responder.Reply(message.MakeRefusal(status))
 		}
 	})
 	return false
 }
 
-func (n *Node) handleRepair(sender Sender, kind wire.Kind, payload []byte, responder Responder) {
+// handleBackground serves the requests of wire.AccessNode, and refuses any other.
+func (n *Node) handleBackground(sender Sender, kind wire.Kind, payload []byte, responder Responder) {
 	if !sender.IsNode() {
 		responder.Fail(fmt.Errorf("%w: request kind %d is not one that a client may send", wire.ErrPermission, kind))
 		return
 	}
-	serve := n.repairer.Serve
-	if kind >= wire.KindCollectionBase {
-		serve = n.collector.Serve
-	} else if kind >= wire.KindHandoverBase {
-		serve = n.handovers.Serve
-	}
-	if err := serve(kind, payload, responder.Reply); err != nil {
+	request, err := wire.DecodeRequest(kind, payload, sender.GetWireVersion())
+	switch service := wire.GetMessage(kind).Service; {
+	case err != nil:
 		responder.Fail(err)
-	}
-}
-
-// newRequest returns an empty request of package protocol, its allocation field and the grant that it needs, or nil.
-func newRequest(kind wire.Kind) (wire.Request, *cluster.AllocationID, Access) {
-	switch kind {
-	case wire.KindPrepare:
-		request := &wire.Prepare{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindAccept:
-		request := &wire.Accept{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindCertify:
-		request := &wire.Certify{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindCommit:
-		request := &wire.Commit{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindStage:
-		request := &wire.Stage{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindRenewStaging:
-		request := &replica.RenewStaging{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindCheckStripes:
-		request := &wire.CheckStripes{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindReportStaging:
-		request := &wire.ReportStaging{}
-		return request, &request.Allocation, AccessWrite
-	case wire.KindRead:
-		request := &wire.Read{}
-		return request, &request.Allocation, AccessRead
-	case wire.KindRecover:
-		request := &wire.Recover{}
-		return request, &request.Allocation, AccessRead
-	case wire.KindFetchFragments:
-		request := &wire.FetchFragments{}
-		return request, &request.Allocation, AccessRead
-	case wire.KindFetchHistory:
-		request := &wire.FetchHistory{}
-		return request, &request.Allocation, AccessRead
-	case wire.KindInspect:
-		request := &wire.Inspect{}
-		return request, &request.Allocation, AccessRead
+	case service == wire.ServiceRepair:
+		n.repairer.Serve(request, responder.Reply)
+	case service == wire.ServiceCollection:
+		n.collector.Serve(request, responder.Reply)
+	case service == wire.ServiceHandover:
+		n.handovers.Serve(request, responder.Reply)
 	default:
-		return nil, nil, 0
-	}
-}
-
-// makeRefusal returns the reply to a request of kind that has only a status.
-func makeRefusal(kind wire.Kind, status wire.Status) codec.Value {
-	switch kind {
-	case wire.KindPrepare:
-		return &wire.PrepareReply{Status: status}
-	case wire.KindAccept, wire.KindCertify:
-		return &wire.AcceptReply{Status: status}
-	case wire.KindRead:
-		return &wire.ReadReply{Status: status}
-	case wire.KindFetchFragments:
-		return &wire.FetchFragmentsReply{Status: status}
-	case wire.KindFetchHistory:
-		return &wire.FetchHistoryReply{Status: status}
-	case wire.KindInspect:
-		return &wire.InspectReply{Status: status}
-	default:
-		return &wire.StatusReply{Status: status}
+		responder.Fail(fmt.Errorf("%w: a node does not serve request kind %d", codec.ErrMalformed, kind))
 	}
 }
 
@@ -157,7 +90,7 @@ func (n *Node) serveRequest(sender Sender, request wire.Request, responder Respo
 		status = n.routeRequest(sender, request, responder)
 	}
 	if status != wire.StatusOK {
-		responder.Reply(makeRefusal(kind, status))
+		responder.Reply(wire.GetMessage(kind).MakeRefusal(status))
 	}
 }
 
@@ -178,7 +111,7 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		return n.servePrepare(request, responder)
 	case *wire.Stage:
 		return n.serveStage(request, responder)
-	case *replica.RenewStaging:
+	case *wire.RenewStaging:
 		responder.Reply(n.collector.RenewStaging(request))
 		return wire.StatusOK
 	case *wire.CheckStripes:

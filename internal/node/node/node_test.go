@@ -12,7 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/node/node"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
@@ -105,7 +104,7 @@ func TestWriteRepliesWaitForSync(t *testing.T) {
 
 func TestEveryRequestNeedsItsGrant(t *testing.T) {
 	c, client := startCluster(t)
-	client.Grants[node.AccessWrite] = false
+	client.Grants[wire.AccessWrite] = false
 	for _, request := range append(makeWrites(client.Allocation, 1), &wire.Commit{Allocation: client.Allocation}) {
 		require.Equal(t, wire.StatusDenied, requestStatus(t, c, client, request), "%T", request)
 	}
@@ -113,7 +112,7 @@ func TestEveryRequestNeedsItsGrant(t *testing.T) {
 	for _, request := range makeReads(client.Allocation) {
 		require.Equal(t, wire.StatusOK, requestStatus(t, c, client, request), "%T", request)
 	}
-	client.Grants[node.AccessRead] = false
+	client.Grants[wire.AccessRead] = false
 	for _, request := range makeReads(client.Allocation) {
 		require.Equal(t, wire.StatusDenied, requestStatus(t, c, client, request), "%T", request)
 	}
@@ -121,16 +120,16 @@ func TestEveryRequestNeedsItsGrant(t *testing.T) {
 
 func TestUncachedGrantIsLookedUp(t *testing.T) {
 	c, client := startCluster(t)
-	client.Grants[node.AccessRead] = false
+	client.Grants[wire.AccessRead] = false
 	responder := handleRequest(c.Nodes[1], client, &wire.Inspect{Allocation: client.Allocation})
-	client.Grants[node.AccessRead] = true
+	client.Grants[wire.AccessRead] = true
 	c.Clock.Advance(time.Second)
 	require.Equal(t, wire.StatusOK, responder.getStatus(t))
 }
 
 func TestOnlyNodesMaySendRepairRequests(t *testing.T) {
 	_, client := startCluster(t)
-	for _, request := range []wire.Request{&repair.Compare{Group: 1}, &repair.Announce{}, &repair.FetchSnapshot{Allocation: client.Allocation}} {
+	for _, request := range []wire.Request{&wire.Compare{Group: 1}, &wire.Announce{}, &wire.FetchSnapshot{Allocation: client.Allocation}} {
 		require.ErrorIs(t, client.CallNode(1, request, &wire.StatusReply{}), wire.ErrPermission, "%T", request)
 	}
 }
@@ -139,10 +138,10 @@ func TestPiggybackedCommitNeedsWriteGrant(t *testing.T) {
 	c, client := startCluster(t)
 	decided := leaveTentative(c, client)
 	request := &wire.Read{Allocation: client.Allocation, Query: fileQuery, Decided: &decided}
-	client.Grants[node.AccessWrite] = false
+	client.Grants[wire.AccessWrite] = false
 	require.Equal(t, wire.StatusOK, requestStatus(t, c, client, request))
 	require.Zero(t, c.Inspect(1, client.Allocation).Committed.Version)
-	client.Grants[node.AccessWrite] = true
+	client.Grants[wire.AccessWrite] = true
 	require.Equal(t, wire.StatusOK, requestStatus(t, c, client, request))
 	require.Equal(t, decided, c.Inspect(1, client.Allocation).Committed)
 }
@@ -179,7 +178,7 @@ func TestStartingNodeServesOnlyPeersUntilTimeout(t *testing.T) {
 		require.Equal(t, wire.StatusNotReady, requestStatus(t, c, client, request), "%T", request)
 	}
 	require.Equal(t, wire.StatusNotReady, requestStatus(t, c, c.Nodes[3].Process, makeWrites(client.Allocation, 1)[0]))
-	for _, request := range []wire.Request{&repair.Compare{Group: 1}, &wire.FetchHistory{Allocation: client.Allocation}} {
+	for _, request := range []wire.Request{&wire.Compare{Group: 1}, &wire.FetchHistory{Allocation: client.Allocation}} {
 		require.Equal(t, wire.StatusOK, requestStatus(t, c, c.Nodes[3].Process, request), "%T", request)
 	}
 	require.True(t, c.Clock.AdvanceUntil(1100*time.Millisecond, c.Nodes[1].Node.IsReady))
@@ -243,8 +242,8 @@ func TestMalformedRequestsGetExactlyOneAnswer(t *testing.T) {
 	c, client := startCluster(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	requests := append(makeWrites(client.Allocation, 1), makeReads(client.Allocation)...)
-	requests = append(requests, &wire.Commit{Allocation: client.Allocation}, &repair.Compare{Group: 1},
-		&repair.Announce{Groups: []cluster.GroupID{1}}, &repair.FetchSnapshot{Allocation: client.Allocation})
+	requests = append(requests, &wire.Commit{Allocation: client.Allocation}, &wire.Compare{Group: 1},
+		&wire.Announce{Groups: []cluster.GroupID{1}}, &wire.FetchSnapshot{Allocation: client.Allocation})
 	var responders []*recorder
 	for range 5000 {
 		request, responder := requests[random.IntN(len(requests))], &recorder{}

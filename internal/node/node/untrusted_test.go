@@ -15,8 +15,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/node/node"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -127,7 +125,7 @@ func (g *requestGenerator) drawRequest() wire.Request {
 		return &wire.FetchHistory{Allocation: g.allocation, After: g.drawVersion()}
 	case 9:
 		return drawElement[wire.Request](g, &wire.Inspect{Allocation: g.allocation}, &wire.Recover{Allocation: g.allocation},
-			&replica.RenewStaging{Allocation: g.allocation, Blobs: []cluster.UniqueID{address.Blob}},
+			&wire.RenewStaging{Allocation: g.allocation, Blobs: []cluster.UniqueID{address.Blob}},
 			&wire.ReportStaging{Allocation: g.allocation, Incomplete: cluster.SlotSet(g.Uint32())},
 			&wire.CheckStripes{Allocation: g.allocation, Epoch: 1, Decided: g.drawHead(), Ranges: []wire.StripeRange{
 				{Blob: history.Blob{ID: address.Blob}, First: g.Uint32() >> g.IntN(33), Count: g.Uint32() >> g.IntN(33)},
@@ -151,7 +149,7 @@ func FuzzHandle(f *testing.F) {
 		other.Put("file", "before")
 		// Repair would ask for each stripe of a 5 TiB blob that nobody has staged, which takes seconds.
 		c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-			batch, isBatch := request.(*repair.FetchBatch)
+			batch, isBatch := request.(*wire.FetchBatch)
 			return isBatch && slices.ContainsFunc(batch.Fragments, func(fetch wire.FetchFragments) bool { return fetch.Allocation == client.Allocation })
 		}
 		g := &requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), allocation: client.Allocation, ballot: cluster.Ballot{Epoch: 1, Counter: 1 << 62}}
@@ -246,7 +244,7 @@ func TestWaitingRecoverRequestsAreBounded(t *testing.T) {
 func TestRecoverRequestPreemptsNoWriterThatMakesProgress(t *testing.T) {
 	c, writer := startCluster(t)
 	reader := c.NewClient(writer.Allocation)
-	reader.Grants[node.AccessWrite] = false
+	reader.Grants[wire.AccessWrite] = false
 	getPromise := func() (promised cluster.Ballot) {
 		c.Nodes[1].Node.WithReplica(writer.Allocation, func(replica *replica.Replica) { promised = replica.GetHeader().Promised })
 		return promised

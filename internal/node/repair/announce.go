@@ -55,7 +55,7 @@ func (h *hints) addAllocation(peer cluster.NodeID, allocation cluster.Allocation
 }
 
 // restoreAsGroups puts back the hints of an announcement that failed.
-func (h *hints) restoreAsGroups(peer cluster.NodeID, announcement *Announce) {
+func (h *hints) restoreAsGroups(peer cluster.NodeID, announcement *wire.Announce) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	pending := h.getPeer(peer)
@@ -119,8 +119,8 @@ func (r *Repairer) runAnnouncement(peer cluster.NodeID, done func(outcome)) {
 	})
 }
 
-func (r *Repairer) buildAnnouncement(peer cluster.NodeID, pending *peerHints) *Announce {
-	request := &Announce{}
+func (r *Repairer) buildAnnouncement(peer cluster.NodeID, pending *peerHints) *wire.Announce {
+	request := &wire.Announce{}
 	for _, id := range slices.Sorted(maps.Keys(pending.groups)) {
 		if group := r.Environment.Directory.GetGroup(id); group != nil {
 			if _, isMember := group.FindSlot(peer); isMember {
@@ -130,12 +130,14 @@ func (r *Repairer) buildAnnouncement(peer cluster.NodeID, pending *peerHints) *A
 	}
 	for _, allocation := range slices.SortedFunc(maps.Keys(pending.allocations), cluster.AllocationID.Compare) {
 		entry := r.inventory.getEntry(allocation)
-		request.Versions = append(request.Versions, AllocationVersion{allocation, entry.version, entry.stateDigest})
+		request.Versions = append(request.Versions, wire.AllocationVersion{
+			Allocation: allocation, Version: entry.version, StateDigest: entry.stateDigest,
+		})
 	}
 	return request
 }
 
-func (r *Repairer) serveAnnounce(request *Announce) *wire.StatusReply {
+func (r *Repairer) serveAnnounce(request *wire.Announce) *wire.StatusReply {
 	for _, id := range request.Groups {
 		r.hintedComparisons.add(id, 0)
 	}

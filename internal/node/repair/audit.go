@@ -3,6 +3,7 @@ package repair
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // maxAuditedLag bounds how far a peer may be behind for its digest to be worth an index lookup.
@@ -10,7 +11,7 @@ import (
 const maxAuditedLag = 4
 
 // checkDigest schedules an audit if a peer that is not ahead has another state at the same version.
-func (r *Repairer) checkDigest(entry *inventoryEntry, peer *AllocationVersion) {
+func (r *Repairer) checkDigest(entry *inventoryEntry, peer *wire.AllocationVersion) {
 	if entry.version-peer.Version > maxAuditedLag {
 		return
 	}
@@ -36,7 +37,8 @@ func (r *Repairer) runAudit(allocation cluster.AllocationID, done func(outcome))
 	}
 	// The delay lets the peers commit the version too.
 	r.Environment.Clock.AfterFunc(timerResolution, func() {
-		r.pollDigests(r.listPeers(a.group), &FetchDigest{Allocation: allocation, Version: a.own.version}, cluster.MemberCount, func(holders digestHolders) {
+		request := &wire.FetchDigest{Allocation: allocation, Version: a.own.version}
+		r.pollDigests(r.listPeers(a.group), request, cluster.MemberCount, func(holders digestHolders) {
 			a.holders = holders
 			done(a.applyVerdict())
 		})

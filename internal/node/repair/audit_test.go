@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
@@ -21,7 +20,7 @@ func TestDivergedMemberKeepsVersionCommittedDuringAudit(t *testing.T) {
 	client.Put("file", "content")
 	c.RequireConverged(time.Second)
 	// No audit finishes until member 1 has a record with the diverged digest, and all members have a tail.
-	droppedKinds := []wire.Kind{repair.KindFetchDigest}
+	droppedKinds := []wire.Kind{wire.KindFetchDigest}
 	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
 		return slices.Contains(droppedKinds, request.GetKind())
 	}
@@ -37,7 +36,7 @@ func TestDivergedMemberKeepsVersionCommittedDuringAudit(t *testing.T) {
 
 	isAuditing := false
 	c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		if !isAuditing && request.GetKind() == repair.KindFetchDigest {
+		if !isAuditing && request.GetKind() == wire.KindFetchDigest {
 			isAuditing = true
 			c.Nodes[1].Node.WithReplica(client.Allocation, func(replica *replica.Replica) { replica.Commit(replica.GetHead()) })
 		}
@@ -67,8 +66,8 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 
 	divergeReplica(t, c, 3, client.Allocation)
 	c.Clock.Advance(10 * time.Second)
-	require.NotZero(t, c.RequestCounts[repair.KindFetchDigest])
-	require.Zero(t, c.RequestCounts[repair.KindFetchSnapshot])
+	require.NotZero(t, c.RequestCounts[wire.KindFetchDigest])
+	require.Zero(t, c.RequestCounts[wire.KindFetchSnapshot])
 
 	c.DropRequest = nil
 	c.RestartNodes(8, 9, 10)
@@ -84,7 +83,7 @@ func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
 	c.Clock.Advance(time.Second)
 	// Member 1 cannot finish an audit, and is the only source of a snapshot.
 	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		return request.GetKind() == repair.KindFetchDigest && from == c.Nodes[1].Process || request.GetKind() == repair.KindFetchSnapshot && to != 1
+		return request.GetKind() == wire.KindFetchDigest && from == c.Nodes[1].Process || request.GetKind() == wire.KindFetchSnapshot && to != 1
 	}
 	divergeReplica(t, c, 1, client.Allocation)
 	c.RestartNodes(10)
@@ -92,7 +91,7 @@ func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
 		return c.Inspect(10, client.Allocation).StateDigest == c.Inspect(1, client.Allocation).StateDigest
 	}
 	require.False(t, c.Clock.AdvanceUntil(2*time.Minute, isCopied))
-	require.NotZero(t, c.RequestCounts[repair.KindFetchSnapshot])
+	require.NotZero(t, c.RequestCounts[wire.KindFetchSnapshot])
 
 	c.DropRequest = nil
 	c.RequireConverged(time.Minute)

@@ -13,9 +13,8 @@ import (
 const (
 	// batchDelay collects the requests of tasks that start together.
 	batchDelay = time.Millisecond
-	// A batch is sent once it has this many requests, or expects this many bytes of fragments.
-	maxBatchRequests = 256
-	maxBatchBytes    = 256 << 10
+	// A batch is sent once it has wire.MaxBatchRequests requests, or expects this many bytes of fragments.
+	maxBatchBytes = 256 << 10
 	// maxBatchHistoryBytes ends the histories of a reply. The sender asks again for the rest.
 	maxBatchHistoryBytes = 2 << 20
 )
@@ -36,7 +35,7 @@ type batchKey struct {
 
 type batch struct {
 	batchKey
-	request FetchBatch
+	request wire.FetchBatch
 	// The calls have the indexes of the requests.
 	historyCalls  []historyCall
 	fragmentCalls []func(*wire.FetchFragmentsReply)
@@ -75,7 +74,7 @@ func (r *Repairer) addToBatch(key batchKey, add func(*batch)) {
 	}
 	current := b.pending[index]
 	add(current)
-	isFull := len(current.historyCalls)+len(current.fragmentCalls) >= maxBatchRequests || current.byteCount >= maxBatchBytes
+	isFull := len(current.historyCalls)+len(current.fragmentCalls) >= wire.MaxBatchRequests || current.byteCount >= maxBatchBytes
 	if isFull {
 		b.pending = append(b.pending[:index], b.pending[index+1:]...)
 	} else if !b.isTimerArmed {
@@ -100,7 +99,7 @@ func (r *Repairer) sendPendingBatches() {
 
 func (r *Repairer) sendBatch(b *batch) {
 	r.throttle.charge(roleTarget, messageCost)
-	reply, isInTime := &FetchBatchReply{}, false
+	reply, isInTime := &wire.FetchBatchReply{}, false
 	receive := func(err error) {
 		if err != nil {
 			b.failCalls(err)
@@ -113,7 +112,7 @@ func (r *Repairer) sendBatch(b *batch) {
 	}
 	r.Environment.Transport.Call(b.peer, wire.ClassRepair, &b.request, reply, func(err error) {
 		if err == nil {
-			err = reply.checkCounts(&b.request)
+			err = reply.CheckCounts(&b.request)
 		}
 		if receive(err); err == nil {
 			r.deliverBatch(b, reply, isInTime)
@@ -130,7 +129,7 @@ func (b *batch) failCalls(err error) {
 	}
 }
 
-func (r *Repairer) deliverBatch(b *batch, reply *FetchBatchReply, isInTime bool) {
+func (r *Repairer) deliverBatch(b *batch, reply *wire.FetchBatchReply, isInTime bool) {
 	if reply.HasClients {
 		r.throttle.observePeerLoad()
 	}
@@ -152,7 +151,7 @@ func (r *Repairer) deliverBatch(b *batch, reply *FetchBatchReply, isInTime bool)
 }
 
 // serveFetchBatch is the source's side of the throttle.
-func (r *Repairer) serveFetchBatch(request *FetchBatch, reply func(codec.Value)) {
+func (r *Repairer) serveFetchBatch(request *wire.FetchBatch, reply func(codec.Value)) {
 	readCount := len(request.Histories)
 	for i := range request.Fragments {
 		readCount += len(request.Fragments[i].Addresses)
@@ -160,26 +159,19 @@ func (r *Repairer) serveFetchBatch(request *FetchBatch, reply func(codec.Value))
 	r.throttle.runPaced(roleSource, messageCost+time.Duration(readCount)*readCost, func() { reply(r.readBatch(request)) })
 }
 
-func (r *Repairer) readBatch(request *FetchBatch) *FetchBatchReply {
-	reply := &FetchBatchReply{HasClients: r.throttle.hasClients(), Fragments: make([]wire.FetchFragmentsReply, len(request.Fragments))}
+func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {
+	reply := &wire.FetchBatchReply{HasClients: r.throttle.hasClients(), Fragments: make([]wire.FetchFragmentsReply, len(request.Fragments))}
 	byteCount, recordCount := 0, 0
 	for i := 0; i < len(request.Histories) && byteCount < maxBatchHistoryBytes; i++ {
 		page := &wire.FetchHistoryReply{Status: wire.StatusNotMember}
 		r.replicas.WithReplica(request.Histories[i].Allocation, func(replica *replica.Replica) { page = replica.FetchHistory(&request.Histories[i]) })
 		reply.Histories = append(reply.Histories, *page)
-		byteCount, recordCount = byteCount+countBytes(page.Batches), recordCount+len(page.Batches)
+		byteCount, recordCount = byteCount+wire.CountBytes(page.Batches), recordCount+len(page.Batches)
 	}
 	for i := range request.Fragments {
 		reply.Fragments[i] = r.ReadFragments(&request.Fragments[i])
-		byteCount += countBytes(reply.Fragments[i].Fragments)
+		byteCount += wire.CountBytes(reply.Fragments[i].Fragments)
 	}
 	r.throttle.charge(roleSource, time.Duration(recordCount)*readCost+time.Duration(byteCount)*byteCost)
 	return reply
-}
-
-func countBytes(values [][]byte) (byteCount int) {
-	for _, value := range values {
-		byteCount += len(value)
-	}
-	return byteCount
 }

@@ -48,7 +48,7 @@ func (r *Repairer) hasMetadataBacklog() bool {
 }
 
 // catchUpTo schedules a background catch-up for each of a peer's versions that is ahead of this node, and checks the digests of the others.
-func (r *Repairer) catchUpTo(versions []AllocationVersion) {
+func (r *Repairer) catchUpTo(versions []wire.AllocationVersion) {
 	for _, peer := range versions {
 		if entry := r.inventory.getEntry(peer.Allocation); entry.version < peer.Version {
 			r.requestCatchUp(catchUpKey{allocation: peer.Allocation}, catchUpRequest{version: peer.Version})
@@ -179,7 +179,8 @@ func (c *catchUp) fetchHistory(after uint64) {
 	expectedCount := min(max(c.version, after+1)-after, loadedPageLength)
 	r.throttle.charge(roleTarget, time.Duration(expectedCount+1)*batchCopyCost)
 	r.fetchHistoryBatched(peer, request, historyCall{done: c.handlePage, store: func(reply *wire.FetchHistoryReply) error {
-		r.throttle.charge(roleTarget, time.Duration(max(len(reply.Batches)-int(expectedCount), 0))*batchCopyCost+time.Duration(countBytes(reply.Batches))*byteCost)
+		unexpectedCount := max(len(reply.Batches)-int(expectedCount), 0)
+		r.throttle.charge(roleTarget, time.Duration(unexpectedCount)*batchCopyCost+time.Duration(wire.CountBytes(reply.Batches))*byteCost)
 		return c.storePage(peer, reply)
 	}})
 }

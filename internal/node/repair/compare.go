@@ -99,15 +99,15 @@ func (r *Repairer) runComparison(id cluster.GroupID, done func(outcome)) {
 // compareWithPeer schedules a catch-up for each allocation in which peer is ahead.
 // It does not repeat while the digests differ, because those of a busy group always do.
 func (r *Repairer) compareWithPeer(id cluster.GroupID, peer cluster.NodeID, firstBucket uint16, done func(error)) {
-	request := &Compare{Group: id, FirstBucket: firstBucket, Digests: r.inventory.getGroup(id).getDigests()}
-	reply := &CompareReply{}
+	request := &wire.Compare{Group: id, FirstBucket: firstBucket, Digests: r.inventory.getGroup(id).getDigests()}
+	reply := &wire.CompareReply{}
 	r.Environment.Transport.Call(peer, wire.ClassRepair, request, reply, func(err error) {
 		if err = wire.GetReplyError(reply.Status, err); err != nil {
 			done(err)
 			return
 		}
 		r.catchUpTo(reply.Versions)
-		if reply.NextBucket < bucketCount {
+		if reply.NextBucket < wire.BucketCount {
 			r.compareWithPeer(id, peer, reply.NextBucket, done)
 		} else {
 			done(nil)
@@ -115,11 +115,11 @@ func (r *Repairer) compareWithPeer(id cluster.GroupID, peer cluster.NodeID, firs
 	})
 }
 
-func (r *Repairer) serveCompare(request *Compare) *CompareReply {
+func (r *Repairer) serveCompare(request *wire.Compare) *wire.CompareReply {
 	if group, _ := r.findMembership(request.Group); group == nil {
-		return &CompareReply{Status: wire.StatusNotMember}
+		return &wire.CompareReply{Status: wire.StatusNotMember}
 	}
-	reply := &CompareReply{}
+	reply := &wire.CompareReply{}
 	reply.Versions, reply.NextBucket = r.inventory.getGroup(request.Group).listDifferences(&request.Digests, request.FirstBucket, comparisonPageSize)
 	return reply
 }

@@ -43,9 +43,9 @@ func (f *fragmentFetch) delegateStripes() {
 }
 
 func (f *fragmentFetch) askDelegate(delegate cluster.NodeID, stripes []*missingStripe, round *round) {
-	r, request, reply := f.repairer, &RebuildStripes{Allocation: f.allocation, Slot: f.slot}, &wire.FetchFragmentsReply{}
+	r, request, reply := f.repairer, &wire.RebuildStripes{Allocation: f.allocation, Slot: f.slot}, &wire.FetchFragmentsReply{}
 	for _, stripe := range stripes {
-		request.Stripes = append(request.Stripes, StripeName{Blob: stripe.blob.ID, Index: stripe.index, Size: uint32(stripe.size)})
+		request.Stripes = append(request.Stripes, wire.StripeName{Blob: stripe.blob.ID, Index: stripe.index, Size: uint32(stripe.size)})
 	}
 	r.Environment.Transport.Call(delegate, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
 		if err == nil && len(reply.Fragments) == len(stripes) {
@@ -56,7 +56,7 @@ func (f *fragmentFetch) askDelegate(delegate cluster.NodeID, stripes []*missingS
 }
 
 // serveRebuildStripes refuses under load, and beyond the budget that it shares with the node's own rebuilds.
-func (r *Repairer) serveRebuildStripes(request *RebuildStripes, reply func(codec.Value)) {
+func (r *Repairer) serveRebuildStripes(request *wire.RebuildStripes, reply func(codec.Value)) {
 	group, ownSlot := r.findMembership(request.Allocation.Group)
 	if group == nil || request.Slot >= cluster.MemberCount || r.throttle.isActive() || !r.hasBudget() {
 		reply(&wire.FetchFragmentsReply{Status: wire.StatusNotReady})

@@ -22,19 +22,19 @@ func (r *Repairer) getStateDigest(entry *inventoryEntry, version uint64) (digest
 
 // serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
 // A deleted allocation needs no vote, and nobody is admitted to it, so its members would all come to refuse.
-func (r *Repairer) serveFetchDigest(request *FetchDigest) *FetchDigestReply {
+func (r *Repairer) serveFetchDigest(request *wire.FetchDigest) *wire.FetchDigestReply {
 	mayAnswer := false
 	r.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
 		mayAnswer = replica.IsVoting() || replica.GetHeader().State.Deleted
 	})
 	if !mayAnswer {
-		return &FetchDigestReply{Status: wire.StatusJoining}
+		return &wire.FetchDigestReply{Status: wire.StatusJoining}
 	}
 	entry := r.inventory.getEntry(request.Allocation)
 	if digest, isKnown := r.getStateDigest(&entry, request.Version); isKnown {
-		return &FetchDigestReply{Digest: digest}
+		return &wire.FetchDigestReply{Digest: digest}
 	}
-	return &FetchDigestReply{Status: wire.StatusBehind}
+	return &wire.FetchDigestReply{Status: wire.StatusBehind}
 }
 
 // digestHolders has the voting peers with each state digest, at one version.
@@ -57,7 +57,7 @@ func (r *Repairer) pollDigests(peers []cluster.SlotHolder, request wire.Request,
 	holders := digestHolders{}
 	pendingCount := len(peers)
 	for _, peer := range peers {
-		reply := &FetchDigestReply{}
+		reply := &wire.FetchDigestReply{}
 		r.Environment.Transport.Call(peer.Node, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
 			mutex.Lock()
 			if pendingCount > 0 && err == nil && reply.Status == wire.StatusOK {

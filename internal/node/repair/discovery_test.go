@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -45,7 +44,7 @@ func TestRestartedNodesRepairManyAllocations(t *testing.T) {
 		clients = append(clients, c.NewClient(c.CreateAllocation()))
 		clients[i].Put("file", fmt.Sprint(i))
 	}
-	dropKinds(c, repair.KindAnnounce)
+	dropKinds(c, wire.KindAnnounce)
 	c.RestartNodes(8, 9, 10)
 	c.RequireConverged(time.Second)
 	c.KillNodes(1, 2, 3, 4)
@@ -70,12 +69,12 @@ func TestWholeClusterRestartsAtOnce(t *testing.T) {
 func TestMemberThatClientCannotReachIsTold(t *testing.T) {
 	c, client := startCluster(t)
 	disconnectClients(c, 4)
-	dropKinds(c, repair.KindCompare)
+	dropKinds(c, wire.KindCompare)
 	for i := range 20 {
 		client.Put("file", fmt.Sprint(i))
 	}
 	c.RequireConverged(time.Second)
-	require.LessOrEqual(t, c.RequestCounts[repair.KindAnnounce], 2)
+	require.LessOrEqual(t, c.RequestCounts[wire.KindAnnounce], 2)
 }
 
 func TestHintsOutlastPartition(t *testing.T) {
@@ -84,9 +83,9 @@ func TestHintsOutlastPartition(t *testing.T) {
 	client.Put("file", "content")
 	c.Clock.Advance(time.Hour)
 	c.IsDisconnected = nil
-	announcementCount := c.RequestCounts[repair.KindAnnounce]
+	announcementCount := c.RequestCounts[wire.KindAnnounce]
 	c.RequireConverged(9 * time.Second)
-	require.Greater(t, c.RequestCounts[repair.KindAnnounce], announcementCount)
+	require.Greater(t, c.RequestCounts[wire.KindAnnounce], announcementCount)
 }
 
 func TestLateAnnouncementLeavesRepairedNodeVerified(t *testing.T) {
@@ -96,9 +95,9 @@ func TestLateAnnouncementLeavesRepairedNodeVerified(t *testing.T) {
 	c.Clock.Advance(time.Minute)
 	c.RestartNodes(4)
 	c.RequireConverged(time.Second)
-	expected, announcementCount := c.GetStatus(4), c.RequestCounts[repair.KindAnnounce]
+	expected, announcementCount := c.GetStatus(4), c.RequestCounts[wire.KindAnnounce]
 	require.False(t, c.Clock.AdvanceUntil(10*time.Second, func() bool { return c.GetStatus(4) != expected }))
-	require.Greater(t, c.RequestCounts[repair.KindAnnounce], announcementCount)
+	require.Greater(t, c.RequestCounts[wire.KindAnnounce], announcementCount)
 }
 
 func TestPausedNodeComparesWhenItResumes(t *testing.T) {
@@ -115,7 +114,7 @@ func TestPausedNodeComparesWhenItResumes(t *testing.T) {
 func TestPeriodicComparisonCoversLostHints(t *testing.T) {
 	c, client := startCluster(t)
 	disconnectClients(c, 4)
-	dropKinds(c, repair.KindAnnounce)
+	dropKinds(c, wire.KindAnnounce)
 	client.Put("file", "content")
 	c.RequireConverged(2 * time.Minute)
 }
@@ -127,12 +126,12 @@ func TestIdleNodesSendFewRequests(t *testing.T) {
 	clear(c.RequestCounts)
 	c.Clock.Advance(10 * time.Minute)
 	require.Len(t, c.RequestCounts, 1)
-	require.Less(t, c.RequestCounts[repair.KindCompare], len(allNodes)*80)
+	require.Less(t, c.RequestCounts[wire.KindCompare], len(allNodes)*80)
 }
 
 func TestLaggingMembersCompleteQuorum(t *testing.T) {
 	c, client := startCluster(t)
-	dropKinds(c, repair.KindAnnounce, repair.KindCompare)
+	dropKinds(c, wire.KindAnnounce, wire.KindCompare)
 	c.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return !from.IsNode() && to >= 8 }
 	for i := range 40 {
 		client.Put("file", fmt.Sprint(i))
@@ -178,7 +177,7 @@ func TestSnapshotReplacesPrunedHistory(t *testing.T) {
 	pruneWithoutNode(c, client)
 	c.RestartNodes(10)
 	c.RequireConverged(time.Second)
-	require.Greater(t, c.RequestCounts[repair.KindFetchSnapshot], 2)
+	require.Greater(t, c.RequestCounts[wire.KindFetchSnapshot], 2)
 	c.KillNodes(1, 2, 3, 4)
 	require.Equal(t, "new", client.Get("overwritten"))
 }
@@ -187,7 +186,7 @@ func TestInterruptedSnapshotBeginsAgain(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	c.RestartNodes(10)
-	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.RequestCounts[repair.KindFetchSnapshot] == 2 }))
+	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.RequestCounts[wire.KindFetchSnapshot] == 2 }))
 	require.Equal(t, wire.StatusNotReady, c.Inspect(10, client.Allocation).Status)
 	c.Nodes[10].Store.Sync()
 	c.RestartNodes(10)

@@ -11,11 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
-
-// bucketCount is the number of parts of a group's digest. A comparison lists
-// only the buckets that differ, so a few busy allocations cost a few buckets.
-const bucketCount = 256
 
 // inventory has one small entry for each stored replica, so that comparisons
 // and status need neither the store nor loaded replicas.
@@ -27,9 +24,9 @@ type inventory struct {
 type groupInventory struct {
 	mutex sync.Mutex
 	// digests[i] is the XOR of the fingerprints in buckets[i].
-	digests [bucketCount]uint64
+	digests [wire.BucketCount]uint64
 	// Each bucket is sorted by allocation.
-	buckets [bucketCount][]inventoryEntry
+	buckets [wire.BucketCount][]inventoryEntry
 }
 
 type inventoryEntry struct {
@@ -76,7 +73,7 @@ func Summarize(header *replica.Header) Summary {
 }
 
 func getBucket(allocation cluster.AllocationID) int {
-	return int(allocation.HashSerial() >> 32 % bucketCount)
+	return int(allocation.HashSerial() >> 32 % wire.BucketCount)
 }
 
 func computeFingerprint(allocation cluster.AllocationID, summary *Summary) uint64 {
@@ -162,7 +159,7 @@ func (v *inventory) updateEntry(allocation cluster.AllocationID, summary *Summar
 	return previous
 }
 
-func (g *groupInventory) getDigests() [bucketCount]uint64 {
+func (g *groupInventory) getDigests() [wire.BucketCount]uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.digests
@@ -187,16 +184,20 @@ func (g *groupInventory) copyEntries() []inventoryEntry {
 
 // listDifferences returns the versions in the buckets from firstBucket on whose
 // digests differ. It ends with the bucket that reaches limit, and returns the next one.
-func (g *groupInventory) listDifferences(digests *[bucketCount]uint64, firstBucket uint16, limit int) (versions []AllocationVersion, nextBucket uint16) {
+func (g *groupInventory) listDifferences(
+	digests *[wire.BucketCount]uint64, firstBucket uint16, limit int,
+) (versions []wire.AllocationVersion, nextBucket uint16) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for nextBucket = firstBucket; nextBucket < bucketCount && len(versions) < limit; nextBucket++ {
+	for nextBucket = firstBucket; nextBucket < wire.BucketCount && len(versions) < limit; nextBucket++ {
 		if g.digests[nextBucket] == digests[nextBucket] {
 			continue
 		}
 		for _, entry := range g.buckets[nextBucket] {
 			if entry.version > 0 {
-				versions = append(versions, AllocationVersion{entry.allocation, entry.version, entry.stateDigest})
+				versions = append(versions, wire.AllocationVersion{
+					Allocation: entry.allocation, Version: entry.version, StateDigest: entry.stateDigest,
+				})
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const testAllocationCount = 80000
@@ -18,10 +19,10 @@ func setVersion(v *inventory, serial int, version uint64) {
 
 func newInventory() *inventory { return &inventory{groups: map[cluster.GroupID]*groupInventory{}} }
 
-func listAllDifferences(source, target *inventory) (versions []AllocationVersion, pageCount int) {
+func listAllDifferences(source, target *inventory) (versions []wire.AllocationVersion, pageCount int) {
 	digests := target.getGroup(1).getDigests()
-	for bucket := uint16(0); bucket < bucketCount; pageCount++ {
-		var page []AllocationVersion
+	for bucket := uint16(0); bucket < wire.BucketCount; pageCount++ {
+		var page []wire.AllocationVersion
 		page, bucket = source.getGroup(1).listDifferences(&digests, bucket, comparisonPageSize)
 		versions = append(versions, page...)
 	}
@@ -48,6 +49,6 @@ func TestComparisonListsOnlyBucketsThatDiffer(t *testing.T) {
 
 	setVersion(source, 7, 3)
 	versions, _ = listAllDifferences(source, target)
-	require.Contains(t, versions, AllocationVersion{cluster.AllocationID{Group: 1, Serial: 7}, 3, 0})
-	require.Less(t, len(versions), 2*testAllocationCount/bucketCount)
+	require.Contains(t, versions, wire.AllocationVersion{Allocation: cluster.AllocationID{Group: 1, Serial: 7}, Version: 3})
+	require.Less(t, len(versions), 2*testAllocationCount/wire.BucketCount)
 }

@@ -77,7 +77,7 @@ func TestReleasedFileIsNotNamedByAMemberThatLags(t *testing.T) {
 	c.RequireConverged(time.Second)
 	// Node 1 can fetch fragments, but no history.
 	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		batch, isBatch := request.(*repair.FetchBatch)
+		batch, isBatch := request.(*wire.FetchBatch)
 		kind := request.GetKind()
 		fetchesHistory := kind == wire.KindFetchHistory || (isBatch && len(batch.Histories) > 0)
 		return (from.ID == 1 && fetchesHistory) || (from == client.Process && to == 1)

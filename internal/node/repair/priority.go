@@ -78,9 +78,9 @@ func (r *Repairer) rankAllocations() {
 		r.Environment.Clock.AfterFunc(rankingInterval, r.rankAllocations)
 	})
 	for _, peer := range slices.Sorted(maps.Keys(requests)) {
-		request, reply := requests[peer], &ListIncompleteReply{}
+		request, reply := requests[peer], &wire.ListIncompleteReply{}
 		r.Environment.Transport.Call(peer, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
-			incomplete := &ListIncompleteReply{Groups: request.Groups}
+			incomplete := &wire.ListIncompleteReply{Groups: request.Groups}
 			if err == nil {
 				incomplete = reply
 			}
@@ -92,15 +92,15 @@ func (r *Repairer) rankAllocations() {
 	}
 }
 
-func (r *Repairer) makeRankingRequests() map[cluster.NodeID]*ListIncomplete {
+func (r *Repairer) makeRankingRequests() map[cluster.NodeID]*wire.ListIncomplete {
 	if r.rebuilds.countTasks() <= minRankedLength {
 		return nil
 	}
-	requests := map[cluster.NodeID]*ListIncomplete{}
+	requests := map[cluster.NodeID]*wire.ListIncomplete{}
 	for _, group := range r.Catalog.GetGroups() {
 		for _, peer := range r.listPeers(group) {
 			if requests[peer.Node] == nil {
-				requests[peer.Node] = &ListIncomplete{}
+				requests[peer.Node] = &wire.ListIncomplete{}
 			}
 			requests[peer.Node].Groups = append(requests[peer.Node].Groups, group.ID)
 		}
@@ -108,7 +108,7 @@ func (r *Repairer) makeRankingRequests() map[cluster.NodeID]*ListIncomplete {
 	return requests
 }
 
-func (k *ranking) addPeer(incomplete *ListIncompleteReply) {
+func (k *ranking) addPeer(incomplete *wire.ListIncompleteReply) {
 	for _, id := range incomplete.Groups {
 		k.byGroup[id]++
 	}
@@ -124,7 +124,7 @@ func (r *Repairer) setRanking(next ranking) {
 	r.rebuilds.updatePriorities()
 }
 
-func (r *Repairer) serveListIncomplete(request *ListIncomplete) *ListIncompleteReply {
+func (r *Repairer) serveListIncomplete(request *wire.ListIncomplete) *wire.ListIncompleteReply {
 	incomplete := map[cluster.GroupID][]cluster.AllocationID{}
 	allocations := r.findLaggingAllocations()
 	for _, allocation := range r.rebuilds.listKeys() {
@@ -133,7 +133,7 @@ func (r *Repairer) serveListIncomplete(request *ListIncomplete) *ListIncompleteR
 	for allocation := range allocations {
 		incomplete[allocation.Group] = append(incomplete[allocation.Group], allocation)
 	}
-	reply := &ListIncompleteReply{}
+	reply := &wire.ListIncompleteReply{}
 	for _, id := range request.Groups {
 		if len(incomplete[id]) > maxListedCount {
 			reply.Groups = append(reply.Groups, id)

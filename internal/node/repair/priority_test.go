@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -130,5 +129,5 @@ func TestRequestsForManyAllocationsShareMessages(t *testing.T) {
 	c.RestartNodes(10)
 	c.RequireConverged(time.Second)
 	// Separate messages would be 7 for each allocation.
-	require.Less(t, c.RequestCounts[repair.KindFetchBatch], allocationCount/2)
+	require.Less(t, c.RequestCounts[wire.KindFetchBatch], allocationCount/2)
 }

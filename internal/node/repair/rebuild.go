@@ -19,7 +19,6 @@ const (
 	// metadataGracePeriod bounds the wait for a pending catch-up, which may release missing blobs.
 	metadataGracePeriod = 5 * time.Second
 	// One step rebuilds at most this much, and then yields to other allocations.
-	maxStepStripes          = 256
 	loadedStepStripes       = 32
 	maxStepFragmentBytes    = 2 << 20
 	loadedStepFragmentBytes = 128 << 10
@@ -165,7 +164,10 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func()) {
 	pass := state.pass
 	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
-	limits := stepLimits{r.throttle.selectLimit(maxStepStripes, loadedStepStripes), r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes)}
+	limits := stepLimits{
+		r.throttle.selectLimit(wire.MaxRebuiltStripes, loadedStepStripes),
+		r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes),
+	}
 	byteCount := 0
 	if !fetch.isWorthStarting() || !r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
 		fetch.scanned, fetch.scanPosition = replica, replica.GetSyncPosition()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -22,7 +21,7 @@ import (
 // observeFetches calls observe for each request for fragments that a rebuild sends.
 func observeFetches(c *nodetest.Cluster, observe func(from, to cluster.NodeID, fetch *wire.FetchFragments)) {
 	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		if batch, isBatch := request.(*repair.FetchBatch); isBatch {
+		if batch, isBatch := request.(*wire.FetchBatch); isBatch {
 			for i := range batch.Fragments {
 				observe(from.ID, to, &batch.Fragments[i])
 			}
@@ -73,9 +72,9 @@ func TestLargeFragmentsAreRebuiltByPeersOrElseByTheNode(t *testing.T) {
 		c.Clock.Advance(time.Second)
 		hasFetched := false
 		c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-			batch, isBatch := request.(*repair.FetchBatch)
+			batch, isBatch := request.(*wire.FetchBatch)
 			hasFetched = hasFetched || from.ID == 10 && isBatch && len(batch.Fragments) > 0
-			return isDelegationLost && request.GetKind() == repair.KindRebuildStripes
+			return isDelegationLost && request.GetKind() == wire.KindRebuildStripes
 		}
 		c.RestartNodes(10)
 		require.True(t, c.Clock.AdvanceUntil(10*time.Second, func() bool { return c.GetStatus(10) == c.GetStatus(1) }))

@@ -8,7 +8,6 @@
 package repair
 
 import (
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -244,39 +243,24 @@ func (r *Repairer) IsCaughtUp() bool {
 		r.catchUps.countProgressingTasks() == 0 && r.urgentCatchUps.countProgressingTasks() == 0 && r.installations.countProgressingTasks() == 0
 }
 
-// Serve answers another node's request of this package. Unless it returns an error, it calls reply once, possibly later.
-func (r *Repairer) Serve(kind wire.Kind, payload []byte, reply func(codec.Value)) error {
-	switch kind {
-	case KindCompare:
-		return DecodeAndServe(payload, func(request *Compare) { reply(r.serveCompare(request)) })
-	case KindAnnounce:
-		return DecodeAndServe(payload, func(request *Announce) { reply(r.serveAnnounce(request)) })
-	case KindFetchSnapshot:
-		return DecodeAndServe(payload, func(request *FetchSnapshot) { r.serveFetchSnapshot(request, reply) })
-	case KindFetchBatch:
-		return DecodeAndServe(payload, func(request *FetchBatch) { r.serveFetchBatch(request, reply) })
-	case KindListIncomplete:
-		return DecodeAndServe(payload, func(request *ListIncomplete) { reply(r.serveListIncomplete(request)) })
-	case KindFetchDigest:
-		return DecodeAndServe(payload, func(request *FetchDigest) { reply(r.serveFetchDigest(request)) })
-	case KindFetchPageDigest:
-		return DecodeAndServe(payload, func(request *FetchPageDigest) { reply(r.serveFetchPageDigest(request)) })
-	case KindRebuildStripes:
-		return DecodeAndServe(payload, func(request *RebuildStripes) { r.serveRebuildStripes(request, reply) })
-	default:
-		return fmt.Errorf("%w: unknown request kind %d", codec.ErrMalformed, kind)
+// Serve answers a request of wire.ServiceRepair. It calls reply once, possibly later.
+func (r *Repairer) Serve(request wire.Request, reply func(codec.Value)) {
+	switch request := request.(type) {
+	case *wire.Compare:
+		reply(r.serveCompare(request))
+	case *wire.Announce:
+		reply(r.serveAnnounce(request))
+	case *wire.FetchSnapshot:
+		r.serveFetchSnapshot(request, reply)
+	case *wire.FetchBatch:
+		r.serveFetchBatch(request, reply)
+	case *wire.ListIncomplete:
+		reply(r.serveListIncomplete(request))
+	case *wire.FetchDigest:
+		reply(r.serveFetchDigest(request))
+	case *wire.FetchPageDigest:
+		reply(r.serveFetchPageDigest(request))
+	case *wire.RebuildStripes:
+		r.serveRebuildStripes(request, reply)
 	}
-}
-
-// DecodeAndServe calls serve with the decoded payload, or returns the decoding error.
-func DecodeAndServe[Request any, Pointer interface {
-	*Request
-	codec.Value
-}](payload []byte, serve func(Pointer)) error {
-	request := Pointer(new(Request))
-	err := codec.Decode(payload, request)
-	if err == nil {
-		serve(request)
-	}
-	return err
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
@@ -95,7 +94,7 @@ func TestReaderWithoutWriteGrantGetsTailResolved(t *testing.T) {
 	c, client := startCluster(t)
 	crashDuringWrite(c, client, 7)
 	reader, start := c.NewClient(client.Allocation), c.Clock.GetElapsed()
-	reader.Grants[node.AccessWrite] = false
+	reader.Grants[wire.AccessWrite] = false
 	require.Equal(t, "new", reader.Get("file"))
 	require.Less(t, c.Clock.GetElapsed()-start, time.Second, "virtual time")
 }

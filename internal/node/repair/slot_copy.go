@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // This file has what package handover needs of the incoming node's repair.
@@ -43,7 +44,7 @@ func (r *Repairer) CatchUpThen(allocation cluster.AllocationID, version uint64, 
 
 // PaceCopy charges the throttle for copied fragments, and calls next when the throttle and any pause allow more.
 func (r *Repairer) PaceCopy(fragments [][]byte, next func()) {
-	r.throttle.charge(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(countBytes(fragments))*byteCost)
+	r.throttle.charge(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(wire.CountBytes(fragments))*byteCost)
 	r.waitForThrottle(next)
 }
 

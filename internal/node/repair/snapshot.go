@@ -28,7 +28,7 @@ type openSnapshot struct {
 	idleTimer wire.Timer
 }
 
-func (r *Repairer) serveFetchSnapshot(request *FetchSnapshot, reply func(codec.Value)) {
+func (r *Repairer) serveFetchSnapshot(request *wire.FetchSnapshot, reply func(codec.Value)) {
 	if request.IsUrgent {
 		reply(r.readSnapshotPage(request))
 		return
@@ -40,7 +40,7 @@ func (r *Repairer) serveFetchSnapshot(request *FetchSnapshot, reply func(codec.V
 	})
 }
 
-func (r *Repairer) readSnapshotPage(request *FetchSnapshot) *FetchSnapshotReply {
+func (r *Repairer) readSnapshotPage(request *wire.FetchSnapshot) *wire.FetchSnapshotReply {
 	id := request.Snapshot
 	if id.IsZero() {
 		id = r.Environment.IDs.NewID()
@@ -57,7 +57,7 @@ func (r *Repairer) openSnapshot(allocation cluster.AllocationID, id cluster.Uniq
 	}
 }
 
-func (r *FetchSnapshotReply) isLast() bool {
+func isLastPage(r *wire.FetchSnapshotReply) bool {
 	byteCount := 0
 	for _, entry := range r.Page {
 		byteCount += len(entry.Key) + len(entry.Value)
@@ -87,16 +87,16 @@ func (s *snapshotSource) addSnapshot(clock wire.Clock, id cluster.UniqueID, snap
 }
 
 // readPage refuses unless prepare returns true. Only a page that is read postpones the idle timeout.
-func (s *snapshotSource) readPage(id cluster.UniqueID, after []byte, prepare func(*replica.Snapshot) bool) *FetchSnapshotReply {
+func (s *snapshotSource) readPage(id cluster.UniqueID, after []byte, prepare func(*replica.Snapshot) bool) *wire.FetchSnapshotReply {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.open[id]
 	if snapshot == nil || !prepare(snapshot.Snapshot) {
-		return &FetchSnapshotReply{Status: wire.StatusNotReady}
+		return &wire.FetchSnapshotReply{Status: wire.StatusNotReady}
 	}
 	snapshot.idleTimer.Reset(snapshotIdleTimeout)
-	reply := &FetchSnapshotReply{Snapshot: id, State: snapshot.State, Page: snapshot.ReadPage(after, snapshotPageBytes)}
-	if reply.isLast() {
+	reply := &wire.FetchSnapshotReply{Snapshot: id, State: snapshot.State, Page: snapshot.ReadPage(after, snapshotPageBytes)}
+	if isLastPage(reply) {
 		s.closeSnapshot(id)
 	}
 	return reply

@@ -80,14 +80,14 @@ func (s *installation) askNextPeer() {
 	if len(s.peers) == 0 {
 		s.finish(false)
 	} else {
-		s.fetchPage(&FetchSnapshot{Allocation: s.allocation})
+		s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation})
 	}
 }
 
 // fetchPage installs the page that request names, and then the following ones. After a
 // failure the replica stays incomplete, and the next peer begins again.
 // Restarting is costly, so the calls have the transport's long timeout.
-func (s *installation) fetchPage(request *FetchSnapshot) {
+func (s *installation) fetchPage(request *wire.FetchSnapshot) {
 	r := s.repairer
 	pending, _ := r.getSnapshotRequest(s.allocation)
 	if delay := r.throttle.getDelay(roleTarget); delay > 0 && !pending.isUrgent {
@@ -97,7 +97,7 @@ func (s *installation) fetchPage(request *FetchSnapshot) {
 	}
 	r.throttle.charge(roleTarget, 4*messageCost)
 	request.IsUrgent = pending.isUrgent
-	reply := &FetchSnapshotReply{}
+	reply := &wire.FetchSnapshotReply{}
 	r.Environment.Transport.Call(s.peers[0].Node, wire.ClassRepair, request, reply, func(err error) {
 		switch err = wire.GetReplyError(reply.Status, err); {
 		case err != nil:
@@ -111,8 +111,8 @@ func (s *installation) fetchPage(request *FetchSnapshot) {
 }
 
 // confirmFirstPage keeps the state of a diverged member from spreading.
-func (s *installation) confirmFirstPage(reply *FetchSnapshotReply) {
-	request := &FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
+func (s *installation) confirmFirstPage(reply *wire.FetchSnapshotReply) {
+	request := &wire.FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
 	s.repairer.pollDigests(s.repairer.listPeers(s.group), request, peerMajority, func(holders digestHolders) {
 		if !holders.isConfirmed(reply.State.Digest) {
 			s.skipPeer(errSnapshotUnconfirmed)
@@ -124,8 +124,8 @@ func (s *installation) confirmFirstPage(reply *FetchSnapshotReply) {
 }
 
 // confirmPage stores the page that follows the key after if the witnesses have the same. The source counts as one holder.
-func (s *installation) confirmPage(reply *FetchSnapshotReply, after []byte) {
-	request := &FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
+func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte) {
+	request := &wire.FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
 	digest := computePageDigest(reply)
 	s.repairer.pollDigests(s.witnesses, request, peerMajority-1, func(holders digestHolders) {
 		holders[digest] |= 1 << s.peers[0].Slot
@@ -142,17 +142,17 @@ func (s *installation) confirmPage(reply *FetchSnapshotReply, after []byte) {
 	})
 }
 
-func (s *installation) storePage(reply *FetchSnapshotReply, isFirst bool) {
+func (s *installation) storePage(reply *wire.FetchSnapshotReply, isFirst bool) {
 	r, err := s.repairer, errSnapshotRefused
 	r.throttle.charge(roleTarget, getPageCost(reply))
 	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
 	switch {
 	case err != nil:
 		s.skipPeer(err)
-	case reply.isLast():
+	case isLastPage(reply):
 		s.finish(true)
 	default:
-		s.fetchPage(&FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+		s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
 	}
 }
 
@@ -165,16 +165,16 @@ func (s *installation) skipPeer(cause error) {
 	s.askNextPeer()
 }
 
-func getPageCost(reply *FetchSnapshotReply) time.Duration {
+func getPageCost(reply *wire.FetchSnapshotReply) time.Duration {
 	return time.Duration(len(reply.Page)) * readCost / 2
 }
 
-func installPage(replica *replica.Replica, reply *FetchSnapshotReply, isFirst bool) error {
+func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, isFirst bool) error {
 	if isFirst && !replica.BeginSnapshot(reply.State) {
 		return errSnapshotRefused
 	}
 	err := replica.InstallSnapshotPage(reply.Page)
-	if err == nil && reply.isLast() {
+	if err == nil && isLastPage(reply) {
 		replica.FinishSnapshot()
 	}
 	return err

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -50,8 +49,8 @@ func TestCommitOfInterruptedSnapshotIsRelayed(t *testing.T) {
 
 func TestCommitIsNotRelayedWithoutARefusedSnapshot(t *testing.T) {
 	c, _, _ := interruptSnapshotOfTentativeVersion(t)
-	dropKinds(c, repair.KindFetchSnapshot)
+	dropKinds(c, wire.KindFetchSnapshot)
 	c.Clock.Advance(10 * time.Minute)
-	require.Greater(t, c.RequestCounts[repair.KindFetchSnapshot], cluster.MemberCount, "the first run has ended")
+	require.Greater(t, c.RequestCounts[wire.KindFetchSnapshot], cluster.MemberCount, "the first run has ended")
 	require.Zero(t, c.RequestCounts[wire.KindCommit])
 }

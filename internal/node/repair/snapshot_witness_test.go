@@ -9,7 +9,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -43,11 +42,11 @@ func TestSnapshotWithWrongContentIsRefused(t *testing.T) {
 			require.NotNil(t, c.Nodes[1].Store.Get(key))
 			c.Nodes[1].Store.Write([]kv.Mutation{{Key: key}})
 			c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-				return request.GetKind() == repair.KindFetchSnapshot && to != 1
+				return request.GetKind() == wire.KindFetchSnapshot && to != 1
 			}
 			c.RestartNodes(10)
 			c.Clock.Advance(10 * time.Minute)
-			require.NotZero(t, c.RequestCounts[repair.KindFetchPageDigest])
+			require.NotZero(t, c.RequestCounts[wire.KindFetchPageDigest])
 			require.NotEqual(t, c.Inspect(2, client.Allocation).Committed, c.Inspect(10, client.Allocation).Committed)
 			fragmentKey := replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: blob.ID, Slot: 9})
 			require.NotNil(t, c.Nodes[10].Store.Get(fragmentKey))

@@ -12,7 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/forward"
-	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
@@ -35,16 +34,18 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	if err != nil {
 		return nil, err
 	}
-	sender := &sender{server: s, peer: peer, lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations)}
+	sender := &sender{
+		server: s, peer: peer, version: rpc.GetVersion(state), lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations),
+	}
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
 		if kind == wire.KindStage {
 			s.disk.store.WaitForUploadRoom(len(payload))
 		}
-		switch {
-		case kind == wire.KindNameAllocation:
+		switch wire.GetMessage(kind).Service {
+		case wire.ServiceCatalog:
 			sender.serveNaming(payload, responder)
-		case kind >= wire.KindForwardBase:
+		case wire.ServiceHome:
 			handleForwarded(kind, payload, responder)
 		default:
 			if isReusable := s.node.Handle(sender, kind, payload, responder); isReusable {
@@ -58,11 +59,14 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 type sender struct {
 	server         *server
 	peer           security.Peer
+	version        wire.Version
 	lifetime       context.Context
 	authorizations chan struct{}
 }
 
-var controlAccess = [...]api.Access{node.AccessRead: api.AccessRead, node.AccessWrite: api.AccessWrite}
+var controlAccess = [...]api.Access{wire.AccessRead: api.AccessRead, wire.AccessWrite: api.AccessWrite}
+
+func (s *sender) GetWireVersion() wire.Version { return s.version }
 
 func (s *sender) IsNode() bool {
 	return s.peer.Role == security.RoleNode && !s.server.control.IsRemoved(s.peer)
@@ -72,12 +76,12 @@ func (s *sender) GetRights(allocation cluster.AllocationID) history.Rights {
 	return s.server.control.GetCachedRights(s.peer, allocation)
 }
 
-func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access node.Access) bool {
+func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access wire.Access) bool {
 	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])
 }
 
 // Authorize uses a goroutine, so that a denial does not delay the connection's permitted requests.
-func (s *sender) Authorize(allocation cluster.AllocationID, access node.Access, done func(wire.Status)) {
+func (s *sender) Authorize(allocation cluster.AllocationID, access wire.Access, done func(wire.Status)) {
 	s.authorizations <- struct{}{}
 	go func() {
 		defer func() { <-s.authorizations }()

@@ -11,23 +11,10 @@ import (
 // requestCounts is indexed by wire.Kind.
 type requestCounts [math.MaxUint8 + 1]atomic.Uint64
 
-// kindLabels omits the kinds that are counted as "other": those of repair, collection and forwarding, and the rare ones.
-var kindLabels = map[wire.Kind]string{
-	wire.KindPrepare: "prepare", wire.KindAccept: "accept", wire.KindCertify: "certify", wire.KindCommit: "commit",
-	wire.KindStage: "stage", wire.KindRead: "read", wire.KindFetchFragments: "fetch_fragments", wire.KindRecover: "recover",
-}
-
 func (c *requestCounts) writeMetrics(w monitoring.Writer) {
-	const name, help = "node_requests_total", "Requests received, by kind."
-	var otherCount uint64
-	for kind := range c {
-		if label, isLabeled := kindLabels[wire.Kind(kind)]; isLabeled {
-			w.WithLabel("kind", label).WriteCounter(name, help, c[kind].Load())
-		} else {
-			otherCount += c[kind].Load()
-		}
+	for _, kind := range wire.ListKinds() {
+		w.WithLabel("kind", wire.GetMessage(kind).Name).WriteCounter("node_requests_total", "Requests received, by kind.", c[kind].Load())
 	}
-	w.WithLabel("kind", "other").WriteCounter(name, help, otherCount)
 }
 
 // IsReady implements monitoring.Source.

@@ -7,7 +7,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
@@ -16,7 +15,7 @@ import (
 func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 	reply := func(status wire.Status) { responder.Reply(&wire.StatusReply{Status: status}) }
 	var request wire.NameAllocation
-	err := codec.Decode(payload, &request)
+	err := codec.DecodeVersion(payload, &request, s.version)
 	createdAt := time.UnixMilli(request.CreatedAt).UTC()
 	if err != nil || api.ValidateAllocationName(request.Name) != nil || createdAt.Year() < 0 || createdAt.Year() > 9999 {
 		reply(wire.StatusInvalid)
@@ -32,7 +31,7 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		s.server.catalog.addEntry(api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}})
 		reply(wire.StatusOK)
 	}
-	if s.HasCachedGrant(id, node.AccessWrite) && !s.server.node.HasLeft(id.Group) {
+	if s.HasCachedGrant(id, wire.AccessWrite) && !s.server.node.HasLeft(id.Group) {
 		storeName()
 		return
 	}

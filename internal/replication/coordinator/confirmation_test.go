@@ -10,7 +10,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -129,7 +128,7 @@ func TestConfirmationWithoutAQuorumFailsInTime(t *testing.T) {
 			wire.ErrNoSpace, 2 * time.Second,
 		},
 		"denied": {
-			func(f *stagingFixture, _ cluster.NodeID) { f.client.Grants[node.AccessWrite] = false },
+			func(f *stagingFixture, _ cluster.NodeID) { f.client.Grants[wire.AccessWrite] = false },
 			wire.ErrPermission, time.Second,
 		},
 	} {

@@ -3,43 +3,11 @@ package replica
 import (
 	"bytes"
 	"iter"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
-
-// RenewStaging says that the uploader of staged blobs is still running, so that members do not abort them.
-type RenewStaging struct {
-	Allocation cluster.AllocationID
-	Blobs      []cluster.UniqueID
-}
-
-// GetKind implements Request.
-func (*RenewStaging) GetKind() wire.Kind { return wire.KindRenewStaging }
-
-// Code implements codec.Value.
-func (m *RenewStaging) Code(c *codec.Codec) {
-	m.Allocation.Code(c)
-	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
-}
-
-// RenewStagingReply answers RenewStaging.
-type RenewStagingReply struct {
-	Status wire.Status
-	// Interval is the time until the member expects the next renewal.
-	Interval time.Duration
-}
-
-// Code implements codec.Value.
-func (r *RenewStagingReply) Code(c *codec.Codec) {
-	if codec.Uint(c, &r.Status); r.Status == wire.StatusOK {
-		codec.Int(c, &r.Interval)
-	}
-}
 
 // ScanStagedBlobs iterates over the staged blobs that no committed batch names or aborts.
 func ScanStagedBlobs(reader kv.Reader) iter.Seq2[cluster.AllocationID, cluster.UniqueID] {
@@ -76,7 +44,7 @@ func (r *Replica) CollectDeleted(limit int) (isEmpty bool) {
 		}
 	}
 	for _, undone := range r.header.undone {
-		for _, blob := range undone.blobs {
+		for _, blob := range undone.Blobs {
 			isRetained[blob] = true
 		}
 	}

@@ -26,7 +26,7 @@ func TestFormatOfReplicaRecords(t *testing.T) {
 		Slot: 1, Promised: cluster.Ballot{Epoch: 2, Counter: 3, Coordinator: 4},
 		Certificate:   wire.Certificate{Ballot: cluster.Ballot{Epoch: 5, Counter: 6, Coordinator: 7}, Version: 8},
 		AdmittedEpoch: 9, State: history.State{Digest: 10}, TailWithoutFragments: []bool{false, true}, MissingFragments: 11, Installing: true,
-		undone: []undoneBatch{{head: history.Head{Version: 12, Hash: history.Hash{13}}, parent: history.Hash{14}, blobs: []cluster.UniqueID{{Origin: 15, Sequence: 16}}}},
+		undone: []wire.UndoneBatch{{Head: history.Head{Version: 12, Hash: history.Hash{13}}, Parent: history.Hash{14}, Blobs: []cluster.UniqueID{{Origin: 15, Sequence: 16}}}},
 	}
 	assert.Equal(t, "01020304000000000000000506070000000000000008090000000000000000000000000000000000000000000000000000000000000000000a000000"+
 		"00000000000000000000000000000000000000000200010b01010c0d000000000000000000000000000000000000000000000000000000000000000e"+

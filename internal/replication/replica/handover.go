@@ -6,37 +6,15 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// VotingState is what a member knows of an allocation beyond its committed history and its fragments.
-// The zero value describes a replica that was never written.
-type VotingState struct {
-	// Committed is the version that a successor must have committed before it installs the state.
-	Committed     uint64
-	Certificate   wire.Certificate
-	AdmittedEpoch cluster.Epoch
-	// Tail has no fragments. They are fetched separately, because they may exceed the size of a message.
-	Tail   []wire.BatchPayload
-	undone []undoneBatch
-}
-
-// Code implements codec.Value.
-func (s *VotingState) Code(c *codec.Codec) {
-	codec.Uint(c, &s.Committed)
-	s.Certificate.Code(c)
-	codec.Uint(c, &s.AdmittedEpoch)
-	codec.Slice(c, &s.Tail, (*wire.BatchPayload).Code)
-	codec.Slice(c, &s.undone, (*undoneBatch).Code)
-}
-
 // ReadVotingState returns the state of the replica whose header is from reader.
-func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *Header) VotingState {
-	state := VotingState{Committed: header.State.Head.Version, Certificate: header.Certificate, AdmittedEpoch: header.AdmittedEpoch}
-	state.undone = header.undone
+func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *Header) wire.VotingState {
+	state := wire.VotingState{Committed: header.State.Head.Version, Certificate: header.Certificate, AdmittedEpoch: header.AdmittedEpoch}
+	state.Undone = header.undone
 	for i, withoutFragments := range header.TailWithoutFragments {
 		version := state.Committed + 1 + uint64(i)
 		record, isFound := history.LoadRecord(reader, allocation, version)
@@ -48,25 +26,6 @@ func ReadVotingState(reader kv.Reader, allocation cluster.AllocationID, header *
 	return state
 }
 
-// ListBlobs returns the inline blobs of the tentative and undone batches above version of which the member stored a fragment.
-func (s *VotingState) ListBlobs(version uint64) (blobs []cluster.UniqueID, err error) {
-	for _, payload := range s.Tail {
-		batch, err := history.ParseBatch(payload.Encoded)
-		if err != nil {
-			return nil, err
-		}
-		if batch.Version > version && !payload.WithoutFragments {
-			blobs = appendBlobIDs(blobs, batch)
-		}
-	}
-	for _, undone := range s.undone {
-		if undone.head.Version > version {
-			blobs = append(blobs, undone.blobs...)
-		}
-	}
-	return blobs, nil
-}
-
 func appendBlobIDs(ids []cluster.UniqueID, batch *history.SealedBatch) []cluster.UniqueID {
 	for _, blob := range batch.InlineBlobs {
 		ids = append(ids, blob.ID)
@@ -74,7 +33,7 @@ func appendBlobIDs(ids []cluster.UniqueID, batch *history.SealedBatch) []cluster
 	return ids
 }
 
-// listUncommittedBlobs is VotingState.ListBlobs for this replica.
+// listUncommittedBlobs is ListVotingBlobs for this replica.
 func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
 	for _, entry := range r.tail {
 		if !entry.withoutFragments {
@@ -82,18 +41,18 @@ func (r *Replica) listUncommittedBlobs() (blobs []cluster.UniqueID) {
 		}
 	}
 	for _, undone := range r.header.undone {
-		blobs = append(blobs, undone.blobs...)
+		blobs = append(blobs, undone.Blobs...)
 	}
 	return blobs
 }
 
 // InstallVotingState replaces the replica's voting state by that of its stopped predecessor, in one write.
-// fragments must have the verified fragment of each of state.ListBlobs above the committed version,
+// fragments must have the verified fragment of each of ListVotingBlobs above the committed version,
 // because a commit takes it to be present and records no need for repair.
 //
 // The replica may have committed more than the predecessor. The result is then the predecessor's
 // state after CopyCommitted: only the batches that are above the committed history and extend it remain.
-func (r *Replica) InstallVotingState(state *VotingState, fragments map[cluster.UniqueID][]byte) error {
+func (r *Replica) InstallVotingState(state *wire.VotingState, fragments map[cluster.UniqueID][]byte) error {
 	committed := r.GetCommitted()
 	if r.header.Installing || committed.Version < state.Committed {
 		return fmt.Errorf("allocation %v: history is not yet copied up to version %d", r.allocation, state.Committed)
@@ -109,7 +68,9 @@ func (r *Replica) InstallVotingState(state *VotingState, fragments map[cluster.U
 	previousBlobs := r.listUncommittedBlobs()
 	t := r.beginTransaction()
 	r.undoTail(t, committed.Version+1)
-	r.header.undone = slices.DeleteFunc(slices.Clone(state.undone), func(u undoneBatch) bool { return u.head.Version <= committed.Version })
+	r.header.undone = slices.DeleteFunc(slices.Clone(state.Undone), func(u wire.UndoneBatch) bool {
+		return u.Head.Version <= committed.Version
+	})
 	r.collectUndone(t, committed)
 	// The certificate covers the predecessor's history, so it holds only as far as this one agrees.
 	agreedVersion := state.Committed
@@ -159,4 +120,23 @@ func ScanStagedFragments(reader kv.Reader, allocation cluster.AllocationID, star
 			}
 		}
 	}
+}
+
+// ListVotingBlobs returns the inline blobs of the tentative and undone batches above version of which the member stored a fragment.
+func ListVotingBlobs(s *wire.VotingState, version uint64) (blobs []cluster.UniqueID, err error) {
+	for _, payload := range s.Tail {
+		batch, err := history.ParseBatch(payload.Encoded)
+		if err != nil {
+			return nil, err
+		}
+		if batch.Version > version && !payload.WithoutFragments {
+			blobs = appendBlobIDs(blobs, batch)
+		}
+	}
+	for _, undone := range s.Undone {
+		if undone.Head.Version > version {
+			blobs = append(blobs, undone.Blobs...)
+		}
+	}
+	return blobs, nil
 }

@@ -35,7 +35,7 @@ type Header struct {
 	// Installing marks the replicated keys as incomplete, until a snapshot at or
 	// above State's version replaces them. The replica answers nothing meanwhile.
 	Installing bool
-	undone     []undoneBatch
+	undone     []wire.UndoneBatch
 }
 
 // Code implements codec.Value.
@@ -48,7 +48,7 @@ func (h *Header) Code(c *codec.Codec) {
 	codec.Slice(c, &h.TailWithoutFragments, func(flag *bool, c *codec.Codec) { c.Bool(flag) })
 	codec.Uint(c, &h.MissingFragments)
 	c.Bool(&h.Installing)
-	codec.Slice(c, &h.undone, (*undoneBatch).Code)
+	codec.Slice(c, &h.undone, (*wire.UndoneBatch).Code)
 }
 
 // IsVoting reports whether a member that joined at joinEpoch may vote on the allocation.

@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
@@ -151,10 +152,10 @@ func (r *Replica) FinishSnapshot() {
 		}
 	}
 	// An undone batch at a committed version is either named or in conflict. A later one may still be kept.
-	r.header.undone = slices.DeleteFunc(r.header.undone, func(u undoneBatch) bool { return u.head.Version <= r.GetCommitted().Version })
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Version <= r.GetCommitted().Version })
 	isRetained := map[cluster.UniqueID]bool{}
 	for _, undone := range r.header.undone {
-		for _, blob := range undone.blobs {
+		for _, blob := range undone.Blobs {
 			isRetained[blob] = true
 		}
 	}

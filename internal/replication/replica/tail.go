@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -18,21 +16,6 @@ type tailEntry struct {
 	effects *history.Effects
 	// withoutFragments is durable proof that a certificate covered the batch.
 	withoutFragments bool
-}
-
-// undoneBatch retains the inline fragments of an undone batch, because a later
-// recovery may still keep it. They go once a conflicting batch is committed.
-type undoneBatch struct {
-	head   history.Head
-	parent history.Hash
-	blobs  []cluster.UniqueID
-}
-
-// Code implements codec.Value.
-func (u *undoneBatch) Code(c *codec.Codec) {
-	u.head.Code(c)
-	c.Array(u.parent[:])
-	codec.Slice(c, &u.blobs, (*cluster.UniqueID).Code)
 }
 
 // getTailEntry returns the tentative batch at version, or nil.
@@ -80,8 +63,8 @@ func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEn
 	entry := r.evaluateBatch(batch)
 	t.mutations = append(t.mutations, entry.effects.Record)
 	entry.withoutFragments = len(batch.InlineBlobs) > 0
-	if i := slices.IndexFunc(r.header.undone, func(u undoneBatch) bool { return u.head.Hash == batch.Hash }); i >= 0 {
-		entry.withoutFragments = len(r.header.undone[i].blobs) < len(batch.InlineBlobs)
+	if i := slices.IndexFunc(r.header.undone, func(u wire.UndoneBatch) bool { return u.Head.Hash == batch.Hash }); i >= 0 {
+		entry.withoutFragments = len(r.header.undone[i].Blobs) < len(batch.InlineBlobs)
 		r.header.undone = slices.Delete(r.header.undone, i, i+1)
 	}
 	return entry
@@ -91,14 +74,14 @@ func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEn
 func (r *Replica) undoTail(t *transaction, version uint64) {
 	keptCount := int(version - r.GetCommitted().Version - 1)
 	for _, entry := range r.tail[keptCount:] {
-		undone := undoneBatch{head: entry.batch.GetHead(), parent: entry.batch.Parent}
+		undone := wire.UndoneBatch{Head: entry.batch.GetHead(), Parent: entry.batch.Parent}
 		if !entry.withoutFragments {
 			for _, blob := range entry.batch.InlineBlobs {
-				undone.blobs = append(undone.blobs, blob.ID)
+				undone.Blobs = append(undone.Blobs, blob.ID)
 			}
 		}
 		// An entry without blobs only lets those of its descendants go sooner.
-		if len(undone.blobs) > 0 || len(r.header.undone) < wire.MaxUndoneBatches/2 {
+		if len(undone.Blobs) > 0 || len(r.header.undone) < wire.MaxUndoneBatches/2 {
 			r.header.undone = append(r.header.undone, undone)
 		}
 		t.deleteKey(entry.effects.Record.Key)
@@ -140,16 +123,16 @@ func (r *Replica) commitEntry(t *transaction, entry *tailEntry) {
 
 // collectUndone deletes the fragments of undone batches that conflict with committed.
 func (r *Replica) collectUndone(t *transaction, committed history.Head) {
-	slices.SortStableFunc(r.header.undone, func(a, b undoneBatch) int { return cmp.Compare(a.head.Version, b.head.Version) })
+	slices.SortStableFunc(r.header.undone, func(a, b wire.UndoneBatch) int { return cmp.Compare(a.Head.Version, b.Head.Version) })
 	conflicting := map[history.Hash]bool{}
-	r.header.undone = slices.DeleteFunc(r.header.undone, func(u undoneBatch) bool {
+	r.header.undone = slices.DeleteFunc(r.header.undone, func(u wire.UndoneBatch) bool {
 		// A batch in the history is never in undone, so one at a committed version conflicts.
-		if u.head.Version > committed.Version && !conflicting[u.parent] &&
-			(u.head.Version > committed.Version+1 || u.parent == committed.Hash) {
+		if u.Head.Version > committed.Version && !conflicting[u.Parent] &&
+			(u.Head.Version > committed.Version+1 || u.Parent == committed.Hash) {
 			return false
 		}
-		conflicting[u.head.Hash] = true
-		for _, blob := range u.blobs {
+		conflicting[u.Head.Hash] = true
+		for _, blob := range u.Blobs {
 			t.deleteKey(r.makeFragmentKey(blob, 0))
 		}
 		return true

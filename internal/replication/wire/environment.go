@@ -43,12 +43,6 @@ const (
 	HealthDown
 )
 
-// Request is a message to a node.
-type Request interface {
-	codec.Value
-	GetKind() Kind
-}
-
 // PayloadOwner is a reply to which a Transport may pass the buffer that its decoded fields alias, for bufferpool.Release.
 type PayloadOwner interface {
 	SetPayload(payload []byte)

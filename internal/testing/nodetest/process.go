@@ -9,7 +9,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -29,7 +28,7 @@ type Process struct {
 	ID          cluster.NodeID
 	Environment *wire.Environment
 	// Grants is what nodes let the process do on every allocation.
-	Grants           map[node.Access]bool
+	Grants           map[wire.Access]bool
 	LacksAdminRights bool
 	// OldestVersion is that of the grants of the process.
 	OldestVersion uint64
@@ -44,7 +43,7 @@ type Process struct {
 }
 
 func (c *Cluster) newProcess(id cluster.NodeID) *Process {
-	p := &Process{cluster: c, ID: id, Grants: map[node.Access]bool{node.AccessRead: true, node.AccessWrite: true}}
+	p := &Process{cluster: c, ID: id, Grants: map[wire.Access]bool{wire.AccessRead: true, wire.AccessWrite: true}}
 	p.Environment = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(c.random.Uint64), Random: c.random.Uint64}
 	return p
 }
@@ -160,6 +159,9 @@ func (p *Process) ListAllocations(_ cluster.GroupID, done func([]cluster.Allocat
 	p.AfterFunc(time.Millisecond, func() { done(p.cluster.allocations, nil) })
 }
 
+// GetWireVersion implements node.Sender.
+func (*Process) GetWireVersion() wire.Version { return wire.MaxVersion }
+
 // IsNode implements node.Sender.
 func (p *Process) IsNode() bool { return p.ID != 0 }
 
@@ -169,12 +171,12 @@ func (p *Process) GetRights(cluster.AllocationID) history.Rights {
 }
 
 // HasCachedGrant implements node.Sender.
-func (p *Process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {
+func (p *Process) HasCachedGrant(_ cluster.AllocationID, access wire.Access) bool {
 	return p.Grants[access]
 }
 
 // Authorize implements node.Sender.
-func (p *Process) Authorize(_ cluster.AllocationID, access node.Access, done func(wire.Status)) {
+func (p *Process) Authorize(_ cluster.AllocationID, access wire.Access, done func(wire.Status)) {
 	p.cluster.Clock.AfterFunc(time.Millisecond, func() {
 		if p.Grants[access] {
 			done(wire.StatusOK)

@@ -8,7 +8,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/handover"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -191,7 +190,7 @@ func (m *machine) isStopped() bool {
 func (s *simulation) observeStop(c *call, reply codec.Value) {
 	isAnswer := false
 	switch m := reply.(type) {
-	case *handover.ListReplicasReply:
+	case *wire.ListReplicasReply:
 		if m.Status == wire.StatusOK {
 			c.target.stopEpoch = max(c.target.stopEpoch, c.vote.stopEpoch)
 		}

@@ -7,8 +7,6 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/node/handover"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -51,7 +49,7 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 			s.getModel(m.Allocation).declareDecided(p, *m.Decided)
 			s.mark(markCoordinatorRead)
 		}
-	case *handover.ListReplicas:
+	case *wire.ListReplicas:
 		return pendingVote{stopEpoch: m.StopEpoch}
 	case *wire.Recover:
 		s.markIf(p.isReadOnly, markRecoveryForReader)
@@ -142,7 +140,7 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		}
 		s.markIf(!c.server.node.IsReady(), markRefusalAtStartup)
 		s.markIf(len(m.Tentative) > 0, markTentativeRead)
-	case *repair.FetchBatchReply:
+	case *wire.FetchBatchReply:
 		for i := range m.Fragments {
 			s.observeReply(c, &m.Fragments[i])
 		}

@@ -27,7 +27,7 @@ type pendingCall struct {
 	reply     codec.Value
 	done      func(error)
 	startedAt time.Duration
-	category  latencyCategory
+	category  wire.LatencyCategory
 }
 
 // clientConnection is one dial and the connection that results. Requests queue from the start of the dial.
@@ -79,7 +79,7 @@ func newClientConnection(p *peer, class wire.TrafficClass) *clientConnection {
 func (c *clientConnection) sendRequest(request wire.Request, call pendingCall) error {
 	h := header{frameType: frameRequest, code: uint8(request.GetKind())}
 	if call.done != nil {
-		call.startedAt, call.category = getElapsed(), categorizeRequest(c.class, request)
+		call.startedAt, call.category = getElapsed(), wire.GetLatencyCategory(c.class, request)
 	}
 	c.mutex.Lock()
 	// The caller writes a lone call itself, which wakes no thread. Nobody waits for a request that has no reply.
@@ -129,7 +129,7 @@ func (c *clientConnection) sendPingLocked() {
 		return
 	}
 	_ = c.queue.push(header{frameType: framePing, callID: c.lastCallID + 1}, nil) // An empty frame is never too large.
-	c.addCall(pendingCall{startedAt: getElapsed(), category: categoryPing})
+	c.addCall(pendingCall{startedAt: getElapsed(), category: wire.CategoryPing})
 	c.startWriter()
 }
 

@@ -11,6 +11,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -115,3 +116,6 @@ func (r *frameReader) readPayload(length int) ([]byte, error) {
 func newUnexpectedFrameError(h header) error {
 	return fmt.Errorf("%w: unexpected frame type %d", codec.ErrMalformed, h.frameType)
 }
+
+// GetVersion returns the wire version of an established connection.
+func GetVersion(tls.ConnectionState) wire.Version { return wire.MaxVersion }

@@ -3,6 +3,8 @@ package rpc
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -43,7 +45,7 @@ type connectionHealth struct {
 	silentIntervalCount int
 	// responsiveSince is the end of the dial or of the last stall. Earlier calls say nothing about usual latency.
 	responsiveSince time.Duration
-	lateRuns        [categoryCount]lateRun
+	lateRuns        [wire.CategoryUnmeasured]lateRun
 }
 
 func (h *connectionHealth) isSlow() bool {
@@ -85,7 +87,7 @@ func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool
 }
 
 func (h *connectionHealth) recordLatency(statistics *latencyStatistics, call pendingCall, now time.Duration) {
-	if call.category == categoryUnmeasured {
+	if call.category == wire.CategoryUnmeasured {
 		return
 	}
 	latency := now - call.startedAt

@@ -123,7 +123,7 @@ type latencyModel struct {
 	now        time.Duration
 }
 
-func (m *latencyModel) addReplies(roundCount int, category latencyCategory, getLatency func(peerIndex int) time.Duration) {
+func (m *latencyModel) addReplies(roundCount int, category wire.LatencyCategory, getLatency func(peerIndex int) time.Duration) {
 	for range roundCount {
 		m.now += 5 * time.Millisecond
 		for index := range m.peers {
@@ -154,28 +154,28 @@ func newLatencySource(usual, ofFirstPeer time.Duration) func(int) time.Duration 
 
 func TestSlowDiskLagsAlthoughReadsAreQuick(t *testing.T) {
 	var model latencyModel
-	model.addReplies(10, categoryWrite, newLatencySource(time.Millisecond, 50*time.Millisecond))
+	model.addReplies(10, wire.CategoryWrite, newLatencySource(time.Millisecond, 50*time.Millisecond))
 	require.Empty(t, model.listLaggingPeers(), "one slow sync is not persistent")
 	for range 30 {
-		model.addReplies(1, categoryWrite, newLatencySource(time.Millisecond, 50*time.Millisecond))
-		model.addReplies(1, categoryRead, newLatencySource(time.Millisecond, time.Millisecond))
+		model.addReplies(1, wire.CategoryWrite, newLatencySource(time.Millisecond, 50*time.Millisecond))
+		model.addReplies(1, wire.CategoryRead, newLatencySource(time.Millisecond, time.Millisecond))
 	}
 	require.Equal(t, []int{0}, model.listLaggingPeers())
-	model.addReplies(300, categoryWrite, newLatencySource(time.Millisecond, time.Millisecond))
+	model.addReplies(300, wire.CategoryWrite, newLatencySource(time.Millisecond, time.Millisecond))
 	require.Empty(t, model.listLaggingPeers())
 }
 
 func TestHedgeDelayFollowsOverloadButNotOneSlowPeer(t *testing.T) {
 	var model latencyModel
-	model.addReplies(500, categoryRead, newLatencySource(100*time.Microsecond, 100*time.Microsecond))
+	model.addReplies(500, wire.CategoryRead, newLatencySource(100*time.Microsecond, 100*time.Microsecond))
 	require.Equal(t, minHedgeDelay, model.statistics.getHedgeDelay())
 
-	model.addReplies(500, categoryRead, newLatencySource(2*time.Millisecond, 200*time.Millisecond))
+	model.addReplies(500, wire.CategoryRead, newLatencySource(2*time.Millisecond, 200*time.Millisecond))
 	require.Less(t, model.statistics.getHedgeDelay(), 8*time.Millisecond)
 	require.Equal(t, []int{0}, model.listLaggingPeers())
 
-	model.addReplies(15, categoryRead, newLatencySource(50*time.Millisecond, 50*time.Millisecond))
+	model.addReplies(15, wire.CategoryRead, newLatencySource(50*time.Millisecond, 50*time.Millisecond))
 	require.Greater(t, model.statistics.getHedgeDelay(), 75*time.Millisecond)
-	model.addReplies(300, categoryRead, newLatencySource(50*time.Millisecond, 50*time.Millisecond))
+	model.addReplies(300, wire.CategoryRead, newLatencySource(50*time.Millisecond, 50*time.Millisecond))
 	require.Empty(t, model.listLaggingPeers())
 }

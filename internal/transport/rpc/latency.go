@@ -20,36 +20,6 @@ const (
 	fractionScale  = 1 << 16
 )
 
-// latencyCategory groups the foreground calls whose latencies are comparable.
-type latencyCategory uint8
-
-const (
-	categoryRead    latencyCategory = iota
-	categoryWrite                   // the reply waits for a sync
-	categoryForward                 // the reply waits for a quorum write
-	categoryPing
-	categoryUnmeasured // of variable size, or delayed by the server on purpose
-	categoryCount      = int(categoryUnmeasured)
-)
-
-func categorizeRequest(class wire.TrafficClass, request wire.Request) latencyCategory {
-	if class != wire.ClassForeground {
-		return categoryUnmeasured
-	}
-	switch kind := request.GetKind(); {
-	case kind == wire.KindRead:
-		if read, ok := request.(*wire.Read); ok && read.MinVersion != 0 {
-			return categoryUnmeasured
-		}
-		return categoryRead
-	case kind == wire.KindPrepare || kind == wire.KindAccept || kind == wire.KindCertify:
-		return categoryWrite
-	case kind >= wire.KindForwardBase:
-		return categoryForward
-	}
-	return categoryUnmeasured
-}
-
 // quantileEstimate follows a quantile of recent samples by a small relative step for each one,
 // so an outlier counts no more than any other sample. Concurrent samples may overwrite each other.
 type quantileEstimate struct{ nanoseconds atomic.Int64 }
@@ -78,7 +48,7 @@ func (e *quantileEstimate) getValue() time.Duration {
 // latencyStatistics describes the recent foreground calls of a pool.
 type latencyStatistics struct {
 	// medians take every sample, so they follow an overload in which all peers look slow.
-	medians [categoryPing]quantileEstimate
+	medians [wire.CategoryPing]quantileEstimate
 	// readTail omits slow peers, because hedging exists to avoid them.
 	readTail quantileEstimate
 	// sharedFraction is the moving average, of fractionScale, of the calls that are not alone. Concurrent samples may overwrite each other.
@@ -100,22 +70,22 @@ func (s *latencyStatistics) isBusy() bool { return s.sharedFraction.Load() > fra
 
 // shouldSendSpares is false on a busy pool, where the variation comes from queues that spares would lengthen.
 func (s *latencyStatistics) shouldSendSpares() bool {
-	return !s.isBusy() && s.readTail.getValue()-s.getMedian(categoryRead) >= minSpareJitter
+	return !s.isBusy() && s.readTail.getValue()-s.getMedian(wire.CategoryRead) >= minSpareJitter
 }
 
-func (s *latencyStatistics) addSample(category latencyCategory, latency time.Duration, isFromHealthyPeer bool) {
+func (s *latencyStatistics) addSample(category wire.LatencyCategory, latency time.Duration, isFromHealthyPeer bool) {
 	// Mostly suspect peers are pinged, so pings are no fair sample.
-	if category != categoryPing {
+	if category != wire.CategoryPing {
 		s.medians[category].addSample(latency, 50)
 	}
-	if category == categoryRead && isFromHealthyPeer {
+	if category == wire.CategoryRead && isFromHealthyPeer {
 		s.readTail.addSample(latency, 95)
 	}
 }
 
 // getMedian stands in for pings with the quickest category that has samples.
-func (s *latencyStatistics) getMedian(category latencyCategory) time.Duration {
-	if category != categoryPing {
+func (s *latencyStatistics) getMedian(category wire.LatencyCategory) time.Duration {
+	if category != wire.CategoryPing {
 		return s.medians[category].getValue()
 	}
 	for category := range s.medians {
@@ -126,20 +96,20 @@ func (s *latencyStatistics) getMedian(category latencyCategory) time.Duration {
 	return initialLatency
 }
 
-func (s *latencyStatistics) getLateThreshold(category latencyCategory) time.Duration {
+func (s *latencyStatistics) getLateThreshold(category wire.LatencyCategory) time.Duration {
 	return max(minLateLatency, lateFactor*s.getMedian(category))
 }
 
-func (s *latencyStatistics) isLate(category latencyCategory, latency time.Duration) bool {
+func (s *latencyStatistics) isLate(category wire.LatencyCategory, latency time.Duration) bool {
 	return latency > s.getLateThreshold(category)
 }
 
 // getStallInterval returns the monitor interval at which a silent connection is stalled when a ping would be late.
 func (s *latencyStatistics) getStallInterval() time.Duration {
-	return s.getLateThreshold(categoryPing) / stallIntervalCount
+	return s.getLateThreshold(wire.CategoryPing) / stallIntervalCount
 }
 
 // getHedgeDelay doubles the 95th percentile, because a read waits for the slowest of six replies.
 func (s *latencyStatistics) getHedgeDelay() time.Duration {
-	return min(max(minHedgeDelay, 2*s.readTail.getValue(), 2*s.getMedian(categoryRead)), maxHedgeDelay)
+	return min(max(minHedgeDelay, 2*s.readTail.getValue(), 2*s.getMedian(wire.CategoryRead)), maxHedgeDelay)
 }

@@ -91,7 +91,7 @@ func (p *peer) chooseSlot(class wire.TrafficClass, request wire.Request) *atomic
 		return best
 	}
 	bestCount, busyCount := countPendingCalls(best.Load()), busyCallCount
-	if fetch, isFetch := request.(*wire.FetchFragments); isFetch && len(fetch.Addresses) > 0 && fetch.Addresses[0].Stripe > 0 {
+	if wire.IsReadAhead(request) {
 		busyCount = readAheadCallCount
 	}
 	for index := classCount; index < len(p.connections) && bestCount >= busyCount; index++ {

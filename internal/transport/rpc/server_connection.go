@@ -33,6 +33,9 @@ type Responder struct {
 // IsExpected reports whether the client waits for an answer. If not, Reply and Fail are optional and do nothing.
 func (r Responder) IsExpected() bool { return r.callID != 0 }
 
+// GetVersion returns the wire version of the request and of its reply.
+func (r Responder) GetVersion() wire.Version { return wire.MaxVersion }
+
 // Reply sends reply, which it encodes before it returns.
 func (r Responder) Reply(reply codec.Value) {
 	if r.IsExpected() {

@@ -25,6 +25,9 @@ type Read struct {
 // GetKind implements Request.
 func (*Read) GetKind() Kind { return KindRead }
 
+// GetAllocation implements AllocationRequest.
+func (m *Read) GetAllocation() cluster.AllocationID { return m.Allocation }
+
 // Code implements codec.Value.
 func (m *Read) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
@@ -79,77 +82,6 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	c.Bytes(&r.Fragment)
 }
 
-// FragmentAddress names one fragment within an allocation.
-type FragmentAddress struct {
-	Blob   cluster.UniqueID
-	Stripe uint32
-	Slot   cluster.Slot
-}
-
-// Code implements codec.Value.
-func (a *FragmentAddress) Code(c *codec.Codec) {
-	a.Blob.Code(c)
-	codec.Uint(c, &a.Stripe)
-	codec.Uint(c, &a.Slot)
-}
-
-// Stage stores one fragment outside any batch. The reply is a StatusReply, sent after the sync.
-type Stage struct {
-	Allocation cluster.AllocationID
-	// Epoch is that of the sender's map.
-	Epoch   cluster.Epoch
-	Address FragmentAddress
-	// Committed marks a rebuilt fragment of a blob that the committed history already names.
-	Committed bool
-	Fragment  []byte
-}
-
-// GetKind implements Request.
-func (*Stage) GetKind() Kind { return KindStage }
-
-// Code implements codec.Value.
-func (m *Stage) Code(c *codec.Codec) {
-	m.Allocation.Code(c)
-	codec.Uint(c, &m.Epoch)
-	m.Address.Code(c)
-	c.Bool(&m.Committed)
-	c.Bytes(&m.Fragment)
-}
-
-// FetchFragments reads fragments by address. Blobs are immutable, so any node that has them may answer.
-type FetchFragments struct {
-	Allocation cluster.AllocationID
-	Addresses  []FragmentAddress
-}
-
-// GetKind implements Request.
-func (*FetchFragments) GetKind() Kind { return KindFetchFragments }
-
-// Code implements codec.Value.
-func (m *FetchFragments) Code(c *codec.Codec) {
-	m.Allocation.Code(c)
-	codec.LimitedSlice(c, &m.Addresses, maxFetchAddresses, (*FragmentAddress).Code)
-}
-
-// FetchFragmentsReply has one element for each address: nil if the fragment is absent or damaged.
-type FetchFragmentsReply struct {
-	Status    Status
-	Fragments [][]byte
-	// HasUnreadable means that a nil element may stand for an intact fragment whose read has failed.
-	HasUnreadable bool
-	Payload       []byte
-}
-
-// SetPayload implements PayloadOwner.
-func (r *FetchFragmentsReply) SetPayload(payload []byte) { r.Payload = payload }
-
-// Code implements codec.Value.
-func (r *FetchFragmentsReply) Code(c *codec.Codec) {
-	codec.Uint(c, &r.Status)
-	c.Bool(&r.HasUnreadable)
-	c.ByteSlices(&r.Fragments)
-}
-
 // FetchHistory asks for the committed batches above version After.
 type FetchHistory struct {
 	Allocation cluster.AllocationID
@@ -162,6 +94,9 @@ type FetchHistory struct {
 
 // GetKind implements Request.
 func (*FetchHistory) GetKind() Kind { return KindFetchHistory }
+
+// GetAllocation implements AllocationRequest.
+func (m *FetchHistory) GetAllocation() cluster.AllocationID { return m.Allocation }
 
 // Code implements codec.Value.
 func (m *FetchHistory) Code(c *codec.Codec) {
@@ -194,6 +129,9 @@ type Inspect struct {
 
 // GetKind implements Request.
 func (*Inspect) GetKind() Kind { return KindInspect }
+
+// GetAllocation implements AllocationRequest.
+func (m *Inspect) GetAllocation() cluster.AllocationID { return m.Allocation }
 
 // Code implements codec.Value.
 func (m *Inspect) Code(c *codec.Codec) { m.Allocation.Code(c) }

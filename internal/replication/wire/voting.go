@@ -1,85 +1,10 @@
 package wire
 
 import (
-	"fmt"
-
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
-
-// Kind identifies the type of a request on the wire. Values never change.
-type Kind uint8
-
-// The requests of this package.
-const (
-	KindPrepare Kind = 1 + iota
-	KindAccept
-	KindCertify
-	KindCommit
-	KindRead
-	KindRecover
-	KindStage
-	KindFetchFragments
-	KindFetchHistory
-	KindInspect
-	KindRenewStaging
-	KindCheckStripes
-	KindNameAllocation
-	KindReportStaging
-)
-
-// Other packages number their requests from these bases.
-const (
-	KindRepairBase     Kind = 32
-	KindHandoverBase   Kind = 48
-	KindCollectionBase Kind = 56
-	KindForwardBase    Kind = 64
-)
-
-// Status is a member's answer to a request. It is the first field of every reply.
-type Status uint8
-
-// The statuses. With any but StatusOK, the member stored no batch or fragment of the request.
-const (
-	StatusOK Status = iota
-	// StatusPreempted: the ballot is below the reply's Promised.
-	StatusPreempted
-	// StatusJoining: the member raised its promise, but may not vote yet.
-	StatusJoining
-	// StatusBehind: the member lacks the batch that the request builds on.
-	StatusBehind
-	// StatusSuperseded: the request conflicts with the member's committed history.
-	StatusSuperseded
-	// StatusNotMember: by the node's map, it is no longer a member, or it has stopped for a handover. The sender refreshes its map.
-	StatusNotMember
-	// StatusNotReady: the node is starting, installs a snapshot, or does not know the epoch yet.
-	StatusNotReady
-	// StatusDenied: the sender's key lacks the grant.
-	StatusDenied
-	// StatusNoSpace: the node's disk is full.
-	StatusNoSpace
-	// StatusInvalid: the request is malformed.
-	StatusInvalid
-	// StatusBacklogged: the member holds too many undecided batches or staged blobs to store more.
-	StatusBacklogged
-	// StatusHeld: the member hears from the reply's Holder, and has not raised its promise.
-	StatusHeld
-)
-
-func (s Status) String() string {
-	names := [...]string{"ok", "preempted", "joining", "behind", "superseded", "not a member", "not ready", "permission denied", "no space", "invalid request", "too much uncommitted data", "held by another coordinator"}
-	if int(s) < len(names) {
-		return names[s]
-	}
-	return fmt.Sprintf("status %d", uint8(s))
-}
-
-// StatusReply answers Recover and Stage.
-type StatusReply struct{ Status Status }
-
-// Code implements codec.Value.
-func (r *StatusReply) Code(c *codec.Codec) { codec.Uint(c, &r.Status) }
 
 // Certificate says that each batch up to Version, in the history of the member
 // that stores it, has had its fragments on WriteQuorum members.
@@ -113,7 +38,7 @@ type BatchPayload struct {
 func (p *BatchPayload) Code(c *codec.Codec) {
 	c.Bytes(&p.Encoded)
 	c.Bool(&p.WithoutFragments)
-	codec.LimitedSlice(c, &p.Fragments, uint64(len(p.Encoded))/minInlineBlobBytes, func(fragment *[]byte, c *codec.Codec) { c.Bytes(fragment) })
+	codec.LimitedSlice(c, &p.Fragments, uint64(len(p.Encoded))/minInlineBlobBytes, codeBytes)
 }
 
 // Prepare fences lower ballots and asks for the member's state.
@@ -129,6 +54,9 @@ type Prepare struct {
 
 // GetKind implements Request.
 func (*Prepare) GetKind() Kind { return KindPrepare }
+
+// GetAllocation implements AllocationRequest.
+func (m *Prepare) GetAllocation() cluster.AllocationID { return m.Allocation }
 
 // Code implements codec.Value.
 func (m *Prepare) Code(c *codec.Codec) {
@@ -196,6 +124,9 @@ type Accept struct {
 // GetKind implements Request.
 func (*Accept) GetKind() Kind { return KindAccept }
 
+// GetAllocation implements AllocationRequest.
+func (m *Accept) GetAllocation() cluster.AllocationID { return m.Allocation }
+
 // Code implements codec.Value.
 func (m *Accept) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
@@ -217,6 +148,9 @@ type Certify struct {
 
 // GetKind implements Request.
 func (*Certify) GetKind() Kind { return KindCertify }
+
+// GetAllocation implements AllocationRequest.
+func (m *Certify) GetAllocation() cluster.AllocationID { return m.Allocation }
 
 // Code implements codec.Value.
 func (m *Certify) Code(c *codec.Codec) {
@@ -265,6 +199,9 @@ type Commit struct {
 // GetKind implements Request.
 func (*Commit) GetKind() Kind { return KindCommit }
 
+// GetAllocation implements AllocationRequest.
+func (m *Commit) GetAllocation() cluster.AllocationID { return m.Allocation }
+
 // Code implements codec.Value.
 func (m *Commit) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
@@ -282,5 +219,10 @@ type Recover struct {
 // GetKind implements Request.
 func (*Recover) GetKind() Kind { return KindRecover }
 
+// GetAllocation implements AllocationRequest.
+func (m *Recover) GetAllocation() cluster.AllocationID { return m.Allocation }
+
 // Code implements codec.Value.
 func (m *Recover) Code(c *codec.Codec) { m.Allocation.Code(c) }
+
+func codeBytes(field *[]byte, c *codec.Codec) { c.Bytes(field) }

@@ -1,25 +1,20 @@
-package repair
+package wire
 
 import (
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The requests of this package, which only nodes may send. Values never change.
+// BucketCount is the number of parts of a group's digest. A comparison lists
+// only the buckets that differ, so a few busy allocations cost a few buckets.
+const BucketCount = 256
+
+// These limits bound one FetchBatch and one RebuildStripes.
 const (
-	KindCompare = wire.KindRepairBase + iota
-	KindAnnounce
-	KindFetchSnapshot
-	KindFetchBatch
-	KindListIncomplete
-	KindFetchDigest
-	KindRebuildStripes
-	KindFetchPageDigest
+	MaxBatchRequests  = 256
+	MaxRebuiltStripes = 256
 )
 
 // AllocationVersion says that the sender has committed Version.
@@ -40,11 +35,11 @@ func (v *AllocationVersion) Code(c *codec.Codec) {
 type Compare struct {
 	Group       cluster.GroupID
 	FirstBucket uint16
-	Digests     [bucketCount]uint64
+	Digests     [BucketCount]uint64
 }
 
-// GetKind implements wire.Request.
-func (*Compare) GetKind() wire.Kind { return KindCompare }
+// GetKind implements Request.
+func (*Compare) GetKind() Kind { return KindCompare }
 
 // Code implements codec.Value. As varints, the digests of empty buckets take one byte.
 func (m *Compare) Code(c *codec.Codec) {
@@ -57,7 +52,7 @@ func (m *Compare) Code(c *codec.Codec) {
 
 // CompareReply is one page of differences.
 type CompareReply struct {
-	Status   wire.Status
+	Status   Status
 	Versions []AllocationVersion
 	// NextBucket is the FirstBucket of the next page, or the number of buckets after the last.
 	NextBucket uint16
@@ -70,15 +65,15 @@ func (r *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.NextBucket)
 }
 
-// Announce tells a member what it may have missed. The reply is a wire.StatusReply.
+// Announce tells a member what it may have missed. The reply is a StatusReply.
 type Announce struct {
 	Versions []AllocationVersion
 	// Groups are to be compared, because their hints were too many or could not be delivered.
 	Groups []cluster.GroupID
 }
 
-// GetKind implements wire.Request.
-func (*Announce) GetKind() wire.Kind { return KindAnnounce }
+// GetKind implements Request.
+func (*Announce) GetKind() Kind { return KindAnnounce }
 
 // Code implements codec.Value.
 func (m *Announce) Code(c *codec.Codec) {
@@ -86,77 +81,40 @@ func (m *Announce) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Groups, codeGroupID)
 }
 
-// FetchSnapshot asks for the page of a snapshot that follows the key After. A zero Snapshot opens a new one.
-type FetchSnapshot struct {
-	Allocation cluster.AllocationID
-	Snapshot   cluster.UniqueID
-	After      []byte
-	// IsUrgent bypasses the throttle of the source.
-	IsUrgent bool
-}
-
-// GetKind implements wire.Request.
-func (*FetchSnapshot) GetKind() wire.Kind { return KindFetchSnapshot }
-
-// Code implements codec.Value.
-func (m *FetchSnapshot) Code(c *codec.Codec) {
-	m.Allocation.Code(c)
-	m.Snapshot.Code(c)
-	c.Bytes(&m.After)
-	c.Bool(&m.IsUrgent)
-}
-
-// FetchSnapshotReply is the last of a snapshot if its Page has less than snapshotPageBytes.
-type FetchSnapshotReply struct {
-	Status   wire.Status
-	Snapshot cluster.UniqueID
-	State    history.State
-	Page     []kv.Mutation
-}
-
-// Code implements codec.Value.
-func (r *FetchSnapshotReply) Code(c *codec.Codec) {
-	codec.Uint(c, &r.Status)
-	r.Snapshot.Code(c)
-	r.State.Code(c)
-	codec.Slice(c, &r.Page, func(entry *kv.Mutation, c *codec.Codec) {
-		c.Bytes(&entry.Key)
-		c.Bytes(&entry.Value)
-	})
-}
-
 // FetchBatch holds background requests for any allocations. The receiver may delay its reply to protect its clients.
 type FetchBatch struct {
-	Histories []wire.FetchHistory
-	Fragments []wire.FetchFragments
+	Histories []FetchHistory
+	Fragments []FetchFragments
 }
 
-// GetKind implements wire.Request.
-func (*FetchBatch) GetKind() wire.Kind { return KindFetchBatch }
+// GetKind implements Request.
+func (*FetchBatch) GetKind() Kind { return KindFetchBatch }
 
 // Code implements codec.Value.
 func (m *FetchBatch) Code(c *codec.Codec) {
-	codec.LimitedSlice(c, &m.Histories, maxBatchRequests, (*wire.FetchHistory).Code)
-	codec.LimitedSlice(c, &m.Fragments, maxBatchRequests, (*wire.FetchFragments).Code)
+	codec.LimitedSlice(c, &m.Histories, MaxBatchRequests, (*FetchHistory).Code)
+	codec.LimitedSlice(c, &m.Fragments, MaxBatchRequests, (*FetchFragments).Code)
 }
 
 // FetchBatchReply answers all of the request's Fragments, and a prefix of its Histories.
 type FetchBatchReply struct {
 	// HasClients means that the node serves foreground requests.
 	HasClients bool
-	Histories  []wire.FetchHistoryReply
-	Fragments  []wire.FetchFragmentsReply
+	Histories  []FetchHistoryReply
+	Fragments  []FetchFragmentsReply
 }
 
 // Code implements codec.Value.
 func (r *FetchBatchReply) Code(c *codec.Codec) {
 	c.Bool(&r.HasClients)
-	codec.Slice(c, &r.Histories, (*wire.FetchHistoryReply).Code)
-	codec.Slice(c, &r.Fragments, (*wire.FetchFragmentsReply).Code)
+	codec.Slice(c, &r.Histories, (*FetchHistoryReply).Code)
+	codec.Slice(c, &r.Fragments, (*FetchFragmentsReply).Code)
 }
 
-func (r *FetchBatchReply) checkCounts(request *FetchBatch) error {
-	if len(r.Fragments) != len(request.Fragments) || len(r.Histories) > len(request.Histories) || len(r.Histories) < min(len(request.Histories), 1) {
+// CheckCounts returns codec.ErrMalformed unless r has a valid number of elements for request.
+func (r *FetchBatchReply) CheckCounts(request *FetchBatch) error {
+	isPrefix := len(r.Histories) <= len(request.Histories) && len(r.Histories) >= min(len(request.Histories), 1)
+	if !isPrefix || len(r.Fragments) != len(request.Fragments) {
 		return fmt.Errorf("%w: reply has %d histories and %d fragment lists, request has %d and %d",
 			codec.ErrMalformed, len(r.Histories), len(r.Fragments), len(request.Histories), len(request.Fragments))
 	}
@@ -168,8 +126,8 @@ type ListIncomplete struct {
 	Groups []cluster.GroupID
 }
 
-// GetKind implements wire.Request.
-func (*ListIncomplete) GetKind() wire.Kind { return KindListIncomplete }
+// GetKind implements Request.
+func (*ListIncomplete) GetKind() Kind { return KindListIncomplete }
 
 // Code implements codec.Value.
 func (m *ListIncomplete) Code(c *codec.Codec) { codec.Slice(c, &m.Groups, codeGroupID) }
@@ -195,8 +153,8 @@ type FetchDigest struct {
 	Version    uint64
 }
 
-// GetKind implements wire.Request.
-func (*FetchDigest) GetKind() wire.Kind { return KindFetchDigest }
+// GetKind implements Request.
+func (*FetchDigest) GetKind() Kind { return KindFetchDigest }
 
 // Code implements codec.Value.
 func (m *FetchDigest) Code(c *codec.Codec) {
@@ -204,9 +162,10 @@ func (m *FetchDigest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 }
 
-// FetchDigestReply has wire.StatusBehind if the version is not committed, or is pruned, and wire.StatusJoining from a member that may not vote.
+// FetchDigestReply has StatusBehind if the version is not committed, or is pruned,
+// and StatusJoining from a member that may not vote.
 type FetchDigestReply struct {
-	Status wire.Status
+	Status Status
 	Digest uint64
 }
 
@@ -229,19 +188,19 @@ func (n *StripeName) Code(c *codec.Codec) {
 	codec.Uint(c, &n.Size)
 }
 
-// RebuildStripes asks a peer to rebuild the fragments of Slot. The reply is a wire.FetchFragmentsReply.
+// RebuildStripes asks a peer to rebuild the fragments of Slot. The reply is a FetchFragmentsReply.
 type RebuildStripes struct {
 	Allocation cluster.AllocationID
 	Slot       cluster.Slot
 	Stripes    []StripeName
 }
 
-// GetKind implements wire.Request.
-func (*RebuildStripes) GetKind() wire.Kind { return KindRebuildStripes }
+// GetKind implements Request.
+func (*RebuildStripes) GetKind() Kind { return KindRebuildStripes }
 
 // Code implements codec.Value.
 func (m *RebuildStripes) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.Uint(c, &m.Slot)
-	codec.LimitedSlice(c, &m.Stripes, maxStepStripes, (*StripeName).Code)
+	codec.LimitedSlice(c, &m.Stripes, MaxRebuiltStripes, (*StripeName).Code)
 }

@@ -1,16 +1,9 @@
-package handover
+package wire
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/replication/replica"
-	"github.com/picoleta/ostraka/internal/replication/wire"
-)
-
-// The requests of this package, which only nodes may send.
-const (
-	KindListReplicas = wire.KindHandoverBase + iota
-	KindListStaged
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // ListReplicas asks the member of the incoming node's slot for a page of its replicas.
@@ -21,8 +14,8 @@ type ListReplicas struct {
 	StopEpoch cluster.Epoch
 }
 
-// GetKind implements wire.Request.
-func (*ListReplicas) GetKind() wire.Kind { return KindListReplicas }
+// GetKind implements Request.
+func (*ListReplicas) GetKind() Kind { return KindListReplicas }
 
 // Code implements codec.Value.
 func (m *ListReplicas) Code(c *codec.Codec) {
@@ -33,7 +26,7 @@ func (m *ListReplicas) Code(c *codec.Codec) {
 // ListedReplica is one replica of the predecessor.
 type ListedReplica struct {
 	Allocation     cluster.AllocationID
-	State          replica.VotingState
+	State          VotingState
 	HasStagedBlobs bool
 }
 
@@ -46,7 +39,7 @@ func (r *ListedReplica) Code(c *codec.Codec) {
 
 // ListReplicasReply answers ListReplicas.
 type ListReplicasReply struct {
-	Status wire.Status
+	Status Status
 	// IsSalvaging is the cause of a StatusNotReady.
 	IsSalvaging bool
 	Replicas    []ListedReplica
@@ -65,11 +58,11 @@ func (r *ListReplicasReply) Code(c *codec.Codec) {
 // ListStaged asks for a page of the addresses of an allocation's staged fragments, from Start on.
 type ListStaged struct {
 	Allocation cluster.AllocationID
-	Start      wire.FragmentAddress
+	Start      FragmentAddress
 }
 
-// GetKind implements wire.Request.
-func (*ListStaged) GetKind() wire.Kind { return KindListStaged }
+// GetKind implements Request.
+func (*ListStaged) GetKind() Kind { return KindListStaged }
 
 // Code implements codec.Value.
 func (m *ListStaged) Code(c *codec.Codec) {
@@ -79,13 +72,50 @@ func (m *ListStaged) Code(c *codec.Codec) {
 
 // ListStagedReply answers ListStaged.
 type ListStagedReply struct {
-	Addresses []wire.FragmentAddress
+	Addresses []FragmentAddress
 	// Next is the Start of the next page, or nil after the last.
-	Next *wire.FragmentAddress
+	Next *FragmentAddress
 }
 
 // Code implements codec.Value.
 func (r *ListStagedReply) Code(c *codec.Codec) {
-	codec.Slice(c, &r.Addresses, (*wire.FragmentAddress).Code)
-	codec.Optional(c, &r.Next, (*wire.FragmentAddress).Code)
+	codec.Slice(c, &r.Addresses, (*FragmentAddress).Code)
+	codec.Optional(c, &r.Next, (*FragmentAddress).Code)
+}
+
+// VotingState is what a member knows of an allocation beyond its committed history and its fragments.
+// The zero value describes a replica that was never written.
+type VotingState struct {
+	// Committed is the version that a successor must have committed before it installs the state.
+	Committed     uint64
+	Certificate   Certificate
+	AdmittedEpoch cluster.Epoch
+	// Tail has no fragments. They are fetched separately, because they may exceed the size of a message.
+	Tail   []BatchPayload
+	Undone []UndoneBatch
+}
+
+// Code implements codec.Value.
+func (s *VotingState) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Committed)
+	s.Certificate.Code(c)
+	codec.Uint(c, &s.AdmittedEpoch)
+	codec.Slice(c, &s.Tail, (*BatchPayload).Code)
+	codec.Slice(c, &s.Undone, (*UndoneBatch).Code)
+}
+
+// UndoneBatch retains the inline fragments of an undone batch, because a later
+// recovery may still keep it. They go once a conflicting batch is committed.
+// A replica's header stores it in this encoding, which therefore cannot depend on the wire version.
+type UndoneBatch struct {
+	Head   history.Head
+	Parent history.Hash
+	Blobs  []cluster.UniqueID
+}
+
+// Code implements codec.Value.
+func (u *UndoneBatch) Code(c *codec.Codec) {
+	u.Head.Code(c)
+	c.Array(u.Parent[:])
+	codec.Slice(c, &u.Blobs, (*cluster.UniqueID).Code)
 }

@@ -1,16 +1,8 @@
-package gc
+package wire
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/replication/wire"
-)
-
-// The requests of this package, which only nodes may send.
-const (
-	KindCheckPrune = wire.KindCollectionBase + iota
-	KindCheckStaging
-	KindReportLowSpace
 )
 
 // CheckPrune asks how far within (After, Version] the horizon may advance without
@@ -22,8 +14,8 @@ type CheckPrune struct {
 	After, Version uint64
 }
 
-// GetKind implements wire.Request.
-func (*CheckPrune) GetKind() wire.Kind { return KindCheckPrune }
+// GetKind implements Request.
+func (*CheckPrune) GetKind() Kind { return KindCheckPrune }
 
 // Code implements codec.Value.
 func (m *CheckPrune) Code(c *codec.Codec) {
@@ -54,8 +46,8 @@ type CheckStaging struct {
 	Blobs      []cluster.UniqueID
 }
 
-// GetKind implements wire.Request.
-func (*CheckStaging) GetKind() wire.Kind { return KindCheckStaging }
+// GetKind implements Request.
+func (*CheckStaging) GetKind() Kind { return KindCheckStaging }
 
 // Code implements codec.Value.
 func (m *CheckStaging) Code(c *codec.Codec) {
@@ -66,8 +58,8 @@ func (m *CheckStaging) Code(c *codec.Codec) {
 // ReportLowSpace asks the group's responsible member to shorten the retention. It has no reply.
 type ReportLowSpace struct{ Group cluster.GroupID }
 
-// GetKind implements wire.Request.
-func (*ReportLowSpace) GetKind() wire.Kind { return KindReportLowSpace }
+// GetKind implements Request.
+func (*ReportLowSpace) GetKind() Kind { return KindReportLowSpace }
 
 // Code implements codec.Value.
 func (m *ReportLowSpace) Code(c *codec.Codec) { codec.Uint(c, &m.Group) }

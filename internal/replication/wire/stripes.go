@@ -42,6 +42,9 @@ type CheckStripes struct {
 // GetKind implements Request.
 func (*CheckStripes) GetKind() Kind { return KindCheckStripes }
 
+// GetAllocation implements AllocationRequest.
+func (m *CheckStripes) GetAllocation() cluster.AllocationID { return m.Allocation }
+
 // Code implements codec.Value.
 func (m *CheckStripes) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
@@ -83,22 +86,3 @@ func (r *CheckStripesReply) IsHeld(item int) bool {
 
 // MarkHeld sets the bit of item.
 func (r *CheckStripesReply) MarkHeld(item int) { r.Held[item/8] |= 1 << (item % 8) }
-
-// ReportStaging says which members lack staged stripes of an upload that is still running. It has no reply.
-// It only informs the controllers, and expires after StagingReportLifetime.
-type ReportStaging struct {
-	Allocation cluster.AllocationID
-	// Epoch is that of the members which Incomplete describes. A member that has joined since lacks the stripes too.
-	Epoch      cluster.Epoch
-	Incomplete cluster.SlotSet
-}
-
-// GetKind implements Request.
-func (*ReportStaging) GetKind() Kind { return KindReportStaging }
-
-// Code implements codec.Value.
-func (m *ReportStaging) Code(c *codec.Codec) {
-	m.Allocation.Code(c)
-	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.Incomplete)
-}

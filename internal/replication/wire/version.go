@@ -1,0 +1,14 @@
+package wire
+
+import (
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// Version numbers the encodings of all messages. A Code method asks codec.Codec.HasVersion before it codes a later field.
+type Version = codec.Version
+
+// MinVersion and MaxVersion are the range of versions that this build speaks. Release 0.1.0 has version 1.
+const (
+	MinVersion Version = 2
+	MaxVersion Version = 2
+)
