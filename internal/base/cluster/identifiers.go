@@ -80,6 +80,11 @@ const UniqueKeyLength = 16
 // IsZero reports whether the ID is unset.
 func (u UniqueID) IsZero() bool { return u == UniqueID{} }
 
+// Compare orders IDs as their keys.
+func (u UniqueID) Compare(other UniqueID) int {
+	return cmp.Or(cmp.Compare(u.Origin, other.Origin), cmp.Compare(u.Sequence, other.Sequence))
+}
+
 // inlineBit is set in the Origin of an inline blob's ID. Such a blob has no record that would
 // protect it from an abort, so members refuse to stage or abort these IDs.
 const inlineBit = 1 << 63

@@ -34,14 +34,24 @@ const (
 // Fragments holds the fragments of one stripe by slot. An absent fragment is nil.
 type Fragments [cluster.MemberCount][]byte
 
+// layoutStripeSize divides blobs into stripes. It is StripeSize in every process but the simulator's.
+var layoutStripeSize int64 = StripeSize
+
+// SetSimulatedStripeSize makes blobs of several stripes cheap for the simulator. It affects the
+// whole process, so no stored blob is readable afterwards. It must precede all other calls.
+func SetSimulatedStripeSize(size int64) { layoutStripeSize = size }
+
+// GetStripeIndex returns the stripe that has the byte at offset of a blob.
+func GetStripeIndex(offset int64) uint32 { return uint32(offset / layoutStripeSize) }
+
 // CountStripes returns the number of stripes of a blob of blobSize bytes.
 func CountStripes(blobSize int64) uint32 {
-	return uint32((blobSize + StripeSize - 1) / StripeSize)
+	return GetStripeIndex(blobSize + layoutStripeSize - 1)
 }
 
 // GetStripeSize returns the data size of a stripe, or 0 if it lies past the end of the blob.
 func GetStripeSize(blobSize int64, stripe uint32) int {
-	return int(max(0, min(StripeSize, blobSize-int64(stripe)*StripeSize)))
+	return int(max(0, min(layoutStripeSize, blobSize-int64(stripe)*layoutStripeSize)))
 }
 
 // GetShardSize returns the shard size for a stripe of stripeSize bytes. Data

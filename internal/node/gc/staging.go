@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -156,9 +155,7 @@ func (c *Collector) postponeExpiry(allocation cluster.AllocationID, blobs []clus
 func (c *Collector) sweepStagedBlobs(allocation cluster.AllocationID, timeout time.Duration) (expired []cluster.UniqueID) {
 	startedAt := c.getUptime()
 	c.mutex.Lock()
-	blobs := slices.SortedFunc(maps.Keys(c.stagedBlobs[allocation]), func(a, b cluster.UniqueID) int {
-		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Sequence, b.Sequence))
-	})
+	blobs := slices.SortedFunc(maps.Keys(c.stagedBlobs[allocation]), cluster.UniqueID.Compare)
 	c.mutex.Unlock()
 	isStaged := make([]bool, len(blobs))
 	for i, blob := range blobs {

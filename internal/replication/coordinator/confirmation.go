@@ -131,7 +131,7 @@ func (c *confirmation) finishPage(result checkResult) (isFinished bool, err erro
 }
 
 func makeStripeRange(extent history.Extent, isCommitted bool) wire.StripeRange {
-	first, end := uint32(extent.Offset/erasure.StripeSize), erasure.CountStripes(extent.Offset+extent.Length)
+	first, end := erasure.GetStripeIndex(extent.Offset), erasure.CountStripes(extent.Offset+extent.Length)
 	return wire.StripeRange{Blob: extent.Blob, First: first, Count: end - first, IsCommitted: isCommitted}
 }
 

@@ -9,21 +9,24 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// slotErrors holds the latest failure of each member, for quorum errors.
-type slotErrors [cluster.MemberCount]error
+// SlotErrors holds the latest failure of each member, for quorum errors.
+type SlotErrors [cluster.MemberCount]error
 
-func (e *slotErrors) getDenied() (denied cluster.SlotSet) {
+// FindFailed returns the members whose failure is of class, or of any class if that is nil.
+func (e *SlotErrors) FindFailed(class error) (failed cluster.SlotSet) {
 	for slot, err := range e {
-		if errors.Is(err, wire.ErrPermission) {
-			denied.Add(cluster.Slot(slot))
+		if err != nil && (class == nil || errors.Is(err, class)) {
+			failed.Add(cluster.Slot(slot))
 		}
 	}
-	return denied
+	return failed
 }
+
+func (e *SlotErrors) getDenied() cluster.SlotSet { return e.FindFailed(wire.ErrPermission) }
 
 // getUnreachable returns the members that failed without a reply. Unlike a
 // member that is starting, they are unlikely to answer soon.
-func (e *slotErrors) getUnreachable() (unreachable cluster.SlotSet) {
+func (e *SlotErrors) getUnreachable() (unreachable cluster.SlotSet) {
 	for slot, err := range e {
 		if err != nil && !wire.IsRefusal(err) {
 			unreachable.Add(cluster.Slot(slot))
@@ -32,8 +35,8 @@ func (e *slotErrors) getUnreachable() (unreachable cluster.SlotSet) {
 	return unreachable
 }
 
-// makeQuorumError names the required count and the cause for each member outside answered.
-func (e *slotErrors) makeQuorumError(group *cluster.Group, action string, required int, answered cluster.SlotSet) error {
+// MakeQuorumError names the required count and the cause for each member outside answered.
+func (e *SlotErrors) MakeQuorumError(group *cluster.Group, action string, required int, answered cluster.SlotSet) error {
 	var causes []string
 	for slot := range (cluster.AllSlots &^ answered).All() {
 		cause := "no reply"

@@ -99,7 +99,7 @@ type quorumRead struct {
 	asked, pending cluster.SlotSet
 	// timerCount is the number of times that the timer has fired in this phase.
 	timerCount int
-	errors     slotErrors
+	errors     SlotErrors
 	// answerers are the members that the quorum phase asked for an answer.
 	answerers cluster.SlotSet
 	// request is reused, because the transport encodes it during the call.
@@ -325,6 +325,6 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 	case r.phase == phaseDecision:
 		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes", wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
 	default:
-		r.failRead(r.errors.makeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
+		r.failRead(r.errors.MakeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
 	}
 }

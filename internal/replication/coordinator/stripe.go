@@ -61,7 +61,7 @@ type stripeFetch struct {
 	group   *cluster.Group
 	// sources lists the members, then former members.
 	sources    []*fragmentSource
-	errors     slotErrors
+	errors     SlotErrors
 	timer      wire.Timer
 	interval   time.Duration
 	timerCount int
@@ -201,6 +201,6 @@ func (f *stripeFetch) handleTimer() {
 		f.err = makeStaleMapError(f.request.Allocation)
 	default:
 		action := fmt.Sprintf("stripe %d of blob %v", f.request.Stripe, f.request.Blob)
-		f.err = f.errors.makeQuorumError(f.group, action, cluster.DataCount, f.present)
+		f.err = f.errors.MakeQuorumError(f.group, action, cluster.DataCount, f.present)
 	}
 }

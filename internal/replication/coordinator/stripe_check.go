@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +59,7 @@ type checkRound struct {
 	// asked has the members whose CheckStripes is pending or answered, and those that failed since the last timer.
 	asked, pending, answered cluster.SlotSet
 	// errors has each member's last failure, of CheckStripes or of Stage.
-	errors slotErrors
+	errors SlotErrors
 	// nextItem is the first item that has neither reached the goal nor entered rebuilds.
 	nextItem int
 	rebuilds []*stripeRebuild
@@ -240,13 +239,8 @@ func (r *checkRound) getBlockingHolders() cluster.SlotSet {
 
 // isQuorumUnreachable reports whether too many members are certainly down or full.
 func (k *stripeCheck) isQuorumUnreachable(r *checkRound) bool {
-	possible := r.getBlockingHolders()
-	for slot, err := range r.errors {
-		if !errors.Is(err, wire.ErrNotSent) && !errors.Is(err, wire.ErrNoSpace) {
-			possible.Add(cluster.Slot(slot))
-		}
-	}
-	return possible.Count() < cluster.WriteQuorum
+	possible := cluster.AllSlots &^ (r.errors.FindFailed(wire.ErrNotSent) | r.errors.FindFailed(wire.ErrNoSpace))
+	return (possible | r.getBlockingHolders()).Count() < cluster.WriteQuorum
 }
 
 func (k *stripeCheck) describeStall(r *checkRound) error {
@@ -254,8 +248,8 @@ func (k *stripeCheck) describeStall(r *checkRound) error {
 	if len(r.rebuilds) > 0 {
 		action = fmt.Sprintf("stripe %d of blob %v", r.rebuilds[0].stripe, r.rebuilds[0].blob.ID)
 	}
-	err := r.errors.makeQuorumError(r.group, action, cluster.WriteQuorum, r.getBlockingHolders())
-	if slices.ContainsFunc(r.errors[:], func(err error) bool { return errors.Is(err, wire.ErrNoSpace) }) {
+	err := r.errors.MakeQuorumError(r.group, action, cluster.WriteQuorum, r.getBlockingHolders())
+	if r.errors.FindFailed(wire.ErrNoSpace) != 0 {
 		// The text alone is kept, because the error must have one class.
 		return fmt.Errorf("%w: %s", wire.ErrNoSpace, err.Error())
 	}

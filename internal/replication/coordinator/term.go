@@ -19,7 +19,7 @@ type term struct {
 	group *cluster.Group
 	// prepare is nil once the recovery has its verdict.
 	prepare *preparation
-	errors  slotErrors
+	errors  SlotErrors
 	// fenced members have promised a higher ballot.
 	fenced   cluster.SlotSet
 	lowSpace cluster.SlotSet
@@ -142,7 +142,7 @@ func (t *term) describeStall() error {
 		if answered.Count() >= cluster.WriteQuorum {
 			answered = t.getCertifiers(version)
 		}
-		return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, answered)
+		return t.errors.MakeQuorumError(t.group, "a write", cluster.WriteQuorum, answered)
 	}
 	if p := t.prepare; p.planError != nil && p.getAnswered().Count() >= cluster.WriteQuorum {
 		cause := wire.ErrUnavailable
@@ -151,7 +151,7 @@ func (t *term) describeStall() error {
 		}
 		return fmt.Errorf("%w: %w (%d voting and %d joining nodes)", cause, p.planError, len(p.votes), p.joining.Count())
 	}
-	return t.errors.makeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered()|t.prepare.withheld)
+	return t.errors.MakeQuorumError(t.group, "a write", cluster.WriteQuorum, t.prepare.getAnswered()|t.prepare.withheld)
 }
 
 func (e *chainEntry) makePayload(slot cluster.Slot, omitFragments bool) wire.BatchPayload {

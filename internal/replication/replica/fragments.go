@@ -178,7 +178,7 @@ func (s *blobSet) hasBlob(id cluster.UniqueID) bool {
 // releaseBlob deletes a blob that the committed history no longer needs.
 func (r *Replica) releaseBlob(t *transaction, blob history.Blob) {
 	r.updateMissing(t, r.loadMissing(t, blob.ID), 0)
-	if blob.Size > 0 && blob.Size <= erasure.StripeSize {
+	if erasure.CountStripes(blob.Size) == 1 {
 		t.deleteKey(r.makeFragmentKey(blob.ID, 0))
 		return
 	}

@@ -31,7 +31,7 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, i
 	}
 	t := r.beginTransaction()
 	for _, rebuilt := range fragments {
-		if isUnchanged && rebuilt.Missing.Size <= erasure.StripeSize {
+		if isUnchanged && erasure.CountStripes(rebuilt.Missing.Size) <= 1 {
 			r.updateMissing(t, rebuilt.Missing, 0)
 			t.setKey(r.makeFragmentKey(rebuilt.Missing.ID, 0), rebuilt.Fragment)
 		} else {

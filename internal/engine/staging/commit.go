@@ -1,0 +1,142 @@
+package staging
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// maxSourceChanges bounds the repetitions of a copy whose source is replaced by a rename between its confirmation and its commit.
+const maxSourceChanges = 64
+
+var errSourceChanged = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
+
+// sharingKinds are the changes that give committed content another reference. A rename only moves one.
+var sharingKinds = []history.ChangeKind{
+	history.ChangeCopy, history.ChangeCopyPart, history.ChangeCompleteUpload, history.ChangeRestore, history.ChangeRestorePrefix,
+}
+
+// Router is the part of router.Router that Commit uses.
+type Router interface {
+	Commit(write router.Write, done func(history.Result, error)) (cancel func(cause error))
+	GetCoordinator(allocation cluster.AllocationID) *coordinator.Coordinator
+}
+
+// StatusError ends a write whose content cannot be looked up. It is the status that the operation would have as its result.
+type StatusError history.Status
+
+func (e StatusError) Error() string { return history.Status(e).String() }
+
+// confirmedWrite is a write with staged or shared content. Each of its operations has the same changes.
+type confirmedWrite struct {
+	// Write has only the caller's conditions.
+	router.Write
+	env    *wire.Environment
+	router Router
+	staged []history.Blob
+	// decided includes every write that was acknowledged before this one began. It is nil if no change shares content.
+	decided *history.Head
+
+	events taskqueue.Serial
+	// done is nil once the write has ended.
+	done func(history.Result, error)
+	// cancelOperation is nil until the first operation begins.
+	cancelOperation func(cause error)
+	cancelCause     error
+	operationCount  int
+}
+
+// Commit is router.Router.Commit for any write, whose Confirm it sets. The uploads of its staged blobs must have finished.
+func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, error)) (cancel func(cause error)) {
+	var staged []history.Blob
+	hasSharedContent := false
+	for i := range write.Submission.Operation.Changes {
+		change := &write.Submission.Operation.Changes[i]
+		staged = append(staged, change.Content.Staged...)
+		hasSharedContent = hasSharedContent || slices.Contains(sharingKinds, change.Kind)
+	}
+	if len(staged) == 0 && !hasSharedContent {
+		return r.Commit(write, done)
+	}
+	w := &confirmedWrite{Write: write, env: s.env, router: r, staged: staged, done: done}
+	w.Confirm = w.startConfirmation
+	if hasSharedContent {
+		w.readAllocation(history.Query{Kind: history.QueryState}, &w.events, w.handleState)
+	} else {
+		w.events.Run(w.commitOperation)
+	}
+	return w.cancelWrite
+}
+
+// readAllocation runs handle as one of events. Its result has StatusOK, or says that the file or the upload is absent.
+func (w *confirmedWrite) readAllocation(query history.Query, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) {
+	w.router.GetCoordinator(w.Allocation).Read(coordinator.ReadOptions{Query: query}, func(result *coordinator.ReadResult, err error) {
+		expected := []history.Status{history.StatusOK, history.StatusNotFound, history.StatusNoSuchUpload}
+		if err == nil && !slices.Contains(expected, result.Answer.Status) {
+			err = StatusError(result.Answer.Status)
+		}
+		events.Run(func() { handle(result, err) })
+	})
+}
+
+// handleState gives the write a base version if it has none, because the confirmation delays its arrival at the coordinator.
+func (w *confirmedWrite) handleState(state *coordinator.ReadResult, err error) {
+	if err = cmp.Or(w.cancelCause, err); err != nil {
+		w.endWrite(history.Result{}, err)
+		return
+	}
+	w.decided = &state.Answer.State.Head
+	s, base := &w.Submission, min(state.BaseVersion, state.Answer.Version)
+	if !s.BaseVersionFixed || base < s.Operation.BaseVersion {
+		s.Operation.BaseVersion, s.BaseVersionFixed = base, true
+	}
+	w.commitOperation()
+}
+
+func (w *confirmedWrite) commitOperation() {
+	w.operationCount++
+	w.cancelOperation = w.router.Commit(w.Write, func(result history.Result, err error) {
+		w.events.Run(func() { w.handleResult(result, err) })
+	})
+}
+
+// handleResult repeats an operation that failed a condition of its confirmation. That one is decided and had no effect.
+func (w *confirmedWrite) handleResult(result history.Result, err error) {
+	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
+	switch {
+	case !isSourceChanged:
+		w.endWrite(result, err)
+	case w.cancelCause != nil, w.operationCount == maxSourceChanges:
+		w.endWrite(history.Result{}, cmp.Or(w.cancelCause, errSourceChanged))
+	default:
+		// A quorum has answered, so the next operation has the whole timeout.
+		w.Deadline = 0
+		w.commitOperation()
+	}
+}
+
+func (w *confirmedWrite) cancelWrite(cause error) {
+	w.events.Run(func() {
+		w.cancelCause = cause
+		if w.cancelOperation != nil {
+			w.cancelOperation(cause)
+		} else {
+			w.endWrite(history.Result{}, cause)
+		}
+	})
+}
+
+// endWrite has no effect after the first call, because a read cannot be canceled.
+func (w *confirmedWrite) endWrite(result history.Result, err error) {
+	if done := w.done; done != nil {
+		w.done = nil
+		done(result, err)
+	}
+}

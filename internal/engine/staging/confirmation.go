@@ -1,0 +1,122 @@
+package staging
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// parallelLookupCount is the number of reads that a confirmation has pending at a time.
+const parallelLookupCount = 16
+
+// ErrTooManySources means that the conditions on the sources of an operation's copies exceed the limits of an operation.
+var ErrTooManySources = errors.New("too many copies in one write")
+
+// confirmation precedes one attempt of a confirmedWrite.
+//
+// Usually a write quorum has all content of the allocation, which covers whatever the operation shares: content
+// that arrives later is confirmed by its own write. Otherwise the operation's extents are looked up and confirmed.
+type confirmation struct {
+	write  *confirmedWrite
+	events taskqueue.Serial
+	// submission is the router's. Only a successful end changes it.
+	submission *coordinator.Submission
+	// operation has the caller's conditions, and then those of the lookups.
+	operation history.Operation
+	request   coordinator.ConfirmationRequest
+	// lookups have not begun. pendingCount others await their answers.
+	lookups      []lookup
+	pendingCount int
+	cancelCheck  func()
+	// done is nil once the confirmation has ended.
+	done func(error)
+}
+
+// lookup is a read whose handler adds extents to the request, or further lookups.
+type lookup struct {
+	query  history.Query
+	handle func(*history.Answer)
+}
+
+// startConfirmation is a router.Confirmer.
+func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
+	c := &confirmation{write: w, submission: submission, operation: w.Submission.Operation, done: done}
+	c.request = coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout}
+	c.operation.Conditions = slices.Clone(c.operation.Conditions)
+	c.events.Run(c.checkContent)
+	return func() {
+		c.events.Run(func() {
+			c.cancelCheck()
+			c.endConfirmation(0, context.Canceled)
+		})
+	}
+}
+
+func (c *confirmation) checkContent() {
+	c.cancelCheck = coordinator.ConfirmDurability(c.write.env, c.request, func(epoch cluster.Epoch, err error) {
+		c.events.Run(func() {
+			if !errors.Is(err, coordinator.ErrContentIncomplete) {
+				c.endConfirmation(epoch, err)
+				return
+			}
+			c.request.Decided = nil
+			c.resolveSharedContent()
+			c.advanceLookups()
+		})
+	})
+}
+
+func (c *confirmation) addLookup(query history.Query, handle func(*history.Answer)) {
+	c.lookups = append(c.lookups, lookup{query, handle})
+}
+
+// advanceLookups starts the lookups that are due. After the last answer, it checks the extents that they have found.
+func (c *confirmation) advanceLookups() {
+	if c.done == nil {
+		return
+	}
+	for ; len(c.lookups) > 0 && c.pendingCount < parallelLookupCount; c.lookups = c.lookups[1:] {
+		c.startLookup(c.lookups[0])
+	}
+	if c.pendingCount > 0 {
+		return
+	}
+	if err := c.operation.Validate(); err != nil {
+		c.endConfirmation(0, fmt.Errorf("%w: %w", ErrTooManySources, err))
+		return
+	}
+	c.checkContent()
+}
+
+func (c *confirmation) startLookup(started lookup) {
+	c.pendingCount++
+	c.write.readAllocation(started.query, &c.events, func(result *coordinator.ReadResult, err error) {
+		c.pendingCount--
+		if err != nil {
+			c.endConfirmation(0, err)
+			return
+		}
+		started.handle(&result.Answer)
+		c.advanceLookups()
+	})
+}
+
+// endConfirmation has no effect after the first call.
+func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
+	done := c.done
+	if done == nil {
+		return
+	}
+	c.done = nil
+	if err == nil {
+		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
+	}
+	done(err)
+}

@@ -1,0 +1,164 @@
+package staging
+
+import (
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// resolveSharedContent adds the lookups of the committed extents that the operation would make current.
+func (c *confirmation) resolveSharedContent() {
+	for _, query := range findCopySources(c.operation.Changes) {
+		c.resolveSource(query)
+	}
+	for i := range c.operation.Changes {
+		switch change := &c.operation.Changes[i]; change.Kind {
+		case history.ChangeCompleteUpload:
+			c.resolveParts(change)
+		case history.ChangeRestore:
+			c.addLookup(makePastQuery(change.Path, change.Version), c.addFile)
+		case history.ChangeRestorePrefix:
+			c.resolveRestoredPrefix(change)
+		default:
+		}
+	}
+}
+
+// addFile adds the extents of a file that may be absent.
+func (c *confirmation) addFile(answer *history.Answer) {
+	if answer.Status == history.StatusOK {
+		c.request.Shared = append(c.request.Shared, answer.File.Extents...)
+	}
+}
+
+func makePastQuery(path string, version uint64) history.Query {
+	return history.Query{Kind: history.QueryFile, Path: path, AtVersion: true, Version: version}
+}
+
+// findCopySources returns a query for each file that the changes copy. It follows each source back through earlier renames.
+// It omits those that the operation itself has put or copied, because their content is confirmed with that change.
+func findCopySources(changes []history.Change) (sources []history.Query) {
+	// origins has each path that an earlier change wrote, with the path that its file had before the operation, or "".
+	origins := map[string]string{}
+	findOrigin := func(path string) string {
+		if origin, isWritten := origins[path]; isWritten {
+			return origin
+		}
+		return path
+	}
+	for _, change := range changes {
+		origin := findOrigin(change.Source)
+		switch change.Kind {
+		case history.ChangeRename:
+			origins[change.Source] = ""
+			origins[change.Path] = origin
+		case history.ChangeCopyPart:
+			query := history.Query{Kind: history.QueryFile, Path: origin, HasRange: true, Offset: change.Offset, Length: change.Length}
+			if change.Length == history.ToEnd {
+				query.Length = history.MaxFileSize
+			}
+			sources = append(sources, query)
+		case history.ChangeCopy:
+			if origin != "" {
+				sources = append(sources, history.Query{Kind: history.QueryFile, Path: origin})
+			}
+			origins[change.Path] = ""
+		default:
+			origins[change.Path] = ""
+		}
+	}
+	return sources
+}
+
+// resolveSource adds a condition, because a rename could put unconfirmed content at the source before the commit.
+// Any other write to it confirms its own content, and must not fail the condition: a copy of a busy file would never commit.
+func (c *confirmation) resolveSource(query history.Query) {
+	c.addLookup(query, func(answer *history.Answer) {
+		condition := history.Condition{Kind: history.ConditionNotRenamedOnto, Path: query.Path}
+		if answer.Status == history.StatusOK {
+			condition.Version = answer.File.Version
+		}
+		c.operation.Conditions = append(c.operation.Conditions, condition)
+		c.addFile(answer)
+	})
+}
+
+// resolveParts needs no condition: a part that is replaced meanwhile is confirmed by the write that replaces it.
+func (c *confirmation) resolveParts(change *history.Change) {
+	isListed := make(map[uint32]bool, len(change.Parts))
+	for _, part := range change.Parts {
+		isListed[part.Number] = true
+	}
+	query := history.Query{Kind: history.QueryParts, Path: change.Path, Upload: change.Upload, WithExtents: true}
+	var addPage func(*history.Answer)
+	addPage = func(answer *history.Answer) {
+		for _, part := range answer.Parts {
+			if isListed[part.Number] {
+				c.request.Shared = append(c.request.Shared, part.File.Extents...)
+			}
+			query.AfterPart = part.Number
+		}
+		if answer.Status == history.StatusNoSuchUpload {
+			// An earlier attempt may have completed the upload, and this one would return its result.
+			c.addLookup(history.Query{Kind: history.QueryFile, Path: change.Path}, c.addFile)
+		} else if answer.Truncated {
+			c.addLookup(query, addPage)
+		}
+	}
+	c.addLookup(query, addPage)
+}
+
+// prefixRestore merges two listings of a prefix, to find each file that has been replaced or deleted since a version.
+type prefixRestore struct {
+	*confirmation
+	past, current listing
+	changedCount  int
+}
+
+// listing has the unread entries of its last page.
+type listing struct {
+	query      history.Query
+	entries    []history.Entry
+	isLastPage bool
+}
+
+func (l *listing) needsPage() bool { return len(l.entries) == 0 && !l.isLastPage }
+
+func (c *confirmation) resolveRestoredPrefix(change *history.Change) {
+	current := listing{query: history.Query{Kind: history.QueryList, Path: change.Path, WithoutAttributes: true}}
+	r := &prefixRestore{confirmation: c, past: current, current: current}
+	r.past.query.AtVersion, r.past.query.Version = true, change.Version
+	r.mergeListings()
+}
+
+// mergeListings continues until it needs another page, or the past listing ends.
+func (r *prefixRestore) mergeListings() {
+	for len(r.past.entries) > 0 && !r.current.needsPage() {
+		past, current := &r.past.entries[0], r.current.entries
+		if len(current) > 0 && current[0].Path < past.Path {
+			r.current.entries = current[1:]
+			continue
+		}
+		if len(current) == 0 || current[0].Path != past.Path || current[0].File.Version != past.File.Version {
+			r.changedCount++
+			r.addLookup(makePastQuery(past.Path, r.past.query.Version), r.addFile)
+		}
+		r.past.entries = r.past.entries[1:]
+	}
+	switch {
+	case r.changedCount > history.MaxChangedFiles:
+		r.endConfirmation(0, StatusError(history.StatusTooManyFiles))
+	case r.past.needsPage():
+		r.readPage(&r.past)
+	case len(r.past.entries) > 0:
+		r.readPage(&r.current)
+	}
+}
+
+func (r *prefixRestore) readPage(l *listing) {
+	r.addLookup(l.query, func(answer *history.Answer) {
+		l.entries, l.isLastPage = answer.Entries, !answer.Truncated
+		if answer.Truncated {
+			l.query.StartAfter = answer.Entries[len(answer.Entries)-1].Path
+		}
+		r.mergeListings()
+	})
+}

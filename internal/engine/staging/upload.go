@@ -1,0 +1,108 @@
+package staging
+
+import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Upload is the window of one blob's stripes. Its caller alternates between AddStripe
+// and the callback of that call, and ends with Finish. Cancel may be called at any time.
+//
+// Callbacks must not block, and may run before the call returns.
+type Upload struct {
+	stager     *Stager
+	allocation cluster.AllocationID
+	deadline   *deadline.Deadline
+	events     taskqueue.Serial
+
+	// staged is the prefix of the blob in which each stripe has had its quorum.
+	staged    history.Blob
+	nextIndex uint32
+	// window has the admitted stripes that follow staged, oldest first.
+	window []*Stripe
+	// resume, unless nil, continues the caller once window has at most resumeLength stripes.
+	resume       func()
+	resumeLength int
+	// err is the first failure of a stripe, or the cause of the cancellation.
+	err error
+}
+
+// StartUpload begins a new blob. It is renewed, and its stripes are brought to all members, until ForgetBlob.
+func (s *Stager) StartUpload(allocation cluster.AllocationID, blob cluster.UniqueID, callDeadline *deadline.Deadline) *Upload {
+	s.addBlob(allocation, blob)
+	s.uploadCount.Add(1)
+	return &Upload{stager: s, allocation: allocation, deadline: callDeadline, staged: history.Blob{ID: blob}}
+}
+
+// AddStripe appends size bytes to the blob. Only the last stripe may be shorter than a full one.
+// Once the window has capacity, admit receives the stripe, which the caller must send, or the upload's error.
+func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
+	u.awaitWindow(u.stager.getWindow()-1, func() {
+		if u.err != nil {
+			admit(nil, u.err)
+			return
+		}
+		stripe := &Stripe{Index: u.nextIndex, size: size, upload: u, stager: u.stager, blob: u.staged.ID}
+		u.nextIndex++
+		u.window = append(u.window, stripe)
+		admit(stripe, nil)
+	})
+}
+
+// Finish calls done once every stripe has ended. Without an error, a write quorum has acknowledged each of them.
+func (u *Upload) Finish(done func(error)) {
+	u.awaitWindow(0, func() {
+		u.stager.uploadCount.Add(-1)
+		done(u.err)
+	})
+}
+
+// Cancel ends the stripes in flight with cause, which must not be nil. Only the first cause counts.
+func (u *Upload) Cancel(cause error) {
+	u.events.Run(func() {
+		if u.err != nil {
+			return
+		}
+		u.err = cause
+		for _, stripe := range u.window {
+			stripe.cancelWrite(cause)
+		}
+	})
+}
+
+func (u *Upload) awaitWindow(maxLength int, resume func()) {
+	u.events.Run(func() {
+		if u.resume != nil {
+			panic("staging: AddStripe or Finish was called before the callback of the previous AddStripe")
+		}
+		u.resume, u.resumeLength = resume, maxLength
+		u.advanceWindow()
+	})
+}
+
+// advanceWindow also passes the staged prefix to the replenisher. The caller cannot, because its input may stall.
+func (u *Upload) advanceWindow() {
+	for ; len(u.window) > 0 && u.window[0].hasEnded; u.window = u.window[1:] {
+		if u.err == nil {
+			u.staged.Size += int64(u.window[0].size)
+			u.stager.recordStagedPrefix(u.allocation, u.staged)
+		}
+	}
+	if resume := u.resume; resume != nil && len(u.window) <= u.resumeLength {
+		u.resume = nil
+		resume()
+	}
+}
+
+// endStripe records a failure first, so that no failed stripe enters the staged prefix.
+func (u *Upload) endStripe(stripe *Stripe, err error) {
+	if err != nil {
+		u.Cancel(err)
+	}
+	u.events.Run(func() {
+		stripe.hasEnded = true
+		u.advanceWindow()
+	})
+}
