@@ -99,4 +99,7 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// GetSpaceLevel is cheap enough to call for each request.
 	GetSpaceLevel() SpaceLevel
+	// GetCachedView returns the same store, except that a read panics with ErrUncached instead of waiting
+	// for the disk. So do the reads of its iterators and snapshots. Use it inside TryCached.
+	GetCachedView() Store
 }

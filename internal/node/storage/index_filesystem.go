@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,11 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	// Pebble shares the result of opening a table with its compactions and ingestions, so that must not fail with a miss.
+	// It opens each table in the background, so a request rarely gets here. A scan's second descriptor is not shared.
+	if !slices.Contains(options, vfs.SequentialReadsOption) {
+		setReportsMisses(false)
+	}
 	file, err := f.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -61,6 +67,15 @@ type readOnlyFile struct {
 
 // ReadAt outlasts a short failure of the device, because a failed read of the index stops the node.
 func (f readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if shouldReportMisses() {
+		switch readFileCached(f.File, buffer, offset) {
+		case cacheHit:
+			return len(buffer), nil
+		case cacheMissed:
+			return 0, &cacheMiss{file: f.File, offset: offset, length: len(buffer)}
+		case cacheUnknown:
+		}
+	}
 	for totalDelay := time.Duration(0); ; totalDelay += readRetryDelay {
 		length, err := readFileAt(f.File, buffer, offset)
 		if err == nil || !isDeviceError(err) || !f.filesystem.isServing.Load() || totalDelay >= f.filesystem.readRetryTimeout {

@@ -35,14 +35,16 @@ func (c *memtableCursor) loadBatch(start, upper []byte, includeStart bool) {
 type mergingIterator struct {
 	store   *Store
 	cursors []memtableCursor // newest first
-	base    *pebble.Iterator
+	base    indexIterator
 	lower   []byte
 	upper   []byte
 	// key is nil when the iterator is not at a key.
 	key, value []byte
 }
 
-func newMergingIterator(store *Store, memtables memtableStack, reader pebble.Reader, lower, upper []byte) (*mergingIterator, error) {
+func newMergingIterator(
+	store *Store, memtables memtableStack, reader pebble.Reader, lower, upper []byte, mode readMode,
+) (*mergingIterator, error) {
 	if bytes.Compare(lower, firstUserKey) < 0 {
 		lower = firstUserKey
 	}
@@ -54,7 +56,7 @@ func newMergingIterator(store *Store, memtables memtableStack, reader pebble.Rea
 	for i, table := range memtables {
 		cursors[i].table = table
 	}
-	return &mergingIterator{store: store, cursors: cursors, base: base, lower: lower, upper: upper}, err
+	return &mergingIterator{store: store, cursors: cursors, base: indexIterator{source: base, mode: mode}, lower: lower, upper: upper}, err
 }
 
 func (m *mergingIterator) SeekGE(key []byte) bool {
@@ -66,7 +68,7 @@ func (m *mergingIterator) SeekGE(key []byte) bool {
 		m.cursors[i].loadBatch(key, m.upper, true)
 	}
 	m.store.mutex.RUnlock()
-	m.base.SeekGE(key)
+	m.store.checkIndexRead(m.base.seekKey(key))
 	return m.selectLowestKey()
 }
 
@@ -81,11 +83,7 @@ func (m *mergingIterator) Next() bool {
 // selectLowestKey moves to the lowest key, at or after the sources' positions, that is not deleted.
 func (m *mergingIterator) selectLowestKey() bool {
 	for {
-		m.key, m.value = nil, nil
-		if m.base.Valid() {
-			m.key, m.value = m.base.Key(), m.base.Value()
-		}
-		m.store.checkIndexRead(m.base.Error())
+		m.key, m.value = m.base.key, m.base.value
 		for i := len(m.cursors) - 1; i >= 0; i-- {
 			if cursor := &m.cursors[i]; cursor.isValid() {
 				if item := &cursor.batch[cursor.index]; m.key == nil || bytes.Compare(item.key, m.key) <= 0 {
@@ -113,11 +111,59 @@ func (m *mergingIterator) skipKey() {
 			m.store.mutex.RUnlock()
 		}
 	}
-	if m.base.Valid() && bytes.Equal(m.base.Key(), m.key) {
-		m.base.Next()
+	if bytes.Equal(m.base.key, m.key) {
+		m.store.checkIndexRead(m.base.advance())
 	}
 }
 
 func (m *mergingIterator) Key() []byte   { return m.key }
 func (m *mergingIterator) Value() []byte { return m.value }
-func (m *mergingIterator) Close()        { m.store.checkIndexRead(m.base.Close()) }
+func (m *mergingIterator) Close()        { m.store.checkIndexRead(m.base.close()) }
+
+// indexIterator moves a Pebble iterator through readIndex.
+type indexIterator struct {
+	source *pebble.Iterator
+	mode   readMode
+	// key is nil when the iterator is not at a key.
+	key, value []byte
+	// target is where a move that has missed the cache is repeated. The miss invalidates source's position and buffers.
+	target []byte
+}
+
+func (i *indexIterator) seekKey(key []byte) error {
+	if i.mode == readBlocking {
+		i.target = append(i.target[:0], key...)
+		key = i.target
+	}
+	return readIndex(i.mode, func() error { return i.loadEntry(i.source.SeekGE(key)) })
+}
+
+func (i *indexIterator) advance() error {
+	if i.mode == readBlocking {
+		i.target = append(append(i.target[:0], i.key...), 0)
+	}
+	isRepeated := false
+	return readIndex(i.mode, func() error {
+		if isRepeated {
+			return i.loadEntry(i.source.SeekGE(i.target))
+		}
+		isRepeated = true
+		return i.loadEntry(i.source.Next())
+	})
+}
+
+func (i *indexIterator) loadEntry(isValid bool) error {
+	i.key, i.value = nil, nil
+	if isValid {
+		i.key, i.value = i.source.Key(), i.source.Value()
+	}
+	return i.source.Error()
+}
+
+// close ignores a cache miss, which the move has already reported.
+func (i *indexIterator) close() error {
+	if err := i.source.Close(); getCacheMiss(err) == nil {
+		return err
+	}
+	return nil
+}

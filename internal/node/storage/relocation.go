@@ -147,7 +147,7 @@ func (s *Store) isCurrentLocation(key []byte, source location) (generation uint6
 	generation = s.generation
 	s.mutex.RUnlock()
 	if !found {
-		encoded = s.loadEntry(s.index.db, key).value
+		encoded = s.loadEntry(s.index.db, key, readBlocking).value
 	}
 	return generation, encoded != nil && parseLocation(encoded) == source
 }

@@ -161,9 +161,25 @@ func (s *segmentSet) readAt(buffer []byte, start address) (int, error) {
 	return 0, fmt.Errorf("read at %v: %w", start, fs.ErrNotExist)
 }
 
+// readCachedAt is readAt without a wait. Opening a file may read the disk, so a closed segment is a miss.
+func (s *segmentSet) readCachedAt(buffer []byte, start address) cacheResult {
+	source := s.getSegment(start.getSegment())
+	if source == nil {
+		return cacheUnknown
+	}
+	if !source.mutex.TryRLock() {
+		return cacheMissed
+	}
+	defer source.mutex.RUnlock()
+	if source.file == nil {
+		return cacheMissed
+	}
+	return readFileCached(source.file, buffer, start.getOffset())
+}
+
 // readFileAt is file.ReadAt, but cheaper for a small range in the page cache.
 func readFileAt(file vfs.File, buffer []byte, offset int64) (int, error) {
-	if len(buffer) > 0 && len(buffer) < bulkSize && file.Fd() != vfs.InvalidFd && readCached(file.Fd(), buffer, offset) {
+	if len(buffer) < bulkSize && readFileCached(file, buffer, offset) == cacheHit {
 		return len(buffer), nil
 	}
 	return file.ReadAt(buffer, offset)

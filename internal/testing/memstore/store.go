@@ -153,6 +153,9 @@ func (s *Store) GetSpaceLevel() kv.SpaceLevel {
 	return s.spaceLevel
 }
 
+// GetCachedView implements kv.Store. Everything is cached; NewCachedView models misses.
+func (s *Store) GetCachedView() kv.Store { return s }
+
 // SetSpaceLevel sets the result of GetSpaceLevel.
 func (s *Store) SetSpaceLevel(level kv.SpaceLevel) {
 	s.mutex.Lock()
