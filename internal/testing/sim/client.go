@@ -6,12 +6,13 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// client is a process with a coordinator for one allocation.
+// client writes to one allocation through the router of its process, or else with a coordinator of its own.
 type client struct {
 	*process
 	model       *allocationModel
@@ -27,17 +28,20 @@ func (s *simulation) newClient(model *allocationModel) *client {
 	return c
 }
 
-// submitWrite makes one attempt at o, and returns its submission. done may be nil.
-func (c *client) submitWrite(o *operation, done func(history.Result, error)) *coordinator.Submission {
+// submitWrite makes one attempt at o, unless the client has a router. done may be nil.
+func (c *client) submitWrite(o *operation, done func(history.Result, error)) (cancel func(error)) {
+	if c.router != nil {
+		return c.commitWrite(o, router.Write{Submission: o.submission, Confirm: o.confirm}, done)
+	}
 	submission := o.submission
 	o.unresolvedCount++
 	c.pendingCount++
 	if c.sim.trace != nil {
 		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind, submission.Operation.Changes[0].Path)
 	}
-	c.beginAttempt(o, &submission)
+	a := c.beginAttempt(o)
 	c.coordinator.Submit(&submission, func(result history.Result, err error) {
-		c.endAttempt(&submission)
+		c.endAttempt(a)
 		c.pendingCount--
 		if c.sim.trace != nil {
 			c.sim.logf("%s: write %v returns %q at version %d, error %v", c.name, submission.Operation.ID, result.Status, result.Version, err)
@@ -47,17 +51,17 @@ func (c *client) submitWrite(o *operation, done func(history.Result, error)) *co
 			done(result, err)
 		}
 	})
-	return &submission
+	return func(error) { c.withdrawWrite(a, &submission) }
 }
 
 // withdrawWrite is the cancellation of a caller's context.
-func (c *client) withdrawWrite(o *operation, submission *coordinator.Submission) {
+func (c *client) withdrawWrite(a *attempt, submission *coordinator.Submission) {
 	if c.coordinator.Withdraw(submission) {
-		c.endAttempt(submission)
+		c.endAttempt(a)
 		c.pendingCount--
 		c.sim.mark(markWithdrawal)
 		if !submission.MayBeApplied() {
-			c.model.recordRefusal(o)
+			c.model.recordRefusal(a.operation)
 		}
 	}
 }
@@ -84,9 +88,14 @@ func (c *client) stageBlob(o *operation, done func()) {
 // confirmBlob calls done a while after the confirmation has succeeded. Otherwise o is never submitted.
 func (c *client) confirmBlob(o *operation, blob history.Blob, done func()) {
 	request := coordinator.ConfirmationRequest{Allocation: c.model.id, Staged: []history.Blob{blob}, Timeout: time.Second}
-	coordinator.ConfirmDurability(c.env, request, func(epoch cluster.Epoch, err error) {
+	o.confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
+		return coordinator.ConfirmDurability(c.env, request, func(epoch cluster.Epoch, err error) {
+			submission.ConfirmedEpoch = epoch
+			done(err)
+		})
+	}
+	o.confirm(&o.submission, request.Timeout, func(err error) {
 		if err == nil {
-			o.submission.ConfirmedEpoch = epoch
 			c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), done)
 		}
 	})

@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -15,9 +15,8 @@ import (
 
 // attempt is one submission of an operation, until it ends.
 type attempt struct {
-	model      *allocationModel
-	operation  *operation
-	submission *coordinator.Submission
+	model     *allocationModel
+	operation *operation
 	// knownVersion was decided under ballot, or before it, when the attempt began.
 	ballot       cluster.Ballot
 	knownVersion uint64
@@ -25,6 +24,9 @@ type attempt struct {
 	// witnesses are the voting members whose replies to later requests have reached the coordinator.
 	witnesses cluster.SlotSet
 	states    [cluster.MemberCount]memberState
+	// predecessors are the forwarded attempts at the same routed write that had returned to its origin before this one began.
+	predecessors         []*attempt
+	isEnded, isForwarded bool
 }
 
 // memberState is the last version that a member holds, and the last for which it holds a certificate.
@@ -37,30 +39,39 @@ type witnessedCall struct {
 	state memberState
 }
 
-func (c *client) beginAttempt(o *operation, submission *coordinator.Submission) {
+func (c *client) beginAttempt(o *operation) *attempt {
 	a := &attempt{
-		model: c.model, operation: o, submission: submission, epoch: c.group.Epoch,
+		model: c.model, operation: o, epoch: c.group.Epoch,
 		ballot: c.ballots[c.model.id.Serial], knownVersion: c.coordinator.GetKnownVersion(),
 	}
-	// Calls in flight keep the earlier slice.
-	c.attempts = append(slices.Clone(c.attempts), a)
+	c.attempts = append(c.attempts, a)
+	return a
 }
 
-func (c *client) endAttempt(submission *coordinator.Submission) {
-	c.attempts = slices.DeleteFunc(slices.Clone(c.attempts), func(a *attempt) bool { return a.submission == submission })
+func (p *process) endAttempt(ended *attempt) {
+	ended.isEnded = true
+	p.attempts = slices.DeleteFunc(p.attempts, func(a *attempt) bool { return a == ended })
 }
 
 // listInformedAttempts returns the attempts whose base version the reply to request must lower.
-func (p *process) listInformedAttempts(request wire.Request) []*attempt {
+// A node's recoveries have another coordinator than its router, and name no home.
+func (p *process) listInformedAttempts(request wire.Request) (informed []*attempt) {
+	var allocation cluster.AllocationID
+	var isInformative bool
 	switch m := request.(type) {
-	case *wire.Prepare, *wire.Accept:
-		return p.attempts
+	case *wire.Prepare:
+		allocation, isInformative = m.Allocation, m.Home == p.home
+	case *wire.Accept:
+		allocation, isInformative = m.Allocation, m.Home == p.home
 	case *wire.Read:
-		if isProbe := !slices.Contains(paths, m.Query.Path) && m.Query.Kind == history.QueryFile; isProbe {
-			return p.attempts
+		allocation, isInformative = m.Allocation, !slices.Contains(paths, m.Query.Path) && m.Query.Kind == history.QueryFile
+	}
+	for _, a := range p.attempts {
+		if isInformative && a.model.id == allocation {
+			informed = append(informed, a)
 		}
 	}
-	return nil
+	return informed
 }
 
 func (c *call) recordMemberState() {
@@ -77,7 +88,7 @@ func (c *call) recordMemberState() {
 func (c *call) recordWitness() {
 	for _, a := range c.witness.attempts {
 		slot, isMember := c.sender.sim.epochs[a.epoch].FindSlot(c.target.id)
-		if isMember && !a.witnesses.Has(slot) && isVotingReply(c.reply) {
+		if isMember && !a.isEnded && !a.witnesses.Has(slot) && isVotingReply(c.reply) {
 			a.witnesses.Add(slot)
 			a.states[slot] = c.witness.state
 		}
@@ -87,7 +98,8 @@ func (c *call) recordWitness() {
 func isVotingReply(reply codec.Value) bool {
 	switch m := reply.(type) {
 	case *wire.PrepareReply:
-		return m.Status == wire.StatusOK || m.Status == wire.StatusPreempted && m.Acknowledged.IsValid
+		isRejection := m.Status == wire.StatusPreempted || m.Status == wire.StatusHeld
+		return m.Status == wire.StatusOK || isRejection && m.Acknowledged.IsValid
 	case *wire.AcceptReply:
 		return m.Acknowledged.IsValid
 	case *wire.ReadReply:
@@ -110,23 +122,41 @@ func (a *attempt) isProvenUnacknowledged(version uint64) bool {
 
 // checkNewBatch requires that no operation of a batch, which p has just created, can silently replace an overlapping write.
 func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, decided history.Head) {
-	s := m.sim
-	for _, a := range p.attempts {
-		index := slices.IndexFunc(batch.Operations, func(o history.Operation) bool { return o.ID == a.operation.submission.Operation.ID })
-		if index < 0 {
-			continue
+	for index := range batch.Operations {
+		copied := &batch.Operations[index]
+		o := m.findOperation(copied)
+		// A home may have several attempts at one operation. The copy must be right for one of them.
+		var violations []error
+		for _, a := range p.attempts {
+			if a.operation == o {
+				violations = append(violations, a.findLostUpdate(batch, copied.BaseVersion))
+				isMapUnchanged := a.epoch == m.sim.getGroup().Epoch
+				m.sim.markIf(isMapUnchanged && copied.BaseVersion < decided.Version && batch.Ballot != a.ballot, markBaseBelowRecovery)
+			}
 		}
-		id, base := batch.Operations[index].ID, batch.Operations[index].BaseVersion
-		// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
-		isOwnBatch := base > 0 && base < batch.Version && m.findBallot(batch, base) == a.ballot && a.ballot == batch.Ballot
-		if base >= batch.Version || isOwnBatch && base > a.knownVersion {
-			s.failf("lost update: operation %v has base version %d, which its coordinator had not decided when it arrived", id, base)
+		if len(violations) > 0 && !slices.Contains(violations, nil) {
+			m.sim.failf("lost update: operation %v has base version %d, %v", copied.ID, copied.BaseVersion, violations[0])
 		}
-		isMapUnchanged := a.epoch == s.getGroup().Epoch
-		if isMapUnchanged && a.isProvenUnacknowledged(base) {
-			s.failf("lost update: operation %v has base version %d, although members showed that it was not acknowledged", id, base)
-		}
-		s.markIf(isMapUnchanged && base < decided.Version && batch.Ballot != a.ballot, markBaseBelowRecovery)
+	}
+}
+
+// findLostUpdate returns the reason for which base is too high for the attempt's copy in batch, or nil.
+func (a *attempt) findLostUpdate(batch *history.SealedBatch, base uint64) error {
+	// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
+	isOwnBatch := base > 0 && base < batch.Version && a.model.findBallot(batch, base) == a.ballot && a.ballot == batch.Ballot
+	if base >= batch.Version || isOwnBatch && base > a.knownVersion {
+		return errors.New("which its coordinator had not decided when it arrived")
+	}
+	hasProof := func(other *attempt) bool {
+		return other.epoch == a.model.sim.getGroup().Epoch && other.isProvenUnacknowledged(base)
+	}
+	switch {
+	case hasProof(a):
+		return errors.New("although members showed that it was not acknowledged")
+	case slices.ContainsFunc(a.predecessors, hasProof):
+		return errors.New("although members showed to an earlier attempt that it was not acknowledged")
+	default:
+		return nil
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 )
 
@@ -22,9 +24,10 @@ const (
 	toleratedLossCount = cluster.MemberCount - cluster.DataCount
 )
 
-// machine is a node's identity and disk, across restarts.
+// machine is a node's identity and disk, across restarts. That of a gateway has only gateway and process.
 type machine struct {
-	id cluster.NodeID
+	id      cluster.NodeID
+	gateway cluster.GatewayID
 	// slot is the last one that the controller has given it.
 	slot    cluster.Slot
 	process *process
@@ -78,10 +81,15 @@ func (s *simulation) startNode(m *machine, store *memstore.Store) {
 	}
 	p := s.newProcess(fmt.Sprintf("node%d", m.id))
 	s.logf("%s starts", p.name)
-	p.machine, m.process, m.disk = m, p, &disk{Store: store, process: p}
+	p.machine, m.process, m.disk = m, p, &disk{Store: store, process: p, headers: map[uint64]*replica.Header{}}
 	config := repair.Config{Node: m.id, Environment: p.env, Store: m.disk, Catalog: p, Logger: slog.New(slog.DiscardHandler)}
 	config.Options.ScrubInterval = s.scrubInterval
-	p.node = node.Start(node.Config{Config: config, CacheCapacity: 1, Collection: gc.Options{Timeouts: s.timeouts}})
+	collection := gc.Options{Timeouts: s.timeouts}
+	if s.isRouted {
+		p.startRouter(wire.Home{Node: m.id})
+		collection.Submit = p.submitCollection
+	}
+	p.node = node.Start(node.Config{Config: config, CacheCapacity: s.cacheCapacity, Collection: collection})
 	p.eraseIfLeft()
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,7 +36,7 @@ func (s *simulation) waitUntilConverged() {
 }
 
 func (s *simulation) findDivergence() error {
-	for _, c := range s.clients {
+	for _, c := range slices.Concat(s.clients, s.collectors) {
 		if !c.isDead && c.pendingCount > 0 {
 			return fmt.Errorf("%s has %d requests that have not returned", c.name, c.pendingCount)
 		}

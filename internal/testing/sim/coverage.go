@@ -92,6 +92,18 @@ const (
 	markRefusalAtStartup
 	markClusterRestart
 	markWriteWithSevenMembers
+	markRoutedWrites
+	markRoutedCollection
+	markClientForwards
+	markMemberAsHome
+	markHolderNamed
+	markHomeBypassed
+	markHomeDisplaced
+	markLateHomeReply
+	markForwardedAfterEnd
+	markRoutedCancellation
+	markRepeatedWithNewID
+	markStaleAfterApplied
 	markCount
 )
 
@@ -174,6 +186,18 @@ var markNames = [markCount]string{
 	markRefusalAtStartup:        "read refused before the start-up comparison",
 	markClusterRestart:          "all members crash at once",
 	markWriteWithSevenMembers:   "write with only seven members",
+	markRoutedWrites:            "routed write acknowledged",
+	markRoutedCollection:        "collector commits through its router",
+	markClientForwards:          "Go client forwards to a gateway",
+	markMemberAsHome:            "write forwarded to a member",
+	markHolderNamed:             "home returns a write for the holder of the ballot",
+	markHomeBypassed:            "forwarded attempt abandoned",
+	markHomeDisplaced:           "write displaces a home",
+	markLateHomeReply:           "home replies after a bypass",
+	markForwardedAfterEnd:       "forwarded copy arrives after its write has ended",
+	markRoutedCancellation:      "routed write canceled",
+	markRepeatedWithNewID:       "routed write succeeds under a new ID",
+	markStaleAfterApplied:       "applied routed write has only a stale result",
 }
 
 // Coverage counts how often schedules reached each branch of interest.

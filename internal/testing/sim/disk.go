@@ -16,7 +16,7 @@ type disk struct {
 	*memstore.Store
 	process *process
 	// headers has the last written header of each allocation, by serial.
-	headers                       [maxAllocationCount + 1]*replica.Header
+	headers                       map[uint64]*replica.Header
 	isSyncPending, isFlushPending bool
 	// readError, unless it is nil, fails one in readErrorRate reads of a stored fragment.
 	readError     error
@@ -72,11 +72,12 @@ func (d *disk) scheduleSync(isPending *bool, limit time.Duration) {
 }
 
 func (d *disk) getHeader(model *allocationModel) *replica.Header {
-	header := &d.headers[model.id.Serial]
-	if *header == nil {
-		*header = loadHeader(d, model.id)
+	header := d.headers[model.id.Serial]
+	if header == nil {
+		header = loadHeader(d, model.id)
+		d.headers[model.id.Serial] = header
 	}
-	return *header
+	return header
 }
 
 // makeImage returns a copy of the synced state.

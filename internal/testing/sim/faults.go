@@ -52,11 +52,14 @@ func (s *simulation) crashNodes() {
 
 func (s *simulation) pauseProcess() {
 	if processes := s.listProcesses(); len(processes) > 0 {
-		p := drawElement(s, processes...)
-		s.logf("%s pauses", p.name)
-		p.isPaused = true
-		s.scheduleFaultEnd(p.resumeProcess)
+		s.pauseUntilFaultEnd(drawElement(s, processes...))
 	}
+}
+
+func (s *simulation) pauseUntilFaultEnd(p *process) {
+	s.logf("%s pauses", p.name)
+	p.isPaused = true
+	s.scheduleFaultEnd(p.resumeProcess)
 }
 
 // partitionNetwork isolates some members, or drops what about half of the processes send to them.
@@ -194,15 +197,21 @@ func (s *simulation) jumpClock() {
 	}
 }
 
-// stopFaults heals the network and the disks, and starts the members. Messages that are already late stay so.
+// stopFaults heals the network and the disks, and starts the members and gateways. Messages that are already late stay so.
 func (s *simulation) stopFaults() {
 	s.logf("faults stop")
 	s.areFaultsStopped = true
 	s.profile = healthyProfile
 	for _, p := range s.listProcesses() {
 		p.unreachable, p.sendsUntilCrash, p.isMapFrozen = 0, 0, false
+		p.unreachableGateways, p.unlistedGateways = nil, nil
 		p.RequestRefresh()
 		p.resumeProcess()
+	}
+	for _, m := range s.gateways {
+		if m.process.isDead {
+			s.startGateway(m)
+		}
 	}
 	for _, m := range s.machines[1:] {
 		m.isIsolated, m.disk.readError = false, nil

@@ -34,8 +34,10 @@ type allocationModel struct {
 	ballots map[cluster.Ballot]*ballotProgress
 
 	operations map[cluster.UniqueID]*operation
-	applied    []*operation
-	blobs      map[cluster.UniqueID]*blobModel
+	// routedWrites is indexed by author.
+	routedWrites map[string]*routedWrite
+	applied      []*operation
+	blobs        map[cluster.UniqueID]*blobModel
 	// stagedBlobs lists each blob that a client began to stage.
 	stagedBlobs []cluster.UniqueID
 }
@@ -59,12 +61,13 @@ func newAllocationModel(s *simulation, id cluster.AllocationID) *allocationModel
 	store := memstore.New(memstore.SyncAutomatic)
 	return &allocationModel{
 		sim: s, id: id, store: store, machine: history.NewMachine(id),
-		versions:   []modelVersion{{view: store.NewSnapshot()}},
-		batches:    map[history.Hash]*history.SealedBatch{},
-		parsed:     map[*byte]*history.SealedBatch{},
-		ballots:    map[cluster.Ballot]*ballotProgress{},
-		operations: map[cluster.UniqueID]*operation{},
-		blobs:      map[cluster.UniqueID]*blobModel{},
+		versions:     []modelVersion{{view: store.NewSnapshot()}},
+		batches:      map[history.Hash]*history.SealedBatch{},
+		parsed:       map[*byte]*history.SealedBatch{},
+		ballots:      map[cluster.Ballot]*ballotProgress{},
+		operations:   map[cluster.UniqueID]*operation{},
+		routedWrites: map[string]*routedWrite{},
+		blobs:        map[cluster.UniqueID]*blobModel{},
 	}
 }
 

@@ -39,13 +39,22 @@ type call struct {
 	witness    witnessedCall
 	// isToStopped means that the target had stopped for a handover when the request arrived.
 	isToStopped bool
+	// forwarded is the attempt of a wire.WriteRequest. observeReturn runs when its reply arrives.
+	forwarded     *attempt
+	observeReturn func()
 }
 
 // Call implements wire.Transport.
 func (p *process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
-	s := p.sim
-	c := &call{sender: p, target: s.machines[to], kind: request.GetKind(), reply: reply, done: done}
-	c.vote, c.witness.attempts = s.observeRequest(p, to, request), p.listInformedAttempts(request)
+	p.callMachine(p.sim.machines[to], request, reply, done)
+}
+
+func (p *process) callMachine(target *machine, request wire.Request, reply codec.Value, done func(error)) {
+	c := &call{sender: p, target: target, kind: request.GetKind(), reply: reply, done: done}
+	c.vote, c.witness.attempts = p.sim.observeRequest(p, target.id, request), p.listInformedAttempts(request)
+	if write, isWrite := request.(*wire.WriteRequest); isWrite {
+		c.forwarded = p.observeForwarding(write, target)
+	}
 	if p.sendsUntilCrash > 0 {
 		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
 			p.crashProcess()
@@ -53,7 +62,7 @@ func (p *process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Requ
 	}
 	switch {
 	case p.isDead:
-	case p.GetHealth(to) == wire.HealthDown:
+	case p.getMachineHealth(target) == wire.HealthDown:
 		c.finishAfter(baseLatency, errNodeDown)
 	case p.isCutOff(c.target):
 		c.failAfterLoss()
@@ -69,11 +78,17 @@ func (p *process) Send(to cluster.NodeID, class wire.TrafficClass, request wire.
 
 // GetHealth implements wire.Transport.
 func (p *process) GetHealth(to cluster.NodeID) wire.Health {
-	switch target := p.sim.machines[to]; {
+	return p.getMachineHealth(p.sim.machines[to])
+}
+
+func (p *process) getMachineHealth(target *machine) wire.Health {
+	switch {
 	case !p.sim.profile.detectsFailures:
 		return wire.HealthUp
 	case target.process.isDead || target.isIsolated:
 		return wire.HealthDown
+	case p.silentAt != 0 && p.GetElapsed() >= p.silentAt && p.isCutOff(target):
+		return wire.HealthSilent
 	case target.process.isPaused:
 		return wire.HealthSlow
 	default:
@@ -93,12 +108,16 @@ func (p *process) GetHedgeDelay() time.Duration { return hedgeDelay }
 func (p *process) ShouldSendSpares() bool { return p.sim.random.Uint64()%2 == 0 }
 
 func (p *process) isCutOff(target *machine) bool {
-	return p.machine != target && (p.unreachable.Has(target.slot) || target.isIsolated || p.machine != nil && p.machine.isIsolated)
+	isIsolated := target.isIsolated || p.machine != nil && p.machine.isIsolated
+	if target.gateway != 0 {
+		return isIsolated || slices.Contains(p.unreachableGateways, target)
+	}
+	return p.machine != target && (p.unreachable.Has(target.slot) || isIsolated)
 }
 
 func (c *call) sendRequest(request wire.Request) {
 	s := c.sender.sim
-	delay, isDelivered := s.drawTransit(c.sender.isRouted(request, c.target.slot))
+	delay, isDelivered := s.drawTransit(c.isOnRoute(request))
 	if !isDelivered {
 		c.failAfterLoss()
 		return
@@ -108,11 +127,26 @@ func (c *call) sendRequest(request wire.Request) {
 	if s.trace != nil {
 		summary = describeMessage(request, payload)
 	}
-	if s.drawChance(s.profile.duplicationRate) {
+	// A home's refusal is final, because no connection delivers a request twice.
+	if !isForwardedKind(c.kind) && s.drawChance(s.profile.duplicationRate) {
 		duplicate := &call{sender: c.sender, target: c.target, kind: c.kind, vote: c.vote}
 		duplicate.deliverAfter(delay+s.drawLongDelay(), bytes.Clone(payload), summary)
 	}
-	c.deliverAfter(delay, payload, summary)
+	c.deliverAfter(delay+c.sender.occupyLink(len(payload)), payload, summary)
+}
+
+func (c *call) isOnRoute(request wire.Request) bool {
+	if s := c.sender.sim; isForwardedKind(c.kind) {
+		return !s.drawChance(s.profile.forwardingDisruptionRate)
+	}
+	return c.sender.isRouted(request, c.target.slot)
+}
+
+// occupyLink returns the time until a request of byteCount has left the process.
+func (p *process) occupyLink(byteCount int) time.Duration {
+	now := p.GetElapsed()
+	p.linkBusyUntil = max(p.linkBusyUntil, now) + time.Duration(byteCount)*p.sim.profile.byteTime
+	return p.linkBusyUntil - now
 }
 
 // deliverAfter hands payload to the process that then runs on the target, which may be a later one.
@@ -131,6 +165,10 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 		server.runEvent(func() {
 			if s.trace != nil {
 				s.logf("%s -> %s: %s", c.sender.name, server.name, summary)
+			}
+			if isForwardedKind(c.kind) {
+				c.serveForwardedRequest(payload)
+				return
 			}
 			membership, _ := repair.GetMembership(server.group, c.target.id)
 			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
@@ -157,7 +195,7 @@ func (c *call) Reply(reply codec.Value) {
 	if c.done == nil || c.sender.isDead {
 		return
 	}
-	delay, isDelivered := s.drawTransit(true)
+	delay, isDelivered := s.drawTransit(!isForwardedKind(c.kind) || !s.drawChance(s.profile.forwardingDisruptionRate))
 	if !isDelivered || c.sender.machine != nil && c.server.isCutOff(c.sender.machine) || s.drawChance(s.profile.replyLossRate) {
 		c.failAfterLoss()
 		return
@@ -183,6 +221,9 @@ func (c *call) finishAfter(delay time.Duration, err error) {
 			if err == nil {
 				c.recordWitness()
 			}
+			if err == nil && c.observeReturn != nil {
+				c.observeReturn()
+			}
 			c.done(err)
 		})
 	}
@@ -199,7 +240,7 @@ func (c *call) failAfterLoss() {
 // drawTransit decides the fate of one message. One outside its sender's route is lost or late.
 func (s *simulation) drawTransit(isRouted bool) (delay time.Duration, isDelivered bool) {
 	if isRouted && !s.drawChance(s.profile.disruptionRate) {
-		return baseLatency + time.Duration(s.random.Int64N(int64(s.profile.jitter)+1)), true
+		return baseLatency + s.profile.extraLatency + time.Duration(s.random.Int64N(int64(s.profile.jitter)+1)), true
 	}
 	return s.drawLongDelay(), s.drawChance(s.profile.lateDeliveryRate)
 }
@@ -228,6 +269,9 @@ func describeMessage(message codec.Value, payload []byte) string {
 		details = fmt.Sprintf("%v, committed %d, tentative %d, fragment bytes %d", m.Status, m.Committed, len(m.Tentative), len(m.Fragment))
 	case *wire.FetchHistoryReply:
 		details = fmt.Sprintf("%v, committed %d, batches %d, pruned %t", m.Status, m.Committed, len(m.Batches), m.Pruned)
+	case *wire.WriteRequest:
+		operation := &m.Operation
+		details = fmt.Sprintf("%s as %v, known %d, displaces %v", operation.Author, operation.ID, operation.KnownVersion, m.Displaced)
 	case *wire.Stage:
 		details = fmt.Sprintf("%v blob %v", m.Allocation, m.Address.Blob)
 	case *wire.StatusReply:

@@ -37,7 +37,7 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 			s.failf("%s sends ballot %v to node%d, which is not a member of that epoch", p.name, m.Ballot, to)
 		}
 		p.ballots[m.Allocation.Serial] = m.Ballot
-		s.markIf(p.IsNode(), markMemberRecovery)
+		s.markIf(p.IsNode() && m.Home.IsZero(), markMemberRecovery)
 	case *wire.Accept:
 		return s.getModel(m.Allocation).observeAccept(p, m)
 	case *wire.Certify:

@@ -5,21 +5,25 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// process is one run of a node or a client. It implements the interfaces of
+// process is one run of a node, a gateway or a client. It implements the interfaces of
 // wire.Environment, node.Sender and repair.Catalog.
 type process struct {
 	sim  *simulation
 	name string
 	env  *wire.Environment
-	// machine and node are nil for a client.
+	// machine and node are nil for a gateway or a client.
 	machine *machine
 	node    *node.Node
+	// router is nil in a process that only coordinates. home is zero in a client.
+	router *router.Router
+	home   wire.Home
 
 	// group is the cached map. While isMapFrozen, the process cannot reach the controllers.
 	group                         *cluster.Group
@@ -28,7 +32,7 @@ type process struct {
 	wallOffset                    time.Duration
 
 	// ballots has that of the last Prepare for each allocation, by serial.
-	ballots [maxAllocationCount + 1]cluster.Ballot
+	ballots map[uint64]cluster.Ballot
 
 	isDead, isPaused bool
 	// backlog holds the events that arrived during a pause.
@@ -38,15 +42,21 @@ type process struct {
 
 	// unreachable has the slots that receive nothing from this process. It is one direction of a partition.
 	unreachable cluster.SlotSet
-	routes      [routeCount]route
+	// silentAt, unless 0, is the time from which GetHealth reports those slots.
+	silentAt time.Duration
+	// unlistedGateways are down in the process's map.
+	unreachableGateways, unlistedGateways []*machine
+	// linkBusyUntil is the time at which the process's link has carried all that it has sent.
+	linkBusyUntil time.Duration
+	routes        [routeCount]route
 	// servedCalls includes each call that the process has received and not answered.
 	servedCalls []*call
-	// attempts are the writes that a client coordinates now.
+	// attempts are the writes that the process coordinates now.
 	attempts []*attempt
 }
 
 func (s *simulation) newProcess(name string) *process {
-	p := &process{sim: s, name: name, group: s.getGroup()}
+	p := &process{sim: s, name: name, group: s.getGroup(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	return p
 }
@@ -182,13 +192,15 @@ func (p *process) Authorize(_ cluster.AllocationID, _ node.Access, done func(wir
 	done(wire.StatusDenied)
 }
 
-// listProcesses returns the running nodes and clients.
+// listProcesses returns the running nodes, gateways and clients.
 func (s *simulation) listProcesses() (processes []*process) {
-	for _, m := range s.machines[1:] {
+	for _, m := range slices.Concat(s.machines[1:], s.gateways) {
 		processes = append(processes, m.process)
 	}
 	for _, c := range s.clients {
-		processes = append(processes, c.process)
+		if c.home.IsZero() {
+			processes = append(processes, c.process)
+		}
 	}
 	return slices.DeleteFunc(processes, func(p *process) bool { return p.isDead })
 }

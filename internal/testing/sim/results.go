@@ -5,9 +5,11 @@ import (
 	"crypto/md5"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -19,6 +21,8 @@ type operation struct {
 	// submission is the template of each attempt.
 	submission    coordinator.Submission
 	stagedContent []byte
+	// confirm is router.Write.Confirm.
+	confirm router.Confirmer
 	// writtenPaths has bit i set if the operation may change paths[i].
 	writtenPaths uint
 	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
@@ -34,13 +38,23 @@ type operation struct {
 	hasStaleCopy bool
 }
 
+// findOperation returns nil for a copy that no client has submitted.
+func (m *allocationModel) findOperation(copied *history.Operation) *operation {
+	if w := m.routedWrites[copied.Author]; w != nil {
+		return w.operation
+	}
+	return m.operations[copied.ID]
+}
+
 // recordResult checks one decided copy of an operation.
 func (m *allocationModel) recordResult(decided *history.Operation, result history.Result) {
-	s, o := m.sim, m.operations[decided.ID]
+	s, o := m.sim, m.findOperation(decided)
 	s.markResult(&decided.Changes[0], &result)
+	if strings.HasPrefix(decided.Author, gc.Author) {
+		m.checkCollection(decided, &result)
+	}
 	switch {
 	case decided.Author == gc.Author:
-		m.checkCollection(decided, &result)
 	case o == nil:
 		s.failf("operation %v is decided at version %d, but no client has submitted it", decided.ID, result.Version)
 	case result.Duplicate:

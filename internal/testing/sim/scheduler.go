@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -12,7 +13,11 @@ import (
 type profile struct {
 	partialRates                                                     [routeCount]int
 	disruptionRate, lateDeliveryRate, duplicationRate, replyLossRate int
-	jitter, resetDelay                                               time.Duration
+	// forwardingDisruptionRate applies to the messages between origins and homes.
+	forwardingDisruptionRate int
+	// byteTime is how long each byte of a request occupies its sender's link.
+	byteTime, extraLatency time.Duration
+	jitter, resetDelay     time.Duration
 	// detectsFailures makes GetHealth truthful. Otherwise every node seems up.
 	detectsFailures                   bool
 	syncDelay, flushDelay             time.Duration
@@ -46,6 +51,9 @@ func (s *simulation) drawProfile() profile {
 	for kind := range p.partialRates {
 		p.partialRates[kind] = drawElement(s, 0, 4, 2, 1, 1, 1)
 	}
+	if s.isRouted {
+		p.forwardingDisruptionRate = drawElement(s, 0, 20, 4, 2)
+	}
 	if p.isFocused = s.drawChance(2); p.isFocused {
 		p.partialRates = [routeCount]int{1, 1, 1, 1, 1, 1, 1}
 		p.disruptionRate, p.replyLossRate, p.jitter, p.syncDelay = 0, 0, baseLatency, healthyProfile.syncDelay
@@ -57,9 +65,9 @@ func (s *simulation) drawProfile() profile {
 // step is one kind of action of the scheduler. Unless isRequired, a schedule may leave it out.
 type step struct {
 	// focusedWeight replaces weight in a focused schedule.
-	weight, focusedWeight int
-	isRequired            bool
-	run                   func(*simulation)
+	weight, focusedWeight    int
+	isRequired, needsRouters bool
+	run                      func(*simulation)
 }
 
 var steps = []step{
@@ -82,6 +90,8 @@ var steps = []step{
 	{weight: 6, focusedWeight: 4, run: (*simulation).failReads},
 	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
 	{weight: 3, run: (*simulation).jumpClock},
+	{weight: 25, focusedWeight: 15, needsRouters: true, run: (*simulation).injectGatewayFault},
+	{weight: 6, focusedWeight: 3, needsRouters: true, run: (*simulation).pauseOriginDuringLongHistory},
 }
 
 // runFaultPhase runs random steps. The time between two ranges from less than a message delay to more than a timeout.
@@ -96,7 +106,9 @@ func (s *simulation) runFaultPhase() {
 		if s.profile.isFocused {
 			step.weight = step.focusedWeight
 		}
-		totalWeight += step.weight * max(drawElement(s, 0, 0, 1, 1, 1, 3), countTrue(step.isRequired))
+		if s.isRouted || !step.needsRouters {
+			totalWeight += step.weight * max(drawElement(s, 0, 0, 1, 1, 1, 3), countTrue(step.isRequired))
+		}
 		cumulativeWeights[i] = totalWeight
 	}
 	if !s.profile.isFocused && s.drawChance(3) {
@@ -134,8 +146,12 @@ func (s *simulation) drawClient() *client {
 			return c
 		}
 	}
-	c := s.newClient(drawElement(s, s.models...))
-	if len(s.epochs) > 2 && s.drawChance(3) {
+	newClient := s.newClient
+	if s.isRouted && !s.drawChance(8) {
+		newClient = s.newOrigin
+	}
+	c := newClient(drawElement(s, s.models...))
+	if c.home.IsZero() && len(s.epochs) > 2 && s.drawChance(3) {
 		c.group = drawElement(s, s.epochs[1:]...)
 		s.freezeMap(c.process)
 	}
@@ -153,8 +169,9 @@ func (s *simulation) startWrite() {
 		if s.drawChance(8) {
 			o.submission.PreemptionLimit = 2
 		}
-		if submission := c.submitWrite(o, nil); s.drawChance(16) {
-			c.AfterFunc(s.drawDuration(time.Millisecond, 30*time.Millisecond), func() { c.withdrawWrite(o, submission) })
+		cancel := c.submitWrite(o, nil)
+		if s.drawChance(16) {
+			c.AfterFunc(s.drawDuration(time.Millisecond, 30*time.Millisecond), func() { cancel(context.Canceled) })
 		}
 	}
 }
@@ -162,6 +179,9 @@ func (s *simulation) startWrite() {
 // startForwardedWrite gives one operation to two coordinators, as an origin does whose gateway seems dead.
 func (s *simulation) startForwardedWrite() {
 	first := s.drawClient()
+	if first.router != nil {
+		first = s.newClient(first.model)
+	}
 	o := first.newInlinePut(s.drawPath())
 	o.submission.Operation.KnownVersion, o.submission.KnownVersionFixed = first.coordinator.GetKnownVersion(), true
 	first.submitWrite(o, nil)

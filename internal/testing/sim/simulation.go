@@ -1,5 +1,5 @@
 // Package sim is a deterministic simulator of one placement group. It runs the
-// production coordinator, node and repair code on a virtual network, clock and
+// production router, coordinator, node and repair code on a virtual network, clock and
 // disk, under faults that one seed decides. It checks safety at each message,
 // store write and client result, and convergence once the faults stop.
 package sim
@@ -16,8 +16,12 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
 
-// maxEventCount turns a livelock that takes no virtual time into a failure.
-const maxEventCount = 5_000_000
+const (
+	// maxEventCount turns a livelock that takes no virtual time into a failure.
+	maxEventCount = 5_000_000
+	// routedSeedInterval leaves most schedules to coordinators that compete, which reach the rare states of recovery more often.
+	routedSeedInterval = 3
+)
 
 // simulation is the state of one schedule. It runs on one goroutine.
 type simulation struct {
@@ -38,6 +42,15 @@ type simulation struct {
 	clients  []*client
 	models   []*allocationModel
 
+	// isRouted means that most clients, and the collectors, commit through routers.
+	isRouted bool
+	// gateways[id-1] is the machine of gateway id.
+	gateways []*machine
+	// collectors has a client for each routed write of a node.
+	collectors []*client
+	// cacheCapacity is that of each node.
+	cacheCapacity int
+
 	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
 	amnesiac cluster.SlotSet
 	// previousSlots is the last result of drawSlots.
@@ -53,7 +66,20 @@ type violation string
 
 // Run executes the schedule of seed and adds the branches that it reaches to coverage. It returns the
 // first violation or panic. Unless trace is nil, it receives a line for each step, message and result.
-func Run(seed uint64, coverage *Coverage, trace io.Writer) (err error) {
+func Run(seed uint64, coverage *Coverage, trace io.Writer) error {
+	return runSimulation(seed, coverage, trace, func(s *simulation) {
+		s.isRouted, s.cacheCapacity = seed%routedSeedInterval == 0, 1
+		s.startCluster()
+		if s.isRouted {
+			s.startGateways(drawElement(s, 0, 1, 2, 3, 3, 5))
+		}
+		s.runFaultPhase()
+		s.runFinalPhase()
+	})
+}
+
+// runSimulation is Run for any schedule.
+func runSimulation(seed uint64, coverage *Coverage, trace io.Writer, runSchedule func(*simulation)) (err error) {
 	s := &simulation{clock: virtualtime.NewClock(), random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), trace: trace, coverage: coverage}
 	defer func() {
 		switch cause := recover().(type) {
@@ -65,9 +91,7 @@ func Run(seed uint64, coverage *Coverage, trace io.Writer) (err error) {
 		}
 		coverage[markEvents] += int64(s.eventCount)
 	}()
-	s.startCluster()
-	s.runFaultPhase()
-	s.runFinalPhase()
+	runSchedule(s)
 	return nil
 }
 
