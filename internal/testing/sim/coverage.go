@@ -104,6 +104,8 @@ const (
 	markRoutedCancellation
 	markRepeatedWithNewID
 	markStaleAfterApplied
+	markWriteAmongFaultyHomes
+	markRoutedRefusal
 	markCount
 )
 
@@ -198,6 +200,8 @@ var markNames = [markCount]string{
 	markRoutedCancellation:      "routed write canceled",
 	markRepeatedWithNewID:       "routed write succeeds under a new ID",
 	markStaleAfterApplied:       "applied routed write has only a stale result",
+	markWriteAmongFaultyHomes:   "routed write succeeds after a long detour",
+	markRoutedRefusal:           "routed write refused in time with four members down",
 }
 
 // Coverage counts how often schedules reached each branch of interest.

@@ -57,8 +57,7 @@ func (s *simulation) pauseProcess() {
 }
 
 func (s *simulation) pauseUntilFaultEnd(p *process) {
-	s.logf("%s pauses", p.name)
-	p.isPaused = true
+	p.suspendProcess()
 	s.scheduleFaultEnd(p.resumeProcess)
 }
 

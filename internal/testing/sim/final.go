@@ -24,6 +24,11 @@ func (s *simulation) runFinalPhase() {
 		s.checkWriteWithSevenMembers()
 	}
 	s.waitUntilConverged()
+	if s.isRouted && !s.getGroup().IsHandingOver() {
+		s.checkRoutedAvailability()
+		s.stopFaults()
+		s.waitUntilConverged()
+	}
 	s.stopPredecessor()
 	if s.getGroup().IsHandingOver() && s.drawChance(2) {
 		s.finishHandover()
@@ -43,6 +48,10 @@ func (s *simulation) runFinalPhase() {
 		s.checkReplacement(lost)
 	case 2:
 		s.checkFifthLoss(lost)
+	case 3, 4:
+		if s.isRouted {
+			s.checkRoutedRefusal()
+		}
 	}
 }
 

@@ -10,15 +10,14 @@ import (
 // silenceDelay is the time after which the transport reports a node that answers nothing as silent.
 const silenceDelay = 250 * time.Millisecond
 
-// gatewayFaults each make one gateway a bad home for a while.
-var gatewayFaults = []func(*simulation, *machine){
-	(*simulation).killGateway,
-	(*simulation).pauseGateway,
-	(*simulation).starveGateway,
-	(*simulation).cutGatewayFromMembers,
-	(*simulation).cutGatewayFromOrigins,
-	(*simulation).unlistGateway,
-}
+var (
+	// gatewayVisibilityFaults hide a gateway from other processes. Its own writes are not affected.
+	gatewayVisibilityFaults = []func(*simulation, *machine){(*simulation).cutGatewayFromOrigins, (*simulation).unlistGateway}
+	// gatewayFaults each make one gateway a bad home for a while.
+	gatewayFaults = append([]func(*simulation, *machine){
+		(*simulation).killGateway, (*simulation).pauseGateway, (*simulation).starveGateway, (*simulation).cutHomeFromMembers,
+	}, gatewayVisibilityFaults...)
+)
 
 func (s *simulation) injectGatewayFault() {
 	if len(s.gateways) > 0 {
@@ -52,14 +51,14 @@ func (s *simulation) starveGateway(m *machine) {
 	runSlice = func() {
 		p.resumeProcess()
 		if !isEnded && !s.areFaultsStopped {
-			p.isPaused = true
+			p.suspendProcess()
 			s.clock.AfterFunc(pause, runSlice)
 		}
 	}
 	runSlice()
 }
 
-func (s *simulation) cutGatewayFromMembers(m *machine) {
+func (s *simulation) cutHomeFromMembers(m *machine) {
 	p := m.process
 	p.unreachable, p.silentAt = s.drawSlots(1, 3, 4, 4, 6, cluster.MemberCount), s.clock.GetElapsed()+silenceDelay
 	s.logf("%s cannot reach slots %010b", p.name, p.unreachable)
@@ -99,8 +98,7 @@ func (s *simulation) pauseOriginDuringLongHistory() {
 		c.submitWrite(c.newInlinePut(s.drawPath()), nil)
 		s.clock.Advance(s.drawDuration(time.Millisecond, 2*time.Millisecond))
 	})
-	s.logf("%s pauses", c.name)
-	c.isPaused = true
+	c.suspendProcess()
 	s.writeLongHistory()
 	s.scheduleFaultEnd(c.resumeProcess)
 }

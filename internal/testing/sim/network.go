@@ -87,13 +87,19 @@ func (p *process) getMachineHealth(target *machine) wire.Health {
 		return wire.HealthUp
 	case target.process.isDead || target.isIsolated:
 		return wire.HealthDown
-	case p.silentAt != 0 && p.GetElapsed() >= p.silentAt && p.isCutOff(target):
+	case p.isSilentToward(target), p.IsNode() && target.process.isSilentToward(p.machine):
+		return wire.HealthSilent
+	case target.process.isPaused && p.GetElapsed() >= target.process.pausedAt+silenceDelay:
 		return wire.HealthSilent
 	case target.process.isPaused:
 		return wire.HealthSlow
 	default:
 		return wire.HealthUp
 	}
+}
+
+func (p *process) isSilentToward(target *machine) bool {
+	return p.silentAt != 0 && p.GetElapsed() >= p.silentAt && p.isCutOff(target)
 }
 
 // HasRepairStalled implements wire.Transport. It names other nodes in each second, because no choice may affect safety.
@@ -232,8 +238,11 @@ func (c *call) finishAfter(delay time.Duration, err error) {
 // failAfterLoss reports a lost request or reply to the sender, as a reset or as a timeout.
 func (c *call) failAfterLoss() {
 	if c.done != nil {
-		s := c.sender.sim
-		c.finishAfter(s.drawDuration(s.profile.resetDelay, time.Second, callTimeout), errConnectionLost)
+		s, timeout := c.sender.sim, callTimeout
+		if s.profile.retransmitsToHomes && isForwardedKind(c.kind) {
+			timeout = time.Second
+		}
+		c.finishAfter(s.drawDuration(s.profile.resetDelay, time.Second, timeout), errConnectionLost)
 	}
 }
 

@@ -35,6 +35,7 @@ type process struct {
 	ballots map[uint64]cluster.Ballot
 
 	isDead, isPaused bool
+	pausedAt         time.Duration
 	// backlog holds the events that arrived during a pause.
 	backlog []func()
 	// sendsUntilCrash, unless 0, counts down to a crash in the middle of an event.
@@ -87,6 +88,11 @@ func (p *process) crashProcess() {
 			served.failAfterLoss()
 		}
 	}
+}
+
+func (p *process) suspendProcess() {
+	p.sim.logf("%s pauses", p.name)
+	p.isPaused, p.pausedAt = true, p.GetElapsed()
 }
 
 func (p *process) resumeProcess() {
