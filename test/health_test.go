@@ -53,8 +53,8 @@ func fetchControllerMetrics(c *clustertest.Cluster) (bodies string) {
 	return bodies
 }
 
-// startNodeProcess runs the named node of the cluster, which must not be running, with further flags until the test ends.
-func startNodeProcess(t *testing.T, c *clustertest.Cluster, name string, flags ...string) {
+// startNodeProcess runs the named node of the cluster, which must not be running, with further flags until stop or the test's end.
+func startNodeProcess(t *testing.T, c *clustertest.Cluster, name string, flags ...string) (stop func()) {
 	process, tokenFile := c.GetProcess(name), security.GetJoinTokenFileName(security.RoleNode)
 	command := c.NewCommand(append([]string{
 		"node", "--name", name, "--data-dir", process.DataDirectory, "--listen", process.Address,
@@ -62,7 +62,9 @@ func startNodeProcess(t *testing.T, c *clustertest.Cluster, name string, flags .
 		"--join-token-file", filepath.Join(filepath.Dir(c.GetManifest().Config), tokenFile),
 	}, flags...)...)
 	require.NoError(t, command.Start())
-	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	stop = func() { _, _ = command.Process.Kill(), command.Wait() }
+	t.Cleanup(stop)
+	return stop
 }
 
 func TestStatusNamesControllersAndGatewaysThatAreDown(t *testing.T) {
@@ -111,7 +113,8 @@ func TestStatusNamesNodesWithDeadAddresses(t *testing.T) {
 	for index := range 4 {
 		name := fmt.Sprint("node-", index)
 		c.Kill(name)
-		startNodeProcess(t, c, name, "--advertise", addresses[index%2])
+		// A new port keeps a process with the previous map from connecting at the previous address.
+		startNodeProcess(t, c, name, "--listen", "127.0.0.1:0", "--advertise", addresses[index%2])
 		subjects = append(subjects, "node "+name)
 		if index == 1 {
 			status := waitForSubjects(t, c, "node_unreachable", subjects...)

@@ -16,8 +16,10 @@ const reportInterval = time.Second
 func runReports(ctx context.Context, controlClient *api.Client, store *client.Client, certificate *security.HTTPSCertificate) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
+	schedule := probeSchedule{}
 	for {
-		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), nil, reportInterval)}
+		targets := schedule.takeDueNodes(controlClient.GetMap().Nodes, time.Now())
+		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), targets, reportInterval)}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}

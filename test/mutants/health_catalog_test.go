@@ -32,6 +32,9 @@ var _ = registerMutants([]mutant{
 	{"member-writes-are-not-load", "internal/node/repair.TestWritesThatAMemberCoordinatesThrottleRepair", []edit{
 		{"node/node/write.go", "hasOperations(reply) && ", "false && "},
 	}},
+	{"unreachable-node-takes-over", "internal/controlplane/server.TestUnreachableNodeDoesNotTakeOver", []edit{
+		{"controlplane/server/handover.go", " && !s.unreachable[group.Incoming.Node]", ""},
+	}},
 	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.voting &^ full", "summary.voting"}}},
 	{"dead-address-is-reachable", healthTest, []edit{{reachabilityFile, "len(r.failures[id]) > 0 && !r.isReached[id]", "false"}}},
 	{"one-failed-probe-isolates", healthTest, []edit{{reachabilityFile, "> 0 && !r.isReached[id]", "> 0"}}},

@@ -53,6 +53,8 @@ type GroupReport struct {
 	MissingFragments int `json:"missing_fragments,omitempty"`
 	// Unverified is set while the counts may be too low, as during a scan after a start.
 	Unverified bool `json:"unverified,omitempty"`
+	// IsVolatile means that the member would lose data if it stopped, because files of its store are missing.
+	IsVolatile bool `json:"volatile,omitempty"`
 	// Active has the last version at the baseline, tentative or committed: of the recently
 	// changed allocations in a first round, and of the targets in a second.
 	Active Versions `json:"active,omitempty"`

@@ -137,7 +137,7 @@ func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEviden
 		s.startDrainCopy(group, summary.complete)
 		return
 	}
-	isReady := evidence.getCopyReport().IsReady && evidence.up.Has(group.Incoming.Slot)
+	isReady := evidence.getCopyReport().IsReady && evidence.up.Has(group.Incoming.Slot) && !s.unreachable[group.Incoming.Node]
 	if isReady && !group.IsHandingOver() && countOtherVoters(group, summary) >= minVotersForMove {
 		group.BeginHandover()
 		s.addEvent("began the handover of a slot", group, group.Incoming)

@@ -75,6 +75,14 @@ func TestHandoverBeginsOnlyAfterTheCopy(t *testing.T) {
 	}
 }
 
+func TestUnreachableNodeDoesNotTakeOver(t *testing.T) {
+	step, _ := newMoveStep(api.CopyReport{IsReady: true})
+	step.unreachable = map[cluster.NodeID]bool{successorID: true}
+	require.Zero(t, step.planGroup().StopEpoch)
+	step.unreachable = nil
+	require.NotZero(t, step.planGroup().StopEpoch)
+}
+
 func TestHandoverCompletesOnlyWithItsOwnSyncedState(t *testing.T) {
 	step, evidence := newMoveStep(api.CopyReport{IsReady: true, SyncedStopEpoch: 1})
 	evidence.group.Epoch = 2

@@ -42,15 +42,31 @@ type liveness struct {
 	leases map[process]lease
 	// defaultDeadline applies to a process without a heartbeat since the last reset.
 	defaultDeadline time.Time
+	// leadershipStart is the time of the last reset, and lastCheck that of the monitor's last check.
+	leadershipStart, lastCheck time.Time
 }
 
 func newLiveness() *liveness { return &liveness{leases: map[process]lease{}} }
 
-func (l *liveness) reset() {
+// recordCheck resets the leases if this controller was paused, or was not the leader.
+func (l *liveness) recordCheck(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	clear(l.leases)
-	l.defaultDeadline = time.Now().Add(heartbeatTimeout)
+	if now.Sub(l.lastCheck) > maxMonitorGap {
+		clear(l.leases)
+		l.leadershipStart, l.defaultDeadline = now, now.Add(heartbeatTimeout)
+	}
+	l.lastCheck = now
+}
+
+// getLeadershipStart returns now if the monitor has yet to notice the leadership.
+func (l *liveness) getLeadershipStart(now time.Time) time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now.Sub(l.lastCheck) > maxMonitorGap {
+		return now
+	}
+	return l.leadershipStart
 }
 
 // recordHeartbeat takes the context of a request of p.
@@ -100,7 +116,6 @@ func (l *liveness) isConnected(id cluster.NodeID) bool {
 func (c *controller) monitorLiveness(ctx context.Context) error {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
-	var lastCheck time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -111,10 +126,7 @@ func (c *controller) monitorLiveness(ctx context.Context) error {
 			continue
 		}
 		now := time.Now()
-		if now.Sub(lastCheck) > maxMonitorGap {
-			c.liveness.reset()
-		}
-		lastCheck = now
+		c.liveness.recordCheck(now)
 		if err := c.storeLiveness(ctx, now); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot store liveness", "error", err)
 		}

@@ -15,6 +15,8 @@ type membershipStep struct {
 	evidence *survey
 	// failed marks the nodes that are removed or past the timeout, and settled those that may take slots for balance.
 	failed, settled map[cluster.NodeID]bool
+	// unreachable marks the incoming nodes that must not take over a slot, because clients could not use them.
+	unreachable map[cluster.NodeID]bool
 	// timedOut marks the groups whose handover has lasted for handoverTimeout.
 	timedOut        map[cluster.GroupID]bool
 	shouldRebalance bool

@@ -120,6 +120,9 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	if err := c.mirror.synchronize(ctx); err != nil {
 		return err
 	}
+	if err := c.waitForFailover(ctx); err != nil {
+		return err
+	}
 	c.mirror.mutex.RLock()
 	node, err := newTransaction(c.mirror.state, nil).findNode(name)
 	view, groups := c.mirror.state.copyTopology(), slices.Collect(maps.Values(c.mirror.state.groupsByNode[node.ID]))

@@ -46,6 +46,12 @@ func (o *overviewState) getHeartbeat(p process) *api.MapRequest {
 	return &api.MapRequest{}
 }
 
+func (o *overviewState) hasHeartbeat(p process) bool {
+	stored, _ := o.heartbeats.Load(p)
+	heartbeat, _ := stored.(receivedHeartbeat)
+	return time.Now().Before(heartbeat.expiry)
+}
+
 func (c *controller) getOverview(ctx context.Context, _ caller, _ *api.Empty) (*api.Overview, error) {
 	return c.loadOverview(ctx, maxOverviewAge)
 }

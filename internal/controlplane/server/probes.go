@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,7 +19,8 @@ const (
 	confirmationProbeTimeout = 400 * time.Millisecond
 )
 
-// assignProbes makes one random peer that is up probe each member. requests has every node.
+// assignProbes makes one random member that is up probe each other node of its group. requests has every node.
+// That includes a node that counts as down, which may only be cut off from the controllers.
 func assignProbes(view *topology, requests map[cluster.NodeID]*api.ReportRequest) {
 	isAssigned := map[cluster.NodeID]bool{}
 	for _, group := range view.groups {
@@ -31,9 +33,10 @@ func assignProbes(view *topology, requests map[cluster.NodeID]*api.ReportRequest
 		if len(upMembers) < 2 {
 			continue
 		}
+		// The members that are up come first, so that the offset keeps each from probing itself.
 		offset := 1 + rand.IntN(len(upMembers)-1)
-		for index, target := range upMembers {
-			if !isAssigned[target] {
+		for index, target := range slices.Concat(upMembers, group.GetNodes()) {
+			if !isAssigned[target] && view.nodes[target].State != cluster.NodeRemoved {
 				isAssigned[target] = true
 				request := requests[upMembers[(index+offset)%len(upMembers)]]
 				request.ProbeTargets = append(request.ProbeTargets, target)
@@ -63,13 +66,39 @@ func (c *controller) confirmProbes(ctx context.Context, view *topology, first *r
 	}
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for _, group := range view.groups {
-		for _, target := range group.Members {
-			if isSuspect[target.Node] {
-				requestProbes(requests, group, target.Node, first)
+		for _, target := range group.GetNodes() {
+			if isSuspect[target] {
+				requestProbes(requests, group, target, first)
 			}
 		}
 	}
 	return c.reports.collectReports(ctx, requests)
+}
+
+// findUnreachableSuccessors returns the incoming nodes whose copy is ready, but which clients could not use as members.
+// The copy proves nothing about that, because the incoming node opens all of its connections.
+func (c *controller) findUnreachableSuccessors(ctx context.Context, view *topology, evidence *survey) map[cluster.NodeID]bool {
+	requests, isUnreachable := map[cluster.NodeID]*api.ReportRequest{}, map[cluster.NodeID]bool{}
+	for _, e := range evidence.groups {
+		if e.getCopyReport().IsReady && !e.group.IsHandingOver() {
+			isUnreachable[e.group.Incoming.Node] = true
+			requestProbes(requests, e.group, e.group.Incoming.Node, evidence.first)
+		}
+	}
+	gatewayReports := c.getGatewayReports(readState(c.mirror, (*state).listGateways))
+	result := newReachability(view, c.reports.collectReports(ctx, requests), gatewayReports)
+	maps.DeleteFunc(isUnreachable, func(id cluster.NodeID, _ bool) bool { return result.isReached[id] && !result.isCutOffFromGateways(id) })
+	return isUnreachable
+}
+
+// isReached reports whether a probe in the round has connected to the node.
+func (r *round) isReached(id cluster.NodeID) bool {
+	for _, report := range r.reports {
+		if slices.Contains(report.Probes, api.Probe{Node: id}) {
+			return true
+		}
+	}
+	return false
 }
 
 // requestProbes makes each other member of group that answered in first probe target.

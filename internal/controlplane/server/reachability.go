@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
@@ -60,6 +62,12 @@ func (r *reachability) addProbe(observer string, probe api.Probe) {
 // isIsolated reports whether a probe of the node has failed, and none of its peers has reached it.
 func (r *reachability) isIsolated(id cluster.NodeID) bool {
 	return len(r.failures[id]) > 0 && !r.isReached[id]
+}
+
+// isCutOffFromGateways reports whether gateways have reported, and each of them fails to reach the node.
+func (r *reachability) isCutOffFromGateways(id cluster.NodeID) bool {
+	isReached := slices.ContainsFunc(r.failuresByGateway, func(isFailed map[cluster.NodeID]bool) bool { return !isFailed[id] })
+	return len(r.failuresByGateway) > 0 && !isReached
 }
 
 // selectUsable returns the candidates that the worst gateway reaches, and those that the best one reaches.

@@ -30,6 +30,8 @@ type reconciler struct {
 	periods map[cluster.NodeID]livenessPeriod
 	// handovers has the handovers that have begun.
 	handovers map[cluster.GroupID]handoverPeriod
+	// unreachable is that of the last step.
+	unreachable map[cluster.NodeID]bool
 	// planAt is the earliest time of the next rebalancing plan.
 	planAt time.Time
 }
@@ -84,6 +86,8 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	if step.evidence, err = r.surveySubset(ctx, view, groups); err != nil {
 		return err
 	}
+	step.unreachable = r.findUnreachableSuccessors(ctx, view, step.evidence)
+	r.logUnreachableSuccessors(step)
 	if step.plan(); len(step.updated) == 0 {
 		return nil
 	}
@@ -92,6 +96,15 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		return err
 	}
 	return r.followHandovers(ctx, step)
+}
+
+func (r *reconciler) logUnreachableSuccessors(step *membershipStep) {
+	for id := range step.unreachable {
+		if !r.unreachable[id] {
+			r.logger.Warn("the handover waits, because the incoming node is unreachable", "node", step.view.nodes[id].Name)
+		}
+	}
+	r.unreachable = step.unreachable
 }
 
 func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error {

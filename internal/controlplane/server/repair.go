@@ -35,6 +35,9 @@ func (c *controller) getRepairStatus(ctx context.Context, _ caller, _ *api.Empty
 	if err := c.mirror.synchronize(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.waitForFailover(ctx); err != nil {
+		return nil, err
+	}
 	maintenance := c.getMaintenance()
 	nodes := readState(c.mirror, func(s *state) map[cluster.NodeID]*cluster.Node { return maps.Clone(s.nodes) })
 	requests := map[cluster.NodeID]*api.ReportRequest{}

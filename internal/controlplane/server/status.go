@@ -37,6 +37,9 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *api.Empty) (*ap
 
 // gatherStatusInputs gives the other controllers as long to answer as it gives the nodes.
 func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInputs, err error) {
+	if err := c.waitForFailover(ctx); err != nil {
+		return nil, err
+	}
 	peerContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	controllerReports, deadline := make(chan map[string]*controllerReport, 1), time.Now().Add(minRoundTimeout)
@@ -65,15 +68,15 @@ func (c *controller) summarizeStatus(inputs *statusInputs) *api.Status {
 	b.summarizeGateways()
 	b.summarizeNodes(c.liveness.isConnected)
 	b.summarizeGroups()
-	b.addFindings(c.listFindings(view, evidence)...)
+	b.addFindings(c.listFindings(inputs)...)
 	return b.finishStatus()
 }
 
 // listFindings gathers the findings of the other components. The order does not matter, and finishStatus bounds their number.
-func (c *controller) listFindings(view *topology, evidence *survey) []api.Finding {
+func (c *controller) listFindings(inputs *statusInputs) []api.Finding {
 	return slices.Concat(
-		c.listReportedFindings(view, evidence.first),
-		c.listMembershipFindings(view, evidence),
+		c.listReportedFindings(inputs.view, inputs.evidence.first),
+		c.listMembershipFindings(inputs),
 		c.member.listDatabaseFindings(),
 		readState(c.mirror, (*state).listRecoveryFindings),
 	)

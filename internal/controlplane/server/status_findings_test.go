@@ -186,6 +186,16 @@ func TestHealthFollowsWhatUsersExperience(t *testing.T) {
 	}
 }
 
+func TestNodeThatOnlyTheControllersMissIsNotCalledLost(t *testing.T) {
+	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+	s.stopNodes(1, 2)
+	s.reports.reports[3].Probes = []api.Probe{{Node: 1}, {Node: 2, Error: "refused"}}
+	causes := s.buildStatus().Causes
+	require.Contains(t, causes[0], "node n1: accepts connections")
+	require.NotContains(t, causes[0], "nodes remove")
+	require.Contains(t, causes[1], "node n2: is down")
+}
+
 func TestFailureDomainThatHoldsOnlyWhatItMustIsNoFinding(t *testing.T) {
 	for _, domainCount := range []int{2, 3, 4, 5, 12} {
 		require.Empty(t, newStatusScenario(t, domainCount, 6, 500).buildStatus().Findings, "%d domains", domainCount)
@@ -222,7 +232,7 @@ func TestEachMemberIsProbedOnceByAPeer(t *testing.T) {
 			probeCounts[target]++
 		}
 	}
-	for id := cluster.NodeID(3); id <= 60; id++ {
+	for id := cluster.NodeID(1); id <= 60; id++ {
 		require.Equal(t, 1, probeCounts[id], "node ID %d", id)
 	}
 }

@@ -25,15 +25,19 @@ func makeRunningWait(cause string) membershipWait {
 
 // membershipWaits explains each of the reconciler's waits. Its order of causes follows membershipStep.plan.
 type membershipWaits struct {
-	view     *topology
-	evidence *survey
+	view         *topology
+	evidence     *survey
+	reachability reachability
 	// failed is that of the reconciler's last step.
 	failed         map[cluster.NodeID]bool
 	isRepairPaused bool
 }
 
-func (c *controller) listMembershipFindings(view *topology, evidence *survey) []api.Finding {
-	waits := &membershipWaits{view: view, evidence: evidence, isRepairPaused: c.getMaintenance().IsRepairPaused}
+func (c *controller) listMembershipFindings(inputs *statusInputs) []api.Finding {
+	waits := &membershipWaits{
+		view: inputs.view, evidence: inputs.evidence, reachability: *inputs.reachability,
+		isRepairPaused: c.getMaintenance().IsRepairPaused,
+	}
 	if failed := c.failedNodes.Load(); failed != nil {
 		waits.failed = *failed
 	}
@@ -86,7 +90,7 @@ func (w *membershipWaits) findWaits(evidence *groupEvidence) map[cluster.NodeID]
 		}
 		if incomplete != 0 {
 			waits[former.Node] = makeBlockedWait("these members have all fragments: "+w.view.formatMembers(group, incomplete),
-				"repair ends this, once members that are down are back or removed, and lost files are deleted")
+				"repair ends this, once members that are down are back or removed, full ones have space, and lost files are deleted")
 		}
 	}
 	return waits
@@ -140,6 +144,9 @@ func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSum
 			"the copy is retried; if the error lasts, resolve it, or drain "+successor+" to have another node chosen")
 	case group.IsHandingOver():
 		return makeRunningWait("the handover, during which it may be stopped")
+	case w.reachability.isIsolated(group.Incoming.Node) || w.reachability.isCutOffFromGateways(group.Incoming.Node):
+		return makeBlockedWait("the incoming node "+successor+" is reachable",
+			"check its --advertise address and the network, or drain it to have another node chosen")
 	case w.isRepairPaused:
 		return makeBlockedWait("repair is resumed", "run `ostraka repair resume`")
 	case countOtherVoters(group, summary) < minVotersForMove:

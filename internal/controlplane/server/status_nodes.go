@@ -69,7 +69,11 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 	}
 	if isConnected {
 		b.SlowNodes = append(b.SlowNodes, node.Name)
-		finding.Description, finding.NextStep = "did not report in time, and its last heartbeat is recent", "check its process and its disk"
+		finding.Description = "did not report in time, and its last heartbeat is recent"
+		finding.NextStep = "check whether its process hangs, or its disk hangs or is full; it is replaced only after you stop it"
+	} else if b.evidence.first.isReached(node.ID) {
+		finding.Description = "accepts connections, but its heartbeats do not reach the leading controller"
+		finding.NextStep = "check the network between them, its --controllers, and whether its disk hangs or is full; do not remove it"
 	}
 	b.addFindings(finding)
 }
@@ -146,7 +150,7 @@ func (b *statusBuilder) checkRepair() {
 	for _, file := range b.UnrebuildableFiles {
 		nextStep := "unless a node has a store that was set aside, write the file again, restore an earlier version, or delete it"
 		if file.Kind != api.KindCurrentFile {
-			nextStep = "no current file needs this content, and the finding ends when it expires"
+			nextStep = "no current file needs this content; the finding ends when it expires, which a shorter --retention brings forward"
 		}
 		b.addFindings(api.Finding{
 			Kind: findingFileLost, Severity: api.HealthDegraded, Subject: "file " + file.Allocation + "/" + file.Path,

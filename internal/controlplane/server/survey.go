@@ -170,7 +170,7 @@ func (e *groupEvidence) summarize() (summary groupSummary) {
 		summary.laggingCount = max(summary.laggingCount, report.Lagging, unreachedCount-report.Tentative)
 		summary.tentativeCount = max(summary.tentativeCount, report.Tentative)
 		summary.missingFragmentCount += report.MissingFragments
-		if isVerified && !hasPendingWork(report) && unreachedCount == 0 {
+		if isVerified && !report.IsVolatile && !hasPendingWork(report) && unreachedCount == 0 {
 			settled.Add(slot)
 		}
 	}

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	findingStoreSetAside    api.FindingKind = "store_set_aside"
-	findingForeignStore     api.FindingKind = "foreign_store"
-	findingFragmentsDamaged api.FindingKind = "fragments_damaged"
-	findingReadsFailing     api.FindingKind = "reads_failing"
+	findingStoreSetAside     api.FindingKind = "store_set_aside"
+	findingForeignStore      api.FindingKind = "foreign_store"
+	findingFragmentsDamaged  api.FindingKind = "fragments_damaged"
+	findingReadsFailing      api.FindingKind = "reads_failing"
+	findingStoreFilesMissing api.FindingKind = "store_files_missing"
 
 	// The status names a failed read for this long.
 	damageReportDuration    = 24 * time.Hour
@@ -21,7 +22,15 @@ const (
 )
 
 // listDiskFindings names the failed reads, and the stores that are set aside and still exist.
-func (s *server) listDiskFindings() (findings []api.Finding) {
+// filesErr is the result of Store.CheckFiles.
+func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
+	if filesErr != nil {
+		findings = append(findings, api.Finding{
+			Kind: findingStoreFilesMissing, Severity: api.HealthDegraded,
+			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it would lose data if it stopped: %q", filesErr),
+			NextStep:    "restore the mount or the permissions; if the files are deleted, drain it, or restart one such node at a time",
+		})
+	}
 	failures := s.node.GetRepairer().GetReadFailures()
 	if failures.DamagedCount > 0 && failures.DamageAge < damageReportDuration {
 		findings = append(findings, api.Finding{

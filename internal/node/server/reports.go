@@ -39,18 +39,19 @@ func (s *server) reportPositions(ctx context.Context) {
 func (s *server) collectReport(request *api.ReportRequest) (report api.NodeReport) {
 	probes := s.startProbes(request)
 	s.gate.run(func() {
-		isReady := s.node.IsReady()
+		isReady, filesErr := s.node.IsReady(), s.disk.store.CheckFiles()
 		if request.BaselineRound == 0 {
 			report.Groups = s.takeBaseline(request)
 			s.addRepairReport(&report)
 			report.Findings = append(report.Findings, s.listUnknownGroupFindings()...)
-			report.Findings = append(report.Findings, s.listDiskFindings()...)
+			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
 			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}
 		for i := range report.Groups {
 			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady
+			report.Groups[i].IsVolatile = filesErr != nil
 			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
 		}
 		s.disk.flush()

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+const (
+	// failoverPeriod is how long after an election a running node may still wait for a hung leader:
+	// the timeout of a heartbeat, less the shortest election.
+	failoverPeriod = 4 * time.Second
+	// maxFailoverWait leaves time for a round of reports within the timeout of the caller's attempt.
+	maxFailoverWait      = 3 * time.Second
+	failoverPollInterval = 20 * time.Millisecond
+)
+
+// waitForFailover returns once each node that was up has called this leader, or has had the time for it.
+// A survey before that would count running nodes as down.
+func (c *controller) waitForFailover(ctx context.Context) error {
+	deadline := c.liveness.getLeadershipStart(time.Now()).Add(failoverPeriod)
+	for ctx.Err() == nil && time.Now().Before(deadline) && readState(c.mirror, c.hasUnheardNodes) {
+		if time.Until(deadline) > maxFailoverWait {
+			return api.NewError(api.ErrUnavailable, "the new leader has yet to hear from some nodes")
+		}
+		time.Sleep(failoverPollInterval)
+	}
+	return nil
+}
+
+func (c *controller) hasUnheardNodes(s *state) bool {
+	for id, node := range s.nodes {
+		if node.Up && !c.overview.hasHeartbeat(process{security.RoleNode, uint32(id)}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
+const (
+	// probeInterval bounds how long an idle gateway fails to notice that it cannot reach a node.
+	probeInterval = time.Minute
+	// maxProbeCount bounds the scheduled TLS handshakes of one report.
+	maxProbeCount = 16
+)
+
+// probeSchedule has the time of the last scheduled probe of each node at each address.
+// It covers the nodes to which no request has gone, such as a new one without a slot.
+type probeSchedule map[probeTarget]time.Time
+
+type probeTarget struct {
+	node    cluster.NodeID
+	address string
+}
+
+// takeDueNodes returns nodes that are up and due, and records them as probed at now.
+func (s probeSchedule) takeDueNodes(nodes map[cluster.NodeID]*cluster.Node, now time.Time) (due []cluster.NodeID) {
+	for id, node := range nodes {
+		target := probeTarget{id, node.Address}
+		isDue := node.Up && now.Sub(s[target]) >= probeInterval
+		if isDue && len(due) < maxProbeCount {
+			s[target], due = now, append(due, id)
+		}
+	}
+	return due
+}

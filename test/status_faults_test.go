@@ -1,0 +1,90 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestNodeWithADeadAddressIsNamedAndGetsNoSlot(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Nodes: 11, Controllers: 1})
+	allocation := createAllocation(t, c, "film")
+	putFile(t, allocation, "scene", []byte("content"))
+	members, spare := getMembers(t, allocation), ""
+	for name := range listNodesByName(c) {
+		if !slices.Contains(members, name) {
+			spare = name
+		}
+	}
+	c.Kill(spare)
+	stopSpare := startNodeProcess(t, c, spare, "--advertise", fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)))
+	waitForSubjects(t, c, "node_unreachable", "node "+spare)
+
+	c.MustRun("nodes", "drain", members[0])
+	waitUntilTrue(t, "the controller has refused the handover", func() bool {
+		return countLogMatches(t, c, "controller-0", "the handover waits, because the incoming node is unreachable") > 0
+	})
+	status := waitForSubjects(t, c, "move_blocked", "node "+members[0])
+	require.Contains(t, fmt.Sprint(status.Findings), "after the incoming node "+spare+" is reachable")
+	require.Equal(t, members, getMembers(t, allocation))
+
+	stopSpare()
+	c.Start(spare)
+	waitUntilDrained(t, c, members[0])
+	c.WaitHealthy()
+}
+
+func TestNewLeaderDoesNotReportRunningNodesAsDown(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createAllocation(t, c, "film")
+	c.WaitHealthy()
+	config, leader := c.GetClientConfig(), ""
+	for _, controller := range getClusterStatus(c).Controllers {
+		if controller.IsLeader {
+			leader = controller.Name
+		}
+	}
+	// The heartbeats stay with the paused leader until their timeout.
+	c.Pause(leader)
+	config.Controllers = slices.DeleteFunc(config.Controllers, func(address string) bool { return address == c.GetProcess(leader).Address })
+	var status *client.Status
+	waitUntilTrue(t, "a new leader answers", func() bool {
+		connection, err := client.Open(t.Context(), config)
+		if err != nil {
+			return false
+		}
+		defer connection.Close()
+		status, err = connection.GetStatus(t.Context())
+		return err == nil
+	})
+	require.Equal(t, client.HealthDegraded, status.Health, "%v", status.Causes)
+}
+
+func TestStatusNamesANodeWhoseFilesWereDeleted(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	putFile(t, createAllocation(t, c, "film"), "scene", []byte("content"))
+	c.WaitHealthy()
+	segments, err := filepath.Glob(filepath.Join(c.GetProcess("node-3").DataDirectory, "store", "segments", "*.log"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(segments[0]))
+
+	status := waitForSubjects(t, c, "store_files_missing", "node node-3")
+	require.Equal(t, client.HealthDegraded, status.Health)
+	require.LessOrEqual(t, status.TolerableLosses, 3)
+	require.Contains(t, strings.Join(status.Causes, "\n"), filepath.Base(segments[0]))
+
+	c.Kill("node-3")
+	c.Start("node-3")
+	c.WaitHealthy()
+}
