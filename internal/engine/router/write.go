@@ -131,7 +131,7 @@ func (w *routedWrite) startAttempt() {
 	}
 	s.KnownVersionFixed = w.hasUnresolvedCopy
 	s.Timeout, s.Displaced = w.getTimeout(now), chosen.displaced
-	s.ReturnsIfCutOff = w.quorumFailureCount == 0 && !chosen.home.IsZero()
+	s.ReturnsIfCutOff = w.mayTryAnotherCoordinator(chosen.home)
 	if chosen.home == w.router.config.Self {
 		w.submitLocally()
 	} else {
