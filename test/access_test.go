@@ -58,6 +58,7 @@ func TestAccessControl(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, *clustertest.Cluster, *client.Allocation, *user){
 		"revocation": checkRevocationOnOpenConnections,
 		"admin":      checkUserIsNoAdmin,
+		"reader":     checkReaderCannotForwardAWrite,
 		"hidden":     checkOtherAllocationsAreHidden,
 		"author":     checkAuthorIsTheKey,
 		"quota":      checkQuotaThroughEachFrontend,
@@ -177,6 +178,17 @@ func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client
 	require.NoError(t, err)
 	require.Zero(t, summary.OldestVersion)
 	require.EqualValues(t, 1<<20, summary.Settings.QuotaBytes)
+}
+
+// The gateway coordinates with its own rights, so the members cannot refuse this write.
+func checkReaderCannotForwardAWrite(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {
+	reader := &user{configPath: filepath.Join(t.TempDir(), "bob.toml"), allocation: u.allocation}
+	c.MustRunJSON(&reader.key, "key", "create", "bob", "--read", "reader", "--output", reader.configPath)
+	put := history.Change{Kind: history.ChangePut, Path: "forwarded"}
+	require.ErrorIs(t, reader.forwardChange(t, "", put), wire.ErrPermission)
+	_, err := allocation.Stat(t.Context(), put.Path)
+	require.ErrorIs(t, err, client.ErrNotFound)
+	require.NoError(t, u.forwardChange(t, "", put))
 }
 
 func checkOtherAllocationsAreHidden(t *testing.T, c *clustertest.Cluster, _ *client.Allocation, u *user) {

@@ -69,7 +69,7 @@ func TestTableEvictsIdleCoordinatorsAboveItsCapacity(t *testing.T) {
 	for serial := range uint64(100) {
 		b.router.GetCoordinator(cluster.AllocationID{Serial: 100 + serial})
 		b.clock.Advance(time.Millisecond)
+		require.LessOrEqual(t, b.router.coordinators.entryCount.Load(), b.router.coordinators.capacity)
 	}
-	require.LessOrEqual(t, b.router.coordinators.entryCount.Load(), b.router.coordinators.capacity)
 	require.Same(t, busy, b.router.GetCoordinator(testAllocation))
 }

@@ -70,9 +70,13 @@ func newTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID) *testb
 func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
 func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt = true }
 
-func (b *testbed) Call(id cluster.GatewayID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	gateway := &b.gateways[slices.Index(b.order, id)]
 	latency, callError, answer := gateway.probeLatency, gateway.callError, codec.Value(&wire.HomeState{Delay: gateway.delay})
+	if class != wire.ClassProbe {
+		// A probe on the connection of the writes would wait behind them.
+		latency = gateway.writeLatency
+	}
 	if request.GetKind() == wire.KindWrite {
 		decoded, err := wire.DecodeRequest(wire.KindWrite, codec.Encode(request), wire.MaxVersion)
 		require.NoError(b.t, err)

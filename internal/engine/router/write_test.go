@@ -135,6 +135,21 @@ func TestHomesWithoutAQuorumLeadToALocalAttemptWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestHomeThatRefusesLateLeavesTimeForAnotherAttempt(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].lacksQuorum = true
+	require.Equal(t, 4*time.Second, b.requireCommit())
+	b.requireRequestCounts(1, 1, 0)
+}
+
+func TestHomeThatStallsAfterARefusalLeavesTimeForALocalAttempt(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0] = fakeGateway{writeLatency: 250 * time.Millisecond, replies: []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}}
+	b.gateways[1].lacksQuorum = true
+	b.requireFailureInTime(makeTestWrite(), wire.ErrUnavailable)
+	require.True(t, b.hasLocalAttempt)
+}
+
 func TestWriteWithoutAQuorumEndsWithinFiveSecondsWhenItsHomeHangs(t *testing.T) {
 	for _, hangAt := range []time.Duration{time.Second, 3 * time.Second, 4400 * time.Millisecond} {
 		b := newTestbed(t)
@@ -180,4 +195,18 @@ func TestCancellationIsUnknownOnlyAfterSending(t *testing.T) {
 		require.ErrorIs(t, results[0], context.Canceled)
 		require.Equal(t, isSent, errors.Is(results[0], wire.ErrOutcomeUnknown))
 	}
+}
+
+func TestCancelledLocalAttemptIsWithdrawn(t *testing.T) {
+	b := newTestbed(t)
+	b.router.config.Self = b.getHome(0)
+	var results []error
+	cancel := b.router.Commit(makeTestWrite(), func(_ history.Result, err error) { results = append(results, err) })
+	b.clock.Advance(time.Millisecond)
+	require.True(t, b.hasLocalAttempt)
+	cancel(context.Canceled)
+	require.Len(t, results, 1)
+	require.ErrorIs(t, results[0], context.Canceled)
+	require.NotErrorIs(t, results[0], wire.ErrOutcomeUnknown)
+	require.True(t, b.router.GetCoordinator(testAllocation).IsIdle())
 }
