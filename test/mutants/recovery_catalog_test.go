@@ -15,6 +15,9 @@ const (
 var _ = registerMutants([]mutant{
 	{"history-by-counters", oldControllerTest, []edit{{historyFile, "position.Branch == s.header.Branch", "true"}}},
 	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "rand.Uint64N(maxSerialLeap)", "0"}}},
+	{"recovery-drops-names", "internal/controlplane/api.TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds", []edit{
+		{"controlplane/api/map_cache.go", "c.allocations.expireAll()", "c.allocations.clear()"},
+	}},
 	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.revokeKey(stored)", "_ = stored"}}},
 	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.base.checkVerified()", "error(nil)"}}},
 	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},

@@ -13,6 +13,8 @@ const (
 	minFetchInterval = 100 * time.Millisecond
 	// maxConcurrentFetches bounds the load that lookups of many names put on the controllers.
 	maxConcurrentFetches = 64
+	// revalidationTimeout is how long callers wait for the controllers before they use an expired value.
+	revalidationTimeout = 250 * time.Millisecond
 )
 
 // cache holds linearizable lookups until a map delta invalidates them.
@@ -20,7 +22,9 @@ type cache[Value any] struct {
 	lifetime   context.Context
 	fetchValue func(context.Context, string) (*Value, error)
 	semaphore  chan struct{}
-	values     sync.Map // name to *Value; written under mutex
+	// values and expiredValues map a name to a *Value, and are written under mutex.
+	// An expired value may have missed its invalidation, so it is used only while no lookup succeeds.
+	values, expiredValues sync.Map
 
 	mutex  sync.Mutex
 	queues map[string]*fetchQueue[Value]
@@ -30,6 +34,7 @@ type cache[Value any] struct {
 
 // fetchQueue exists while a goroutine fetches one name.
 type fetchQueue[Value any] struct {
+	createdAt time.Time
 	// next is shared by the callers that arrived after the running fetch was sent.
 	next *fetchResult[Value]
 	// isInvalidated means that the running fetch may return an outdated value.
@@ -62,26 +67,53 @@ func (c *cache[Value]) get(ctx context.Context, name string) (*Value, error) {
 	if value := c.getCached(name); value != nil {
 		return value, nil
 	}
+	if _, isExpired := c.expiredValues.Load(name); isExpired {
+		return c.revalidate(ctx, name)
+	}
 	return c.fetch(ctx, name)
+}
+
+// revalidate returns the expired value of name if the controllers are unavailable. The lookup then continues in the background.
+func (c *cache[Value]) revalidate(ctx context.Context, name string) (*Value, error) {
+	result, queuedAt := c.enqueueFetch(name)
+	lookupContext, cancel := context.WithDeadline(ctx, queuedAt.Add(revalidationTimeout))
+	defer cancel()
+	value, err := result.wait(lookupContext, name)
+	if !isRetryable(err) {
+		return value, err
+	}
+	if expired, isExpired := c.expiredValues.Load(name); isExpired {
+		return expired.(*Value), nil
+	}
+	return c.get(ctx, name)
 }
 
 // fetch returns the result of a lookup that is sent after the call begins.
 func (c *cache[Value]) fetch(ctx context.Context, name string) (*Value, error) {
+	result, _ := c.enqueueFetch(name)
+	return result.wait(ctx, name)
+}
+
+// enqueueFetch returns the result of the next lookup of name, and the time since which lookups of it have been running.
+func (c *cache[Value]) enqueueFetch(name string) (result *fetchResult[Value], queuedAt time.Time) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	queue := c.queues[name]
 	if queue == nil {
-		queue = &fetchQueue[Value]{wake: make(chan struct{}, 1)}
+		queue = &fetchQueue[Value]{createdAt: time.Now(), wake: make(chan struct{}, 1)}
 		c.queues[name] = queue
 		go c.runFetches(name, queue)
 	}
 	if queue.next == nil {
 		queue.next = &fetchResult[Value]{done: make(chan struct{})}
 	}
-	result := queue.next
-	c.mutex.Unlock()
+	return queue.next, queue.createdAt
+}
+
+func (r *fetchResult[Value]) wait(ctx context.Context, name string) (*Value, error) {
 	select {
-	case <-result.done:
-		return result.value, result.err
+	case <-r.done:
+		return r.value, r.err
 	case <-ctx.Done():
 		return nil, fmt.Errorf("%w: look up %q: %w", ErrUnavailable, name, ctx.Err())
 	}
@@ -143,7 +175,10 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 		c.prefetch.recordMiss()
 	case !isRetryable(result.err):
 		c.values.Delete(name)
+	default:
+		return
 	}
+	c.expiredValues.Delete(name)
 }
 
 func (c *cache[Value]) invalidate(names ...string) {
@@ -151,6 +186,7 @@ func (c *cache[Value]) invalidate(names ...string) {
 	defer c.mutex.Unlock()
 	for _, name := range names {
 		c.values.Delete(name)
+		c.expiredValues.Delete(name)
 		c.prefetch.recordInvalidation(name)
 		if queue := c.queues[name]; queue != nil {
 			queue.isInvalidated = true
@@ -159,9 +195,24 @@ func (c *cache[Value]) invalidate(names ...string) {
 	}
 }
 
+// expireAll is clear, except that the values remain as a fallback.
+func (c *cache[Value]) expireAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, value := range c.values.Range {
+		c.expiredValues.Store(name, value)
+	}
+	c.dropValues()
+}
+
 func (c *cache[Value]) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.dropValues()
+}
+
+// dropValues requires mutex.
+func (c *cache[Value]) dropValues() {
 	c.values.Clear()
 	c.prefetch.recordClear()
 	for _, queue := range c.queues {

@@ -60,3 +60,46 @@ func TestCacheDropsLookupThatRacesInvalidation(t *testing.T) {
 		time.Sleep(2 * minFetchInterval)
 	})
 }
+
+func TestExpiredValueIsUsedOnlyWhileControllersAreUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isAvailable atomic.Bool
+		c := newCache(t.Context(), func(_ context.Context, name string) (*int, error) {
+			if !isAvailable.Load() {
+				time.Sleep(retryPeriod)
+				return nil, ErrUnavailable
+			}
+			if name == "deleted" {
+				return nil, ErrNotFound
+			}
+			return new(2), nil
+		})
+		for _, name := range []string{"replaced", "deleted", "invalidated"} {
+			c.values.Store(name, new(1))
+		}
+		getValue := func(name string) int {
+			value, err := c.get(t.Context(), name)
+			require.NoError(t, err, name)
+			return *value
+		}
+		c.expireAll()
+		c.expireAll()
+		c.invalidate("invalidated")
+
+		start := time.Now()
+		require.Equal(t, []int{1, 1}, []int{getValue("replaced"), getValue("replaced")})
+		require.Equal(t, revalidationTimeout, time.Since(start), "only the first call waits")
+		_, err := c.get(t.Context(), "invalidated")
+		require.ErrorIs(t, err, ErrUnavailable)
+		time.Sleep(3 * retryPeriod)
+
+		isAvailable.Store(true)
+		require.Equal(t, 2, getValue("replaced"))
+		_, err = c.get(t.Context(), "deleted")
+		require.ErrorIs(t, err, ErrNotFound)
+		isAvailable.Store(false)
+		_, err = c.get(t.Context(), "deleted")
+		require.ErrorIs(t, err, ErrUnavailable, "a denial ends the fallback")
+		time.Sleep(2 * minFetchInterval)
+	})
+}

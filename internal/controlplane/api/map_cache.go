@@ -111,12 +111,13 @@ func (c *Client) applyDelta(delta *MapDelta) {
 		return
 	}
 	if delta.ClearCaches {
+		// A key has no fallback, because it may be revoked.
 		c.keys.clear()
 		c.mustClearAllocations = true
 	}
 	// Recovering controllers cannot resolve every name yet. The cached ones stay usable, since members report a deleted ID.
 	if c.mustClearAllocations && !delta.IsRecovering {
-		c.allocations.clear()
+		c.allocations.expireAll()
 		c.mustClearAllocations = false
 	}
 	c.allocations.invalidate(delta.DeletedAllocations...)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +10,8 @@ import (
 )
 
 func TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds(t *testing.T) {
-	c := &Client{transport: &transport{}, allocations: newCache[Allocation](t.Context(), nil), keys: newCache[Key](t.Context(), nil)}
+	failLookup := func(context.Context, string) (*Allocation, error) { return nil, ErrUnavailable }
+	c := &Client{transport: &transport{}, allocations: newCache(t.Context(), failLookup), keys: newCache[Key](t.Context(), nil)}
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.applyDelta(&MapDelta{ChangeSerial: 1, IsFull: true, Groups: []*cluster.Group{{ID: 1, Epoch: 5}, {ID: 2, Epoch: 1}}})
 	c.allocations.values.Store("film", &Allocation{Name: "film"})
@@ -22,4 +24,6 @@ func TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds(t *testing.T) {
 	c.applyDelta(&MapDelta{ChangeSerial: 3, Groups: []*cluster.Group{{ID: 1, Epoch: 1005}}})
 	require.Equal(t, cluster.Epoch(1005), c.GetGroup(1).Epoch)
 	require.Nil(t, c.allocations.getCached("film"))
+	_, err := c.ResolveAllocation(t.Context(), "film")
+	require.NoError(t, err, "a later outage of the controllers does not affect a known name")
 }
