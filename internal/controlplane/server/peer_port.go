@@ -79,6 +79,12 @@ func (p *peerPort) requireMember(serve func(*etcdMember, http.ResponseWriter, *h
 	})
 }
 
+// rejoinAdmission describes the cluster that has admitted a learner.
+type rejoinAdmission struct {
+	Generation string   `json:"generation"`
+	PeerURLs   []string `json:"peer_urls"`
+}
+
 // serveRejoin replaces the caller's member with a learner that has a new ID, so
 // that nothing that the old member promised is expected of it. Both steps need a majority.
 func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *http.Request) {
@@ -93,11 +99,11 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	var peerURLs []string
+	admission := rejoinAdmission{Generation: p.positions.load().Generation}
 	for _, current := range member.etcd.Server.Cluster().Members() {
-		peerURLs = append(peerURLs, current.PeerURLs...)
+		admission.PeerURLs = append(admission.PeerURLs, current.PeerURLs...)
 	}
-	writeJSON(w, http.StatusOK, peerURLs)
+	writeJSON(w, http.StatusOK, admission)
 }
 
 func (m *etcdMember) replaceWithLearner(ctx context.Context, name string, peerURL url.URL) error {
@@ -158,15 +164,15 @@ func (p *peerPort) fetchPositions(ctx context.Context) map[string]positions {
 	return answers
 }
 
-// requestRejoin returns the peer URLs of etcd's members, once a majority has made this controller a learner.
-func (p *peerPort) requestRejoin(ctx context.Context) (peerURLs []string, err error) {
+// requestRejoin returns once a majority has made this controller a learner.
+func (p *peerPort) requestRejoin(ctx context.Context) (admission rejoinAdmission, err error) {
 	for name := range p.config.Peers {
 		if name == p.config.Name {
 			continue
 		}
-		if err = p.callPeer(ctx, http.MethodPost, name, rejoinPath+url.PathEscape(p.config.Name), rejoinTimeout, &peerURLs); err == nil {
+		if err = p.callPeer(ctx, http.MethodPost, name, rejoinPath+url.PathEscape(p.config.Name), rejoinTimeout, &admission); err == nil {
 			break
 		}
 	}
-	return peerURLs, err
+	return admission, err
 }

@@ -17,6 +17,8 @@ type positions struct {
 	FormatVersion int `json:"format_version"`
 	// Owner names the cluster and the controller.
 	Owner string `json:"owner"`
+	// Generation identifies the Raft log that Position and Witnessed refer to.
+	Generation string `json:"generation,omitempty"`
 	// Position is the highest Raft index that the controller has applied.
 	Position uint64 `json:"position"`
 	// Witnessed has the highest Position that each other controller has published.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -85,30 +86,40 @@ func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) er
 }
 
 func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
-	own, answers, otherCount := p.positions.load(), p.fetchPositions(ctx), len(p.config.Peers)-1
-	var witnessed uint64
+	own, allAnswers, otherCount := p.positions.load(), p.fetchPositions(ctx), len(p.config.Peers)-1
 	emptyCount := 0
-	for _, answer := range answers {
-		if witnessed = max(witnessed, answer.Witnessed[p.config.Name]); answer.Position == 0 {
+	for _, answer := range allAnswers {
+		if answer.Position == 0 {
 			emptyCount++
 		}
 	}
-	isEmpty := !hasEtcdLog(p.config)
-	if cause := p.findLostState(own, witnessed, isEmpty, len(answers) > emptyCount); cause != nil {
-		return p.rejoin(ctx, etcdConfig, witnessed, cause)
+	answers, isEmpty := allAnswers, !hasEtcdLog(p.config)
+	if !isEmpty {
+		answers = selectGeneration(allAnswers, own.Generation)
+	}
+	witnessed := findWitnessedPosition(answers, p.config.Name)
+	if cause := p.findLostState(own, witnessed, isEmpty, len(allAnswers) > emptyCount); cause != nil {
+		return p.rejoin(ctx, etcdConfig, allAnswers, cause)
+	}
+	lacksMajority := len(answers) < (otherCount+1)/2
+	if lacksMajority && len(answers) < len(allAnswers) {
+		return p.rejoin(ctx, etcdConfig, allAnswers, errOtherGeneration)
 	}
 	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
 	// Two empty controllers must not form a new cluster while the one with the data is down.
-	if len(answers) < (otherCount+1)/2 || (isEmpty || isSoleSurvivor) && len(answers) < otherCount {
+	if lacksMajority || (isEmpty || isSoleSurvivor) && len(allAnswers) < otherCount {
 		return nil, errTooFewAnswers
 	}
 	if isEmpty {
 		if err := p.agreeOnBackup(answers); err != nil {
 			return nil, err
 		}
+		if err := p.agreeOnGeneration(answers); err != nil {
+			return nil, err
+		}
 	}
 	if own.UnfinishedStarts >= maxUnfinishedStarts && otherCount > 0 {
-		member, err := p.rejoin(ctx, etcdConfig, witnessed, errors.New("etcd has crashed on the data directory repeatedly"))
+		member, err := p.rejoin(ctx, etcdConfig, allAnswers, errors.New("etcd has crashed on the data directory repeatedly"))
 		if !errors.Is(err, errNotAdmitted) {
 			return member, err
 		}
@@ -117,7 +128,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	etcdConfig.ForceNewCluster = isSoleSurvivor && !isEmpty && emptyCount == otherCount
 	member, err := p.startVoter(etcdConfig)
 	if err != nil {
-		return p.rejoin(ctx, etcdConfig, witnessed, err)
+		return p.rejoin(ctx, etcdConfig, allAnswers, err)
 	}
 	return member, nil
 }
@@ -143,6 +154,11 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 	err := p.positions.update(func(own *positions) {
 		own.UnfinishedStarts++
 		own.IsRestoring = etcdConfig.ForceNewCluster
+		if own.IsRestoring {
+			own.Generation = rand.Text()
+		}
+		// A founder derives etcd's cluster ID from the token, and etcd refuses the messages of another cluster.
+		etcdConfig.InitialClusterToken += own.Generation
 	})
 	if err != nil {
 		return nil, err
@@ -155,22 +171,23 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 }
 
 // rejoin changes nothing on the disk until the other controllers have made this one a learner.
-func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, witnessed uint64, cause error) (*etcdMember, error) {
+func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, answers map[string]positions, cause error) (*etcdMember, error) {
 	if len(p.config.Peers) == 1 {
 		return nil, cause
 	}
-	peerURLs, err := p.requestRejoin(ctx)
+	admission, err := p.requestRejoin(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
 	}
 	p.config.Logger.Warn("rejoining the other controllers with an empty state", "cause", cause)
-	if err := p.discardState(etcdConfig.Dir, witnessed); err != nil {
+	witnessed := findWitnessedPosition(selectGeneration(answers, admission.Generation), p.config.Name)
+	if err := p.discardState(etcdConfig.Dir, admission.Generation, witnessed); err != nil {
 		return nil, err
 	}
 	// etcd requires exactly the present members, and another controller may have yet to rejoin.
 	members := slices.DeleteFunc(strings.Split(etcdConfig.InitialCluster, ","), func(member string) bool {
 		_, peerURL, _ := strings.Cut(member, "=")
-		return !slices.Contains(peerURLs, peerURL)
+		return !slices.Contains(admission.PeerURLs, peerURL)
 	})
 	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members, ","), embed.ClusterStateFlagExisting, false
 	p.damage = nil
@@ -178,7 +195,7 @@ func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, witnesse
 }
 
 // discardState keeps the last discarded directory for inspection. The new position makes every earlier copy old.
-func (p *peerPort) discardState(directory string, witnessed uint64) error {
+func (p *peerPort) discardState(directory, generation string, witnessed uint64) error {
 	if err := os.RemoveAll(directory + ".unusable"); err != nil {
 		return err
 	}
@@ -186,6 +203,9 @@ func (p *peerPort) discardState(directory string, witnessed uint64) error {
 		return err
 	}
 	return p.positions.update(func(own *positions) {
+		if own.Generation != generation {
+			own.Generation, own.Position, own.Witnessed = generation, 0, map[string]uint64{}
+		}
 		own.Position, own.IsLost, own.IsRestoring = max(own.Position, witnessed)+1, false, false
 	})
 }
@@ -195,7 +215,11 @@ func (p *peerPort) exchangePositions(ctx context.Context) error {
 	server, wasLearner := p.member.Load().etcd.Server, false
 	for len(p.config.Peers) > 1 {
 		peerAddresses(p.config.Peers).correctRunningMembers(p.member.Load())
-		answers := p.fetchPositions(ctx)
+		allAnswers := p.fetchPositions(ctx)
+		answers := selectGeneration(allAnswers, p.positions.load().Generation)
+		if otherGenerationCount := len(allAnswers) - len(answers); otherGenerationCount > len(p.config.Peers)/2 {
+			return fmt.Errorf("%w; start it again, and it rejoins", errOtherGeneration)
+		}
 		err := p.positions.update(func(own *positions) {
 			own.Position, own.UnfinishedStarts = max(own.Position, server.AppliedIndex()), 0
 			for name, answer := range answers {

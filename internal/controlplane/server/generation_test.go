@@ -1,0 +1,91 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// startLongLivedCluster returns stopped controllers whose Raft log is longer than that of any that the test founds later.
+func startLongLivedCluster(t *testing.T) *testCluster {
+	c := startCluster(t, 3)
+	c.startNodes(10)
+	for index := range 300 {
+		c.createAllocation(fmt.Sprint("earlier-", index))
+	}
+	c.waitUntilPositionsReach(300)
+	c.stopAllControllers()
+	return c
+}
+
+func (c *testCluster) waitUntilPositionsReach(minimum uint64) {
+	for index := range c.configs {
+		waitUntil(c.t, func() bool { return c.readPositions(index).Position >= minimum })
+	}
+}
+
+func (c *testCluster) readPositions(index int) positions {
+	content, _ := os.ReadFile(filepath.Join(c.configs[index].DataDirectory, positionsFileName)) // An error counts as position 0.
+	return (&positionFile{durable: content}).load()
+}
+
+// unmountController leaves a stopped controller with an empty directory. remount restarts it on the earlier one.
+func (c *testCluster) unmountController(index int) (remount func()) {
+	earlier := c.configs[index].DataDirectory
+	c.configs[index].DataDirectory = c.t.TempDir()
+	return func() {
+		c.stops[index]()
+		c.configs[index].DataDirectory = earlier
+		c.startController(index)
+	}
+}
+
+func TestDiskOfAnEarlierGenerationRejoinsTheRunningControllers(t *testing.T) {
+	t.Parallel()
+	c := startLongLivedCluster(t)
+	remount := c.unmountController(0)
+	c.unmountController(1)
+	c.unmountController(2)
+	c.startAllControllers()
+	t.Cleanup(c.stopAllControllers)
+	waitUntil(t, c.isCurrent)
+	c.createAllocation("later")
+
+	remount()
+	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[0]).ResolveAllocation(t.Context(), "later")))
+	require.Less(t, c.readPositions(0).Position, uint64(300), "the earlier generation's position would hide every old image")
+
+	// The other controllers have recorded no position of the earlier generation.
+	c.stopAllControllers()
+	c.startAllControllers()
+	waitUntil(t, c.isCurrent)
+}
+
+func TestDiskFromBeforeASoleSurvivorRejoinsIt(t *testing.T) {
+	t.Parallel()
+	c := startLongLivedCluster(t)
+	c.startController(1)
+	c.startController(2)
+	waitUntil(t, c.isCurrent)
+	for range 300 {
+		c.createKey(api.KeyOptions{})
+	}
+	waitUntil(t, func() bool { return c.readPositions(1).Position >= 600 })
+	c.stopAllControllers()
+	remount := c.unmountController(1)
+	c.unmountController(2)
+	c.configs[0].IsSoleSurvivor = true
+	c.startAllControllers()
+	t.Cleanup(c.stopAllControllers)
+	waitUntil(t, c.isCurrent)
+	c.createAllocation("later")
+	waitUntil(t, func() bool { return !c.hasFinding("controller_down") })
+
+	remount()
+	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[1]).ResolveAllocation(t.Context(), "later")))
+}
