@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 type (
@@ -67,46 +68,46 @@ const (
 
 // GetStatus returns a status from reports that the nodes make after the call begins. It needs an admin key.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	status, err := c.control.GetStatus(ctx)
-	return status, translateError(err)
+	status, err := c.getControl().GetStatus(ctx)
+	return status, engine.TranslateError(err)
 }
 
 // WaitUntilHealthy polls GetStatus. If ctx ends first, it returns the last status, if any, and an error.
 func (c *Client) WaitUntilHealthy(ctx context.Context) (*Status, error) {
-	status, err := c.control.WaitUntilHealthy(ctx)
-	return status, translateError(err)
+	status, err := c.getControl().WaitUntilHealthy(ctx)
+	return status, engine.TranslateError(err)
 }
 
 // ListNodes returns the nodes in order of ID. It needs an admin key.
 func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
-	nodes, err := c.control.ListNodes(ctx)
-	return nodes, translateError(err)
+	nodes, err := c.getControl().ListNodes(ctx)
+	return nodes, engine.TranslateError(err)
 }
 
 // DrainNode starts to copy the node's data to other nodes, which is finished when
 // ListNodes shows it in no group. It needs an admin key.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return translateError(c.control.DrainNode(ctx, api.DrainRequest{Name: name}))
+	return engine.TranslateError(c.getControl().DrainNode(ctx, api.DrainRequest{Name: name}))
 }
 
 // CancelDrain lets a draining node take its share again. It needs an admin key.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
-	return translateError(c.control.DrainNode(ctx, api.DrainRequest{Name: name, Cancel: true}))
+	return engine.TranslateError(c.getControl().DrainNode(ctx, api.DrainRequest{Name: name, Cancel: true}))
 }
 
 // RemoveNode permanently revokes a node that is drained or down. Unless force is set, it
 // refuses a node without which some data might be unreadable. It needs an admin key.
 func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
-	return translateError(c.control.RemoveNode(ctx, api.RemovalRequest{Name: name, Force: force}))
+	return engine.TranslateError(c.getControl().RemoveNode(ctx, api.RemovalRequest{Name: name, Force: force}))
 }
 
 // ListGateways returns the gateways that have a valid certificate, in order of ID. It needs an admin key.
 func (c *Client) ListGateways(ctx context.Context) ([]Gateway, error) {
-	gateways, err := c.control.ListGateways(ctx)
-	return gateways, translateError(err)
+	gateways, err := c.getControl().ListGateways(ctx)
+	return gateways, engine.TranslateError(err)
 }
 
 // RemoveGateway permanently revokes a gateway's certificates. It needs an admin key.
 func (c *Client) RemoveGateway(ctx context.Context, name string) error {
-	return translateError(c.control.RemoveGateway(ctx, name))
+	return engine.TranslateError(c.getControl().RemoveGateway(ctx, name))
 }

@@ -6,13 +6,12 @@ import (
 	"io"
 	"sync"
 
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
-	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-var errBatchEnded = makeInvalidError("batch is already committed or aborted")
+var errBatchEnded = engine.MakeInvalidError("batch is already committed or aborted")
 
 // Batch collects changes that commit atomically, as one version, in the order in which
 // their calls returned. Its methods are safe for concurrent use. End it with Commit or Abort.
@@ -20,7 +19,7 @@ var errBatchEnded = makeInvalidError("batch is already committed or aborted")
 // Commit returns ErrConcurrentWrite if, after NewBatch, another write changes one of its paths that has no condition.
 type Batch struct {
 	allocation *Allocation
-	tracker    *baseTracker
+	tracker    *engine.BaseTracker
 
 	mutex       sync.Mutex
 	mutation    mutation
@@ -32,19 +31,19 @@ type Batch struct {
 
 // NewBatch begins an empty batch.
 func (a *Allocation) NewBatch() *Batch {
-	return &Batch{allocation: a, tracker: a.startBaseTracker(a.client.lifetime, "")}
+	return &Batch{allocation: a, tracker: a.getHandle().TrackBatch()}
 }
 
 // Put reads body now, and uploads it unless it is small. If it fails, so does Commit.
 func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options PutOptions) error {
-	ctx = quorumwait.NewContext(ctx)
 	if err := b.beginPut(); err != nil {
 		return b.allocation.wrapError("put", path, err)
 	}
-	var prepared preparedBody
+	var prepared engine.PreparedBody
 	err := validatePut(path, &options)
 	if err == nil {
-		prepared, err = b.allocation.prepareBody(ctx, body, &options, b.tracker, b.reserveInline)
+		stream := engine.Stream{Reader: body, Size: options.Size, ComputeMD5: options.ComputeMD5}
+		prepared, err = b.allocation.beginCall().PrepareBody(ctx, stream, b.tracker, b.reserveInline, options.makeAttributes)
 	}
 	err = b.allocation.wrapError("put", path, err)
 
@@ -56,9 +55,7 @@ func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options Pu
 		b.err = err
 	case err == nil && errors.Is(b.err, errBatchEnded):
 		err = b.allocation.wrapError("put", path, errBatchEnded)
-		if prepared.blob != nil {
-			b.allocation.abortBlobs([]*transfer.StagedBlob{prepared.blob}, err)
-		}
+		b.allocation.getHandle().AbortBody(&prepared, err)
 	case err == nil:
 		b.mutation.addPut(path, options.Condition, &prepared)
 	}
@@ -111,7 +108,7 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	condition := history.Condition{Kind: history.ConditionAllocationVersion, Version: version}
-	b.mutation.operation.Conditions = append(b.mutation.operation.Conditions, condition)
+	b.mutation.Operation.Conditions = append(b.mutation.Operation.Conditions, condition)
 }
 
 // Commit applies all changes or none, and returns the version of the files that it wrote.
@@ -119,23 +116,23 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 // version, so that Condition.IfVersion cannot match the other write; it then matches none of the files.
 // A batch without a change, or with a Put in progress, is ErrInvalid.
 func (b *Batch) Commit(ctx context.Context) (uint64, error) {
-	ctx = quorumwait.NewContext(ctx)
+	call := b.allocation.beginCall()
 	m, err := b.endBatch()
 	if err == nil {
-		m.base, err = b.tracker.finishBase(ctx)
+		m.Base, err = call.FinishBase(ctx, b.tracker)
 	}
 	if err != nil {
-		b.allocation.abortBlobs(m.blobs, err)
+		call.Abort(&m.Mutation, err)
 		return 0, b.allocation.wrapError("commit batch in", "", err)
 	}
-	result, err := b.allocation.commitMutation(ctx, &m)
+	result, err := call.Commit(ctx, &m.Mutation)
 	return result.GetFileVersion(), b.allocation.wrapError("commit batch in", "", err)
 }
 
 // Abort discards the batch and frees its uploads. After Commit it does nothing, so it may be deferred.
 func (b *Batch) Abort() {
 	m, _ := b.endBatch()
-	b.allocation.abortBlobs(m.blobs, nil)
+	b.allocation.getHandle().Abort(&m.Mutation, nil)
 }
 
 func (b *Batch) endBatch() (mutation, error) {
@@ -143,7 +140,7 @@ func (b *Batch) endBatch() (mutation, error) {
 	defer b.mutex.Unlock()
 	m, err := b.mutation, b.err
 	if err == nil && b.putCount > 0 {
-		err = makeInvalidError("%d puts of the batch are still in progress", b.putCount)
+		err = engine.MakeInvalidError("%d puts of the batch are still in progress", b.putCount)
 	}
 	b.mutation, b.err = mutation{}, errBatchEnded
 	return m, err

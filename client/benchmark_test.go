@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -24,7 +25,7 @@ func BenchmarkSequential(b *testing.B) {
 	allocation := c.Allocation("film")
 
 	for _, size := range []int{4 << 10, 64 << 20} {
-		content := makeContent("content", size)
+		content := clienttest.MakeContent("content", size)
 		run := func(name string, operation func() error) {
 			b.Run(fmt.Sprintf("%s/%dKiB", name, size>>10), func(b *testing.B) {
 				b.ReportAllocs()

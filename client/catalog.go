@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -27,37 +27,38 @@ func makeAllocationInfo(entry api.Allocation) AllocationInfo {
 
 // CreateAllocation adds an empty allocation, or returns ErrAllocationExists. It needs an admin key.
 func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationInfo, error) {
-	entry, err := c.control.CreateAllocation(ctx, name)
+	entry, err := c.getControl().CreateAllocation(ctx, name)
 	if errors.Is(err, api.ErrAlreadyExists) && c.finishInterruptedDeletion(ctx, name) {
-		entry, err = c.control.CreateAllocation(ctx, name)
+		entry, err = c.getControl().CreateAllocation(ctx, name)
 	}
 	if err == nil {
-		c.sendNameToMembers(ctx, entry)
+		c.getEngine().SendNameToMembers(ctx, entry)
 	}
 	return makeAllocationInfo(entry), c.Allocation(name).wrapError("create allocation", "", err)
 }
 
 // finishInterruptedDeletion removes a catalog entry whose final batch is committed, and reports whether it did.
 func (c *Client) finishInterruptedDeletion(ctx context.Context, name string) bool {
-	entry, err := c.resolveName(ctx, name)
+	entry, err := c.getEngine().ResolveName(ctx, name)
 	if err != nil {
 		return false
 	}
-	_, err = c.readAllocation(ctx, entry.ID, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
-	return errors.Is(err, ErrAllocationNotFound) && c.control.DeleteAllocation(ctx, entry) == nil
+	call := c.Allocation(name).beginCall()
+	_, err = call.ReadAllocation(ctx, entry.ID, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	return errors.Is(err, ErrAllocationNotFound) && c.getControl().DeleteAllocation(ctx, entry) == nil
 }
 
 // StatAllocation returns the catalog entry of name, or ErrAllocationNotFound. It may answer from a cache that follows the controllers.
 func (c *Client) StatAllocation(ctx context.Context, name string) (AllocationInfo, error) {
-	entry, err := c.resolveName(ctx, name)
+	entry, err := c.getEngine().ResolveName(ctx, name)
 	return makeAllocationInfo(entry), c.Allocation(name).wrapError("stat allocation", "", err)
 }
 
 // ListAllocations iterates over the allocations that the key may read, in order of name, and ends after an error.
 func (c *Client) ListAllocations(ctx context.Context) iter.Seq2[AllocationInfo, error] {
 	return func(yield func(AllocationInfo, error) bool) {
-		for entry, err := range c.control.ScanAllocations(ctx, api.AllocationQuery{}) {
-			if !yield(makeAllocationInfo(entry), translateError(err)) {
+		for entry, err := range c.getControl().ScanAllocations(ctx, api.AllocationQuery{}) {
+			if !yield(makeAllocationInfo(entry), engine.TranslateError(err)) {
 				return
 			}
 		}
@@ -83,27 +84,28 @@ func (c *Client) DeleteAllocation(ctx context.Context, name string, options Dele
 
 // deleteAllocation commits the final batch first, so that no client with a cached ID can write after the name is free.
 func (c *Client) deleteAllocation(ctx context.Context, name string, options DeleteAllocationOptions) error {
-	if err := c.requireAdmin(ctx); err != nil {
+	if err := c.getEngine().RequireAdmin(ctx); err != nil {
 		return err
 	}
-	c.control.InvalidateAllocation(name)
-	entry, err := c.resolveName(ctx, name)
+	c.getControl().InvalidateAllocation(name)
+	entry, err := c.getEngine().ResolveName(ctx, name)
 	if err != nil {
 		return err
 	}
-	m := mutation{operation: history.Operation{Author: c.credentials.Self.Name}}
-	m.addChange(history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: !options.Force})
+	call := c.Allocation(name).beginCall()
+	var m engine.Mutation
+	m.AddChange(history.Change{Kind: history.ChangeDeleteAllocation, OnlyIfEmpty: !options.Force})
 	if options.OnlyIfNoHistory {
-		err = c.requireNoHistory(ctx, entry.ID, &m)
+		err = requireNoHistory(ctx, call, entry.ID, &m)
 	}
 	if err == nil {
-		_, err = c.commitTo(ctx, entry.ID, &m)
+		_, err = call.CommitTo(ctx, entry.ID, &m)
 	}
 	isLost := options.Force && errors.Is(err, wire.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
 	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
 	}
-	if err := c.control.DeleteAllocation(ctx, entry); err != nil {
+	if err := c.getControl().DeleteAllocation(ctx, entry); err != nil {
 		// The text alone is kept, because err would claim that nothing was applied.
 		return fmt.Errorf("%w: the files are deleted, but the name may remain: %s", ErrOutcomeUnknown, err.Error())
 	}
@@ -111,26 +113,14 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 }
 
 // requireNoHistory checks the state, and adds the condition to m that no file changes after the check.
-func (c *Client) requireNoHistory(ctx context.Context, id cluster.AllocationID, m *mutation) error {
-	result, err := c.readAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+func requireNoHistory(ctx context.Context, call engine.Call, id cluster.AllocationID, m *engine.Mutation) error {
+	result, err := call.ReadAllocation(ctx, id, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	if err != nil {
 		return err
 	}
-	if state := result.answer.State; state.FileCount == 0 && state.Horizon < state.LastSupersedeVersion {
+	if state := result.Answer.State; state.FileCount == 0 && state.Horizon < state.LastSupersedeVersion {
 		return fmt.Errorf("%w: it retains earlier versions of deleted files", ErrAllocationNotEmpty)
 	}
-	m.operation.Conditions = []history.Condition{{Kind: history.ConditionAllocationVersion, Version: result.answer.Version}}
+	m.Operation.Conditions = []history.Condition{{Kind: history.ConditionAllocationVersion, Version: result.Answer.Version}}
 	return nil
-}
-
-func (c *Client) requireAdmin(ctx context.Context) error {
-	self := c.credentials.Self
-	if self.Role != security.RoleAccessKey {
-		return nil
-	}
-	key, err := c.control.GetKey(ctx, self.Name)
-	if errors.Is(err, api.ErrNotFound) || err == nil && !key.Admin {
-		return fmt.Errorf("%w: access key %s is not an admin key", ErrPermission, self.Name)
-	}
-	return err
 }

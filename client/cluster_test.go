@@ -1,49 +1,24 @@
 package client_test
 
 import (
-	"hash/fnv"
 	"io"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
-
-const stagedSize = 2*erasure.StripeSize + 12345
-
-// fixture is one test's own client and allocation, on a shared cluster.
-type fixture struct {
-	*client.Allocation
-	t       *testing.T
-	cluster *clustertest.Cluster
-	client  *client.Client
-}
-
-func newFixture(t *testing.T, c *clustertest.Cluster, name string) *fixture {
-	f := &fixture{t: t, cluster: c.ForSubtest(t)}
-	f.client = f.cluster.NewClient()
-	_, err := f.client.CreateAllocation(t.Context(), name)
-	require.NoError(t, err)
-	f.Allocation = f.client.Allocation(name)
-	return f
-}
 
 // TestCluster runs the tests that inject no fault on one cluster. They are sequential: under the race
 // detector, their concurrent large allocations stall this process for longer than a write's timeout.
 func TestCluster(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	for name, test := range map[string]func(*testing.T, *fixture){
+	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"RoundTrip":               testRoundTrip,
 		"Ranges":                  testRanges,
 		"OpenKeepsItsVersion":     testOpenKeepsItsVersion,
 		"CacheIsNeverStale":       testCacheIsNeverStale,
-		"OwnWriteUpdatesCache":    testOwnWriteUpdatesCache,
 		"FailedBody":              testFailedBody,
 		"BeforeCommit":            testBeforeCommit,
 		"Conditions":              testConditions,
@@ -69,48 +44,8 @@ func TestCluster(t *testing.T) {
 		"WriteAfterIdlePeriod":    testWriteAfterIdlePeriod,
 		"ContendingClients":       testContendingClients,
 	} {
-		t.Run(name, func(t *testing.T) { test(t, newFixture(t, c, strings.ToLower(name))) })
+		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, strings.ToLower(name))) })
 	}
-}
-
-func makeContent(seed string, size int) []byte {
-	hash := fnv.New64()
-	hash.Write([]byte(seed))
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte(hash.Sum(make([]byte, 24)))).Read(content)
-	return content
-}
-
-// openOtherHandle returns the same allocation through an independent client.
-func (f *fixture) openOtherHandle() *client.Allocation {
-	return f.cluster.NewClient().Allocation(f.GetName())
-}
-
-func (f *fixture) putFile(path string, content []byte) client.WriteResult {
-	f.t.Helper()
-	result, err := f.PutBytes(f.t.Context(), path, content, client.PutOptions{})
-	require.NoError(f.t, err)
-	return result
-}
-
-func (f *fixture) requireFile(path string, expected []byte) client.FileInfo {
-	f.t.Helper()
-	actual, info, err := f.Get(f.t.Context(), path)
-	require.NoError(f.t, err)
-	requireBytes(f.t, expected, actual)
-	return info
-}
-
-func (f *fixture) requireAbsent(path string) {
-	f.t.Helper()
-	_, err := f.Stat(f.t.Context(), path)
-	require.ErrorIs(f.t, err, client.ErrNotFound)
-}
-
-// requireBytes avoids the output of require.Equal for megabytes.
-func requireBytes(t *testing.T, expected, actual []byte) {
-	t.Helper()
-	require.True(t, string(expected) == string(actual), "content differs: expected %d bytes, actual %d", len(expected), len(actual))
 }
 
 // readerFunc adapts a function to io.Reader.

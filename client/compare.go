@@ -72,7 +72,7 @@ func (a *Allocation) compareHistories(ctx context.Context) (HistoryComparison, e
 				} else if row.Version > member.Version {
 					continue
 				}
-				if batch := a.client.fetchBatch(fetchContext, group.Members[slot].Node, id, row.Version); batch != nil {
+				if batch := a.fetchBatch(fetchContext, group.Members[slot].Node, id, row.Version); batch != nil {
 					mutex.Lock()
 					row.Hashes[slot], row.Batch = batch.Hash.String(), summarizeBatch(&batch.Batch)
 					mutex.Unlock()
@@ -102,11 +102,11 @@ func selectVersions(members []MemberReport) []ComparedVersion {
 }
 
 // fetchBatch returns nil if the node does not supply the version before ctx ends.
-func (c *Client) fetchBatch(ctx context.Context, node cluster.NodeID, id cluster.AllocationID, version uint64) *history.SealedBatch {
+func (a *Allocation) fetchBatch(ctx context.Context, node cluster.NodeID, id cluster.AllocationID, version uint64) *history.SealedBatch {
 	var reply wire.FetchHistoryReply
 	result := make(chan error, 1)
 	request := &wire.FetchHistory{Allocation: id, After: version - 1, MaxBatches: 1}
-	c.nodes.Call(node, wire.ClassForeground, request, &reply, func(err error) { result <- err })
+	a.getEngine().GetNodePool().Call(node, wire.ClassForeground, request, &reply, func(err error) { result <- err })
 	select {
 	case <-ctx.Done():
 		return nil

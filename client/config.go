@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // DefaultCacheBytes is the default of Config.CacheBytes.
@@ -36,7 +37,7 @@ type Config struct {
 // LoadConfig reads and validates a client.toml. An unknown key is an error.
 func LoadConfig(path string) (Config, error) {
 	if path == "" {
-		return Config{}, makeInvalidError("path of the client configuration is empty, expected that of a client.toml")
+		return Config{}, engine.MakeInvalidError("path of the client configuration is empty, expected that of a client.toml")
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -67,37 +68,37 @@ var commonMistakes = []struct{ text, advice string }{
 func describeDecodeError(err error, content string) error {
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()
-		return makeInvalidError("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+		return engine.MakeInvalidError("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
 		line, column := malformed.Position()
 		lines := strings.Split(content, "\n")
 		for _, mistake := range commonMistakes {
 			if line <= len(lines) && strings.Contains(strings.TrimSuffix(lines[line-1], "\r"), mistake.text) {
-				return makeInvalidError("line %d %s", line, mistake.advice)
+				return engine.MakeInvalidError("line %d %s", line, mistake.advice)
 			}
 		}
-		return makeInvalidError("line %d, column %d: %v", line, column, malformed)
+		return engine.MakeInvalidError("line %d, column %d: %v", line, column, malformed)
 	}
-	return makeInvalidError("%v", err)
+	return engine.MakeInvalidError("%v", err)
 }
 
 // newCredentials also validates the other fields.
 func (c *Config) newCredentials() (*security.Credentials, error) {
 	for _, field := range [][2]string{{"access_key", c.AccessKey}, {"secret_key", c.SecretKey.Reveal()}, {"certificate_authority", c.CertificateAuthority}} {
 		if field[1] == "" {
-			return nil, makeInvalidError("%s is missing", field[0])
+			return nil, engine.MakeInvalidError("%s is missing", field[0])
 		}
 	}
 	if err := security.ValidateControllerAddresses(c.Controllers); err != nil {
-		return nil, makeInvalidError("%v", err)
+		return nil, engine.MakeInvalidError("%v", err)
 	}
 	if c.getCacheBytes() < 0 {
-		return nil, makeInvalidError("cache_bytes %d is negative", c.getCacheBytes())
+		return nil, engine.MakeInvalidError("cache_bytes %d is negative", c.getCacheBytes())
 	}
 	credentials, err := security.AccessKey{ID: c.AccessKey, Secret: c.SecretKey}.NewCredentials(c.CertificateAuthority)
 	if err != nil {
-		return nil, makeInvalidError("%v", err)
+		return nil, engine.MakeInvalidError("%v", err)
 	}
 	return credentials, nil
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 )
 
-func testListingVersion(t *testing.T, f *fixture) {
-	reader := f.openOtherHandle()
+func testListingVersion(t *testing.T, f *clienttest.Fixture) {
+	reader := f.OpenOtherHandle()
 	for index := range 300 {
-		written := f.putFile("other/file", fmt.Append(nil, index))
+		written := f.PutFile("other/file", fmt.Append(nil, index))
 		page, err := reader.ListPage(t.Context(), client.ListOptions{Prefix: "listed/"})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, page.Version, written.Version)
@@ -24,30 +25,30 @@ func testListingVersion(t *testing.T, f *fixture) {
 	require.Zero(t, page.Version)
 }
 
-func testWriteDuringAnUpload(t *testing.T, f *fixture) {
+func testWriteDuringAnUpload(t *testing.T, f *clienttest.Fixture) {
 	upload, err := f.CreateUpload(t.Context(), "file", nil)
 	require.NoError(t, err)
 	part, err := upload.PutPart(t.Context(), 1, strings.NewReader("upload"), client.PutOptions{})
 	require.NoError(t, err)
-	written := f.putFile("file", []byte("concurrent"))
+	written := f.PutFile("file", []byte("concurrent"))
 
 	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, client.CompleteOptions{})
 	require.ErrorIs(t, err, client.ErrConcurrentWrite)
-	f.requireFile("file", []byte("concurrent"))
+	f.RequireFile("file", []byte("concurrent"))
 
 	options := client.CompleteOptions{Condition: client.Condition{IfVersion: written.Version}}
 	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, options)
 	require.NoError(t, err)
-	f.requireFile("file", []byte("upload"))
+	f.RequireFile("file", []byte("upload"))
 }
 
 // testBegunWrites covers each kind of write to "d/target", also with a condition on another path.
-func testBegunWrites(t *testing.T, f *fixture) {
+func testBegunWrites(t *testing.T, f *clienttest.Fixture) {
 	ctx, exists := t.Context(), client.Condition{IfExists: true}
-	foreign := newFixture(t, f.cluster, "begunwrites-source")
-	foreign.putFile("source", []byte("foreign"))
-	f.putFile("source", []byte("source"))
-	firstVersion := f.putFile("d/target", []byte("first")).Version
+	foreign := clienttest.NewFixture(t, f.Cluster, "begunwrites-source")
+	foreign.PutFile("source", []byte("foreign"))
+	f.PutFile("source", []byte("source"))
+	firstVersion := f.PutFile("d/target", []byte("first")).Version
 	getError := func(_ any, err error) error { return err }
 	for name, write := range map[string]func(*client.Allocation) error{
 		"put": func(a *client.Allocation) error {
@@ -72,10 +73,10 @@ func testBegunWrites(t *testing.T, f *fixture) {
 			return getError(batch.Commit(ctx))
 		},
 	} {
-		begun, err := f.BeginWrite(ctx, "")
+		begun, err := f.GetHandle().BeginCall().BeginWrite(ctx, "")
 		require.NoError(t, err)
-		f.putFile("d/target", []byte(name+" overlaps this"))
-		require.ErrorIs(t, write(begun), client.ErrConcurrentWrite, name)
-		f.requireFile("d/target", []byte(name+" overlaps this"))
+		f.PutFile("d/target", []byte(name+" overlaps this"))
+		require.ErrorIs(t, write((*client.Allocation)(begun)), client.ErrConcurrentWrite, name)
+		f.RequireFile("d/target", []byte(name+" overlaps this"))
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -32,22 +32,22 @@ type CopyResult struct {
 func (a *Allocation) Copy(ctx context.Context, source, target string, options CopyOptions) (CopyResult, error) {
 	var m mutation
 	m.addCopy(source, target, &options)
-	result, err := a.commitMutation(ctx, &m)
+	result, err := a.beginCall().Commit(ctx, &m.Mutation)
 	return makeCopyResult(&result), a.wrapError("copy to", target, err)
 }
 
 // CopyFrom is Copy with a source in any allocation. From another allocation, it streams one version of the
 // source through this process in bounded memory, and options.Source applies when it opens that version.
 func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions) (CopyResult, error) {
-	ctx = quorumwait.NewContext(ctx)
-	if a.isSameAllocation(sourceAllocation) {
+	if a.getHandle().CanShareContent(sourceAllocation.getHandle()) {
 		return a.Copy(ctx, source, target, options)
 	}
-	begun, err := a.BeginWrite(ctx, target)
+	call := a.beginCall()
+	begun, err := call.BeginWrite(ctx, target)
 	if err != nil {
-		return CopyResult{}, err
+		return CopyResult{}, a.wrapError("copy to", target, err)
 	}
-	file, err := sourceAllocation.openIf(ctx, source, 0, MaxFileSize, options.Source)
+	file, err := sourceAllocation.openIf(ctx, call, source, 0, MaxFileSize, options.Source)
 	if err != nil {
 		return CopyResult{}, err
 	}
@@ -55,8 +55,8 @@ func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation,
 	if options.SourceVersion != 0 && options.SourceVersion != file.info.Version {
 		return CopyResult{}, sourceAllocation.wrapError("open", source, ErrConditionFailed)
 	}
-	result, err := begun.putCopy(ctx, file, target, &options)
-	return makeCopyResult(&result), a.wrapError("copy to", target, err)
+	result, err := putCopy(ctx, call.WithHandle(begun), file, target, &options)
+	return result, a.wrapError("copy to", target, err)
 }
 
 // Copy adds a copy within the allocation.
@@ -70,13 +70,13 @@ func (m *mutation) addCopy(source, target string, options *CopyOptions) {
 	m.addCondition(source, options.Source)
 	m.addCondition(target, options.Target)
 	if options.SourceVersion != 0 {
-		m.operation.Conditions = append(m.operation.Conditions, history.Condition{Kind: history.ConditionSourceVersion, Path: source, Version: options.SourceVersion})
+		m.Operation.Conditions = append(m.Operation.Conditions, history.Condition{Kind: history.ConditionSourceVersion, Path: source, Version: options.SourceVersion})
 	}
 	change := history.Change{Kind: history.ChangeCopy, Source: source, Path: target, ReplaceAttributes: options.ReplaceAttributes}
 	if options.ReplaceAttributes {
 		change.Attributes = encodeAttributes(options.Attributes)
 	}
-	m.addChange(change)
+	m.AddChange(change)
 }
 
 func makeCopyResult(result *history.Result) CopyResult {
@@ -87,38 +87,32 @@ func makeCopyResult(result *history.Result) CopyResult {
 	return CopyResult{WriteResult: written, ModTime: time.Unix(0, result.Time).UTC()}
 }
 
-func (a *Allocation) isSameAllocation(other *Allocation) bool {
-	return a.client == other.client && a.name == other.name && other.version == nil
-}
-
-// openIf is OpenRange that returns ErrConditionFailed unless the opened version satisfies condition.
-func (a *Allocation) openIf(ctx context.Context, path string, offset, length int64, condition Condition) (*File, error) {
-	file, err := a.OpenRange(ctx, path, offset, length)
+// openIf is openRange that returns ErrConditionFailed unless the opened version satisfies condition.
+func (a *Allocation) openIf(
+	ctx context.Context, call engine.Call, path string, offset, length int64, condition Condition,
+) (*File, error) {
+	file, err := a.openRange(ctx, call, path, offset, length)
 	if err != nil {
 		return nil, err
 	}
 	etag, isValid := history.ParseETag(condition.IfETag)
 	if condition.IfAbsent || condition.IfVersion != 0 && condition.IfVersion != file.info.Version ||
-		condition.IfETag != "" && (!isValid || etag != file.snapshot.answer.File.ETag) {
+		condition.IfETag != "" && (!isValid || etag != file.read.Answer.File.ETag) {
 		return nil, a.wrapError("open", path, ErrConditionFailed)
 	}
 	return file, nil
 }
 
 // putCopy keeps the source's ETag without computing an MD5, because file returns only verified data.
-func (a *Allocation) putCopy(ctx context.Context, file *File, target string, options *CopyOptions) (history.Result, error) {
+func putCopy(ctx context.Context, call engine.Call, file *File, target string, options *CopyOptions) (CopyResult, error) {
 	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
 	if options.ReplaceAttributes {
 		putOptions.Attributes = options.Attributes
 	}
-	prepared, base, err := a.receiveBody(ctx, target, file, &putOptions)
+	prepared, err := receiveBody(ctx, call, target, file, &putOptions)
 	if err != nil {
-		return history.Result{}, err
+		return CopyResult{}, err
 	}
-	prepared.content.ETag = file.snapshot.answer.File.ETag
-	m := mutation{base: base}
-	m.addPut(target, options.Target, &prepared)
-	result, err := a.commitMutation(ctx, &m)
-	result.ETag, result.Size = prepared.content.ETag, prepared.content.Size
-	return result, err
+	prepared.Content.ETag = file.read.Answer.File.ETag
+	return commitPut(ctx, call, target, options.Target, &prepared)
 }

@@ -10,22 +10,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 )
 
 // createSecondFixture returns another allocation, through the same client.
-func (f *fixture) createSecondFixture() *fixture {
+func createSecondFixture(f *clienttest.Fixture) *clienttest.Fixture {
 	second, name := *f, f.GetName()+"-second"
-	_, err := f.client.CreateAllocation(f.t.Context(), name)
-	require.NoError(f.t, err)
-	second.Allocation = f.client.Allocation(name)
+	_, err := f.Client.CreateAllocation(f.T.Context(), name)
+	require.NoError(f.T, err)
+	second.Allocation = f.Client.Allocation(name)
 	return &second
 }
 
-func testCopy(t *testing.T, f *fixture) {
+func testCopy(t *testing.T, f *clienttest.Fixture) {
 	ctx, attributes := t.Context(), map[string]string{"color": "red"}
-	for _, target := range []*fixture{f, f.createSecondFixture()} {
-		for _, size := range []int{0, 100, stagedSize} {
-			path, content := fmt.Sprint("copy-", size), makeContent("copy", size)
+	for _, target := range []*clienttest.Fixture{f, createSecondFixture(f)} {
+		for _, size := range []int{0, 100, clienttest.StagedSize} {
+			path, content := fmt.Sprint("copy-", size), clienttest.MakeContent("copy", size)
 			source, err := f.PutBytes(ctx, "source", content, client.PutOptions{Attributes: attributes, ComputeMD5: true})
 			require.NoError(t, err)
 			copyFile := func(options client.CopyOptions) (client.CopyResult, error) {
@@ -42,22 +43,22 @@ func testCopy(t *testing.T, f *fixture) {
 			_, err = f.Delete(ctx, "source", client.DeleteOptions{})
 			require.NoError(t, err)
 			expected := client.FileInfo{Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes}
-			require.Equal(t, expected, target.requireFile(path, content))
+			require.Equal(t, expected, target.RequireFile(path, content))
 			_, err = copyFile(client.CopyOptions{})
 			require.ErrorIs(t, err, client.ErrNotFound)
 
 			_, err = target.Copy(ctx, path, path, client.CopyOptions{ReplaceAttributes: true})
 			require.NoError(t, err)
-			require.Empty(t, target.requireFile(path, content).Attributes)
+			require.Empty(t, target.RequireFile(path, content).Attributes)
 		}
 	}
 }
 
-func testMultipart(t *testing.T, f *fixture) {
+func testMultipart(t *testing.T, f *clienttest.Fixture) {
 	const partSize = client.MinPartSize
-	ctx, second, content := t.Context(), f.createSecondFixture(), makeContent("multipart", partSize+100)
-	f.putFile("source", content)
-	second.putFile("source", content)
+	ctx, second, content := t.Context(), createSecondFixture(f), clienttest.MakeContent("multipart", partSize+100)
+	f.PutFile("source", content)
+	second.PutFile("source", content)
 	created, err := f.CreateUpload(ctx, "file", map[string]string{"color": "red"})
 	require.NoError(t, err)
 	upload, err := f.OpenUpload(ctx, "file", created.GetInfo().ID)
@@ -70,7 +71,7 @@ func testMultipart(t *testing.T, f *fixture) {
 		parts = append(parts, part)
 	}
 	addPart(upload.PutPart(ctx, 1, bytes.NewReader(content), client.PutOptions{}))
-	for index, source := range []*fixture{f, second} {
+	for index, source := range []*clienttest.Fixture{f, second} {
 		addPart(upload.CopyPart(ctx, 2+index, source.Allocation, "source", client.CopyPartOptions{Offset: 7, Length: partSize}))
 		_, err = upload.CopyPart(ctx, 9, source.Allocation, "source", client.CopyPartOptions{Offset: 101, Length: partSize})
 		require.ErrorIs(t, err, client.ErrInvalidRange)
@@ -93,31 +94,31 @@ func testMultipart(t *testing.T, f *fixture) {
 		_, err = upload.Complete(ctx, invalid, client.CompleteOptions{})
 		require.ErrorIs(t, err, expected)
 	}
-	f.requireAbsent("file")
+	f.RequireAbsent("file")
 	result, err := upload.Complete(ctx, parts[:4], client.CompleteOptions{Attributes: map[string]string{"shape": "round"}})
 	require.NoError(t, err)
 	expected := slices.Concat(content, content[7:][:partSize], content[7:][:partSize], content[partSize:])
-	info := f.requireFile("file", expected)
+	info := f.RequireFile("file", expected)
 	// The last part is exactly one inline blob, which must not be taken for the whole file.
 	for _, offset := range []int{0, partSize + 50, len(expected) - 100, len(expected) - 1, len(expected)} {
-		f.requireOpenedRange("file", expected, offset)
+		requireOpenedRange(f, "file", expected, offset)
 	}
-	f.putFile("inline", content[:500])
-	f.requireOpenedRange("inline", content[:500], 200)
+	f.PutFile("inline", content[:500])
+	requireOpenedRange(f, "inline", content[:500], 200)
 	require.Equal(t, client.WriteResult{Version: info.Version, Size: info.Size, ETag: info.ETag}, result)
 	require.Equal(t, map[string]string{"color": "red", "shape": "round"}, info.Attributes)
 	require.ErrorIs(t, upload.Abort(ctx), client.ErrUploadNotFound)
 }
 
-func (f *fixture) requireOpenedRange(path string, content []byte, offset int) {
+func requireOpenedRange(f *clienttest.Fixture, path string, content []byte, offset int) {
 	const length = 100
-	file, err := f.OpenRange(f.t.Context(), path, int64(offset), length)
-	require.NoError(f.t, err)
+	file, err := f.OpenRange(f.T.Context(), path, int64(offset), length)
+	require.NoError(f.T, err)
 	defer file.Close()
-	require.EqualValues(f.t, len(content), file.GetInfo().Size)
+	require.EqualValues(f.T, len(content), file.GetInfo().Size)
 	actual, err := io.ReadAll(file)
-	require.NoError(f.t, err)
-	require.Equal(f.t, content[offset:min(offset+length, len(content))], actual)
+	require.NoError(f.T, err)
+	require.Equal(f.T, content[offset:min(offset+length, len(content))], actual)
 	_, err = file.ReadAt(make([]byte, 1), int64(offset-1))
-	require.ErrorIs(f.t, err, client.ErrInvalid)
+	require.ErrorIs(f.T, err, client.ErrInvalid)
 }

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
-	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
 // File reads one immutable version of a file, and returns only verified data. ReadAt and
@@ -15,10 +15,10 @@ import (
 type File struct {
 	ctx        context.Context
 	allocation *Allocation
-	snapshot   snapshot
+	read       engine.ReadResult
 	info       FileInfo
 	isClosed   atomic.Bool
-	// start and end bound the readable bytes. The snapshot's extents begin at start, but its data at 0.
+	// start and end bound the readable bytes. The extents of read begin at start, but its data at 0.
 	start, end int64
 
 	position int64
@@ -38,14 +38,9 @@ func (f *File) clipRange(offset, length int64) (int64, error) {
 		return 0, f.wrapError(fs.ErrClosed)
 	}
 	if offset < f.start || length < 0 {
-		return 0, f.wrapError(makeInvalidError("range has offset %d and length %d; the lowest offset is %d", offset, length, f.start))
+		return 0, f.wrapError(engine.MakeInvalidError("range has offset %d and length %d; the lowest offset is %d", offset, length, f.start))
 	}
 	return max(min(length, f.end-offset), 0), nil
-}
-
-func (f *File) startDownload(offset, length int64, mayStopEarly bool) *transfer.Download {
-	extents := history.SliceExtents(f.snapshot.answer.File.Extents, offset-f.start, length)
-	return transfer.NewDownload(f.ctx, f.allocation.client.env, f.snapshot.allocation, extents, mayStopEarly)
 }
 
 func (f *File) stopDownload() {
@@ -63,11 +58,11 @@ func (f *File) Read(buffer []byte) (int, error) {
 		return 0, err
 	case remaining == 0:
 		return 0, io.EOF
-	case f.snapshot.data != nil:
-		f.unread = f.snapshot.data[f.position:f.end]
+	case f.read.Data != nil:
+		f.unread = f.read.Data[f.position:f.end]
 	case len(f.unread) == 0:
 		if f.download == nil {
-			f.download = f.startDownload(f.position, remaining, true)
+			f.download = f.allocation.getHandle().StartDownload(f.ctx, &f.read, f.position-f.start, remaining, true)
 		}
 		if f.unread, err = f.download.ReadSegment(); err != nil {
 			f.stopDownload()
@@ -89,7 +84,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	case io.SeekEnd:
 		offset += f.info.Size
 	default:
-		return 0, f.wrapError(makeInvalidError("whence is %d", whence))
+		return 0, f.wrapError(engine.MakeInvalidError("whence is %d", whence))
 	}
 	if _, err := f.clipRange(offset, 0); err != nil {
 		return 0, err
@@ -137,10 +132,10 @@ func (f *File) WriteRangeTo(output io.Writer, offset, length int64) (int64, erro
 	if length == 0 {
 		return 0, err
 	}
-	if data := f.snapshot.data; data != nil {
+	if data := f.read.Data; data != nil {
 		return writeFully(output, data[offset:offset+length])
 	}
-	download := f.startDownload(offset, length, false)
+	download := f.allocation.getHandle().StartDownload(f.ctx, &f.read, offset-f.start, length, false)
 	defer download.Close()
 	var totalCount int64
 	for totalCount < length {

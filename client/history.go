@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -25,15 +26,13 @@ type ChangeResult struct {
 // AtVersion returns a read-only handle whose files and listings are those of version, and whose Log starts there.
 // Its reads return ErrVersionPruned once the version is older than the allocation's retention.
 func (a *Allocation) AtVersion(version uint64) *Allocation {
-	pinned := *a
-	pinned.version = &version
-	return &pinned
+	return (*Allocation)(a.getHandle().AtVersion(version))
 }
 
 // FindVersionAtTime returns the version that was current at instant, by the clocks of the allocation's members, or ErrVersionPruned.
 func (a *Allocation) FindVersionAtTime(ctx context.Context, instant time.Time) (uint64, error) {
 	// Sub saturates, whereas UnixNano overflows outside the years 1678 to 2262.
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryVersionAtTime, Time: int64(instant.Sub(time.Unix(0, 0)))})
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryVersionAtTime, Time: int64(instant.Sub(time.Unix(0, 0)))})
 	if err != nil {
 		return 0, a.wrapError("find the version at "+instant.Format(time.RFC3339)+" of", "", err)
 	}
@@ -51,20 +50,20 @@ type RenamePrefixOptions struct {
 func (a *Allocation) RenamePrefix(ctx context.Context, source, target string, options RenamePrefixOptions) (ChangeResult, error) {
 	var m mutation
 	if options.IfAbsent {
-		m.operation.Conditions = []history.Condition{{Kind: history.ConditionPrefixAbsent, Path: target}}
+		m.Operation.Conditions = []history.Condition{{Kind: history.ConditionPrefixAbsent, Path: target}}
 	}
-	result, err := a.commitChange(ctx, &m, history.Change{Kind: history.ChangeRenamePrefix, Source: source, Path: target})
+	result, err := commitChange(ctx, a.beginCall(), &m, history.Change{Kind: history.ChangeRenamePrefix, Source: source, Path: target})
 	return result, a.wrapError("rename to", target, err)
 }
 
 // DeletePrefix atomically removes each path that starts with prefix. Its errors are those of RenamePrefix.
 func (a *Allocation) DeletePrefix(ctx context.Context, prefix string) (ChangeResult, error) {
-	result, err := a.commitChange(ctx, new(mutation), history.Change{Kind: history.ChangeDeletePrefix, Path: prefix})
+	result, err := commitChange(ctx, a.beginCall(), new(mutation), history.Change{Kind: history.ChangeDeletePrefix, Path: prefix})
 	return result, a.wrapError("delete", prefix, err)
 }
 
-func (a *Allocation) commitChange(ctx context.Context, m *mutation, change history.Change) (ChangeResult, error) {
-	m.addChange(change)
-	result, err := a.commitMutation(ctx, m)
+func commitChange(ctx context.Context, call engine.Call, m *mutation, change history.Change) (ChangeResult, error) {
+	m.AddChange(change)
+	result, err := call.Commit(ctx, &m.Mutation)
 	return ChangeResult{Version: result.GetFileVersion(), FileCount: int(result.FileCount)}, err
 }

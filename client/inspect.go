@@ -61,11 +61,11 @@ func (a *Allocation) inspectMembers(ctx context.Context) (Inspection, error) {
 }
 
 func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *cluster.Group, error) {
-	id, err := a.resolveID(ctx, AccessRead)
+	id, err := a.getHandle().ResolveID(ctx, AccessRead)
 	if err != nil {
 		return id, nil, err
 	}
-	group := a.client.control.GetGroup(id.Group)
+	group := a.getEngine().GetControl().GetGroup(id.Group)
 	if group == nil {
 		return id, nil, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
 	}
@@ -73,13 +73,13 @@ func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *c
 }
 
 func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, group *cluster.Group) (Inspection, error) {
-	clusterMap := a.client.control.GetMap()
+	clusterMap := a.getEngine().GetControl().GetMap()
 	members := make([]MemberReport, cluster.MemberCount)
 	for slot, member := range group.Members {
 		node := cmp.Or(clusterMap.Nodes[member.Node], &cluster.Node{Name: fmt.Sprintf("node ID %d", member.Node)})
 		members[slot] = MemberReport{Node: node.Name, State: memberDown, Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
 	}
-	if err := collectReports(ctx, members, a.client.askMembers(group, id)); err != nil {
+	if err := collectReports(ctx, members, a.askMembers(group, id)); err != nil {
 		return Inspection{}, err
 	}
 	return Inspection{Members: members}, nil
@@ -88,7 +88,7 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, 
 // isLost reports whether the allocation can never commit again: a removed
 // node does not return, and admitting a joining member needs DataCount votes.
 func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
-	clusterMap := a.client.control.GetMap()
+	clusterMap := a.getEngine().GetControl().GetMap()
 	group := clusterMap.Groups[id.Group]
 	if group == nil {
 		return false
@@ -104,11 +104,11 @@ func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
 }
 
 // askMembers returns a channel that receives one reply or error for each member.
-func (c *Client) askMembers(group *cluster.Group, id cluster.AllocationID) <-chan *memberReply {
+func (a *Allocation) askMembers(group *cluster.Group, id cluster.AllocationID) <-chan *memberReply {
 	replies := make(chan *memberReply, cluster.MemberCount)
 	for slot, member := range group.Members {
 		received := &memberReply{slot: slot}
-		c.nodes.Call(member.Node, wire.ClassForeground, &wire.Inspect{Allocation: id}, &received.reply, func(err error) {
+		a.getEngine().GetNodePool().Call(member.Node, wire.ClassForeground, &wire.Inspect{Allocation: id}, &received.reply, func(err error) {
 			received.err = wire.GetReplyError(received.reply.Status, err)
 			replies <- received
 		})

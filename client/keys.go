@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // parallelVersionReadCount is the number of allocations whose versions a change of grants reads at a time.
@@ -21,8 +22,8 @@ func (c *Client) CreateKey(ctx context.Context, options KeyOptions) (*Key, error
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.control.CreateKey(ctx, options, versions)
-	return key, translateError(err)
+	key, err := c.getControl().CreateKey(ctx, options, versions)
+	return key, engine.TranslateError(err)
 }
 
 // UpdateGrants sets a key's access to the named allocations, and keeps its other grants. It needs an admin key.
@@ -32,26 +33,26 @@ func (c *Client) UpdateGrants(ctx context.Context, keyID string, grants map[stri
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.control.UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, Grants: grants, Versions: versions})
-	return key, translateError(err)
+	key, err := c.getControl().UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, Grants: grants, Versions: versions})
+	return key, engine.TranslateError(err)
 }
 
 // SetHistoryAccess sets whether a key's grants also reach the versions from before they were given. It needs an admin key.
 func (c *Client) SetHistoryAccess(ctx context.Context, keyID string, isAllowed bool) (*Key, error) {
-	key, err := c.control.UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, History: &isAllowed})
-	return key, translateError(err)
+	key, err := c.getControl().UpdateKey(ctx, api.GrantUpdate{KeyID: keyID, History: &isAllowed})
+	return key, engine.TranslateError(err)
 }
 
 // RevokeKey permanently disables a key. It needs an admin key.
 func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
-	return translateError(c.control.RevokeKey(ctx, keyID))
+	return engine.TranslateError(c.getControl().RevokeKey(ctx, keyID))
 }
 
 // ListKeys iterates over the keys that are not revoked, and ends after an error. It needs an admin key.
 func (c *Client) ListKeys(ctx context.Context) iter.Seq2[Key, error] {
 	return func(yield func(Key, error) bool) {
-		for key, err := range c.control.ScanKeys(ctx) {
-			if !yield(key, translateError(err)) {
+		for key, err := range c.getControl().ScanKeys(ctx) {
+			if !yield(key, engine.TranslateError(err)) {
 				return
 			}
 		}
@@ -61,8 +62,8 @@ func (c *Client) ListKeys(ctx context.Context) iter.Seq2[Key, error] {
 // readGrantedVersions returns the current version of each allocation that grants gives access to.
 // It leaves out an absent allocation and an unknown access level, which the controllers refuse.
 func (c *Client) readGrantedVersions(ctx context.Context, grants map[string]Access) (map[string]uint64, error) {
-	if err := c.requireAdmin(ctx); err != nil {
-		return nil, translateError(err)
+	if err := c.getEngine().RequireAdmin(ctx); err != nil {
+		return nil, engine.TranslateError(err)
 	}
 	var mutex sync.Mutex
 	versions := map[string]uint64{}

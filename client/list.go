@@ -51,15 +51,16 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 		Kind: history.QueryList, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
 		Limit: uint32(min(options.PageSize, MaxPageSize)), WithoutAttributes: !options.WithAttributes,
 	}
-	answer, err := a.runRead(ctx, coordinator.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && a.version == nil})
+	pinned := a.getHandle().GetPinnedVersion()
+	answer, err := a.beginCall().RunRead(ctx, coordinator.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && pinned == nil})
 	if err != nil {
 		return Page{}, a.wrapError("list", options.Prefix, err)
 	}
 	page := Page{Version: answer.Version, Entries: make([]Entry, len(answer.Entries))}
 	if options.WithoutVersion {
 		page.Version = 0
-	} else if a.version != nil {
-		page.Version = *a.version
+	} else if pinned != nil {
+		page.Version = *pinned
 	}
 	for index := range answer.Entries {
 		entry := &answer.Entries[index]

@@ -57,12 +57,12 @@ type LogChange struct {
 func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 	return func(yield func(LogRecord, error) bool) {
 		query := history.Query{Kind: history.QueryLog, Descending: true, Limit: logPageSize}
-		if a.version != nil {
-			query.AtVersion, query.Version = true, *a.version
+		if pinned := a.getHandle().GetPinnedVersion(); pinned != nil {
+			query.AtVersion, query.Version = true, *pinned
 		}
-		names := authorNames{client: a.client, names: map[string]string{}}
+		names := authorNames{control: a.getEngine().GetControl(), names: map[string]string{}}
 		for {
-			answer, err := a.runQuery(ctx, query)
+			answer, err := a.beginCall().RunQuery(ctx, query)
 			if err != nil {
 				yield(LogRecord{}, a.wrapError("read the log of", "", err))
 				return
@@ -121,7 +121,7 @@ func makeLogOperation(operation *history.Operation, result *history.Result) LogO
 
 // authorNames looks up each key's name once, and none after a failure.
 type authorNames struct {
-	client    *Client
+	control   *api.Client
 	names     map[string]string
 	hasFailed bool
 }
@@ -132,7 +132,7 @@ func (n *authorNames) findName(ctx context.Context, author string) string {
 		ctx, cancel := context.WithTimeout(ctx, authorNameTimeout)
 		defer cancel()
 		var err error
-		name, err = n.client.control.GetKeyName(ctx, author)
+		name, err = n.control.GetKeyName(ctx, author)
 		n.names[author], n.hasFailed = name, err != nil && !errors.Is(err, api.ErrNotFound)
 	}
 	return name

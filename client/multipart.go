@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -21,27 +21,6 @@ const (
 	// MaxFileSize applies to any file or part.
 	MaxFileSize = history.MaxFileSize
 )
-
-// The causes that are specific to multipart uploads. Each also matches its class.
-var (
-	// ErrUploadNotFound is an ErrNotFound: the upload never existed, or is completed or aborted.
-	ErrUploadNotFound error = &causeError{ErrNotFound, "multipart upload not found"}
-	// ErrInvalidPart is an ErrInvalid of Complete.
-	ErrInvalidPart error = &causeError{ErrInvalid, history.StatusInvalidPart.String()}
-	// ErrInvalidPartOrder is an ErrInvalid of Complete.
-	ErrInvalidPartOrder error = &causeError{ErrInvalid, history.StatusInvalidPartOrder.String()}
-	// ErrPartTooSmall is an ErrInvalid of Complete.
-	ErrPartTooSmall error = &causeError{ErrInvalid, history.StatusPartTooSmall.String()}
-	// ErrInvalidRange is an ErrInvalid of CopyPart.
-	ErrInvalidRange error = &causeError{ErrInvalid, history.StatusInvalidRange.String()}
-	// ErrTooLarge is an ErrInvalid: the file would exceed MaxFileSize, or the limit on its pieces or attributes.
-	ErrTooLarge error = &causeError{ErrInvalid, history.StatusTooLarge.String()}
-)
-
-var uploadErrors = map[history.Status]error{
-	history.StatusNoSuchUpload: ErrUploadNotFound, history.StatusInvalidPart: ErrInvalidPart, history.StatusInvalidPartOrder: ErrInvalidPartOrder,
-	history.StatusPartTooSmall: ErrPartTooSmall, history.StatusInvalidRange: ErrInvalidRange, history.StatusTooLarge: ErrTooLarge,
-}
 
 // UploadInfo describes an incomplete multipart upload.
 type UploadInfo struct {
@@ -73,7 +52,7 @@ type Upload struct {
 
 // CreateUpload begins a multipart upload to path. End it with Complete or Abort: its parts count towards the quota.
 func (a *Allocation) CreateUpload(ctx context.Context, path string, attributes map[string]string) (*Upload, error) {
-	stored := history.Upload{Path: path, ID: a.client.env.IDs.NewID(), Author: a.author, Attributes: encodeAttributes(attributes)}
+	stored := a.getHandle().NewUpload(path, encodeAttributes(attributes))
 	u := &Upload{allocation: a, id: stored.ID, info: UploadInfo{Path: path}}
 	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateCheckedUpload, Attributes: stored.Attributes})
 	if err != nil {
@@ -90,7 +69,7 @@ func (a *Allocation) OpenUpload(ctx context.Context, path, id string) (*Upload, 
 	if !isValid {
 		return nil, a.wrapError("open upload", path, ErrUploadNotFound)
 	}
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryParts, Path: path, Upload: parsedID, AfterPart: MaxPartNumber})
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryParts, Path: path, Upload: parsedID, AfterPart: MaxPartNumber})
 	if err != nil {
 		return nil, a.wrapError("open upload", path, err)
 	}
@@ -102,30 +81,29 @@ func (u *Upload) GetInfo() UploadInfo { return u.info }
 
 // PutPart stores body as a part, and replaces any part with that number. options.Condition must be zero.
 func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader, options PutOptions) (PartInfo, error) {
-	part, err := u.putPart(ctx, number, body, &options)
+	part, err := u.putPart(ctx, u.allocation.beginCall(), number, body, &options)
 	return part, u.allocation.wrapError("put part of", u.info.Path, err)
 }
 
-func (u *Upload) putPart(ctx context.Context, number int, body io.Reader, options *PutOptions) (PartInfo, error) {
-	ctx = quorumwait.NewContext(ctx)
+func (u *Upload) putPart(ctx context.Context, call engine.Call, number int, body io.Reader, options *PutOptions) (PartInfo, error) {
 	if options.Condition != (Condition{}) {
-		return PartInfo{}, makeInvalidError("a part has no condition; pass it to Complete")
+		return PartInfo{}, engine.MakeInvalidError("a part has no condition; pass it to Complete")
 	}
 	if err := validatePartNumber(number); err != nil {
 		return PartInfo{}, err
 	}
-	prepared, base, err := u.allocation.receiveBody(ctx, u.info.Path, body, options)
+	prepared, err := receiveBody(ctx, call, u.info.Path, body, options)
 	if err != nil {
 		return PartInfo{}, err
 	}
-	m := mutation{base: base}
-	m.addData(&prepared)
-	change := history.Change{Kind: history.ChangePutPart, PartNumber: uint32(number), Content: prepared.content, Attributes: prepared.attributes}
-	result, err := u.commitChange(ctx, &m, change)
+	m := engine.Mutation{Base: prepared.Base}
+	m.AddContent(history.Change{Kind: history.ChangePutPart, Path: u.info.Path, Upload: u.id, PartNumber: uint32(number)}, &prepared)
+	result, err := call.Commit(ctx, &m)
 	if err != nil {
 		return PartInfo{}, err
 	}
-	return makePartInfo(number, &history.File{Size: change.Content.Size, ETag: change.Content.ETag, Time: result.Time, Attributes: change.Attributes}), nil
+	stored := history.File{Size: prepared.Content.Size, ETag: prepared.Content.ETag, Time: result.Time, Attributes: prepared.Attributes}
+	return makePartInfo(number, &stored), nil
 }
 
 // CopyPartOptions selects the source's bytes.
@@ -143,14 +121,13 @@ func (u *Upload) CopyPart(ctx context.Context, number int, sourceAllocation *All
 }
 
 func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
-	ctx = quorumwait.NewContext(ctx)
 	if err := validatePartNumber(number); err != nil {
 		return PartInfo{}, err
 	}
 	if options.Offset < 0 || options.Length < 0 {
 		return PartInfo{}, ErrInvalidRange
 	}
-	if !u.allocation.isSameAllocation(sourceAllocation) {
+	if !u.allocation.getHandle().CanShareContent(sourceAllocation.getHandle()) {
 		return u.streamPart(ctx, number, sourceAllocation, source, options)
 	}
 	change := history.Change{Kind: history.ChangeCopyPart, PartNumber: uint32(number), Source: source, Offset: options.Offset, Length: options.Length}
@@ -167,7 +144,8 @@ func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *All
 }
 
 func (u *Upload) streamPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
-	file, err := sourceAllocation.openIf(ctx, source, options.Offset, cmp.Or(options.Length, MaxFileSize), options.Source)
+	call := u.allocation.beginCall()
+	file, err := sourceAllocation.openIf(ctx, call, source, options.Offset, cmp.Or(options.Length, MaxFileSize), options.Source)
 	if err != nil {
 		return PartInfo{}, err
 	}
@@ -176,7 +154,7 @@ func (u *Upload) streamPart(ctx context.Context, number int, sourceAllocation *A
 	if length < options.Length {
 		return PartInfo{}, ErrInvalidRange
 	}
-	return u.putPart(ctx, number, file, &PutOptions{Size: length, ComputeMD5: true})
+	return u.putPart(ctx, call, number, file, &PutOptions{Size: length, ComputeMD5: true})
 }
 
 // CompleteOptions are the optional parameters of Complete.
@@ -213,13 +191,13 @@ func (u *Upload) Abort(ctx context.Context) error {
 
 func (u *Upload) commitChange(ctx context.Context, m *mutation, change history.Change) (history.Result, error) {
 	change.Path, change.Upload = u.info.Path, u.id
-	m.addChange(change)
-	return u.allocation.commitMutation(ctx, m)
+	m.AddChange(change)
+	return u.allocation.beginCall().Commit(ctx, &m.Mutation)
 }
 
 func validatePartNumber(number int) error {
 	if number < 1 || number > MaxPartNumber {
-		return makeInvalidError("part number %d is not between 1 and %d", number, MaxPartNumber)
+		return engine.MakeInvalidError("part number %d is not between 1 and %d", number, MaxPartNumber)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -13,7 +14,7 @@ func (u *Upload) ListParts(ctx context.Context, afterNumber int) iter.Seq2[PartI
 		// The extra entry tells a caller who takes MaxPageSize parts whether more follow.
 		query := history.Query{Kind: history.QueryParts, Path: u.info.Path, Upload: u.id, Limit: MaxPageSize + 1}
 		for query.AfterPart = uint32(min(max(afterNumber, 0), MaxPartNumber)); ; {
-			answer, err := u.allocation.runQuery(ctx, query)
+			answer, err := u.allocation.beginCall().RunQuery(ctx, query)
 			if err != nil {
 				yield(PartInfo{}, u.allocation.wrapError("list parts of", u.info.Path, err))
 				return
@@ -60,9 +61,9 @@ func (a *Allocation) ListUploads(ctx context.Context, options ListUploadsOptions
 	}
 	var isValid bool
 	if query.Upload, isValid = parseUploadID(options.StartAfterID); !isValid && options.StartAfterID != "" {
-		return UploadPage{}, a.wrapError("list uploads", options.Prefix, makeInvalidError("%.80q is not an upload ID", options.StartAfterID))
+		return UploadPage{}, a.wrapError("list uploads", options.Prefix, engine.MakeInvalidError("%.80q is not an upload ID", options.StartAfterID))
 	}
-	answer, err := a.runQuery(ctx, query)
+	answer, err := a.beginCall().RunQuery(ctx, query)
 	if err != nil {
 		return UploadPage{}, a.wrapError("list uploads", options.Prefix, err)
 	}

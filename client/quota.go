@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -12,11 +13,11 @@ import (
 const minQuotaCheckSize = 64 << 20
 
 // checkQuota refuses before a long upload what the commit would refuse after it.
-func (a *Allocation) checkQuota(ctx context.Context, path string, size int64) error {
+func checkQuota(ctx context.Context, call engine.Call, path string, size int64) error {
 	if size < minQuotaCheckSize || size > MaxFileSize {
 		return nil
 	}
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryState})
+	answer, err := call.RunQuery(ctx, history.Query{Kind: history.QueryState})
 	if err != nil {
 		return err
 	}
@@ -24,7 +25,7 @@ func (a *Allocation) checkQuota(ctx context.Context, path string, size int64) er
 	if quota == 0 || usedBytes+size <= quota {
 		return nil
 	}
-	replaced, err := a.Stat(ctx, path)
+	replaced, err := statFile(ctx, call, path)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}

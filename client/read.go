@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -45,9 +46,14 @@ func decodeAttributes(encoded []history.Attribute) map[string]string {
 
 // Stat describes the current version of a file, or returns ErrNotFound.
 func (a *Allocation) Stat(ctx context.Context, path string) (FileInfo, error) {
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryFile, Path: path, HasRange: true})
+	info, err := statFile(ctx, a.beginCall(), path)
+	return info, a.wrapError("stat", path, err)
+}
+
+func statFile(ctx context.Context, call engine.Call, path string) (FileInfo, error) {
+	answer, err := call.RunQuery(ctx, history.Query{Kind: history.QueryFile, Path: path, HasRange: true})
 	if err != nil {
-		return FileInfo{}, a.wrapError("stat", path, err)
+		return FileInfo{}, err
 	}
 	return makeFileInfo(path, answer.File), nil
 }
@@ -61,16 +67,23 @@ func (a *Allocation) Open(ctx context.Context, path string) (*File, error) {
 // OpenRange is Open for a caller that reads only length bytes from offset. The File's position starts at offset,
 // it ends with the range, and reading below offset is ErrInvalid. Neither metadata nor data outside the range is fetched.
 func (a *Allocation) OpenRange(ctx context.Context, path string, offset, length int64) (*File, error) {
+	return a.openRange(ctx, a.beginCall(), path, offset, length)
+}
+
+// openRange is OpenRange as a step of call, which may have begun on another allocation.
+func (a *Allocation) openRange(ctx context.Context, call engine.Call, path string, offset, length int64) (*File, error) {
 	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length}
-	result, err := a.readSnapshot(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
+	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
 	if err == nil {
-		err = convertStatus(result.answer.Status)
+		err = engine.ConvertStatus(result.Answer.Status)
 	}
 	if err != nil {
 		return nil, a.wrapError("open", path, err)
 	}
-	info := makeFileInfo(path, result.answer.File)
-	return &File{ctx: ctx, allocation: a, snapshot: result, info: info, start: offset, end: offset + min(length, info.Size-offset), position: offset}, nil
+	info := makeFileInfo(path, result.Answer.File)
+	return &File{
+		ctx: ctx, allocation: a, read: result, info: info, start: offset, end: offset + min(length, info.Size-offset), position: offset,
+	}, nil
 }
 
 // Get returns the whole content of a file. Use Open for one that may not fit in memory.
@@ -87,7 +100,7 @@ func (a *Allocation) GetRange(ctx context.Context, path string, offset, length i
 	if length, err = file.clipRange(offset, length); err != nil {
 		return nil, FileInfo{}, err
 	}
-	if data := file.snapshot.data; int64(len(data)) == length && length == file.info.Size && !file.snapshot.isDataShared {
+	if data := file.read.Data; int64(len(data)) == length && length == file.info.Size && !file.read.IsDataShared {
 		return data, file.info, nil
 	}
 	output := bytes.NewBuffer(make([]byte, 0, min(length, maxPreallocation)))

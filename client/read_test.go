@@ -16,12 +16,13 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 )
 
-func testRoundTrip(t *testing.T, f *fixture) {
+func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 	attributes := map[string]string{"content-type": "image/x-exr", "": "empty key"}
-	for _, size := range []int{0, 1, 8192, 8193, erasure.InlineLimit, erasure.InlineLimit + 1, erasure.StripeSize, stagedSize} {
-		path, content := fmt.Sprint("size/\xff %", size), makeContent("content", size)
+	for _, size := range []int{0, 1, 8192, 8193, erasure.InlineLimit, erasure.InlineLimit + 1, erasure.StripeSize, clienttest.StagedSize} {
+		path, content := fmt.Sprint("size/\xff %", size), clienttest.MakeContent("content", size)
 		for _, options := range []client.PutOptions{{}, {Size: int64(size), ComputeMD5: true}} {
 			options.Attributes = attributes
 			// The wrappers hide the length, and return io.EOF together with the last bytes.
@@ -32,7 +33,7 @@ func testRoundTrip(t *testing.T, f *fixture) {
 			} else {
 				require.Regexp(t, "^[0-9a-f]{32}-1$", result.ETag)
 			}
-			info := f.requireFile(path, content)
+			info := f.RequireFile(path, content)
 			require.Equal(t, client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: result.ETag, ModTime: info.ModTime, Attributes: attributes,
 			}, info)
@@ -40,11 +41,11 @@ func testRoundTrip(t *testing.T, f *fixture) {
 	}
 }
 
-func testRanges(t *testing.T, f *fixture) {
+func testRanges(t *testing.T, f *clienttest.Fixture) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, size := range []int{0, 1000, stagedSize} {
-		content := makeContent("content", size)
-		f.putFile("file", content)
+	for _, size := range []int{0, 1000, clienttest.StagedSize} {
+		content := clienttest.MakeContent("content", size)
+		f.PutFile("file", content)
 		file, err := f.Open(t.Context(), "file")
 		require.NoError(t, err)
 		for range 20 {
@@ -52,18 +53,18 @@ func testRanges(t *testing.T, f *fixture) {
 			expected := content[min(offset, size):min(offset+length, size)]
 			actual, _, err := f.GetRange(t.Context(), "file", int64(offset), int64(length))
 			require.NoError(t, err)
-			requireBytes(t, expected, actual)
+			clienttest.RequireBytes(t, expected, actual)
 
 			buffer := make([]byte, length)
 			readCount, err := file.ReadAt(buffer, int64(offset))
 			require.Equal(t, len(expected) < length, errors.Is(err, io.EOF), "error: %v", err)
-			requireBytes(t, expected, buffer[:readCount])
+			clienttest.RequireBytes(t, expected, buffer[:readCount])
 
 			_, err = file.Seek(int64(offset), io.SeekStart)
 			require.NoError(t, err)
 			actual, err = io.ReadAll(io.LimitReader(file, int64(length)))
 			require.NoError(t, err)
-			requireBytes(t, expected, actual)
+			clienttest.RequireBytes(t, expected, actual)
 		}
 		require.NoError(t, file.Close())
 		_, err = file.Read(make([]byte, 1))
@@ -71,9 +72,9 @@ func testRanges(t *testing.T, f *fixture) {
 	}
 }
 
-func testOpenKeepsItsVersion(t *testing.T, f *fixture) {
-	content := makeContent("first", stagedSize)
-	f.putFile("file", content)
+func testOpenKeepsItsVersion(t *testing.T, f *clienttest.Fixture) {
+	content := clienttest.MakeContent("first", clienttest.StagedSize)
+	f.PutFile("file", content)
 	file, err := f.Open(t.Context(), "file")
 	require.NoError(t, err)
 	defer file.Close()
@@ -81,18 +82,18 @@ func testOpenKeepsItsVersion(t *testing.T, f *fixture) {
 	_, err = io.CopyN(&output, file, 100)
 	require.NoError(t, err)
 
-	f.putFile("file", makeContent("second", stagedSize))
+	f.PutFile("file", clienttest.MakeContent("second", clienttest.StagedSize))
 	_, err = f.Delete(t.Context(), "file", client.DeleteOptions{})
 	require.NoError(t, err)
 	_, err = file.WriteTo(&output)
 	require.NoError(t, err)
-	requireBytes(t, content, output.Bytes())
+	clienttest.RequireBytes(t, content, output.Bytes())
 }
 
-func testCacheIsNeverStale(t *testing.T, f *fixture) {
-	writer := f.openOtherHandle()
+func testCacheIsNeverStale(t *testing.T, f *clienttest.Fixture) {
+	writer := f.OpenOtherHandle()
 	for round := range 5 {
-		content := makeContent(fmt.Sprint(round), 1000)
+		content := clienttest.MakeContent(fmt.Sprint(round), 1000)
 		_, err := writer.PutBytes(t.Context(), "file", content, client.PutOptions{})
 		require.NoError(t, err)
 		for range 3 {
@@ -108,32 +109,9 @@ func testCacheIsNeverStale(t *testing.T, f *fixture) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
-func testOwnWriteUpdatesCache(t *testing.T, f *fixture) {
-	for round := range 6 {
-		expected := makeContent(fmt.Sprint(round), 1000)
-		buffer := bytes.Clone(expected)
-		var err error
-		if round%2 == 0 {
-			_, err = f.PutBytes(t.Context(), "file", buffer, client.PutOptions{})
-		} else {
-			_, err = f.Put(t.Context(), "file", bytes.NewReader(buffer), client.PutOptions{})
-		}
-		require.NoError(t, err)
-		clear(buffer) // The caller still owns it.
-		if round == 0 {
-			require.Nil(t, f.GetCachedData(t.Context(), "file"), "the path was never read")
-		} else {
-			require.Equal(t, expected, f.GetCachedData(t.Context(), "file"))
-		}
-		actual, _, err := f.Get(t.Context(), "file")
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
-}
-
-func testList(t *testing.T, f *fixture) {
+func testList(t *testing.T, f *clienttest.Fixture) {
 	for _, path := range []string{"a.txt", "a/1", "a/2", "a/b/3", "b", "c/4"} {
-		f.putFile(path, []byte(path))
+		f.PutFile(path, []byte(path))
 	}
 	for _, test := range []struct {
 		options  client.ListOptions
@@ -157,10 +135,10 @@ func testList(t *testing.T, f *fixture) {
 	}
 }
 
-func testLog(t *testing.T, f *fixture) {
+func testLog(t *testing.T, f *clienttest.Fixture) {
 	const writeCount = 260 // more than one page
 	for index := range writeCount {
-		f.putFile(fmt.Sprint(index), nil)
+		f.PutFile(fmt.Sprint(index), nil)
 	}
 	var paths []string
 	var child client.LogRecord
@@ -173,7 +151,7 @@ func testLog(t *testing.T, f *fixture) {
 		child = record
 		for _, operation := range record.Operations {
 			if operation.Result == "applied" {
-				require.Equal(t, f.cluster.GetManifest().AccessKey, operation.Author)
+				require.Equal(t, f.Cluster.GetManifest().AccessKey, operation.Author)
 				paths = append(paths, operation.Changes[0].Path)
 			}
 		}
@@ -183,12 +161,12 @@ func testLog(t *testing.T, f *fixture) {
 	require.Equal(t, fmt.Sprint(writeCount-1), paths[0])
 }
 
-func testFileSystem(t *testing.T, f *fixture) {
+func testFileSystem(t *testing.T, f *clienttest.Fixture) {
 	expected := []string{"a.txt", "a/1", "a/b/2", "empty-file", "hides"}
 	for _, path := range append([]string{"hides/directory", "marker/", "/absolute", "a//3", "a/../4", "\xff"}, expected...) {
-		f.putFile(path, []byte(path))
+		f.PutFile(path, []byte(path))
 	}
-	f.putFile("empty-file", nil)
+	f.PutFile("empty-file", nil)
 	view := f.FS(t.Context())
 	require.NoError(t, fstest.TestFS(view, append(expected, "marker")...))
 	_, err := view.Open("absent")

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // RepairStatus is the background work of the cluster, with the fields that `ostraka repair status --json` prints.
@@ -23,17 +24,17 @@ type UnrebuildableFile = api.UnrebuildableFile
 
 // GetRepairStatus returns the backlog, from reports that the nodes make after the call begins. It needs an admin key.
 func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {
-	status, err := c.control.GetRepairStatus(ctx)
-	return status, translateError(err)
+	status, err := c.getControl().GetRepairStatus(ctx)
+	return status, engine.TranslateError(err)
 }
 
 // SetRepairPaused pauses or resumes background repair on all nodes. It needs an admin key.
 // The catch-up that a write needs, and the rollback of abandoned writes, are never paused.
 func (c *Client) SetRepairPaused(ctx context.Context, isPaused bool) error {
-	return translateError(c.control.SetRepairPaused(ctx, isPaused))
+	return engine.TranslateError(c.getControl().SetRepairPaused(ctx, isPaused))
 }
 
 // StartScrub makes every node verify all of its fragments. GetRepairStatus shows the progress. It needs an admin key.
 func (c *Client) StartScrub(ctx context.Context) error {
-	return translateError(c.control.StartScrub(ctx))
+	return engine.TranslateError(c.getControl().StartScrub(ctx))
 }

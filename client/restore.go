@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -21,21 +21,21 @@ func (a *Allocation) RestorePrefix(ctx context.Context, prefix string, version u
 }
 
 func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (result ChangeResult, err error) {
-	ctx = quorumwait.NewContext(ctx)
-	base, err := a.checkVersionGranted(ctx, &change)
+	call := a.beginCall()
+	base, err := checkVersionGranted(ctx, call, &change)
 	if err == nil {
-		result, err = a.commitChange(ctx, &mutation{base: base}, change)
+		result, err = commitChange(ctx, call, &mutation{engine.Mutation{Base: base}}, change)
 	}
 	return result, a.wrapError("restore", change.Path, err)
 }
 
 // checkVersionGranted reads at the version, because only that tells whether the key's grant reaches it.
 // It returns the base version of a write that began with this read.
-func (a *Allocation) checkVersionGranted(ctx context.Context, change *history.Change) (baseVersion, error) {
+func checkVersionGranted(ctx context.Context, call engine.Call, change *history.Change) (engine.BaseVersion, error) {
 	query := history.Query{Kind: history.QueryList, Path: change.Path, Limit: 1, AtVersion: true, Version: change.Version}
-	result, err := a.readSnapshot(ctx, AccessWrite, coordinator.ReadOptions{Query: query})
-	if err == nil && result.answer.Status == history.StatusVersionNotGranted {
-		err = convertStatus(result.answer.Status)
+	result, err := call.Read(ctx, AccessWrite, coordinator.ReadOptions{Query: query})
+	if err == nil && result.Answer.Status == history.StatusVersionNotGranted {
+		err = engine.ConvertStatus(result.Answer.Status)
 	}
-	return result.base, err
+	return result.Base, err
 }

@@ -41,7 +41,7 @@ type Summary struct {
 
 // GetSummary returns the allocation's version, usage and settings.
 func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
-	answer, err := a.runQuery(ctx, history.Query{Kind: history.QueryState})
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryState})
 	if err != nil {
 		return Summary{}, a.wrapError("read the state of", "", err)
 	}
@@ -59,10 +59,10 @@ func (a *Allocation) GetVersion(ctx context.Context) (uint64, error) {
 // UpdateSettings commits update as a version of the allocation. It needs an admin key.
 func (a *Allocation) UpdateSettings(ctx context.Context, update SettingsUpdate) error {
 	var m mutation
-	m.addChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate(update)})
-	err := a.client.requireAdmin(ctx)
+	m.AddChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate(update)})
+	err := a.getEngine().RequireAdmin(ctx)
 	if err == nil {
-		_, err = a.commitMutation(ctx, &m)
+		_, err = a.beginCall().Commit(ctx, &m.Mutation)
 	}
 	return a.wrapError("update the settings of", "", err)
 }

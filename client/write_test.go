@@ -18,16 +18,18 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 var errChecksum = errors.New("checksum differs")
 
-func testFailedBody(t *testing.T, f *fixture) {
-	for _, size := range []int{100, erasure.InlineLimit, erasure.StripeSize, stagedSize} {
-		content := makeContent("content", size)
+func testFailedBody(t *testing.T, f *clienttest.Fixture) {
+	for _, size := range []int{100, erasure.InlineLimit, erasure.StripeSize, clienttest.StagedSize} {
+		content := clienttest.MakeContent("content", size)
 		for _, cause := range []error{errChecksum, io.ErrUnexpectedEOF, fmt.Errorf("truncated: %w", io.EOF)} {
 			for _, declaredSize := range []int64{0, int64(size)} {
 				body := iotest.DataErrReader(io.MultiReader(bytes.NewReader(content), iotest.ErrReader(cause)))
@@ -42,26 +44,26 @@ func testFailedBody(t *testing.T, f *fixture) {
 			require.ErrorIs(t, err, client.ErrSizeMismatch)
 		}
 	}
-	f.requireAbsent("file")
+	f.RequireAbsent("file")
 }
 
-func testBeforeCommit(t *testing.T, f *fixture) {
-	for _, size := range []int{0, 100, stagedSize} {
-		path, content := fmt.Sprint(size), makeContent("content", size)
+func testBeforeCommit(t *testing.T, f *clienttest.Fixture) {
+	for _, size := range []int{0, 100, clienttest.StagedSize} {
+		path, content := fmt.Sprint(size), clienttest.MakeContent("content", size)
 		_, err := f.PutBytes(t.Context(), path, content, client.PutOptions{BeforeCommit: func(*client.Content) error { return errChecksum }})
 		require.ErrorIs(t, err, errChecksum)
-		f.requireAbsent(path)
+		f.RequireAbsent(path)
 
 		_, err = f.PutBytes(t.Context(), path, content, client.PutOptions{ComputeMD5: true, BeforeCommit: func(summary *client.Content) error {
 			summary.Attributes["trailer"] = fmt.Sprintf("%d %x", summary.Size, summary.MD5)
 			return nil
 		}})
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf("%d %x", size, md5.Sum(content)), f.requireFile(path, content).Attributes["trailer"])
+		require.Equal(t, fmt.Sprintf("%d %x", size, md5.Sum(content)), f.RequireFile(path, content).Attributes["trailer"])
 	}
 }
 
-func testConditions(t *testing.T, f *fixture) {
+func testConditions(t *testing.T, f *clienttest.Fixture) {
 	put := func(condition client.Condition) (client.WriteResult, error) {
 		return f.PutBytes(t.Context(), "file", []byte(fmt.Sprint(condition)), client.PutOptions{Condition: condition})
 	}
@@ -83,36 +85,36 @@ func testConditions(t *testing.T, f *fixture) {
 	require.Equal(t, second.Version, info.Version)
 }
 
-func testOvertakenWrite(t *testing.T, f *fixture) {
-	other := f.openOtherHandle()
+func testOvertakenWrite(t *testing.T, f *clienttest.Fixture) {
+	other := f.OpenOtherHandle()
 	putOvertaken := func(path, otherPath string, size int) error {
 		overtake := makeHookReader(func() {
 			time.Sleep(500 * time.Millisecond) // The stalled put reads its base version meanwhile.
 			_, err := other.PutBytes(t.Context(), otherPath, []byte("other"), client.PutOptions{})
 			require.NoError(t, err)
 		})
-		_, err := f.Put(t.Context(), path, io.MultiReader(bytes.NewReader(makeContent(path, size)), overtake), client.PutOptions{})
+		_, err := f.Put(t.Context(), path, io.MultiReader(bytes.NewReader(clienttest.MakeContent(path, size)), overtake), client.PutOptions{})
 		return err
 	}
-	for _, size := range []int{100, stagedSize} {
+	for _, size := range []int{100, clienttest.StagedSize} {
 		require.ErrorIs(t, putOvertaken("same", "same", size), client.ErrConcurrentWrite)
-		f.requireFile("same", []byte("other"))
+		f.RequireFile("same", []byte("other"))
 		require.NoError(t, putOvertaken("same", "different", size))
 	}
 	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{LastWriterWins: new(true)}))
 	require.NoError(t, putOvertaken("same", "same", 100))
-	f.requireFile("same", makeContent("same", 100))
+	f.RequireFile("same", clienttest.MakeContent("same", 100))
 }
 
-func testDeleteAndRename(t *testing.T, f *fixture) {
-	content := makeContent("content", stagedSize)
-	written := f.putFile("source", content)
-	f.putFile("target", nil)
+func testDeleteAndRename(t *testing.T, f *clienttest.Fixture) {
+	content := clienttest.MakeContent("content", clienttest.StagedSize)
+	written := f.PutFile("source", content)
+	f.PutFile("target", nil)
 	_, err := f.Rename(t.Context(), "source", "target", client.RenameOptions{Target: client.Condition{IfAbsent: true}})
 	require.ErrorIs(t, err, client.ErrConditionFailed)
 	version, err := f.Rename(t.Context(), "source", "target", client.RenameOptions{})
 	require.NoError(t, err)
-	require.Equal(t, written.ETag, f.requireFile("target", content).ETag)
+	require.Equal(t, written.ETag, f.RequireFile("target", content).ETag)
 
 	_, err = f.Rename(t.Context(), "source", "target", client.RenameOptions{})
 	require.ErrorIs(t, err, client.ErrNotFound)
@@ -123,10 +125,10 @@ func testDeleteAndRename(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	_, err = f.Delete(t.Context(), "target", client.DeleteOptions{Condition: client.Condition{IfVersion: version}})
 	require.NoError(t, err)
-	f.requireAbsent("target")
+	f.RequireAbsent("target")
 }
 
-func testInvalidArguments(t *testing.T, f *fixture) {
+func testInvalidArguments(t *testing.T, f *clienttest.Fixture) {
 	unread := makeHookReader(func() { t.Error("the body was read") })
 	for _, path := range []string{"", strings.Repeat("a", 5000)} {
 		_, err := f.Put(t.Context(), path, unread, client.PutOptions{})
@@ -140,11 +142,11 @@ func testInvalidArguments(t *testing.T, f *fixture) {
 	require.ErrorIs(t, err, client.ErrInvalid)
 	_, err = f.NewBatch().Commit(t.Context())
 	require.ErrorIs(t, err, client.ErrInvalid)
-	_, err = f.client.CreateAllocation(t.Context(), "Not Valid")
+	_, err = f.Client.CreateAllocation(t.Context(), "Not Valid")
 	require.ErrorIs(t, err, client.ErrInvalid)
 }
 
-func testCancellation(t *testing.T, f *fixture) {
+func testCancellation(t *testing.T, f *clienttest.Fixture) {
 	var notApplied []string
 	for index := range 100 {
 		path := fmt.Sprint(index)
@@ -158,17 +160,17 @@ func testCancellation(t *testing.T, f *fixture) {
 			}
 		}
 	}
-	f.putFile("last", nil)
+	f.PutFile("last", nil)
 	require.NotEmpty(t, notApplied)
 	for _, path := range notApplied {
-		f.requireAbsent(path)
+		f.RequireAbsent(path)
 	}
 }
 
 // The context ends between the upload and the commit. A select between two ready channels then takes either, so the put is repeated.
-func testCancellationAfterUpload(t *testing.T, f *fixture) {
+func testCancellationAfterUpload(t *testing.T, f *clienttest.Fixture) {
 	const putCount = 12
-	content := makeContent("content", erasure.InlineLimit+1)
+	content := clienttest.MakeContent("content", erasure.InlineLimit+1)
 	for range putCount {
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err := f.PutBytes(ctx, "file", content, client.PutOptions{BeforeCommit: func(*client.Content) error { cancel(); return nil }})
@@ -188,9 +190,9 @@ func testCancellationAfterUpload(t *testing.T, f *fixture) {
 	}, clustertest.ConvergenceTimeout, 50*time.Millisecond)
 }
 
-func testBatch(t *testing.T, f *fixture) {
-	old, large := f.putFile("old", []byte("old")), makeContent("large", stagedSize)
-	f.putFile("obsolete", nil)
+func testBatch(t *testing.T, f *clienttest.Fixture) {
+	old, large := f.PutFile("old", []byte("old")), clienttest.MakeContent("large", clienttest.StagedSize)
+	f.PutFile("obsolete", nil)
 	buildBatch := func(version uint64) *client.Batch {
 		batch := f.NewBatch()
 		batch.RequirePath("old", client.Condition{IfVersion: version})
@@ -213,61 +215,65 @@ func testBatch(t *testing.T, f *fixture) {
 	batch.RequireAllocationVersion(old.Version)
 	_, err = batch.Commit(t.Context())
 	require.ErrorIs(t, err, client.ErrConditionFailed)
-	f.requireAbsent("small")
+	f.RequireAbsent("small")
 
 	batch = buildBatch(old.Version)
 	version, err := batch.Commit(t.Context())
 	require.NoError(t, err)
 	batch.Abort()
 	for path, content := range map[string][]byte{"small": []byte("small"), "large": large, "new": []byte("old")} {
-		require.Equal(t, version, f.requireFile(path, content).Version)
+		require.Equal(t, version, f.RequireFile(path, content).Version)
 	}
-	f.requireAbsent("obsolete")
+	f.RequireAbsent("obsolete")
 	_, err = batch.Commit(t.Context())
 	require.ErrorIs(t, err, client.ErrInvalid)
 }
 
-func testBatchAboveInlineLimit(t *testing.T, f *fixture) {
+func testBatchAboveInlineLimit(t *testing.T, f *clienttest.Fixture) {
 	const fileCount = wire.MaxPayloadBytes/erasure.InlineLimit + 4
 	batch := f.NewBatch()
 	var group errgroup.Group
 	for index := range fileCount {
 		path := fmt.Sprint(index)
 		group.Go(func() error {
-			return batch.Put(t.Context(), path, bytes.NewReader(makeContent(path, erasure.InlineLimit)), client.PutOptions{})
+			return batch.Put(t.Context(), path, bytes.NewReader(clienttest.MakeContent(path, erasure.InlineLimit)), client.PutOptions{})
 		})
 	}
 	require.NoError(t, group.Wait())
 	_, err := batch.Commit(t.Context())
 	require.NoError(t, err)
 	for index := range fileCount {
-		content := makeContent(fmt.Sprint(index), erasure.InlineLimit)
-		require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), f.requireFile(fmt.Sprint(index), content).ETag)
+		content := clienttest.MakeContent(fmt.Sprint(index), erasure.InlineLimit)
+		require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), f.RequireFile(fmt.Sprint(index), content).ETag)
 	}
 }
 
 // testWriteAfterIdlePeriod writes under a ballot that was lost before the records of its last version were pruned.
-func testWriteAfterIdlePeriod(t *testing.T, f *fixture) {
-	f.putFile("file", nil)
-	other := f.openOtherHandle()
+func testWriteAfterIdlePeriod(t *testing.T, f *clienttest.Fixture) {
+	f.PutFile("file", nil)
+	other := f.OpenOtherHandle()
 	var version uint64
 	for index := range 2 * history.RetainedRecords {
 		result, err := other.PutBytes(t.Context(), "other", []byte{byte(index)}, client.PutOptions{})
 		require.NoError(t, err)
 		version = result.Version
 	}
-	require.NoError(t, client.PruneHistory(t.Context(), other, version))
+	// Members do the same after the retention period.
+	var prune engine.Mutation
+	prune.AddChange(history.Change{Kind: history.ChangePrune, Version: version})
+	_, err := (*engine.Handle)(other).BeginCall().Commit(t.Context(), &prune)
+	require.NoError(t, err)
 	time.Sleep(time.Second)
-	f.putFile("file", []byte("content"))
+	f.PutFile("file", []byte("content"))
 }
 
 // testContendingClients increments one counter, so a lost or repeated write changes the total.
-func testContendingClients(t *testing.T, f *fixture) {
+func testContendingClients(t *testing.T, f *clienttest.Fixture) {
 	const clientCount, incrementCount = 6, 10
-	f.putFile("counter", nil)
+	f.PutFile("counter", nil)
 	var group errgroup.Group
 	for range clientCount {
-		allocation := f.openOtherHandle()
+		allocation := f.OpenOtherHandle()
 		group.Go(func() error {
 			for doneCount := 0; doneCount < incrementCount; {
 				content, info, err := allocation.Get(t.Context(), "counter")
@@ -285,5 +291,5 @@ func testContendingClients(t *testing.T, f *fixture) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	f.requireFile("counter", make([]byte, clientCount*incrementCount))
+	f.RequireFile("counter", make([]byte, clientCount*incrementCount))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
@@ -84,7 +85,7 @@ func TestRemovedGatewayCertificateStopsWorking(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	newReader := func() func() error {
-		holder := client.OpenEmbedded(client.EmbeddedConfig{Control: connection, Credentials: credentials})
+		holder := (*client.Client)(engine.New(engine.Config{Control: connection, Credentials: credentials}))
 		t.Cleanup(func() { _ = holder.Close() })
 		return func() error {
 			_, _, err := holder.Allocation("film").Get(t.Context(), "file")

@@ -64,7 +64,7 @@ func (h *handler) copyObject(r *request) error {
 
 // copyAfterReading begins the write first, because a checksum of the source or a repetition may take long.
 func (c *objectCopy) copyAfterReading(r *request) error {
-	target, err := r.allocation.BeginWrite(r.ctx, r.key)
+	target, err := r.beginWrite(r.key)
 	if err != nil {
 		return err
 	}

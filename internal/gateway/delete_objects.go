@@ -89,7 +89,7 @@ func (h *handler) deleteObjects(r *request) error {
 func (l *deletionList) deleteKeys(r *request) (err error) {
 	if len(l.Objects) > deleteConcurrency {
 		// Otherwise a later chunk would silently delete a file that was saved during an earlier one.
-		if r.allocation, err = r.allocation.BeginWrite(r.ctx, ""); err != nil {
+		if r.allocation, err = r.beginWrite(""); err != nil {
 			return err
 		}
 	}

@@ -16,13 +16,15 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
 // handler serves S3 with the gateway's own identity, which may access every allocation. It enforces the grants itself.
 type handler struct {
-	control     *api.Client
+	control *api.Client
+	engine  *engine.Engine
+	// store is the file API of engine.
 	store       *client.Client
 	signingKeys signingKeyCache
 	// domains are those of Config.
@@ -35,17 +37,15 @@ type handler struct {
 	requestLimiter *limiter.Limiter[string]
 }
 
-func newHandler(controlClient *api.Client, store *client.Client, config *Config, measured *metrics) *handler {
+func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 	return &handler{
-		control: controlClient, store: store, domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured,
+		control: e.GetControl(), engine: e, store: (*client.Client)(e),
+		domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured,
 		requestLimiter: limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 	}
 }
 
 func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
-	if httpRequest.Method != http.MethodGet && httpRequest.Method != http.MethodHead {
-		ctx = quorumwait.NewContext(ctx)
-	}
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
 	hex.Encode(r.id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
 	response.AddHeader("Server", "Ostraka")
@@ -97,7 +97,7 @@ func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
 // openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
 func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
 	// The handle checks the key again, in case the name comes to mean another allocation.
-	allocation := h.store.Allocation(bucket).WithKey(r.accessKey)
+	allocation := (*client.Allocation)(h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline))
 	if r.accessKey.Admin {
 		return allocation, nil
 	}

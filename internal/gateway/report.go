@@ -4,22 +4,22 @@ import (
 	"context"
 	"time"
 
-	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // reportInterval separates two reports, and is the timeout of their probes.
 const reportInterval = time.Second
 
 // runReports keeps the report in the gateway's heartbeats current until ctx ends. certificate is nil without HTTPS.
-func runReports(ctx context.Context, controlClient *api.Client, store *client.Client, certificate *security.HTTPSCertificate) {
+func runReports(ctx context.Context, controlClient *api.Client, store *engine.Engine, certificate *security.HTTPSCertificate) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	schedule := probeSchedule{}
 	for {
 		targets := schedule.takeDueNodes(controlClient.GetMap().Nodes, time.Now())
-		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(client.GetNodePool(store), targets, reportInterval)}
+		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval)}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}

@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
@@ -25,6 +27,8 @@ type request struct {
 	ctx       context.Context
 	response  *http1.Response
 	startTime time.Time
+	// deadline covers all reads and writes of the request, on any bucket.
+	deadline deadline.Deadline
 	// id is the x-amz-request-id, in hexadecimal. The log line of a failure has it too.
 	id     [16]byte
 	bucket string
@@ -34,6 +38,12 @@ type request struct {
 	identity
 	// allocation is set for the routes that require a grant.
 	allocation *client.Allocation
+}
+
+// beginWrite is engine.Call.BeginWrite on r.allocation.
+func (r *request) beginWrite(key string) (*client.Allocation, error) {
+	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, key)
+	return (*client.Allocation)(begun), err
 }
 
 // parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.

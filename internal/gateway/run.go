@@ -1,7 +1,7 @@
 // Package gateway serves the S3 API. A bucket is an allocation, and the gateway keeps no state of its own.
 //
 // A request is parsed (request.go), authenticated (authentication.go), matched to a route that lists the options it
-// implements (routes.go), authorized (handler.go), and then served through the embedded Go client.
+// implements (routes.go), authorized (handler.go), and then served through package client, on the gateway's own engine.
 package gateway
 
 import (
@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
@@ -104,7 +104,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		return fmt.Errorf("register with the controllers: %w", err)
 	}
 	defer controlClient.Close()
-	store := client.OpenEmbedded(client.EmbeddedConfig{
+	store := engine.New(engine.Config{
 		Control: controlClient, Credentials: credentials, CacheBytes: config.CacheBytes, Logger: config.Logger,
 	})
 	measured.getSchedulingDelay = store.GetSchedulingDelay
@@ -129,7 +129,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 		defer stopForwarding()
 		// Until the gateway is ready, a refused connection sends S3 clients to another one.
 		controlClient.PrefetchAll(ctx)
-		return serveS3(ctx, config, newHandler(controlClient, store, config, measured))
+		return serveS3(ctx, config, newHandler(store, config, measured))
 	})
 	return errors.Join(group.Wait(), store.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 const (
@@ -47,7 +48,8 @@ func openSession(ctx context.Context, config *Config, key security.AccessKey) (*
 		controlClient.Close()
 		return nil, err
 	}
-	return &session{control: controlClient, store: client.OpenEmbedded(client.EmbeddedConfig{Control: controlClient, Credentials: credentials, Logger: config.Logger})}, nil
+	store := engine.New(engine.Config{Control: controlClient, Credentials: credentials, Logger: config.Logger})
+	return &session{control: controlClient, store: (*client.Client)(store)}, nil
 }
 
 func (s *session) close() {

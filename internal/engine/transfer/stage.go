@@ -10,7 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -19,7 +19,7 @@ const (
 	// refusalDelay ends a stripe whose quorum keeps failing. It outlasts a reconnection.
 	refusalDelay = time.Second
 	// stallTimeout ends a stripe whose quorum acknowledges nothing, within the promised 5 s.
-	stallTimeout = 4 * time.Second
+	stallTimeout = deadline.Timeout
 	// minStallTimeout remains after a stalled read, because the write quorum may have returned with that of the read.
 	minStallTimeout = 600 * time.Millisecond
 
@@ -46,31 +46,32 @@ type stripeWrite struct {
 
 // stageStripe returns once WriteQuorum members have synced their fragments. The transport
 // has copied the others by then, so the caller may reuse the memory of fragments.
-func (b *StagedBlob) stageStripe(ctx context.Context, stripe uint32, fragments *erasure.Fragments) error {
+func (b *StagedBlob) stageStripe(ctx context.Context, callDeadline *deadline.Deadline, stripe uint32, fragments *erasure.Fragments) error {
 	env := b.uploader.env
 	b.uploader.stripeCount.Add(1)
 	defer b.uploader.stripeCount.Add(-1)
-	startedAt, timeout := env.Clock.GetElapsed(), max(minStallTimeout, stallTimeout-quorumwait.GetDuration(ctx))
+	startedAt := env.Clock.GetElapsed()
+	timeout := max(minStallTimeout, callDeadline.GetTime(startedAt)-startedAt)
 	for {
 		group, err := b.getGroup()
 		if err != nil {
 			return err
 		}
 		w := &stripeWrite{blob: b, stripe: stripe, group: group, startedAt: startedAt, timeout: timeout, hasQuorum: make(chan struct{})}
-		if err := w.reachQuorum(ctx, fragments); !errors.Is(err, errMapChanged) {
+		if err := w.reachQuorum(ctx, callDeadline, fragments); !errors.Is(err, errMapChanged) {
 			return err
 		}
 	}
 }
 
-func (w *stripeWrite) reachQuorum(ctx context.Context, fragments *erasure.Fragments) error {
+func (w *stripeWrite) reachQuorum(ctx context.Context, callDeadline *deadline.Deadline, fragments *erasure.Fragments) error {
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	for {
 		w.sendFragments(fragments)
 		select {
 		case <-w.hasQuorum:
-			quorumwait.RecordWriteQuorum(ctx)
+			callDeadline.RecordWriteQuorum()
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)

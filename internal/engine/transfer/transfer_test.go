@@ -17,6 +17,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -163,7 +164,7 @@ func makeContent(size int) []byte {
 
 func (g *fakeGroup) uploadContent(content []byte) (*StagedBlob, error) {
 	blob := g.uploader.NewBlob(cluster.AllocationID{})
-	_, err := blob.Upload(g.t.Context(), bytes.NewReader(content), false)
+	_, err := blob.Upload(g.t.Context(), new(deadline.Deadline), bytes.NewReader(content), false)
 	return blob, err
 }
 
@@ -281,7 +282,7 @@ func TestStalledUploadBringsItsStripesToAllMembers(t *testing.T) {
 		body, bodyWriter := io.Pipe()
 		uploadErrors := make(chan error)
 		go func() {
-			_, err := g.uploader.NewBlob(cluster.AllocationID{}).Upload(t.Context(), body, false)
+			_, err := g.uploader.NewBlob(cluster.AllocationID{}).Upload(t.Context(), new(deadline.Deadline), body, false)
 			uploadErrors <- err
 		}()
 		_, err := bodyWriter.Write(makeContent(stripeCount*erasure.StripeSize + 1))

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -25,10 +26,11 @@ type uploadStripe struct {
 
 // upload is a pipeline: the caller reads, one goroutine for each stripe encodes and sends, and one hashes in order.
 type upload struct {
-	blob    *StagedBlob
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers sync.WaitGroup
+	deadline *deadline.Deadline
+	blob     *StagedBlob
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	workers  sync.WaitGroup
 	// inFlight has the stripes that count towards the window, oldest first.
 	inFlight []*uploadStripe
 	unhashed chan *uploadStripe
@@ -40,11 +42,11 @@ type upload struct {
 // Those members may be lost later, so the commit still needs ConfirmDurability.
 // Any other error of body, including io.ErrUnexpectedEOF, fails the upload.
 // The ETag is the content's MD5 if computeMD5 is set. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
-func (b *StagedBlob) Upload(ctx context.Context, body io.Reader, computeMD5 bool) (history.ETag, error) {
+func (b *StagedBlob) Upload(ctx context.Context, callDeadline *deadline.Deadline, body io.Reader, computeMD5 bool) (history.ETag, error) {
 	b.uploader.renewer.addBlob(b)
 	b.uploader.uploadCount.Add(1)
 	defer b.uploader.uploadCount.Add(-1)
-	u := &upload{blob: b, unhashed: make(chan *uploadStripe, 2), stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool)}
+	u := &upload{deadline: callDeadline, blob: b, unhashed: make(chan *uploadStripe, 2), stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool)}
 	defer u.stripeBuffers.returnToPool()
 	defer u.fragmentBuffers.returnToPool()
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
@@ -108,7 +110,7 @@ func (u *upload) sendStripe(stripe *uploadStripe) {
 	close(stripe.isEncoded)
 	err := context.Cause(u.ctx)
 	if err == nil {
-		err = u.blob.stageStripe(u.ctx, stripe.index, &fragments)
+		err = u.blob.stageStripe(u.ctx, u.deadline, stripe.index, &fragments)
 	}
 	if err != nil {
 		u.cancel(err)

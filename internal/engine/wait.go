@@ -1,11 +1,11 @@
-package client
+package engine
 
 import (
 	"context"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -18,12 +18,13 @@ type outcome[Value any] struct {
 }
 
 // readQuorum is coordinator.Coordinator.Read until ctx ends.
-func (c *Client) readQuorum(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (*coordinator.ReadResult, error) {
+func (c Call) readQuorum(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (*coordinator.ReadResult, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	defer c.recordRead(c.engine.env.Clock.GetElapsed())
 	done := make(chan outcome[*coordinator.ReadResult], 1)
-	c.router.GetCoordinator(id).Read(options, func(result *coordinator.ReadResult, err error) {
+	c.engine.router.GetCoordinator(id).Read(options, func(result *coordinator.ReadResult, err error) {
 		done <- outcome[*coordinator.ReadResult]{result, err}
 	})
 	select {
@@ -35,13 +36,13 @@ func (c *Client) readQuorum(ctx context.Context, id cluster.AllocationID, option
 }
 
 // commitWrite is router.Router.Commit until ctx ends.
-func (c *Client) commitWrite(ctx context.Context, write router.Write) (history.Result, error) {
+func (c Call) commitWrite(ctx context.Context, write router.Write) (history.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return history.Result{}, err
 	}
-	write.Deadline = c.env.Clock.GetElapsed() + router.RefusalTimeout - quorumwait.GetDuration(ctx)
+	write.Deadline = c.deadline.GetTime(c.engine.env.Clock.GetElapsed()) + router.RefusalTimeout - deadline.Timeout
 	done := make(chan outcome[history.Result], 1)
-	cancel := c.router.Commit(write, func(result history.Result, err error) { done <- outcome[history.Result]{result, err} })
+	cancel := c.engine.router.Commit(write, func(result history.Result, err error) { done <- outcome[history.Result]{result, err} })
 	var ended outcome[history.Result]
 	select {
 	case ended = <-done:

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"context"
@@ -80,7 +80,7 @@ func (n *contentConfirmation) resolveSources(ctx context.Context, submitted *his
 		submitted.Conditions = append(submitted.Conditions, condition)
 	}
 	if err := submitted.Validate(); err != nil {
-		return nil, makeInvalidError("%v", err)
+		return nil, MakeInvalidError("%v", err)
 	}
 	return collectExtents(files), nil
 }
@@ -119,7 +119,7 @@ func (n *contentConfirmation) resolveRestoredPrefix(ctx context.Context, change 
 	past := current
 	past.query.AtVersion, past.query.Version = true, change.Version
 	var queries []history.Query
-	for path := ""; len(queries) <= MaxChangedFiles; {
+	for path := ""; len(queries) <= history.MaxChangedFiles; {
 		pastEntry, err := past.seekEntry(ctx, path)
 		if err != nil {
 			return nil, err
@@ -165,7 +165,7 @@ func (c *entryCursor) seekEntry(ctx context.Context, path string) (*history.Entr
 		}
 		answer, err := c.confirmation.readAnswer(ctx, c.query)
 		if err == nil {
-			err = convertStatus(answer.Status)
+			err = ConvertStatus(answer.Status)
 		}
 		if err != nil {
 			return nil, err
@@ -188,7 +188,7 @@ func (n *contentConfirmation) readFiles(ctx context.Context, queries []history.Q
 			if answer.Status == history.StatusOK {
 				files[i] = history.File{Version: answer.File.Version, Extents: answer.File.Extents}
 			}
-			return convertStatus(answer.Status)
+			return ConvertStatus(answer.Status)
 		})
 	}
 	return files, workers.Wait()

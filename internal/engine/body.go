@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"fmt"
@@ -44,7 +44,7 @@ func checkSize(size, declaredSize int64, isComplete bool) error {
 	case isComplete && size < declaredSize:
 		return fmt.Errorf("%w: %d bytes instead of %d", ErrSizeMismatch, size, declaredSize)
 	case size > history.MaxFileSize:
-		return makeInvalidError("body exceeds the limit of %d bytes", history.MaxFileSize)
+		return MakeInvalidError("body exceeds the limit of %d bytes", history.MaxFileSize)
 	default:
 		return nil
 	}

@@ -1,4 +1,4 @@
-package client
+package engine
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/engine/quorumwait"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -21,7 +20,7 @@ var errSourceChanged = fmt.Errorf("%w: a rename replaced the source in each of %
 
 // contentConfirmation confirms the content that one operation makes current: its staged blobs, and the committed content that it shares.
 type contentConfirmation struct {
-	client     *Client
+	call       Call
 	allocation cluster.AllocationID
 	// operation has only the caller's conditions.
 	operation *history.Operation
@@ -35,13 +34,12 @@ var sharingKinds = []history.ChangeKind{
 	history.ChangeCopy, history.ChangeCopyPart, history.ChangeCompleteUpload, history.ChangeRestore, history.ChangeRestorePrefix,
 }
 
-func (m *mutation) hasSharedContent() bool {
-	return slices.ContainsFunc(m.operation.Changes, func(change history.Change) bool { return slices.Contains(sharingKinds, change.Kind) })
+func (m *Mutation) hasSharedContent() bool {
+	return slices.ContainsFunc(m.Operation.Changes, func(change history.Change) bool { return slices.Contains(sharingKinds, change.Kind) })
 }
 
 // commitConfirmed commits a mutation with staged or shared content.
-func (c *Client) commitConfirmed(ctx context.Context, m *mutation) (history.Result, error) {
-	ctx = quorumwait.NewContext(ctx)
+func (c Call) commitConfirmed(ctx context.Context, m *Mutation) (history.Result, error) {
 	confirmation, err := c.prepareConfirmation(ctx, m)
 	if err != nil {
 		return history.Result{}, err
@@ -61,23 +59,23 @@ func (c *Client) commitConfirmed(ctx context.Context, m *mutation) (history.Resu
 }
 
 // prepareConfirmation gives m a base version if it has none, because the confirmation delays its arrival at the coordinator.
-func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*contentConfirmation, error) {
-	confirmation := &contentConfirmation{client: c, allocation: m.allocation, operation: &m.operation}
+func (c Call) prepareConfirmation(ctx context.Context, m *Mutation) (*contentConfirmation, error) {
+	confirmation := &contentConfirmation{call: c, allocation: m.allocation, operation: &m.Operation}
 	for _, blob := range m.blobs {
 		confirmation.staged = append(confirmation.staged, blob.Blob)
 	}
 	if !m.hasSharedContent() {
 		return confirmation, nil
 	}
-	state, err := c.readAllocation(ctx, m.allocation, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	state, err := c.ReadAllocation(ctx, m.allocation, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
 	if err != nil {
 		return nil, err
 	}
-	confirmation.decided = &state.answer.State.Head
-	if m.base.allocation != m.allocation {
-		m.base = baseVersion{}
+	confirmation.decided = &state.Answer.State.Head
+	if m.Base.allocation != m.allocation {
+		m.Base = BaseVersion{}
 	}
-	m.base.lowerTo(state.getDecidedBase())
+	m.Base.lowerTo(state.getDecidedBase())
 	return confirmation, nil
 }
 
@@ -88,13 +86,13 @@ func (c *Client) prepareConfirmation(ctx context.Context, m *mutation) (*content
 func (n *contentConfirmation) confirmSubmission(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
 	request := coordinator.ConfirmationRequest{Allocation: n.allocation, Staged: n.staged, Decided: n.decided, Timeout: timeout}
 	submission.Operation.Conditions = n.operation.Conditions
-	epoch, err := n.client.uploader.ConfirmDurability(ctx, request)
+	epoch, err := n.call.engine.uploader.ConfirmDurability(ctx, request)
 	if errors.Is(err, coordinator.ErrContentIncomplete) {
 		request.Decided = nil
 		if request.Shared, err = n.resolveSharedContent(ctx, &submission.Operation); err != nil {
 			return err
 		}
-		epoch, err = n.client.uploader.ConfirmDurability(ctx, request)
+		epoch, err = n.call.engine.uploader.ConfirmDurability(ctx, request)
 	}
 	submission.ConfirmedEpoch = epoch
 	return err
@@ -110,6 +108,6 @@ func (n *contentConfirmation) convertResult(result *history.Result) error {
 
 // readAnswer returns an answer with any status.
 func (n *contentConfirmation) readAnswer(ctx context.Context, query history.Query) (*history.Answer, error) {
-	result, err := n.client.readAllocation(ctx, n.allocation, coordinator.ReadOptions{Query: query})
-	return result.answer, err
+	result, err := n.call.ReadAllocation(ctx, n.allocation, coordinator.ReadOptions{Query: query})
+	return result.Answer, err
 }

@@ -1,4 +1,4 @@
-package client_test
+package engine_test
 
 import (
 	"fmt"
@@ -10,48 +10,49 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
-	f.cluster.MustRun("repair", "pause")
-	f.cluster.Kill("node-0", "node-1", "node-2")
-	f.putFile("lost", makeContent("lost", stagedSize))
-	f.cluster.Start("node-0", "node-1", "node-2")
-	f.cluster.Kill("node-3", "node-4")
-	f.putFile("source", []byte("source"))
-	f.putFile("target", []byte("target"))
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	f.Cluster.MustRun("repair", "pause")
+	f.Cluster.Kill("node-0", "node-1", "node-2")
+	f.PutFile("lost", clienttest.MakeContent("lost", clienttest.StagedSize))
+	f.Cluster.Start("node-0", "node-1", "node-2")
+	f.Cluster.Kill("node-3", "node-4")
+	f.PutFile("source", []byte("source"))
+	f.PutFile("target", []byte("target"))
 
-	isRepeated, err := f.CopyWithHook(t.Context(), "source", "target", sync.OnceFunc(func() {
+	isRepeated, err := f.GetHandle().CopyWithHook(t.Context(), "source", "target", sync.OnceFunc(func() {
 		_, err := f.Rename(t.Context(), "lost", "source", client.RenameOptions{})
 		require.NoError(t, err)
 	}))
 	require.NoError(t, err)
 	require.True(t, isRepeated)
-	f.requireFile("target", []byte("target"))
+	f.RequireFile("target", []byte("target"))
 
-	isRepeated, err = f.CopyWithHook(t.Context(), "target", "copy", sync.OnceFunc(func() { f.putFile("target", []byte("newer")) }))
+	isRepeated, err = f.GetHandle().CopyWithHook(t.Context(), "target", "copy", sync.OnceFunc(func() { f.PutFile("target", []byte("newer")) }))
 	require.NoError(t, err)
 	require.False(t, isRepeated, "a put confirms its own content")
-	f.requireFile("copy", []byte("newer"))
+	f.RequireFile("copy", []byte("newer"))
 }
 
 // Each lost ballot and each failed home costs these writes a new confirmation.
 func TestContendingUploadsAndCopiesSurviveFailedGateways(t *testing.T) {
 	t.Parallel()
 	const clientCount, writeCount = 6, 12
-	f := newFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 2}), "film")
-	content, ifAbsent := makeContent("content", erasure.InlineLimit+1), client.Condition{IfAbsent: true}
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1, Gateways: 2}), "film")
+	content, ifAbsent := clienttest.MakeContent("content", erasure.InlineLimit+1), client.Condition{IfAbsent: true}
 	var group errgroup.Group
 	for clientIndex := range clientCount {
-		allocation := f.openOtherHandle()
+		allocation := f.OpenOtherHandle()
 		group.Go(func() (err error) {
 			for writeIndex := 0; writeIndex < writeCount && err == nil; writeIndex++ {
 				if clientIndex == 0 && writeIndex == writeCount/2 {
-					f.cluster.Pause("gateway-0")
-					f.cluster.Kill("gateway-1")
+					f.Cluster.Pause("gateway-0")
+					f.Cluster.Kill("gateway-1")
 				}
 				// A write that applied twice would fail its own condition.
 				path := fmt.Sprint(clientIndex, "/", writeIndex)

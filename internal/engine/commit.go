@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// Mutation is an operation under construction, with its data.
+type Mutation struct {
+	Operation history.Operation
+	// payloads has the content of each inline blob, in the order of the changes.
+	payloads [][]byte
+	// blobs belong to Base.allocation.
+	blobs []*transfer.StagedBlob
+	// Base is zero if the coordinator fixes the base version.
+	Base BaseVersion
+	// allocation is the target of the latest commit attempt.
+	allocation cluster.AllocationID
+}
+
+// AddContent appends change with the content and the attributes of body.
+func (m *Mutation) AddContent(change history.Change, body *PreparedBody) {
+	change.Content, change.Attributes = body.Content, body.Attributes
+	m.AddChange(change)
+	if body.blob != nil {
+		m.blobs = append(m.blobs, body.blob)
+	} else if body.Content.IsInline() {
+		m.payloads = append(m.payloads, body.payload)
+	}
+}
+
+// AddChange appends a change without content.
+func (m *Mutation) AddChange(change history.Change) {
+	m.Operation.Changes = append(m.Operation.Changes, change)
+}
+
+// Commit returns a result with StatusOK, or a zero result and an error.
+func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, err error) {
+	m.Operation.Author = c.author
+	m.Operation.CheckOtherPaths()
+	m.Base.lowerTo(c.base)
+	if err = m.Operation.Validate(); err != nil {
+		err = MakeInvalidError("%v", err)
+	} else if len(m.blobs) > 0 {
+		result, err = c.CommitTo(ctx, m.Base.allocation, m)
+	} else {
+		err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
+			result, err = c.CommitTo(ctx, id, m)
+			return err
+		})
+	}
+	if err != nil {
+		c.abortBlobs(m.blobs, err)
+		return history.Result{}, err
+	}
+	stopRenewals(m.blobs)
+	return result, nil
+}
+
+// CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
+func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
+	m.allocation, m.Operation.Author = id, c.author
+	if len(m.blobs) > 0 || m.hasSharedContent() {
+		return c.commitConfirmed(ctx, m)
+	}
+	result, err := c.commitWrite(ctx, m.makeWrite())
+	if err == nil && result.Status != history.StatusOK {
+		err = convertResult(&m.Operation, &result)
+	}
+	return result, err
+}
+
+func (m *Mutation) makeWrite() router.Write {
+	submission := coordinator.Submission{Operation: m.Operation, Payloads: m.payloads}
+	if m.Base.allocation == m.allocation {
+		submission.Operation.BaseVersion, submission.BaseVersionFixed = m.Base.version, true
+	}
+	return router.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.Operation.Changes}
+}
+
+func stopRenewals(blobs []*transfer.StagedBlob) {
+	for _, blob := range blobs {
+		blob.StopRenewal()
+	}
+}
+
+// Abort frees the staged content of a mutation that will not be committed because of cause, which may be nil.
+func (h *Handle) Abort(m *Mutation, cause error) { h.abortBlobs(m.blobs, cause) }
+
+// abortBlobs frees the blobs of a write that failed with cause, in the background.
+// It is only an optimization: nodes expire abandoned blobs themselves.
+func (h *Handle) abortBlobs(blobs []*transfer.StagedBlob, cause error) {
+	stopRenewals(blobs)
+	// After an unknown outcome the write may still commit. After the other causes an abort would fail too.
+	if len(blobs) == 0 || errors.Is(cause, wire.ErrOutcomeUnknown) || errors.Is(cause, wire.ErrUnavailable) ||
+		errors.Is(cause, wire.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {
+		return
+	}
+	id, abort := blobs[0].Allocation, new(Mutation)
+	for _, blob := range blobs[:min(len(blobs), history.MaxChanges)] {
+		abort.AddChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID})
+	}
+	if abort.Operation.Validate() != nil {
+		return
+	}
+	h.engine.startCleanup(func(ctx context.Context) {
+		if _, err := (Call{h, new(deadline.Deadline)}).CommitTo(ctx, id, abort); err != nil {
+			h.engine.logger.Debug("abort of staged blobs failed", "allocation", id, "error", err)
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Handle names an allocation, and says for whom and at which version it is used. It is immutable.
+type Handle struct {
+	engine *Engine
+	name   string
+	author string
+	// key is nil if the nodes check the grants.
+	key *api.Key
+	// version is nil unless the handle comes from AtVersion.
+	version *uint64
+	// base is zero unless the handle comes from BeginWrite.
+	base BaseVersion
+	// requestDeadline is nil unless the handle comes from NewRequestHandle.
+	requestDeadline *deadline.Deadline
+}
+
+// NewHandle returns a handle that acts for the process itself.
+func (e *Engine) NewHandle(name string) *Handle {
+	return &Handle{engine: e, name: name, author: e.credentials.Self.Name}
+}
+
+// NewRequestHandle returns a handle for one request of key, which the caller has authenticated. The history attributes writes to key,
+// and each call checks its grant on the allocation that the name then has. All calls on the handle share requestDeadline.
+func (e *Engine) NewRequestHandle(name string, key *api.Key, requestDeadline *deadline.Deadline) *Handle {
+	return &Handle{engine: e, name: name, author: key.ID, key: key, requestDeadline: requestDeadline}
+}
+
+// GetName returns the allocation's name.
+func (h *Handle) GetName() string { return h.name }
+
+// GetEngine returns the engine that created the handle.
+func (h *Handle) GetEngine() *Engine { return h.engine }
+
+// AtVersion returns a read-only handle whose files and listings are those of version.
+func (h *Handle) AtVersion(version uint64) *Handle {
+	pinned := *h
+	pinned.version = &version
+	return &pinned
+}
+
+// GetPinnedVersion returns the argument of AtVersion, or nil.
+func (h *Handle) GetPinnedVersion() *uint64 { return h.version }
+
+// CanShareContent reports whether a write through h can refer to the files of source without copying their data.
+func (h *Handle) CanShareContent(source *Handle) bool {
+	return h.engine == source.engine && h.name == source.name && source.version == nil
+}
+
+// NewUpload returns a multipart upload with a new ID and the handle's author.
+func (h *Handle) NewUpload(path string, attributes []history.Attribute) history.Upload {
+	return history.Upload{Path: path, ID: h.engine.env.IDs.NewID(), Author: h.author, Attributes: attributes}
+}
+
+// Call is one call of a user on a handle. Every step that waits for a quorum is a method of Call, so none can miss the deadline.
+type Call struct {
+	*Handle
+	deadline *deadline.Deadline
+}
+
+// BeginCall returns a call with the deadline of the handle's request, or else with its own.
+func (h *Handle) BeginCall() Call {
+	if h.requestDeadline != nil {
+		return Call{h, h.requestDeadline}
+	}
+	return Call{h, new(deadline.Deadline)}
+}
+
+// WithHandle continues the call on another handle, such as the source of a copy.
+func (c Call) WithHandle(other *Handle) Call { return Call{other, c.deadline} }
+
+// recordRead follows a wait for a read quorum that began at the elapsed time start.
+func (c Call) recordRead(start time.Duration) {
+	c.deadline.RecordRead(start, c.engine.env.Clock.GetElapsed())
+}

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// ResolveID returns the ID that the name has now, if the handle permits access.
+func (h *Handle) ResolveID(ctx context.Context, access api.Access) (cluster.AllocationID, error) {
+	if h.version != nil && access == api.AccessWrite {
+		return cluster.AllocationID{}, MakeInvalidError("the handle for version %d is read-only", *h.version)
+	}
+	entry, err := h.engine.ResolveName(ctx, h.name)
+	if err == nil && h.key != nil {
+		err = h.engine.control.AuthorizeKey(ctx, h.key, entry.ID, access)
+	}
+	return entry.ID, err
+}
+
+// ResolveName returns the catalog entry of name, or ErrAllocationNotFound.
+func (e *Engine) ResolveName(ctx context.Context, name string) (api.Allocation, error) {
+	entry, err := e.control.ResolveAllocation(ctx, name)
+	if errors.Is(err, api.ErrNotFound) {
+		err = ErrAllocationNotFound
+	}
+	return entry, err
+}
+
+// runResolved calls action with the allocation's ID. If members answer that this ID is
+// deleted, and the name now has another, it repeats action with that.
+func (h *Handle) runResolved(ctx context.Context, access api.Access, action func(cluster.AllocationID) error) error {
+	id, err := h.ResolveID(ctx, access)
+	for err == nil {
+		if err := action(id); !errors.Is(err, ErrAllocationNotFound) {
+			return err
+		}
+		h.engine.control.InvalidateAllocation(h.name)
+		deletedID := id
+		if id, err = h.ResolveID(ctx, access); err == nil && id == deletedID {
+			err = ErrAllocationNotFound
+		}
+	}
+	return err
+}
+
+// namingTimeout bounds the delay of a creation whose members hang. They also copy the name from the controllers, within seconds.
+const namingTimeout = time.Second
+
+// SendNameToMembers returns once a write quorum has stored the name, or cannot. The allocation exists either way.
+func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) {
+	ctx, cancel := context.WithTimeout(ctx, namingTimeout)
+	defer cancel()
+	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
+		return
+	}
+	group := e.control.GetGroup(entry.ID.Group)
+	if group == nil {
+		return
+	}
+	request := &wire.NameAllocation{Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli()}
+	results := make(chan error, cluster.MemberCount)
+	for _, member := range group.Members {
+		reply := new(wire.StatusReply)
+		e.nodes.Call(member.Node, wire.ClassForeground, request, reply, func(err error) {
+			results <- wire.GetReplyError(reply.Status, err)
+		})
+	}
+	for answerCount, storedCount := 0, 0; answerCount < cluster.MemberCount && storedCount < cluster.WriteQuorum; answerCount++ {
+		select {
+		case err := <-results:
+			if err == nil {
+				storedCount++
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/blobcache"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// ReadResult is the result of a quorum read.
+type ReadResult struct {
+	Answer *history.Answer
+	// Base is that of a write which began with the read.
+	Base BaseVersion
+	// Data is the content of a file that is one inline blob, if it was requested.
+	Data []byte
+	// IsDataShared means that Data is in the cache, and must not be modified.
+	IsDataShared bool
+}
+
+// Read returns an error only if there is no answer. The caller checks the answer's status.
+func (c Call) Read(ctx context.Context, access api.Access, options coordinator.ReadOptions) (result ReadResult, err error) {
+	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {
+		query.AtVersion, query.Version = true, *c.version
+	}
+	if err := options.Query.Validate(); err != nil {
+		return ReadResult{}, MakeInvalidError("%v", err)
+	}
+	err = c.runResolved(ctx, access, func(id cluster.AllocationID) (err error) {
+		result, err = c.ReadAllocation(ctx, id, options)
+		return err
+	})
+	return result, err
+}
+
+// ReadAllocation is Read for a resolved ID. It checks no grant.
+func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, options coordinator.ReadOptions) (ReadResult, error) {
+	key := blobcache.Key{Allocation: id, Path: options.Query.Path}
+	var cached blobcache.Blob
+	if options.WithData {
+		cached = c.engine.cache.Get(key)
+		options.CachedBlob = cached.ID
+	}
+	read, err := c.readQuorum(ctx, id, options)
+	if err != nil {
+		return ReadResult{}, err
+	}
+	if read.Answer.Deleted {
+		return ReadResult{}, ErrAllocationNotFound
+	}
+	result := ReadResult{Answer: &read.Answer, Base: BaseVersion{id, read.BaseVersion}, Data: read.Data}
+	switch blob, isInline := read.Answer.GetInlineBlob(); {
+	case !isInline || !options.WithData:
+	case blob.ID == cached.ID:
+		result.Data, result.IsDataShared = cached.Data, true
+	case c.engine.cache != nil:
+		c.engine.cache.Put(key, blobcache.Blob{ID: blob.ID, Data: read.Data})
+		result.IsDataShared = true
+	}
+	return result, nil
+}
+
+// RunQuery returns an answer with StatusOK, or an error.
+func (c Call) RunQuery(ctx context.Context, query history.Query) (*history.Answer, error) {
+	return c.RunRead(ctx, coordinator.ReadOptions{Query: query})
+}
+
+// RunRead is RunQuery with options.
+func (c Call) RunRead(ctx context.Context, options coordinator.ReadOptions) (*history.Answer, error) {
+	result, err := c.Read(ctx, api.AccessRead, options)
+	if err != nil {
+		return nil, err
+	}
+	return result.Answer, ConvertStatus(result.Answer.Status)
+}
+
+// StartDownload fetches length bytes of the file in result. offset counts from the first of its extents.
+func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, length int64, mayStopEarly bool) *transfer.Download {
+	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
+	return transfer.NewDownload(ctx, h.engine.env, result.Base.allocation, extents, mayStopEarly)
+}
