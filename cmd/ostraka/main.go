@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func main() {
@@ -55,7 +57,7 @@ func newRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 4 unavailable (certainly not applied), 5 outcome unknown, 6 not found.`
-	root.Version = releaseVersion
+	root.Version = wire.Release
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().String(configFlag, "", "client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {
@@ -33,7 +34,7 @@ func startMonitor(address, role string, monitor *monitoring.Monitor, logger *slo
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
 	server := &http.Server{
-		Handler: monitor.NewHandler(role, releaseVersion), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		Handler: monitor.NewHandler(role, wire.Release), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10,
 	}
 	logger.Info("serving metrics and health", "address", listener.Addr().String())

@@ -6,10 +6,9 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is that of the first entry of CHANGELOG.md.
-const releaseVersion = "0.1.0"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -17,8 +16,11 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return printResult(command, map[string]string{"version": releaseVersion, "go": runtime.Version()}, func(output io.Writer) {
-				fmt.Fprintf(output, "ostraka %s, built with %s\n", releaseVersion, runtime.Version())
+			result := map[string]any{
+				"version": wire.Release, "go": runtime.Version(), "min_wire_version": wire.MinVersion, "max_wire_version": wire.MaxVersion,
+			}
+			return printResult(command, result, func(output io.Writer) {
+				fmt.Fprintf(output, "ostraka %s, built with %s\n", wire.GetBuild(), runtime.Version())
 			})
 		},
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
@@ -12,3 +13,11 @@ const (
 	MinVersion Version = 2
 	MaxVersion Version = 2
 )
+
+// Release is that of the first entry of CHANGELOG.md, or ends with "-dev" while that entry is "Unreleased".
+const Release = "0.2.0-dev"
+
+// GetBuild returns what this process reports of its software.
+func GetBuild() cluster.Build {
+	return cluster.Build{Release: Release, MinVersion: MinVersion, MaxVersion: MaxVersion}
+}

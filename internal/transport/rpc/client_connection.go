@@ -66,7 +66,7 @@ func newClientConnection(p *peer, class wire.TrafficClass) *clientConnection {
 		class:       class,
 		callTimeout: p.pool.callTimeout,
 		monitor:     &p.pool.monitors[class],
-		queue:       sendQueue{class: class},
+		queue:       newClientQueue(class, p.pool.build),
 		pending:     map[uint64]pendingCall{},
 	}
 	if class != wire.ClassForeground {
@@ -208,6 +208,7 @@ func (c *clientConnection) adoptStream(s *stream) {
 		return
 	}
 	c.stream = s
+	c.queue.selectVersion(s.version)
 	c.health.recordHandshake(getElapsed())
 	// The first interval is random, so that connections that were opened together do not all close together.
 	c.wasUsed, c.idleTimer = true, time.AfterFunc(rand.N(c.peer.pool.idleTimeout), c.checkIdle)
@@ -226,14 +227,14 @@ func (c *clientConnection) receiveFrame(s *stream) error {
 	case h.frameType == frameError && h.callID == 0:
 		return decodeError(h, payload)
 	case h.frameType == frameReply || h.frameType == frameError:
-		c.finishCall(h, payload)
+		c.finishCall(h, payload, s.version)
 	default:
 		return newUnexpectedFrameError(h)
 	}
 	return nil
 }
 
-func (c *clientConnection) finishCall(h header, payload []byte) {
+func (c *clientConnection) finishCall(h header, payload []byte, version wire.Version) {
 	now := getElapsed()
 	c.mutex.Lock()
 	call, found := c.pending[h.callID] // Absent after a timeout.
@@ -255,7 +256,7 @@ func (c *clientConnection) finishCall(h header, payload []byte) {
 		if owner, ok := call.reply.(wire.PayloadOwner); ok {
 			owner.SetPayload(payload)
 		}
-		err := codec.Decode(payload, call.reply)
+		err := codec.DecodeVersion(payload, call.reply, version)
 		if err != nil {
 			err = c.peer.wrapError(fmt.Errorf("decode reply: %w", err))
 		}

@@ -25,7 +25,7 @@ func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, erro
 	if err != nil {
 		return nil, err
 	}
-	config = adaptTLSConfig(config, protocolNames[class:class+1])
+	config = adaptTLSConfig(config, listProtocols(p.pool.build, classNames[class]))
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 	}
@@ -36,10 +36,11 @@ func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, erro
 	s.isPooled = class == wire.ClassBulk
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, p.pool.build))
 	}
-	if s.tls.ConnectionState().NegotiatedProtocol != protocolNames[class] {
-		return nil, fmt.Errorf("%s does not support the protocol %s", address, protocolNames[class])
+	s.version = GetVersion(s.tls.ConnectionState())
+	if !p.pool.build.Supports(s.version) {
+		return nil, fmt.Errorf("%s supports none of the protocols %q", address, config.NextProtos)
 	}
 	return s, waitForAdmission(s)
 }

@@ -142,7 +142,7 @@ func (f *fixture) dialStream() *stream {
 }
 
 func writeFrame(t testing.TB, s *stream, h header, value codec.Value) {
-	frame, err := appendFrame(nil, h, value)
+	frame, err := appendFrame(nil, h, value, wire.MaxVersion)
 	require.NoError(t, err)
 	_, err = s.tls.Write(frame)
 	require.NoError(t, err)

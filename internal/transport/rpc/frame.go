@@ -11,7 +11,6 @@
 package rpc
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -32,9 +31,6 @@ const (
 	initialRepairReplySize = 1 << 20
 	classCount             = int(wire.ClassProbe) + 1
 )
-
-// protocolNames holds the ALPN name of each traffic class. Any change to a frame or a message needs a new version.
-var protocolNames = [classCount]string{"ostraka/1/foreground", "ostraka/1/bulk", "ostraka/1/repair", "ostraka/1/probe"}
 
 type frameType uint8
 
@@ -57,11 +53,11 @@ type header struct {
 }
 
 // appendFrame appends a frame whose payload is the encoding of value, or empty if value is nil.
-func appendFrame(buffer []byte, h header, value codec.Value) ([]byte, error) {
+func appendFrame(buffer []byte, h header, value codec.Value, version wire.Version) ([]byte, error) {
 	start := len(buffer)
 	extended := binary.LittleEndian.AppendUint64(append(buffer, 0, 0, 0, 0, byte(h.frameType), h.code), h.callID)
 	if value != nil {
-		extended = codec.Append(extended, value)
+		extended = codec.AppendVersion(extended, value, version)
 	}
 	length := len(extended) - start - headerSize
 	if length > MaxPayloadSize {
@@ -116,6 +112,3 @@ func (r *frameReader) readPayload(length int) ([]byte, error) {
 func newUnexpectedFrameError(h header) error {
 	return fmt.Errorf("%w: unexpected frame type %d", codec.ErrMalformed, h.frameType)
 }
-
-// GetVersion returns the wire version of an established connection.
-func GetVersion(tls.ConnectionState) wire.Version { return wire.MaxVersion }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 type rawPayload []byte
@@ -17,7 +18,7 @@ type rawPayload []byte
 func (p rawPayload) Code(c *codec.Codec) { c.Array(p) }
 
 func TestFrameLayoutIsStable(t *testing.T) {
-	frame, err := appendFrame(nil, header{frameType: frameRequest, code: 5, callID: 0x0102}, rawPayload("abc"))
+	frame, err := appendFrame(nil, header{frameType: frameRequest, code: 5, callID: 0x0102}, rawPayload("abc"), wire.MaxVersion)
 	require.NoError(t, err)
 	require.Equal(t, []byte("\x03\x00\x00\x00\x01\x05\x02\x01\x00\x00\x00\x00\x00\x00abc"), frame)
 }
@@ -33,9 +34,9 @@ func TestDeclaredLengthAloneAllocatesLittle(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	request, _ := appendFrame(nil, header{frameType: frameRequest, code: 2, callID: 7}, rawPayload("payload"))
+	request, _ := appendFrame(nil, header{frameType: frameRequest, code: 2, callID: 7}, rawPayload("payload"), wire.MaxVersion)
 	h, message := encodeError(7, ErrOverloaded)
-	twoFrames, _ := appendFrame(bytes.Clone(request), h, message)
+	twoFrames, _ := appendFrame(bytes.Clone(request), h, message, wire.MaxVersion)
 	for _, seed := range [][]byte{request, twoFrames, request[:headerSize+1], bytes.Repeat([]byte{255}, headerSize)} {
 		f.Add(seed)
 	}
@@ -44,7 +45,7 @@ func FuzzReadFrame(f *testing.F) {
 		var encoded []byte
 		for h, payload, err := reader.readFrame(); err == nil; h, payload, err = reader.readFrame() {
 			require.Error(t, decodeError(h, payload))
-			encoded, err = appendFrame(encoded, h, rawPayload(payload))
+			encoded, err = appendFrame(encoded, h, rawPayload(payload), wire.MaxVersion)
 			require.NoError(t, err)
 		}
 		require.True(t, bytes.HasPrefix(input, encoded))

@@ -41,6 +41,9 @@ type PoolConfig[K comparable] struct {
 	MaxQueuedBytes int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// build defaults to wire.GetBuild.
+	build cluster.Build
 }
 
 // Pool calls the servers that K identifies. It dials on demand and is safe for concurrent use.
@@ -55,6 +58,7 @@ type Pool[K comparable] struct {
 
 // poolState is the part of a Pool that its peers and connections share.
 type poolState struct {
+	build          cluster.Build
 	callTimeout    time.Duration
 	idleTimeout    time.Duration
 	maxQueuedBytes int
@@ -69,6 +73,7 @@ type poolState struct {
 // NewPool returns a pool without connections.
 func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	p := &Pool[K]{resolve: config.Resolve}
+	p.build = cmp.Or(config.build, wire.GetBuild())
 	p.callTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
 	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
 	p.maxQueuedBytes = cmp.Or(config.MaxQueuedBytes, defaultMaxQueuedBytes)

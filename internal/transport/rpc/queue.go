@@ -3,6 +3,7 @@ package rpc
 import (
 	"sync"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -41,9 +42,13 @@ func (c *chunk) release() {
 
 // sendQueue holds the frames that a connection has yet to write. The connection's mutex guards it.
 type sendQueue struct {
-	class  wire.TrafficClass
-	chunks []*chunk
-	spare  []*chunk
+	class   wire.TrafficClass
+	version wire.Version
+	// alternatives has the same frames in each lower version, until selectVersion. A call encodes its request
+	// before it returns, and so possibly before the handshake has shown which version the server speaks.
+	alternatives []sendQueue
+	chunks       []*chunk
+	spare        []*chunk
 	// byteCount includes the write in progress.
 	byteCount int
 	// hasBacklog is set if the socket retains part of the last write.
@@ -52,15 +57,37 @@ type sendQueue struct {
 	hasWriter bool
 }
 
+// newClientQueue returns a queue for a connection that may negotiate any version of build.
+func newClientQueue(class wire.TrafficClass, build cluster.Build) sendQueue {
+	q := sendQueue{class: class, version: build.MaxVersion}
+	for version := build.MinVersion; version < build.MaxVersion; version++ {
+		q.alternatives = append(q.alternatives, sendQueue{class: class, version: version})
+	}
+	return q
+}
+
+// selectVersion precedes the first write.
+func (q *sendQueue) selectVersion(version wire.Version) {
+	for _, alternative := range q.alternatives {
+		if alternative.version == version {
+			*q = alternative
+		}
+	}
+	q.alternatives = nil
+}
+
 // push encodes a frame directly into the queue.
 func (q *sendQueue) push(h header, value codec.Value) error {
 	if len(q.chunks) == 0 || len(q.chunks[len(q.chunks)-1].data) >= chunkSize {
 		q.chunks = append(q.chunks, acquireChunk(q.class))
 	}
 	last := q.chunks[len(q.chunks)-1]
-	data, err := appendFrame(last.data, h, value)
+	data, err := appendFrame(last.data, h, value, q.version)
 	q.byteCount += len(data) - len(last.data)
 	last.data = data
+	for index := 0; err == nil && index < len(q.alternatives); index++ {
+		_ = q.alternatives[index].push(h, value) // A call whose request is too large only in this version times out.
+	}
 	return err
 }
 
@@ -93,4 +120,4 @@ func (q *sendQueue) writeAll(s *stream, mutex *sync.Mutex, mayWait bool) error {
 }
 
 // discard frees the frames of a closed connection.
-func (q *sendQueue) discard() { q.chunks, q.hasBacklog = nil, false }
+func (q *sendQueue) discard() { q.chunks, q.alternatives, q.hasBacklog = nil, nil, false }

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
@@ -45,6 +45,9 @@ type ServerConfig struct {
 	MaxConnections int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// build defaults to wire.GetBuild.
+	build cluster.Build
 }
 
 // Server serves the connections of Pools.
@@ -63,7 +66,8 @@ type Server struct {
 
 // NewServer returns a server that is not listening yet.
 func NewServer(config ServerConfig) *Server {
-	config.TLS = adaptTLSConfig(config.TLS, protocolNames[:])
+	config.build = cmp.Or(config.build, wire.GetBuild())
+	config.TLS = newServerTLSConfig(config.TLS, config.build)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, defaultHandshakeTimeout)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultServerIdleTimeout)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
@@ -145,13 +149,12 @@ func (s *Server) admitClient(ctx context.Context, c *serverConnection) (Handler,
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	state := c.stream.tls.ConnectionState()
-	index := slices.Index(protocolNames[:], state.NegotiatedProtocol)
-	if index < 0 {
-		return nil, fmt.Errorf("client offered none of the protocols %q", protocolNames)
+	var handler Handler
+	version, class, err := identifyProtocol(state.NegotiatedProtocol, s.config.build)
+	if err == nil {
+		c.setProtocol(version, class)
+		handler, err = s.config.Accept(ctx, state, class)
 	}
-	class := wire.TrafficClass(index)
-	c.setClass(class)
-	handler, err := s.config.Accept(ctx, state, class)
 	if err != nil {
 		c.sendNow(encodeError(0, err))
 		return nil, err

@@ -34,7 +34,7 @@ type Responder struct {
 func (r Responder) IsExpected() bool { return r.callID != 0 }
 
 // GetVersion returns the wire version of the request and of its reply.
-func (r Responder) GetVersion() wire.Version { return wire.MaxVersion }
+func (r Responder) GetVersion() wire.Version { return r.connection.stream.version }
 
 // Reply sends reply, which it encodes before it returns.
 func (r Responder) Reply(reply codec.Value) {
@@ -81,9 +81,10 @@ func newServerConnection(s *stream, cancel func()) *serverConnection {
 	return c
 }
 
-func (c *serverConnection) setClass(class wire.TrafficClass) {
+func (c *serverConnection) setProtocol(version wire.Version, class wire.TrafficClass) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.queue.version, c.stream.version = version, version
 	c.queue.class, c.stream.isPooled = class, class == wire.ClassBulk
 }
 

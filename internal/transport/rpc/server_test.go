@@ -39,19 +39,6 @@ func TestUntrustedClientCertificateIsAPermissionError(t *testing.T) {
 	require.Zero(t, f.acceptedCount.Load())
 }
 
-func TestOtherWireVersionIsRefused(t *testing.T) {
-	f := startFixture(t, serveEcho)
-	_, err := tls.Dial("tcp", *f.address.Load(), adaptTLSConfig(f.tlsConfig, []string{"ostraka/2/foreground"}))
-	require.ErrorContains(t, err, "no application protocol")
-
-	connection, err := tls.Dial("tcp", *f.address.Load(), f.tlsConfig)
-	require.NoError(t, err)
-	defer connection.Close()
-	_, err = connection.Read(make([]byte, 1))
-	require.Error(t, err)
-	require.Zero(t, f.acceptedCount.Load())
-}
-
 func TestHandshakeTimeoutClosesASilentConnection(t *testing.T) {
 	f := startConfiguredFixture(t, serveEcho, ServerConfig{HandshakeTimeout: 20 * time.Millisecond}, PoolConfig[string]{})
 	connection, err := net.Dial("tcp", *f.address.Load())

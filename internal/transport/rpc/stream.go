@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
 
@@ -19,6 +20,8 @@ type stream struct {
 	frameReader
 	socket socket
 	tls    *tls.Conn
+	// version is set at the end of the handshake.
+	version wire.Version
 }
 
 // newStream wraps connection with tls.Client or tls.Server.
