@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
@@ -99,11 +100,28 @@ func TestHomeWithoutAQuorumIsDisplacedForThatAllocation(t *testing.T) {
 	b.gateways[0].replies = []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}
 	b.requireCommit()
 	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
-	require.False(t, b.getRequest(1, 0).ReturnsIfCutOff, "the nodes may be down for everyone")
 	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 	b.requireCommit()
 	b.requireRequestCounts(1, 2, 0)
 	require.False(t, b.router.getPeer(b.getHome(0)).isSuspected())
+}
+
+func TestOnlyTheLastAttemptWaitsForSilentMembers(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].replies = []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}
+	b.gateways[1].replies = b.gateways[0].replies
+	write := makeTestWrite()
+	var last *coordinator.Submission
+	write.Confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
+		last = submission
+		done(nil)
+		return func() {}
+	}
+	b.requireFailureInTime(write, wire.ErrUnavailable)
+	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
+	require.True(t, b.getRequest(1, 0).ReturnsIfCutOff)
+	require.True(t, b.hasLocalAttempt)
+	require.False(t, last.ReturnsIfCutOff, "the nodes may be down for everyone")
 }
 
 func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {
