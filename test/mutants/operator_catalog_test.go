@@ -2,10 +2,18 @@
 
 package mutants
 
-const rejoinFile = "controlplane/server/rejoin.go"
+const (
+	rejoinFile = "controlplane/server/rejoin.go"
+
+	earlierGenerationTest = "internal/controlplane/server.TestDiskOfAnEarlierGenerationRejoinsTheRunningControllers"
+)
 
 var _ = registerMutants([]mutant{
-	{"generation-keeps-position", "internal/controlplane/server.TestDiskOfAnEarlierGenerationRejoinsTheRunningControllers", []edit{
-		{rejoinFile, "= generation, 0, map", "= generation, own.Position, map"},
+	{"generation-keeps-position", earlierGenerationTest, []edit{{rejoinFile, "= generation, 0, map", "= generation, own.Position, map"}}},
+	{"removal-on-an-old-state", "internal/controlplane/server.TestNodeIsNotRemovedOnAStateThatMayLackItsGroups", []edit{
+		{"controlplane/server/nodes.go", "readState(c.mirror, (*state).checkCurrent)", "error(nil)"},
+	}},
+	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
+		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},
 })

@@ -48,7 +48,7 @@ func (n *NodeClient) callWithWitness(ctx context.Context, send func() error) err
 
 // submitWitness sends the groups first, because the controllers accept the catalog entries only of a group that they know.
 func (n *NodeClient) submitWitness(ctx context.Context) error {
-	submission := WitnessSubmission{Witness: n.witness.copyWitness(), IsEmptyDisk: n.isEmptyDisk}
+	submission := WitnessSubmission{Witness: n.witness.copyWitness(), IsEmptyDisk: n.isEmptyDisk, ControllerCount: len(n.transport.addresses)}
 	if n.incarnation != 0 {
 		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
 	}

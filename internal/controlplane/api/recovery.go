@@ -62,6 +62,8 @@ type WitnessSubmission struct {
 	Witness
 	// Running is set by a node that has registered, and whose disk is therefore current.
 	Running *DiskPosition `json:"running,omitempty"`
+	// ControllerCount is the number of addresses that the node is configured with.
+	ControllerCount int `json:"controller_count"`
 	// IsEmptyDisk means that the node has forgotten whatever it had seen.
 	IsEmptyDisk bool `json:"is_empty_disk,omitempty"`
 	// IsComplete means that the node has also submitted its catalog entries. Only then is the reply a map.

@@ -13,6 +13,9 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
+// errNoNodes replaces a negative answer, because controllers that have lost everything look like those of a new cluster.
+var errNoNodes = api.NewError(api.ErrUnavailable, "no node has registered with the controllers yet")
+
 func (c *controller) createAllocation(ctx context.Context, _ caller, request *api.AllocationCreation) (*api.Allocation, error) {
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
@@ -93,7 +96,7 @@ func (s *state) lookUpName(name string) (*allocationRecord, error) {
 		return record, cmp.Or(s.checkGroupIsConfirmed(record.ID.Group), s.checkVerified())
 	}
 	if len(s.nodes) == 0 {
-		return nil, api.NewError(api.ErrUnavailable, "no node has registered with the controllers yet")
+		return nil, errNoNodes
 	}
 	return nil, s.checkCurrent()
 }
@@ -107,6 +110,9 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	s := c.mirror.state
 	if from.kind == nodes && s.groupsByNode[cluster.NodeID(from.ID)][query.Group] == nil {
 		return nil, api.NewError(api.ErrPermission, "%s is not in group %d", from.Peer, query.Group)
+	}
+	if len(s.nodes) == 0 {
+		return nil, errNoNodes
 	}
 	// Group 0 is never confirmed, so a listing of all groups waits for the end of a recovery.
 	if err := s.checkGroupIsConfirmed(query.Group); err != nil {

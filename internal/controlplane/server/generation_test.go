@@ -89,3 +89,24 @@ func TestDiskFromBeforeASoleSurvivorRejoinsIt(t *testing.T) {
 	remount()
 	require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, c.addresses[1]).ResolveAllocation(t.Context(), "later")))
 }
+
+// The replacement of one of three controllers names only itself in its peers.
+func TestLoneEmptyControllerDoesNotBecomeASecondCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	nodes := c.startNodes(10)
+	c.createAllocation("film")
+	c.stopAllControllers()
+	lone := &c.configs[0]
+	lone.DataDirectory, lone.Peers = t.TempDir(), map[string]string{lone.Name: lone.Peers[lone.Name]}
+	c.startController(0)
+	t.Cleanup(c.stopAllControllers)
+	admin := c.connectKey(c.secrets.AdminKey, c.addresses[0])
+
+	// The nodes call it for as long as the listing is repeated.
+	require.ErrorIs(t, getError(admin.ListAllocations(t.Context(), api.AllocationQuery{})), api.ErrUnavailable)
+	require.Error(t, nodes[0].Refresh(t.Context()))
+	registered, err := admin.ListNodes(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, registered)
+}

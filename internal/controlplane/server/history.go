@@ -75,7 +75,7 @@ func (s *state) checkVerified() error {
 		return nil
 	}
 	return api.NewError(api.ErrUnavailable,
-		"the controllers wait for %d nodes to verify that their state is current; start the nodes, or remove those that are lost",
+		"the controllers wait for %d nodes to verify that their state is current; `ostraka status` has the next step",
 		s.countRequiredWitnesses())
 }
 

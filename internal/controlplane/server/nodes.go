@@ -123,6 +123,10 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	if err := c.waitForFailover(ctx); err != nil {
 		return err
 	}
+	// An old state may lack the groups for which the node is indispensable, and a removal is final.
+	if err := readState(c.mirror, (*state).checkCurrent); err != nil {
+		return err
+	}
 	c.mirror.mutex.RLock()
 	node, err := newTransaction(c.mirror.state, nil).findNode(name)
 	view, groups := c.mirror.state.copyTopology(), slices.Collect(maps.Values(c.mirror.state.groupsByNode[node.ID]))

@@ -256,7 +256,7 @@ func (s *state) listRecoveryFindings() []api.Finding {
 		findings = append(findings, api.Finding{
 			Kind: findingRecovering, Severity: api.HealthUnavailable, Subject: "controllers",
 			Description: fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current", s.countRequiredWitnesses()),
-			NextStep:    "start the nodes, or remove those that are lost",
+			NextStep:    "start the nodes; if they are lost for good, run `ostraka cluster finish-recovery --force`",
 		})
 	}
 	if progress.IsActive {

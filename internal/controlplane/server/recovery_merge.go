@@ -21,7 +21,7 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 	}
 	id, hasBegun, isWaiting := cluster.NodeID(from.ID), false, false
 	err := c.writer.write(ctx, func(t *transaction) error {
-		if err := t.mergeOrigin(from, submission.Progress); err != nil {
+		if err := t.mergeOrigin(from, submission, len(c.peers.config.Peers)); err != nil {
 			return err
 		}
 		hasBegun = t.mergePosition(submission.Progress)

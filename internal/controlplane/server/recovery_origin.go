@@ -15,9 +15,16 @@ import (
 // with an empty data directory may call before it, and gets an ID that belongs to another.
 
 // mergeOrigin makes a state that began empty continue the node's history, and withdraws what that state has issued.
-func (t *transaction) mergeOrigin(from caller, progress api.Progress) error {
+func (t *transaction) mergeOrigin(from caller, submission *api.WitnessSubmission, controllerCount int) error {
+	progress := submission.Progress
 	if progress.Origin == t.header.Origin || t.base.includesPosition(progress.Position) {
 		return nil
+	}
+	// The node's other controllers may be running, and two sets of controllers would issue the same epochs.
+	if controllerCount == 1 && submission.ControllerCount > 1 {
+		return api.NewError(api.ErrUnavailable,
+			"%s has %d addresses in --controllers, and this controller began empty with only itself in --peers; correct either flag",
+			from.Peer, submission.ControllerCount)
 	}
 	if t.header.LastGroupID != 0 {
 		return api.NewError(api.ErrUnavailable,
