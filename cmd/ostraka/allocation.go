@@ -113,6 +113,11 @@ func newAllocationSetCommand() *cobra.Command {
 				update.Retention = &retention
 			}
 			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
+				if update.Retention != nil && !isForced {
+					if err := checkRetentionUnit(command.Context(), allocation, retention); err != nil {
+						return err
+					}
+				}
 				if err := allocation.UpdateSettings(command.Context(), update); err != nil {
 					return err
 				}
@@ -125,7 +130,7 @@ func newAllocationSetCommand() *cobra.Command {
 	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
 	flags.Var((*retentionValue)(&retention), "retention", "how long earlier versions are kept, such as 12h, 30d or forever")
 	flags.Lookup("retention").DefValue = "" // An omitted flag leaves the retention as it is.
-	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0")
+	flags.BoolVar(&isForced, forceFlag, false, "permit --retention 0, and a number of minutes that destroys earlier versions")
 	command.MarkFlagsOneRequired("conflict-mode", "quota", "retention")
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strconv"
@@ -53,4 +54,34 @@ func parseDuration(text string) (time.Duration, bool) {
 		return 0, false
 	}
 	return time.Duration(dayCount)*day + remainder, true
+}
+
+// maxAmbiguousMinutes covers the numbers of months that a user may mean with the unit m.
+const maxAmbiguousMinutes = 36
+
+// versionFinder is the part of client.Allocation that checkRetentionUnit uses.
+type versionFinder interface {
+	GetSummary(ctx context.Context) (client.Summary, error)
+	FindVersionAtTime(ctx context.Context, instant time.Time) (uint64, error)
+}
+
+// checkRetentionUnit refuses a value such as 6m, which may mean months, if it would destroy versions that the present retention keeps.
+func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention time.Duration) error {
+	minuteCount := int(retention / time.Minute)
+	if retention%time.Minute != 0 || minuteCount > maxAmbiguousMinutes {
+		return nil
+	}
+	summary, err := allocation.GetSummary(ctx)
+	if err != nil || summary.Settings.Retention <= retention {
+		return err
+	}
+	oldestKept, err := allocation.FindVersionAtTime(ctx, time.Now().Add(-retention))
+	if errors.Is(err, client.ErrVersionPruned) {
+		return nil
+	}
+	if err != nil || oldestKept <= summary.OldestVersion {
+		return err
+	}
+	return newUsageError("--retention %[1]dm is %[1]d minutes, and destroys the versions before %d; add --force, or write %dd for months",
+		minuteCount, oldestKept, 31*minuteCount)
 }
