@@ -3,19 +3,19 @@ package client
 import (
 	"context"
 
-	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // BackUpControllers replaces the file at path, atomically, with a consistent copy of the controllers' state. Only its
-// owner can read the file, because it has the secret of every key. This and the next three methods need an admin key.
+// owner can read the file, because it has the secret of every key. A file from before a recovery of the controllers, or with
+// other content, is kept as PATH.until-TIME. This and the next three methods need an admin key.
 func (c *Client) BackUpControllers(ctx context.Context, path string) error {
 	content, err := c.getControl().FetchBackup(ctx)
 	if err != nil {
 		return engine.TranslateError(err)
 	}
-	return security.WritePrivateFile(path, content)
+	return api.SaveBackup(path, content)
 }
 
 // AdoptAllocation gives a name to an allocation that a recovery of the controllers has left with a provisional one.

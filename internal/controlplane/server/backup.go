@@ -44,17 +44,22 @@ func (m *etcdMember) readBackup(ctx context.Context) (*backup, error) {
 }
 
 func (c *controller) encodeBackup(ctx context.Context, from caller, _ *api.Empty) (*[]byte, error) {
-	// A backup of a state that is incomplete could replace a good one.
-	if c.isRecovering() {
-		return nil, errRecovering
+	// A backup of a state that may be incomplete could replace a good one.
+	if err := readState(c.mirror, (*state).checkCurrent); err != nil {
+		return nil, err
 	}
 	content, err := c.member.readBackup(ctx)
 	if err != nil {
 		return nil, err
 	}
+	var stored header
+	if err := json.Unmarshal(content.Records[headerKey], &stored); err != nil {
+		return nil, err
+	}
 	content.ClusterID, content.CreatedAt = c.credentials.GetClusterID(), getTimestamp()
 	var buffer bytes.Buffer
 	compressor := gzip.NewWriter(&buffer)
+	compressor.Comment = fmt.Sprint(content.ClusterID, "/", stored.Origin, "/", stored.getRecoverySerial()) // api.SaveBackup compares it.
 	if err := errors.Join(json.NewEncoder(compressor).Encode(content), compressor.Close()); err != nil {
 		return nil, err
 	}
