@@ -58,8 +58,9 @@ func (f *faultIndex) mayFailWithAllNodes(operation *record.Operation, period int
 	if isGatewayStream && time.Duration(stall.Ended-stall.Begun) > maxGatewayStall {
 		return true
 	}
-	// A process needs the controllers to learn of a change of members.
-	if f.isMembershipChanging(period) && f.mayLackControllerQuorum(period) {
+	// A process needs the controllers to learn of a change of members. Without them it may fail, but it may not hang.
+	hasReturned := operation.Returned <= getActiveInterval(operation).start+int64(StallLimit)
+	if hasReturned && f.isMembershipChanging(period) && f.mayLackControllerQuorum(period) {
 		return true
 	}
 	return f.mayHaveFailedCaller(operation, period) || (record.IsTemporary(request.Allocation) && f.mayLackControllers(operation, period))
@@ -78,6 +79,7 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 	}
 	// A new file may have only 7 fragments, so its data is promised to be readable with one node out.
 	// A write that shares this data must be refused if it is unreadable, but the write may not hang.
+	// checkRedundancy requires success where the content is known to be readable.
 	isRefused := operation.Response.Outcome == record.OutcomeUnavailable && period.end == operation.Returned
 	needsFragments := isDownload(operation) || (isRefused && operation.Request.SharesContent())
 	rule, limit := RuleUnavailable, toleratedCount

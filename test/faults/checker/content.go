@@ -53,31 +53,61 @@ func (c *directoryChecker) checkMissedConflict(upload *record.Operation) {
 	}
 }
 
-// checkRedundancy requires that an acknowledgement means 7 holders at that time (P2).
-// Nodes that were out during the write are no holders, so a get must succeed while they and one further node are out.
-func (c *directoryChecker) checkRedundancy(read *record.Operation) {
-	if c.faults == nil || !isDownload(read) || read.Request.IsFinal || read.Request.CancelAfter != 0 {
+// checkRedundancy requires that an acknowledgement means 7 holders at that time (P2). Nodes that were out during the write are
+// no holders, so a get, a copy or a restore of its content must succeed while they and one further node are out.
+func (c *directoryChecker) checkRedundancy(operation *record.Operation) {
+	request := &operation.Request
+	needsFragments := isDownload(operation) || request.SharesContent()
+	if c.faults == nil || !needsFragments || request.IsFinal || request.CancelAfter != 0 {
 		return
 	}
-	period, isServed := getServicePeriod(read)
-	impaired := c.faults.listImpaired(c.faults.Nodes, getCaller(read), period, true)
+	period, isServed := getServicePeriod(operation)
+	impaired := c.faults.listImpaired(c.faults.Nodes, getCaller(operation), period, true)
 	// With fewer impaired nodes, availabilityChecker requires success.
-	if len(impaired) <= 1 || len(impaired) > toleratedCount || c.faults.mayFailWithAllNodes(read, period) {
+	if len(impaired) <= 1 || len(impaired) > toleratedCount || c.faults.mayFailWithAllNodes(operation, period) {
 		return
 	}
-	if c.faults.countImpairedNodes(read, period, true) > len(impaired) {
+	if c.faults.countImpairedNodes(operation, period, true) > len(impaired) {
 		return
 	}
-	_, candidates := c.findCurrentWrites(read, read.Request.Path)
-	mayBeUnreadable := func(write pathWrite) bool { return c.countLostHolders(write.operation, impaired) > 1 }
-	if len(candidates) == 0 || slices.ContainsFunc(candidates, mayBeUnreadable) {
+	sources := c.findContentWrites(operation)
+	mayBeUnreadable := func(write *record.Operation) bool { return c.countLostHolders(write, impaired) > 1 }
+	if len(sources) == 0 || slices.ContainsFunc(sources, mayBeUnreadable) {
 		return
 	}
-	c.report.countAppliedRule(AppliedFurtherLoss)
+	if request.SharesContent() {
+		c.report.countAppliedRule(AppliedSharedContent)
+	} else {
+		c.report.countAppliedRule(AppliedFurtherLoss)
+	}
 	if !isServed {
-		c.addViolation(RuleLowRedundancy, read, "at most 1 of the impaired nodes %v was up during the write\n      %s",
-			impaired, formatOperation(candidates[0].operation))
+		c.addViolation(RuleLowRedundancy, operation, "at most 1 of the impaired nodes %v was up during the write\n      %s",
+			impaired, formatOperation(sources[0]))
 	}
+}
+
+// findContentWrites returns the writes whose content a download, a copy or a restore may need.
+func (c *directoryChecker) findContentWrites(operation *record.Operation) (sources []*record.Operation) {
+	addCurrentWrites := func(path int) {
+		_, candidates := c.findCurrentWrites(operation, path)
+		for _, write := range candidates {
+			sources = append(sources, write.operation)
+		}
+	}
+	if isDownload(operation) {
+		addCurrentWrites(operation.Request.Path)
+	}
+	for _, change := range operation.Request.Changes {
+		if change.Kind == record.KindCopy {
+			addCurrentWrites(change.Source)
+		}
+		if change.Kind == record.KindRestore {
+			for _, original := range c.puts[change.Value.ID] {
+				sources = append(sources, original.operation)
+			}
+		}
+	}
+	return sources
 }
 
 // countLostHolders returns how many of impairedNodes may be among the 7 members that confirmed the content of write.

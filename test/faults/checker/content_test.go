@@ -125,6 +125,27 @@ func TestAcknowledgementMeansSevenHolders(t *testing.T) {
 	}
 }
 
+func TestReadableContentMustBeShared(t *testing.T) {
+	// node-0 is out from 10 s, and node-1 from 20 s.
+	outages := append(makeOutages(record.OutageKill, 1), makeOutage(record.OutageKill, "node-1", 20000, 30000))
+	refusedCopy := makeWrite(21000, 21001, record.Change{Kind: record.KindCopy, Source: 1}).withOutcome(unavailable)
+	refusedRestore := makeRestore(21000, 21001).withOutcome(unavailable)
+	for name, test := range map[string]struct {
+		expected Rule
+		calls    []call
+	}{
+		"copy with 6 holders":    {RuleLowRedundancy, []call{makeWrite(15000, 15001, makePutChange(1, 1)), refusedCopy}},
+		"copy with 5 holders":    {"", []call{makeWrite(5000, 5001, makePutChange(1, 1)), refusedCopy}},
+		"restore with 6 holders": {RuleLowRedundancy, []call{makePut(15000, 15001, 1), refusedRestore}},
+		"restore with 5 holders": {"", []call{makePut(5000, 5001, 1), makePut(15000, 15001, 2), refusedRestore}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := writeRecordWithTimeline(t, record.Timeline{Outages: outages}, test.calls...)
+			requireViolation(t, directory, Options{SkipFinal: true}, test.expected)
+		})
+	}
+}
+
 func TestAvailabilityDuringMembershipChange(t *testing.T) {
 	refusedPut := makePut(11000, 11001, 1).withOutcome(unavailable)
 	controllerWipe := makeOutage(record.OutageWipe, "controller-1", 10000, 30000)
@@ -138,6 +159,7 @@ func TestAvailabilityDuringMembershipChange(t *testing.T) {
 		"handover lacks a controller": {"", refusedPut, append(makeOutages(record.OutageKill, 3), controllerKill)},
 		"7 remain beside a handover":  {RuleUnavailable, refusedPut, append(makeOutages(record.OutageKill, 2), controllerKill)},
 		"no controller quorum":        {"", refusedPut, []*record.Outage{controllerKill, controllerWipe}},
+		"hang without controllers":    {RuleUnavailable, makePut(11000, 27000, 1), []*record.Outage{controllerKill, controllerWipe}},
 		"a node may be no member":     {"", makePut(11000, 11001, 1), makeOutages(record.OutageKill, 4)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -56,6 +56,7 @@ const (
 	AppliedStalledUpload    = "stalled upload had to succeed"
 	AppliedOverlap          = "stalled upload had to conflict"
 	AppliedFurtherLoss      = "get had to succeed after a further loss"
+	AppliedSharedContent    = "copy or restore had to succeed after a further loss"
 	AppliedHealthyPeriod    = "operation had to succeed while healthy"
 	AppliedNodeOutage       = "status had to show a node outage"
 	AppliedControllerOutage = "status had to show a controller outage"
