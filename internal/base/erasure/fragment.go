@@ -41,6 +41,9 @@ var layoutStripeSize int64 = StripeSize
 // whole process, so no stored blob is readable afterwards. It must precede all other calls.
 func SetSimulatedStripeSize(size int64) { layoutStripeSize = size }
 
+// IsInlineSize reports whether a blob of size bytes is read as one stripe, together with its metadata.
+func IsInlineSize(size int64) bool { return size <= min(InlineLimit, layoutStripeSize) }
+
 // GetStripeIndex returns the stripe that has the byte at offset of a blob.
 func GetStripeIndex(offset int64) uint32 { return uint32(offset / layoutStripeSize) }
 

@@ -35,6 +35,8 @@ type confirmation struct {
 	lookups      []lookup
 	pendingCount int
 	cancelCheck  func()
+	// isRepeated means that an earlier attempt has had a confirmation.
+	isRepeated bool
 	// done is nil once the confirmation has ended.
 	done func(error)
 }
@@ -48,6 +50,7 @@ type lookup struct {
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
 	c := &confirmation{write: w, submission: submission, operation: w.Submission.Operation, done: done}
+	c.isRepeated = submission.ConfirmedEpoch != 0
 	c.request = coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout}
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
 	c.events.Run(c.checkContent)

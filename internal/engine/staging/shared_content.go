@@ -8,6 +8,11 @@ import (
 func (c *confirmation) resolveSharedContent() {
 	for _, query := range findCopySources(c.operation.Changes) {
 		c.resolveSource(query)
+		// An earlier attempt may have copied a source that has changed since, and this one would return its result.
+		if c.isRepeated {
+			query.AtVersion, query.Version = true, c.write.decided.Version
+			c.addLookup(query, c.addFile)
+		}
 	}
 	for i := range c.operation.Changes {
 		switch change := &c.operation.Changes[i]; change.Kind {
@@ -97,13 +102,23 @@ func (c *confirmation) resolveParts(change *history.Change) {
 			query.AfterPart = part.Number
 		}
 		if answer.Status == history.StatusNoSuchUpload {
-			// An earlier attempt may have completed the upload, and this one would return its result.
-			c.addLookup(history.Query{Kind: history.QueryFile, Path: change.Path}, c.addFile)
+			c.resolveCompletedFile(change)
 		} else if answer.Truncated {
 			c.addLookup(query, addPage)
 		}
 	}
 	c.addLookup(query, addPage)
+}
+
+// resolveCompletedFile applies to an upload that is gone. An earlier attempt may have completed it, and this one would
+// return its result. If the path has another file by now, that content cannot be found, so no further attempt is made.
+func (c *confirmation) resolveCompletedFile(change *history.Change) {
+	c.addLookup(history.Query{Kind: history.QueryFile, Path: change.Path}, func(answer *history.Answer) {
+		if answer.Status != history.StatusOK || answer.File.ETag != history.GetMultipartETag(change.Parts) {
+			c.endConfirmation(0, StatusError(history.StatusNoSuchUpload))
+		}
+		c.addFile(answer)
+	})
 }
 
 // prefixRestore merges two listings of a prefix, to find each file that has been replaced or deleted since a version.

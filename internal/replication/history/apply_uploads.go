@@ -164,8 +164,7 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 			return nil, StatusInvalidPartOrder
 		}
 	}
-	file := new(File)
-	digests := make([]byte, 0, md5.Size*len(change.Parts))
+	file := &File{ETag: GetMultipartETag(change.Parts)}
 	for i, listed := range change.Parts {
 		part := decodeFile(a.getValue(a.keys.makePartKey(change.Path, change.Upload, listed.Number)))
 		if part == nil || part.ETag != listed.ETag {
@@ -176,10 +175,17 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 		}
 		file.Size += part.Size
 		file.Extents = append(file.Extents, part.Extents...)
+	}
+	return file, StatusOK
+}
+
+// GetMultipartETag returns the ETag of the file that parts complete.
+func GetMultipartETag(parts []CompletedPart) ETag {
+	digests := make([]byte, 0, md5.Size*len(parts))
+	for _, part := range parts {
 		digests = append(digests, part.ETag.MD5[:]...)
 	}
-	file.ETag = ETag{MD5: md5.Sum(digests), PartCount: uint32(len(change.Parts))}
-	return file, StatusOK
+	return ETag{MD5: md5.Sum(digests), PartCount: uint32(len(parts))}
 }
 
 func (a *applier) applyAbortUpload(change *Change) Status {

@@ -68,7 +68,7 @@ func (e *Extent) clipToRange(offset, length *int64) bool {
 }
 
 func (e *Extent) isInlineBlob() bool {
-	return *e == makeWholeExtent(e.Blob) && e.Length <= erasure.InlineLimit
+	return *e == makeWholeExtent(e.Blob) && erasure.IsInlineSize(e.Length)
 }
 
 // ETag identifies a file's content as S3 does.

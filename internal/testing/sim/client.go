@@ -2,14 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // client writes to one allocation through the router of its process, or else with a coordinator of its own.
@@ -31,7 +27,7 @@ func (s *simulation) newClient(model *allocationModel) *client {
 // submitWrite makes one attempt at o, unless the client has a router. done may be nil.
 func (c *client) submitWrite(o *operation, done func(history.Result, error)) (cancel func(error)) {
 	if c.router != nil {
-		return c.commitWrite(o, router.Write{Submission: o.submission, Confirm: o.confirm}, done)
+		return c.commitWrite(o, router.Write{Submission: o.submission}, done)
 	}
 	submission := o.submission
 	o.unresolvedCount++
@@ -64,41 +60,6 @@ func (c *client) withdrawWrite(a *attempt, submission *coordinator.Submission) {
 			c.model.recordRefusal(a.operation)
 		}
 	}
-}
-
-// stageBlob sends the one stripe of o's blob, and confirms it a while after W members have acknowledged it.
-func (c *client) stageBlob(o *operation, done func()) {
-	blob, group := o.submission.Operation.Changes[0].Content.Staged[0], c.group
-	fragments := erasure.Encode(blob.ID, 0, o.stagedContent)
-	var acknowledged cluster.SlotSet
-	for slot := range cluster.AllSlots.All() {
-		request := &wire.Stage{Allocation: c.model.id, Epoch: group.Epoch, Address: wire.FragmentAddress{Blob: blob.ID, Slot: slot}, Fragment: fragments[slot]}
-		reply := new(wire.StatusReply)
-		c.Call(group.Members[slot].Node, wire.ClassBulk, request, reply, func(err error) {
-			if wire.GetReplyError(reply.Status, err) != nil {
-				return
-			}
-			if acknowledged.Add(slot); acknowledged.Count() == cluster.WriteQuorum {
-				c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() { c.confirmBlob(o, blob, done) })
-			}
-		})
-	}
-}
-
-// confirmBlob calls done a while after the confirmation has succeeded. Otherwise o is never submitted.
-func (c *client) confirmBlob(o *operation, blob history.Blob, done func()) {
-	request := coordinator.ConfirmationRequest{Allocation: c.model.id, Staged: []history.Blob{blob}, Timeout: time.Second}
-	o.confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
-		return coordinator.ConfirmDurability(c.env, request, func(epoch cluster.Epoch, err error) {
-			submission.ConfirmedEpoch = epoch
-			done(err)
-		})
-	}
-	o.confirm(&o.submission, request.Timeout, func(err error) {
-		if err == nil {
-			c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), done)
-		}
-	})
 }
 
 // startRead runs and checks a read. done may be nil.

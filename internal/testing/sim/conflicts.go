@@ -125,6 +125,7 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 	for index := range batch.Operations {
 		copied := &batch.Operations[index]
 		o := m.findOperation(copied)
+		m.observeCopy(p, copied)
 		// A home may have several attempts at one operation. The copy must be right for one of them.
 		var violations []error
 		for _, a := range p.attempts {

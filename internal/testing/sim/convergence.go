@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -75,9 +78,10 @@ func (s *simulation) compareFragments(model *allocationModel) error {
 	var divergence error
 	for _, blob := range model.listLiveBlobs() {
 		isLive[blob.ID] = true
-		if err := s.compareBlob(model, blob.ID); err != nil {
-			divergence = err
+		for stripe := range erasure.CountStripes(blob.Size) {
+			divergence = cmp.Or(s.compareStripe(model, blob.ID, stripe), divergence)
 		}
+		divergence = cmp.Or(s.findNeedlessRepair(model, blob), divergence)
 	}
 	for slot := range cluster.AllSlots.All() {
 		for key := range kv.ScanPrefix(s.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
@@ -89,33 +93,45 @@ func (s *simulation) compareFragments(model *allocationModel) error {
 	return divergence
 }
 
-func (s *simulation) compareBlob(model *allocationModel, id cluster.UniqueID) (divergence error) {
-	blob := model.getBlob(id)
+// findNeedlessRepair requires that a blob whose fragments are all intact does not count as missing.
+func (s *simulation) findNeedlessRepair(model *allocationModel, blob history.Blob) error {
 	for slot := range cluster.AllSlots.All() {
-		m, address := s.getMember(slot), wire.FragmentAddress{Blob: id, Slot: slot}
-		isIntact := m.disk.hasFragment(model.id, address)
-		if isIntact && replica.IsBlobMissing(m.disk, model.id, id) {
-			divergence = fmt.Errorf("slot %d has not taken back its intact fragment of blob %v", slot, id)
+		store := s.getMember(slot).disk
+		isNeedless := replica.IsBlobMissing(store, model.id, blob.ID)
+		for stripe := range erasure.CountStripes(blob.Size) {
+			isNeedless = isNeedless && store.hasFragment(model.id, wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot})
 		}
-		if blob.isLost || isIntact {
+		if isNeedless {
+			return fmt.Errorf("slot %d has not taken back its intact fragments of blob %v", slot, blob.ID)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareStripe(model *allocationModel, id cluster.UniqueID, index uint32) (divergence error) {
+	stripe := model.getStripe(id, index)
+	for slot := range cluster.AllSlots.All() {
+		if stripe.isLost || s.getMember(slot).disk.hasFragment(model.id, wire.FragmentAddress{Blob: id, Stripe: index, Slot: slot}) {
 			continue
 		}
+		stripe.isLost = s.getFragmentSlots(model, id, index).Count() < cluster.DataCount
 		// An acknowledged write survives the loss of any one member.
-		if s.getFragmentSlots(model, id).Count() < cluster.DataCount {
-			if blob.isLost = true; s.lossSlots.Count() < 2 {
-				s.failf("durability: blob %v is lost, although only slots %010b lost data", id, s.lossSlots)
-			}
-			continue
+		if stripe.isLost && s.lossSlots.Count() < 2 {
+			s.failf("durability: stripe %d of blob %v is lost, although only slots %010b lost data", index, id, s.lossSlots)
 		}
-		divergence = fmt.Errorf("slot %d lacks an intact fragment of blob %v", slot, id)
+		if !stripe.isLost {
+			divergence = fmt.Errorf("slot %d lacks an intact fragment of stripe %d of blob %v", slot, index, id)
+		}
 	}
 	return divergence
 }
 
-// getFragmentSlots returns the slots of which a running node has an intact fragment of blob.
-func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.UniqueID) (slots cluster.SlotSet) {
+// getFragmentSlots returns the slots of which a running node has an intact fragment of the stripe.
+func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.UniqueID, stripe uint32) (slots cluster.SlotSet) {
 	for _, id := range s.getGroup().GetNodes() {
-		if m := s.machines[id]; id != s.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, wire.FragmentAddress{Blob: blob, Slot: m.slot}) {
+		m := s.machines[id]
+		address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: m.slot}
+		if id != s.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, address) {
 			slots.Add(m.slot)
 		}
 	}

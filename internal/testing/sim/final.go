@@ -95,10 +95,10 @@ func (s *simulation) checkReads() {
 		for _, path := range paths {
 			query, latest := history.Query{Kind: history.QueryFile, Path: path}, model.getLatest()
 			blob, hasBlob := history.AnswerQuery(latest.view, model.id, &latest.state, &query).GetInlineBlob()
-			isLost := hasBlob && s.getFragmentSlots(model, blob.ID).Count() < cluster.DataCount
+			isLost := hasBlob && s.getFragmentSlots(model, blob.ID, 0).Count() < cluster.DataCount
 			s.markIf(isLost, markLostFileUnavailable)
 			c.startRead(query, func(_ *coordinator.ReadResult, err error) {
-				if err != nil && (!isLost || !model.getBlob(blob.ID).isLost) {
+				if err != nil && (!isLost || !model.getStripe(blob.ID, 0).isLost) {
 					s.failf("read of %q from %d repaired members fails: %v", path, cluster.DataCount, err)
 				}
 			})

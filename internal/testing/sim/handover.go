@@ -31,7 +31,7 @@ func (s *simulation) changeGroup(change func(*cluster.Group)) {
 func (s *simulation) recordStoredFragments(m *machine, joinEpoch cluster.Epoch) {
 	for _, key := range listKeys(m.disk, kv.SpaceFragment) {
 		if allocation, address := replica.ParseFragmentKey(key); address.Slot == m.slot {
-			s.getModel(allocation).getBlob(address.Blob).joinEpochs[m.slot] |= 1 << joinEpoch
+			s.getModel(allocation).getStripe(address.Blob, address.Stripe).joinEpochs[m.slot] |= 1 << joinEpoch
 		}
 	}
 }

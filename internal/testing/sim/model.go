@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -49,10 +50,18 @@ type modelVersion struct {
 }
 
 type blobModel struct {
-	// joinEpochs[slot] has bit e set if the member that joined at epoch e stored its fragment.
-	joinEpochs  [cluster.MemberCount]uint64
+	stripes     []*stripeModel
 	isStaged    bool
 	isCollected bool
+	// namedVersion is that of the batch which first named the blob, or 0.
+	namedVersion uint64
+	// confirmingWrites have made the blob current as staged or shared content.
+	confirmingWrites []*operation
+}
+
+type stripeModel struct {
+	// joinEpochs[slot] has bit e set if the member that joined at epoch e stored its fragment.
+	joinEpochs [cluster.MemberCount]uint64
 	// isLost means that faults have left fewer than K fragments.
 	isLost bool
 }
@@ -78,6 +87,14 @@ func (m *allocationModel) getBlob(id cluster.UniqueID) *blobModel {
 		m.blobs[id] = new(blobModel)
 	}
 	return m.blobs[id]
+}
+
+func (m *allocationModel) getStripe(id cluster.UniqueID, index uint32) *stripeModel {
+	blob := m.getBlob(id)
+	for len(blob.stripes) <= int(index) {
+		blob.stripes = append(blob.stripes, new(stripeModel))
+	}
+	return blob.stripes[index]
 }
 
 // listLiveBlobs returns the blobs that the latest version names, possibly more than once.
@@ -137,10 +154,13 @@ func (m *allocationModel) applyBatch(batch *history.SealedBatch) {
 		s.logf("decided: %v version %d, %.8s, results %v", m.id, batch.Version, batch.Hash, listStatuses(effects.Outcome.Results))
 	}
 	for _, blob := range effects.Named {
-		m.checkNamedBlob(blob.ID, batch)
+		m.checkNamedBlob(blob, batch)
 	}
 	for i := range batch.Operations {
 		m.recordResult(&batch.Operations[i], effects.Outcome.Results[i])
+	}
+	for i := range batch.Operations {
+		m.recordContent(batch, &batch.Operations[i], &effects.Outcome.Results[i])
 	}
 }
 
@@ -151,20 +171,23 @@ func listStatuses(results []history.Result) (statuses []history.Status) {
 	return statuses
 }
 
-// checkNamedBlob requires that a newly decided blob has had W fragments. Those of a
+// checkNamedBlob requires that each stripe of a newly decided blob has had W fragments. Those of a
 // staged blob count only on members of the epoch in which its batch was created.
-func (m *allocationModel) checkNamedBlob(id cluster.UniqueID, batch *history.SealedBatch) {
-	blob, storedCount := m.getBlob(id), 0
-	for slot, member := range m.sim.epochs[batch.Ballot.Epoch].Members {
-		if epochs := blob.joinEpochs[slot]; epochs>>member.JoinEpoch&1 != 0 || !blob.isStaged && epochs != 0 {
-			storedCount++
+func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.SealedBatch) {
+	s, blob := m.sim, m.getBlob(named.ID)
+	blob.namedVersion = batch.Version
+	for stripe := range erasure.CountStripes(named.Size) {
+		storedCount := 0
+		for slot, member := range s.epochs[batch.Ballot.Epoch].Members {
+			epochs := m.getStripe(named.ID, stripe).joinEpochs[slot]
+			storedCount += countTrue(epochs>>member.JoinEpoch&1 != 0 || (!blob.isStaged && epochs != 0))
+		}
+		if storedCount < cluster.WriteQuorum {
+			s.failf("durability: version %d names blob %v, whose stripe %d only %d members have stored", batch.Version, named.ID, stripe, storedCount)
 		}
 	}
-	if storedCount < cluster.WriteQuorum {
-		m.sim.failf("durability: version %d names blob %v, which only %d members have stored", batch.Version, id, storedCount)
-	}
 	if blob.isCollected {
-		m.sim.failf("collection: version %d names blob %v, of which a fragment was collected", batch.Version, id)
+		s.failf("collection: version %d names blob %v, of which a fragment was collected", batch.Version, named.ID)
 	}
 }
 
@@ -172,13 +195,13 @@ func (m *allocationModel) checkNamedBlob(id cluster.UniqueID, batch *history.Sea
 func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	allocation, address := replica.ParseFragmentKey(mutation.Key)
 	p, model := d.process, s.getModel(allocation)
-	blob := model.getBlob(address.Blob)
+	stripe := model.getStripe(address.Blob, address.Stripe)
 	if mutation.Value != nil {
 		membership, _ := repair.GetMembership(p.group, p.machine.id)
-		blob.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
+		stripe.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
 		// An incoming node may not know yet that it has become the member.
 		if member := s.getGroup().Members[address.Slot]; member.Node == p.machine.id && p.group.Incoming.Node == member.Node {
-			blob.joinEpochs[address.Slot] |= 1 << member.JoinEpoch
+			stripe.joinEpochs[address.Slot] |= 1 << member.JoinEpoch
 		}
 		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
 		s.markIf(d.Get(mutation.Key) != nil && !d.hasFragment(allocation, address), markCorruptFragmentFound)
@@ -194,7 +217,7 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	if model.isLive(address.Blob) {
 		s.failf("collection: %s deletes its fragment of the live blob %v", p.name, address.Blob)
 	}
-	blob.isCollected = true
+	model.getBlob(address.Blob).isCollected = true
 	s.mark(markFragmentCollected)
 }
 

@@ -282,7 +282,11 @@ func describeMessage(message codec.Value, payload []byte) string {
 		operation := &m.Operation
 		details = fmt.Sprintf("%s as %v, known %d, displaces %v", operation.Author, operation.ID, operation.KnownVersion, m.Displaced)
 	case *wire.Stage:
-		details = fmt.Sprintf("%v blob %v", m.Allocation, m.Address.Blob)
+		details = fmt.Sprintf("%v blob %v, stripe %d", m.Allocation, m.Address.Blob, m.Address.Stripe)
+	case *wire.CheckStripes:
+		details = fmt.Sprintf("%v epoch %d, decided %d, ranges %v", m.Allocation, m.Epoch, m.Decided.Version, m.Ranges)
+	case *wire.CheckStripesReply:
+		details = fmt.Sprintf("%v, held %08b", m.Status, m.Held)
 	case *wire.StatusReply:
 		details = m.Status.String()
 	}

@@ -27,6 +27,8 @@ type pendingVote struct {
 	joinEpoch cluster.Epoch
 	// stopEpoch is that of a ListReplicas.
 	stopEpoch cluster.Epoch
+	// check is the record of a CheckStripes.
+	check *stripeCheck
 }
 
 // observeRequest checks a request as it is sent, even if it is then lost.
@@ -51,6 +53,16 @@ func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.
 		}
 	case *wire.ListReplicas:
 		return pendingVote{stopEpoch: m.StopEpoch}
+	case *wire.WriteRequest:
+		s.getModel(m.Allocation).observeCopy(p, &m.Operation)
+	case *wire.CheckStripes:
+		return pendingVote{check: p.observeStripeCheck(to, m)}
+	case *wire.RenewStaging:
+		s.mark(markBlobRenewed)
+	case *wire.ReportStaging:
+		s.markIf(m.Incomplete != 0, markStagingReported)
+	case *wire.Stage:
+		s.markIf(m.Committed, markSharedStripeRebuilt)
 	case *wire.Recover:
 		s.markIf(p.isReadOnly, markRecoveryForReader)
 	}
@@ -134,6 +146,10 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		s.markIf(m.Status == wire.StatusBehind, markMemberBehind)
 		s.markIf(m.Status == wire.StatusSuperseded, markAcceptSuperseded)
 		s.markIf(m.Status == wire.StatusNoSpace, markAcceptOnFullDisk)
+	case *wire.CheckStripesReply:
+		if m.Status == wire.StatusOK {
+			c.vote.check.reply = m
+		}
 	case *wire.ReadReply:
 		if m.Status == wire.StatusOK && !c.server.node.IsReady() {
 			s.failf("%s answers a read before it has compared its histories", c.server.name)

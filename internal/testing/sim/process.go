@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -24,6 +25,9 @@ type process struct {
 	// router is nil in a process that only coordinates. home is zero in a client.
 	router *router.Router
 	home   wire.Home
+	stager *staging.Stager
+	// stripeChecks has each CheckStripes that the process has sent.
+	stripeChecks []*stripeCheck
 
 	// group is the cached map. While isMapFrozen, the process cannot reach the controllers.
 	group                         *cluster.Group
@@ -59,6 +63,7 @@ type process struct {
 func (s *simulation) newProcess(name string) *process {
 	p := &process{sim: s, name: name, group: s.getGroup(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
+	p.stager = staging.NewStager(p.env)
 	return p
 }
 

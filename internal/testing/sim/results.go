@@ -9,7 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -19,12 +19,11 @@ import (
 // operation is one write of the workload, across all attempts at it.
 type operation struct {
 	// submission is the template of each attempt.
-	submission    coordinator.Submission
-	stagedContent []byte
-	// confirm is router.Write.Confirm.
-	confirm router.Confirmer
-	// writtenPaths has bit i set if the operation may change paths[i].
-	writtenPaths uint
+	submission coordinator.Submission
+	// evidence is nil without staged or shared content.
+	evidence *contentEvidence
+	// writtenPaths has bit i set if the operation may change paths[i]. targetPaths omits the sources.
+	writtenPaths, targetPaths uint
 	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
 	startedAt, acknowledgedAt int
 	// declaredAtStart is allocationModel.declared at startedAt.
@@ -105,11 +104,22 @@ func (m *allocationModel) checkCollection(decided *history.Operation, result *hi
 // hasStoredPath reports whether slot has ever had all that it needs of path at minVersion or later.
 func (m *allocationModel) hasStoredPath(slot cluster.Slot, path string, minVersion uint64) bool {
 	for version := minVersion; version < uint64(len(m.versions)); version++ {
-		if file := m.getFile(path, version); file == nil || len(file.Extents) == 0 || m.getBlob(file.Extents[0].Blob.ID).joinEpochs[slot] != 0 {
+		if file := m.getFile(path, version); file == nil || m.hasStoredExtents(slot, file.Extents) {
 			return true
 		}
 	}
 	return false
+}
+
+func (m *allocationModel) hasStoredExtents(slot cluster.Slot, extents []history.Extent) bool {
+	for _, extent := range extents {
+		for stripe := range erasure.CountStripes(extent.Blob.Size) {
+			if m.getStripe(extent.Blob.ID, stripe).joinEpochs[slot] == 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (m *allocationModel) getFile(path string, version uint64) *history.File {

@@ -82,7 +82,9 @@ func classifyRequest(request wire.Request) (kind routeKind, broadcast uint64) {
 	case *wire.Read:
 		return routeRead, 0
 	case *wire.Stage:
-		return routeStage, m.Address.Blob.Sequence
+		return routeStage, m.Address.Blob.Sequence + uint64(m.Address.Stripe)
+	case *wire.CheckStripes:
+		return routeStage, 0
 	default:
 		return routeRepair, 0
 	}

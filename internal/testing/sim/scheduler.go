@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -78,7 +77,8 @@ var steps = []step{
 	{weight: 30, focusedWeight: 15, run: (*simulation).startRead},
 	{weight: 10, run: (*simulation).startForwardedWrite},
 	{weight: 10, focusedWeight: 5, run: (*simulation).startRecovery},
-	{weight: 2, run: func(s *simulation) { s.drawClient().startUpload() }},
+	{weight: 4, run: (*simulation).startSharingScenario},
+	{weight: 30, isRequired: true, run: (*simulation).shareDegradedContent},
 	{weight: 1, run: (*simulation).writeLongHistory},
 	{weight: 2, run: (*simulation).addAllocation},
 	{weight: 20, focusedWeight: 10, isRequired: true, run: (*simulation).crashClient},
@@ -165,17 +165,18 @@ func (s *simulation) startWrite() {
 	c := s.drawClient()
 	for range drawElement(s, 1, 1, 1, 1, 2, 4) {
 		o := c.drawOperation()
-		if o.stagedContent != nil {
-			c.stageBlob(o, func() { c.submitWrite(o, nil) })
+		if o == nil {
+			c.startStagedWrite(history.Change{Kind: history.ChangePut, Path: s.drawPath()}, s.drawStagedContent(), nil)
+			continue
+		}
+		if slices.Contains(sharingKinds, o.submission.Operation.Changes[0].Kind) {
+			c.commitContent(o, nil)
 			continue
 		}
 		if s.drawChance(8) {
 			o.submission.PreemptionLimit = 2
 		}
-		cancel := c.submitWrite(o, nil)
-		if s.drawChance(16) {
-			c.AfterFunc(s.drawDuration(time.Millisecond, 30*time.Millisecond), func() { cancel(context.Canceled) })
-		}
+		c.scheduleCancellation(c.submitWrite(o, nil))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -38,44 +37,40 @@ func (o *operation) addChange(change history.Change) {
 		if strings.HasPrefix(path, change.Path) || change.Source != "" && strings.HasPrefix(path, change.Source) {
 			o.writtenPaths |= 1 << i
 		}
+		if strings.HasPrefix(path, change.Path) {
+			o.targetPaths |= 1 << i
+		}
 	}
 }
 
-// drawContent returns a change that stores new, unique content at path.
-func (s *simulation) drawContent(kind history.ChangeKind, path string) (history.Change, []byte) {
-	content := make([]byte, drawElement(s, 8, 24, 24, 100))
+// drawBytes returns new, unique content.
+func (s *simulation) drawBytes(size int) []byte {
+	content := make([]byte, size)
 	for offset := 0; offset+8 <= len(content); offset += 8 {
 		binary.LittleEndian.PutUint64(content[offset:], s.random.Uint64())
 	}
+	return content
+}
+
+// setContent also stores the digest as an attribute, which a copy keeps.
+func setContent(change *history.Change, content []byte) {
 	digest := md5.Sum(content)
-	return history.Change{
-		Kind: kind, Path: path, Attributes: []history.Attribute{{Key: "md5", Value: string(digest[:])}},
-		Content: history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: digest}},
-	}, content
+	change.Attributes = []history.Attribute{{Key: "md5", Value: string(digest[:])}}
+	change.Content = history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: digest}}
 }
 
 func (c *client) newInlinePut(paths ...string) *operation {
 	o := c.newOperation()
 	for _, path := range paths {
-		change, content := c.sim.drawContent(history.ChangePut, path)
+		change, content := history.Change{Kind: history.ChangePut, Path: path}, c.sim.drawBytes(drawElement(c.sim, 8, 24, 24, 100))
+		setContent(&change, content)
 		o.addChange(change)
 		o.submission.Payloads = append(o.submission.Payloads, content)
 	}
 	return o
 }
 
-// newStagedOperation returns an operation whose change needs stageBlob first.
-func (c *client) newStagedOperation(change history.Change, content []byte) *operation {
-	blob := history.Blob{ID: c.env.IDs.NewID(), Size: change.Content.Size}
-	change.Content.Staged = []history.Blob{blob}
-	c.model.getBlob(blob.ID).isStaged = true
-	c.model.stagedBlobs = append(c.model.stagedBlobs, blob.ID)
-	o := c.newOperation(change)
-	o.stagedContent = content
-	return o
-}
-
-// drawOperation returns any operation that takes one step.
+// drawOperation returns any operation that takes one step, or nil in place of a staged put.
 func (c *client) drawOperation() *operation {
 	s := c.sim
 	if !s.drawChance(s.profile.otherOperationRate) {
@@ -91,7 +86,7 @@ func (c *client) drawOperation() *operation {
 		o.submission.Operation.Conditions = []history.Condition{{Kind: kind, Path: path, Version: recentVersion}}
 		return o
 	case 2, 3:
-		return c.newStagedOperation(s.drawContent(history.ChangePut, path))
+		return nil
 	case 4:
 		return c.newOperation(c.drawMaintenanceChange(recentVersion))
 	case 5:
@@ -124,33 +119,6 @@ func (c *client) drawMaintenanceChange(version uint64) history.Change {
 
 func makeRetentionChange(retention time.Duration) history.Change {
 	return history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: &retention}}
-}
-
-// startUpload runs a multipart upload with one staged part. Each step starts when the one before has succeeded.
-func (c *client) startUpload() {
-	part, content := c.sim.drawContent(history.ChangePutPart, c.sim.drawPath())
-	part.Upload, part.PartNumber = cluster.UniqueID{Origin: c.sim.random.Uint64()}, 1
-	create, complete := part, part
-	create.Kind, complete.Kind = history.ChangeCreateCheckedUpload, history.ChangeCompleteUpload
-	create.Content, complete.Content = history.Content{}, history.Content{}
-	complete.Parts = []history.CompletedPart{{Number: 1, ETag: part.Content.ETag}}
-	submitThen := func(o *operation, proceed func()) {
-		c.submitWrite(o, func(result history.Result, err error) {
-			if err == nil && result.Status == history.StatusOK {
-				proceed()
-			}
-		})
-	}
-	creation := c.newOperation(create)
-	submitCompletion := func() {
-		completion := c.newOperation(complete)
-		completion.creation = creation
-		c.submitWrite(completion, nil)
-	}
-	submitThen(creation, func() {
-		o := c.newStagedOperation(part, content)
-		c.stageBlob(o, func() { submitThen(o, submitCompletion) })
-	})
 }
 
 func (c *client) drawQuery() history.Query {

@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"math"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// The check of this file: a write with staged or shared content is acknowledged only if, for each stripe that it makes
+// current, W members of the committing epoch answered a request of the acknowledged attempt with "held". The content
+// comes from the decided history, and the answers from the members' messages, so neither depends on what the writer claims.
+
+// stripeCheck is one CheckStripes that a process has sent.
+type stripeCheck struct {
+	member  cluster.NodeID
+	request wire.CheckStripes
+	// reply is nil unless the member has sent one with StatusOK.
+	reply *wire.CheckStripesReply
+}
+
+// contentEvidence belongs to one write. It begins when the write's content is complete.
+type contentEvidence struct {
+	origin *process
+	// nextCheck is the index in origin.stripeChecks of the first request that counts for the next attempt.
+	nextCheck int
+	// checks were sent and answered between the start of the last attempt and the first message with its operation.
+	checks       []stripeCheck
+	attemptCount int
+	// extents are those that the write has made current, and epochs those of the batches with its decided copies.
+	extents []history.Extent
+	epochs  []cluster.Epoch
+}
+
+func newContentEvidence(origin *process) *contentEvidence {
+	return &contentEvidence{origin: origin, nextCheck: len(origin.stripeChecks)}
+}
+
+func (p *process) observeStripeCheck(member cluster.NodeID, request *wire.CheckStripes) *stripeCheck {
+	check := &stripeCheck{member: member, request: *request}
+	p.stripeChecks = append(p.stripeChecks, check)
+	return check
+}
+
+// discardChecks makes only later requests count for the next attempt.
+func (e *contentEvidence) discardChecks() { e.nextCheck = len(e.origin.stripeChecks) }
+
+// observeCopy runs when p sends an operation to a home, or in a new batch. If p is its origin, that is a new attempt.
+func (m *allocationModel) observeCopy(p *process, copied *history.Operation) {
+	o := m.findOperation(copied)
+	if o == nil || o.evidence == nil || o.evidence.origin != p {
+		return
+	}
+	e := o.evidence
+	e.checks = nil
+	for _, check := range p.stripeChecks[e.nextCheck:] {
+		if check.reply != nil && check.request.Allocation == m.id {
+			e.checks = append(e.checks, *check)
+		}
+	}
+	e.discardChecks()
+	e.attemptCount++
+}
+
+// recordContent runs for each decided copy of an operation, after its batch has been applied.
+func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *history.Operation, result *history.Result) {
+	o := m.findOperation(decided)
+	if o == nil || o.evidence == nil || result.Status != history.StatusOK {
+		return
+	}
+	e := o.evidence
+	e.epochs = append(e.epochs, batch.Ballot.Epoch)
+	if result.Duplicate {
+		return
+	}
+	e.extents = m.listNewExtents(o, batch.Version)
+	for _, extent := range e.extents {
+		blob := m.getBlob(extent.Blob.ID)
+		blob.confirmingWrites = append(blob.confirmingWrites, o)
+	}
+}
+
+// listNewExtents returns what o has made current at version. It omits a path that a later operation of the batch has changed.
+func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents []history.Extent) {
+	change, state := &o.submission.Operation.Changes[0], &m.versions[version]
+	for _, blob := range change.Content.Staged {
+		return []history.Extent{{Blob: blob, Length: blob.Size}}
+	}
+	if change.Kind == history.ChangeCopyPart {
+		query := &history.Query{Kind: history.QueryParts, Path: change.Path, Upload: change.Upload, WithExtents: true}
+		for _, part := range history.AnswerQuery(state.view, m.id, &state.state, query).Parts {
+			extents = append(extents, part.File.Extents...)
+		}
+		return extents
+	}
+	targets := o.targetPaths
+	for _, other := range m.applied {
+		if other != o && other.result.Version == version {
+			targets &^= other.writtenPaths
+		}
+	}
+	for i, path := range paths {
+		if file := m.getFile(path, version); targets>>i&1 != 0 && file != nil && file.Version == version {
+			extents = append(extents, file.Extents...)
+		}
+	}
+	return extents
+}
+
+// checkConfirmation runs when o is acknowledged with StatusOK.
+func (m *allocationModel) checkConfirmation(o *operation) {
+	s, e, kind := m.sim, o.evidence, o.submission.Operation.Changes[0].Kind
+	extents := slices.DeleteFunc(slices.Clone(e.extents), func(extent history.Extent) bool { return m.isConfirmedByOverlap(o, extent.Blob.ID) })
+	s.markIf(len(extents) < len(e.extents), markContentOfOverlappingWrite)
+	if len(extents) == 0 {
+		return
+	}
+	holderCount := 0
+	for _, epoch := range e.epochs {
+		holderCount = max(holderCount, m.countFewestHolders(e.checks, epoch, extents))
+	}
+	if holderCount < cluster.WriteQuorum {
+		s.failf("durability: %v of operation %v is acknowledged, but only %d members of epochs %v confirmed a stripe of %+v in attempt %d",
+			kind, o.submission.Operation.ID, holderCount, e.epochs, extents, e.attemptCount)
+	}
+	s.markConfirmation(kind, e)
+}
+
+// isConfirmedByOverlap reports whether a write that overlaps o has made the blob current before o did. It has its own confirmation.
+func (m *allocationModel) isConfirmedByOverlap(o *operation, id cluster.UniqueID) bool {
+	blob := m.getBlob(id)
+	isNewInlineBlob := !blob.isStaged && blob.namedVersion > o.declaredAtStart
+	return isNewInlineBlob || slices.ContainsFunc(blob.confirmingWrites, func(other *operation) bool {
+		return other != o && other.result.Version > o.declaredAtStart && other.result.Version <= o.result.Version
+	})
+}
+
+// countFewestHolders returns the number of members of epoch that have confirmed the worst stripe of extents.
+func (m *allocationModel) countFewestHolders(checks []stripeCheck, epoch cluster.Epoch, extents []history.Extent) int {
+	fewest := math.MaxInt
+	for _, extent := range extents {
+		for stripe := erasure.GetStripeIndex(extent.Offset); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
+			var holders cluster.SlotSet
+			for _, check := range checks {
+				slot, isMember := m.sim.epochs[epoch].FindSlot(check.member)
+				if isMember && check.request.Epoch == epoch && m.isStripeConfirmed(&check, extent.Blob.ID, stripe) {
+					holders.Add(slot)
+				}
+			}
+			fewest = min(fewest, holders.Count())
+		}
+	}
+	return fewest
+}
+
+func (m *allocationModel) isStripeConfirmed(check *stripeCheck, blob cluster.UniqueID, stripe uint32) bool {
+	if len(check.request.Ranges) == 0 {
+		return check.reply.IsHeld(0) && m.getBlob(blob).namedVersion <= check.request.Decided.Version
+	}
+	firstItem := 0
+	for _, stripes := range check.request.Ranges {
+		isInRange := stripes.Blob.ID == blob && stripe >= stripes.First && stripe < stripes.First+stripes.Count
+		if isInRange && check.reply.IsHeld(firstItem+int(stripe-stripes.First)) {
+			return true
+		}
+		firstItem += int(stripes.Count)
+	}
+	return false
+}
+
+func (s *simulation) markConfirmation(kind history.ChangeKind, e *contentEvidence) {
+	isStaged := kind == history.ChangePut || kind == history.ChangePutPart
+	isLookedUp := !isStaged && slices.ContainsFunc(e.checks, func(check stripeCheck) bool { return len(check.request.Ranges) > 0 })
+	hasSeveralStripes := slices.ContainsFunc(e.extents, func(extent history.Extent) bool { return extent.Length > stripeSize })
+	s.mark(markConfirmedWrites)
+	s.markIf(isStaged && hasSeveralStripes, markStripesStaged)
+	s.markIf(!isStaged && hasSeveralStripes, markStripesShared)
+	s.markIf(!isStaged && !isLookedUp, markAllContentConfirmed)
+	s.markIf(isLookedUp && kind == history.ChangeCopy, markCopyLookedUp)
+	s.markIf(isLookedUp && kind == history.ChangeCopyPart, markPartCopyLookedUp)
+	s.markIf(isLookedUp && kind == history.ChangeCompleteUpload, markCompletionLookedUp)
+	s.markIf(isLookedUp && kind == history.ChangeRestore, markRestoreLookedUp)
+	s.markIf(isLookedUp && kind == history.ChangeRestorePrefix, markPrefixRestoreLookedUp)
+	s.markIf(e.attemptCount > 1, markConfirmedAgain)
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// sharingKinds are the changes of drawOperation that make committed content current again.
+var sharingKinds = []history.ChangeKind{history.ChangeCopy, history.ChangeRestore, history.ChangeRestorePrefix}
+
+// sharingScenarios each store content, and then pass proceed the start of a write that shares it.
+var sharingScenarios = []func(c *client, proceed func(share func())){
+	(*client).prepareCopy, (*client).prepareCopy, (*client).prepareRestore, (*client).prepareCompletion, (*client).preparePartCopy,
+}
+
+// startSharingScenario runs all steps under the schedule's faults.
+func (s *simulation) startSharingScenario() {
+	drawElement(s, sharingScenarios...)(s.drawClient(), func(share func()) { share() })
+}
+
+// shareDegradedContent stores content while some members are cut off, and shares it after others have been lost.
+// Random faults rarely let a scenario reach its last step, and then leave fewer than W members complete.
+func (s *simulation) shareDegradedContent() {
+	c, absent := s.drawClient(), s.drawSlots(0, 1, 2, 3, 3, 3)
+	var share func()
+	s.setIsolation(absent, true)
+	s.runWithHealthyNetwork(func() {
+		drawElement(s, sharingScenarios...)(c, func(prepared func()) { share = prepared })
+		s.clock.AdvanceUntil(100*time.Millisecond, func() bool { return share != nil })
+	})
+	s.setIsolation(absent, false)
+	if share == nil {
+		return
+	}
+	loseMembers := drawElement(s, s.replaceMembers, s.isolateFewMembers, s.isolateFewMembers)
+	// A later loss falls between two attempts.
+	s.clock.AfterFunc(s.drawDuration(0, 0, 0, 2*time.Millisecond), loseMembers)
+	c.AfterFunc(0, share)
+	s.clock.Advance(s.drawDuration(2*time.Millisecond, 50*time.Millisecond) + 2*time.Millisecond)
+}
+
+// isolateFewMembers leaves a write quorum.
+func (s *simulation) isolateFewMembers() {
+	slots := s.drawSlots(1, 1, 2, 3)
+	s.setIsolation(slots, true)
+	s.scheduleFaultEnd(func() { s.setIsolation(slots, false) })
+}
+
+// submitThen calls proceed if o succeeds.
+func (c *client) submitThen(o *operation, proceed func(history.Result)) {
+	c.submitWrite(o, func(result history.Result, err error) {
+		if err == nil && result.Status == history.StatusOK {
+			proceed(result)
+		}
+	})
+}
+
+// storeFile calls proceed if an inline or a staged put succeeds.
+func (c *client) storeFile(path string, proceed func(history.Result)) {
+	if c.sim.drawChance(4) {
+		c.submitThen(c.newInlinePut(path), proceed)
+		return
+	}
+	c.startStagedWrite(history.Change{Kind: history.ChangePut, Path: path}, c.sim.drawStagedContent(), proceed)
+}
+
+// prepareCopy stores two files. The second may replace the first while that is copied.
+func (c *client) prepareCopy(proceed func(share func())) {
+	s := c.sim
+	order := s.random.Perm(len(paths))
+	source, replacement, target := paths[order[0]], paths[order[1]], paths[order[2]]
+	replaceSource := func() {
+		if s.drawChance(3) {
+			c.submitWrite(c.newInlinePut(source), nil)
+			return
+		}
+		c.submitWrite(c.newOperation(history.Change{Kind: history.ChangeRename, Path: source, Source: replacement}), nil)
+	}
+	share := func() {
+		r := c.commitContent(c.newOperation(history.Change{Kind: history.ChangeCopy, Path: target, Source: source}), nil)
+		switch s.random.IntN(4) {
+		case 0, 1:
+			r.afterConfirmation = sync.OnceFunc(replaceSource)
+		case 2:
+			c.AfterFunc(s.drawDuration(0, 2*time.Millisecond, 10*time.Millisecond), replaceSource)
+		}
+	}
+	c.storeFile(replacement, func(history.Result) {
+		c.storeFile(source, func(history.Result) { proceed(share) })
+	})
+}
+
+// prepareRestore stores a file and deletes it.
+func (c *client) prepareRestore(proceed func(share func())) {
+	path := c.sim.drawPath()
+	c.storeFile(path, func(stored history.Result) {
+		restore := history.Change{Kind: history.ChangeRestore, Path: path, Version: stored.Version}
+		if c.sim.drawChance(2) {
+			restore.Kind, restore.Path = history.ChangeRestorePrefix, path[:len(prefixes[0])]
+		}
+		c.submitThen(c.newOperation(history.Change{Kind: history.ChangeDelete, Path: path}), func(history.Result) {
+			proceed(func() { c.commitContent(c.newOperation(restore), nil) })
+		})
+	})
+}
+
+// multipartUpload has one part, because only the last one may be smaller than history.MinPartSize.
+type multipartUpload struct {
+	client   *client
+	creation *operation
+	// part has the path, the ID and the part number. content has the digest in the upload's attributes.
+	part    history.Change
+	content []byte
+}
+
+// createUpload calls proceed if the creation succeeds.
+func (c *client) createUpload(proceed func(*multipartUpload)) {
+	s := c.sim
+	u := &multipartUpload{client: c, content: s.drawStagedContent()}
+	u.part = history.Change{Kind: history.ChangePutPart, Path: s.drawPath(), Upload: cluster.UniqueID{Origin: s.random.Uint64()}, PartNumber: 1}
+	create := u.part
+	setContent(&create, u.content)
+	create.Kind, create.Content = history.ChangeCreateCheckedUpload, history.Content{}
+	u.creation = c.newOperation(create)
+	c.submitThen(u.creation, func(history.Result) { proceed(u) })
+}
+
+func (u *multipartUpload) completeUpload(part history.Result) {
+	change := u.part
+	change.Kind, change.Parts = history.ChangeCompleteUpload, []history.CompletedPart{{Number: 1, ETag: part.ETag}}
+	completion := u.client.newOperation(change)
+	completion.creation = u.creation
+	u.client.commitContent(completion, nil)
+}
+
+func (c *client) prepareCompletion(proceed func(share func())) {
+	c.createUpload(func(u *multipartUpload) {
+		c.startStagedWrite(u.part, u.content, func(part history.Result) {
+			proceed(func() { u.completeUpload(part) })
+		})
+	})
+}
+
+// preparePartCopy copies from an offset, so that the file is never a whole inline blob, whose digest a read would check.
+func (c *client) preparePartCopy(proceed func(share func())) {
+	source := c.sim.drawPath()
+	c.storeFile(source, func(history.Result) {
+		c.createUpload(func(u *multipartUpload) {
+			change := u.part
+			change.Kind, change.Source = history.ChangeCopyPart, source
+			change.Offset, change.Length = drawElement[int64](c.sim, 1, 1, stripeSize+1), history.ToEnd
+			proceed(func() { c.commitContent(c.newOperation(change), u.completeUpload) })
+		})
+	})
+}

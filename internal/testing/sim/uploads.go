@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// stripeSize exceeds each inline payload of the workload, which is always one stripe.
+const stripeSize = 120
+
+func init() { erasure.SetSimulatedStripeSize(stripeSize) }
+
+// stagedSizes cover a partial and a full last stripe, and more stripes than the window.
+var stagedSizes = []int{24, 24, stripeSize, stripeSize + 8, 2 * stripeSize, 3*stripeSize + 24, (staging.MaxWindow+1)*stripeSize + 8}
+
+// streamedUpload does what package transfer does with a body, whose stripes may arrive slowly.
+type streamedUpload struct {
+	client *client
+	upload *staging.Upload
+	blob   cluster.UniqueID
+	unsent []byte
+	// maxInputDelay bounds the wait for each stripe of the body.
+	maxInputDelay time.Duration
+	done          func(error)
+}
+
+func (s *simulation) drawStagedContent() []byte { return s.drawBytes(drawElement(s, stagedSizes...)) }
+
+// startStagedWrite uploads content for change, and commits it. proceed, unless nil, follows a success.
+func (c *client) startStagedWrite(change history.Change, content []byte, proceed func(history.Result)) {
+	s, blob := c.sim, history.Blob{ID: c.env.IDs.NewID(), Size: int64(len(content))}
+	setContent(&change, content)
+	change.Content.Staged = []history.Blob{blob}
+	c.model.getBlob(blob.ID).isStaged = true
+	c.model.stagedBlobs = append(c.model.stagedBlobs, blob.ID)
+	s.logf("%s uploads %d bytes as blob %v", c.name, blob.Size, blob.ID)
+
+	u := &streamedUpload{client: c, upload: c.stager.StartUpload(c.model.id, blob.ID, new(deadline.Deadline)), blob: blob.ID, unsent: content}
+	u.maxInputDelay = drawElement(s, 0, 0, 0, 0, 0, time.Millisecond, 20*time.Millisecond, 500*time.Millisecond)
+	u.done = func(err error) {
+		s.logf("%s: upload of blob %v returns error %v", c.name, blob.ID, err)
+		s.markIf(err != nil, markUploadFailed)
+		c.pendingCount--
+		if err != nil {
+			c.stager.ForgetBlob(c.model.id, blob.ID)
+			return
+		}
+		c.commitContent(c.newOperation(change), proceed)
+	}
+	c.pendingCount++
+	c.scheduleCancellation(u.upload.Cancel)
+	u.sendNextStripe()
+}
+
+func (u *streamedUpload) sendNextStripe() {
+	c, data := u.client, u.unsent[:min(stripeSize, len(u.unsent))]
+	if len(data) == 0 {
+		u.upload.Finish(u.done)
+		return
+	}
+	u.unsent = u.unsent[len(data):]
+	isWaiting := false
+	u.upload.AddStripe(len(data), func(stripe *staging.Stripe, err error) {
+		c.sim.markIf(isWaiting && err == nil, markWindowFull)
+		if err != nil {
+			u.upload.Finish(u.done)
+			return
+		}
+		// The stripes are encoded in parallel, so they may be sent in any order.
+		c.AfterFunc(c.sim.drawDuration(baseLatency), func() {
+			fragments := erasure.Encode(u.blob, stripe.Index, data)
+			// The caller reuses the memory, so a fragment that is sent after this callback would be corrupt.
+			stripe.Send(&fragments, func() { fragments = erasure.Fragments{} })
+		})
+		c.AfterFunc(c.sim.drawDuration(u.maxInputDelay), u.sendNextStripe)
+	})
+	isWaiting = true
+}
+
+// scheduleCancellation sometimes ends the caller's context.
+func (c *client) scheduleCancellation(cancel func(error)) {
+	if c.sim.drawChance(16) {
+		c.AfterFunc(c.sim.drawDuration(time.Millisecond, 30*time.Millisecond), func() { cancel(context.Canceled) })
+	}
+}
+
+// commitContent commits o, which has staged or shared content. proceed, unless nil, follows a success.
+func (c *client) commitContent(o *operation, proceed func(history.Result)) *contentRouter {
+	r := &contentRouter{client: c, template: o, afterConfirmation: func() {}}
+	o.evidence = newContentEvidence(c.process)
+	c.pendingCount++
+	write := router.Write{Allocation: c.model.id, Submission: o.submission}
+	cancel := c.stager.Commit(r, write, func(result history.Result, err error) {
+		c.pendingCount--
+		for _, blob := range o.submission.Operation.Changes[0].Content.Staged {
+			c.stager.ForgetBlob(c.model.id, blob.ID)
+		}
+		if err != nil || result.Status != history.StatusOK {
+			return
+		}
+		c.model.checkConfirmation(r.last)
+		c.sim.markIf(r.operationCount > 1, markCopyRepeated)
+		if proceed != nil {
+			proceed(result)
+		}
+	})
+	c.scheduleCancellation(cancel)
+	return r
+}
+
+// contentRouter implements staging.Router for one write. Each call of Commit is a new operation with the start of template.
+type contentRouter struct {
+	client         *client
+	template, last *operation
+	operationCount int
+	// afterConfirmation precedes each attempt.
+	afterConfirmation func()
+}
+
+// observeConfirmations discards the evidence of an attempt that ended before it sent its operation.
+func (r *contentRouter) observeConfirmations(confirm router.Confirmer) router.Confirmer {
+	if confirm == nil {
+		// The check of the acknowledgement reports this defect.
+		confirm = func(_ *coordinator.Submission, _ time.Duration, done func(error)) func() {
+			done(nil)
+			return func() {}
+		}
+	}
+	return func(submission *coordinator.Submission, timeout time.Duration, done func(error)) func() {
+		r.template.evidence.discardChecks()
+		return confirm(submission, timeout, func(err error) {
+			r.afterConfirmation()
+			done(err)
+		})
+	}
+}
+
+func (r *contentRouter) GetCoordinator(cluster.AllocationID) *coordinator.Coordinator {
+	return r.client.coordinator
+}
+
+// Commit makes a single attempt if the client has no router, and may delay it after the confirmation.
+func (r *contentRouter) Commit(write router.Write, done func(history.Result, error)) (cancel func(error)) {
+	c, o := r.client, new(*r.template)
+	o.submission = write.Submission
+	o.submission.Operation.ID = c.env.IDs.NewID()
+	c.model.operations[o.submission.Operation.ID] = o
+	r.last = o
+	r.operationCount++
+	write.Confirm = r.observeConfirmations(write.Confirm)
+	if c.router != nil {
+		return c.commitWrite(o, write, done)
+	}
+	cancelConfirmation := write.Confirm(&o.submission, time.Second, func(err error) {
+		if err != nil {
+			done(history.Result{}, err)
+			return
+		}
+		c.AfterFunc(c.sim.drawDuration(0, time.Millisecond, 200*time.Millisecond), func() { c.submitWrite(o, done) })
+	})
+	return func(error) { cancelConfirmation() }
+}
