@@ -43,7 +43,7 @@ func TestPromisesHoldDuringOperatorProcedures(t *testing.T) {
 	for name, episodes := range map[string]string{
 		"drains":      "drain,drain-wipe,drain-wipe-four,replace",
 		"uploads":     "shared-content,drain-five,replace-two,each-role",
-		"controllers": "controller-disk,controllers-old,controllers-backup,controllers-empty,controllers-drain",
+		"controllers": "controller-disk,sole-survivor,controllers-old,controllers-backup,controllers-empty,controllers-drain",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
