@@ -19,6 +19,7 @@ func TestInternalTypesOfTheAPIHaveAliases(t *testing.T) {
 		new(client.NodeID), new(client.NodeRepair), new(client.NodeState), new(client.RepairBacklog), new(client.RepairStatus),
 		new(client.ScrubStatus), new(client.Secret), new(client.Status), new(client.UnrebuildableFile),
 		new(client.ControllerStatus), new(client.Finding), new(client.FindingCount), new(client.FindingKind),
+		new(client.Build), new(client.BuildCount), new(client.WireVersion),
 	} {
 		hasAlias[reflect.TypeOf(alias).Elem()] = true
 	}

@@ -22,9 +22,10 @@ func listGateways(command *cobra.Command, _ []string) error {
 			return err
 		}
 		return printResult(command, gateways, func(output io.Writer) {
-			fmt.Fprintln(output, "NAME\tSTATE\tFORWARDING ADDRESS")
+			fmt.Fprintln(output, "NAME\tSTATE\tFORWARDING ADDRESS\tRELEASE\tWIRE")
 			for _, gateway := range gateways {
-				fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(gateway.Name), formatLiveness(gateway.Up), escapeText(gateway.Address))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\n",
+					escapeText(gateway.Name), formatLiveness(gateway.Up), escapeText(gateway.Address), formatBuildColumns(gateway.Build))
 			}
 		})
 	})

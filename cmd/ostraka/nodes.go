@@ -32,10 +32,11 @@ func listNodes(command *cobra.Command, _ []string) error {
 			return cmp.Or(cmp.Compare(a.FailureDomain, b.FailureDomain), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 		})
 		return printResult(command, nodes, func(output io.Writer) {
-			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER")
+			fmt.Fprintln(output, "NAME\tSTATE\tADDRESS\tDOMAIN\tCAPACITY\tALLOCATIONS\tGROUPS\tINCOMING\tFORMER\tRELEASE\tWIRE")
 			for _, node := range nodes {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n", escapeText(node.Name), formatNodeState(&node), escapeText(node.Address),
-					escapeText(node.FailureDomain), humanize.IBytes(uint64(node.CapacityBytes)), node.Allocations, node.Groups, node.IncomingGroups, node.FormerGroups)
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", escapeText(node.Name), formatNodeState(&node),
+					escapeText(node.Address), escapeText(node.FailureDomain), humanize.IBytes(uint64(node.CapacityBytes)),
+					node.Allocations, node.Groups, node.IncomingGroups, node.FormerGroups, formatBuildColumns(node.Build))
 			}
 		})
 	})

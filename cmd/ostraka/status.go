@@ -111,6 +111,11 @@ func writeStatus(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "gateways:\t%d of %d up\n", status.GatewaysUp, status.GatewaysTotal)
 	controllersUp := slices.DeleteFunc(slices.Clone(status.Controllers), func(c client.ControllerStatus) bool { return !c.Up })
 	fmt.Fprintf(output, "controllers:\t%d of %d up\n", len(controllersUp), len(status.Controllers))
+	fmt.Fprintf(output, "cluster version:\t%d\n", status.ClusterVersion)
+	for _, count := range status.Builds {
+		fmt.Fprintf(output, "release:\t%s on %d controllers, %d nodes and %d gateways\n",
+			escapeText(count.String()), count.Controllers, count.Nodes, count.Gateways)
+	}
 	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
 	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
 	fmt.Fprintf(output, "further losses:\t%s\n", describeTolerableLosses(status))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -24,4 +25,12 @@ func newVersionCommand() *cobra.Command {
 			})
 		},
 	}
+}
+
+// formatBuildColumns returns the release and the wire versions, separated by a tab.
+func formatBuildColumns(build client.Build) string {
+	if build.Release == "" {
+		return "-\t-"
+	}
+	return fmt.Sprintf("%s\t%d-%d", escapeText(build.Release), build.MinVersion, build.MaxVersion)
 }

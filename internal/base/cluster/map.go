@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
 // GatewayID identifies a gateway. IDs start at 1 and are never reused.
@@ -18,6 +20,8 @@ type Node struct {
 	// Up is the controllers' estimate, which lags by seconds. It steers placement, never a quorum.
 	Up    bool      `json:"up"`
 	State NodeState `json:"state,omitempty"`
+	// Build is that of the last registration. It is zero if that was with FirstBuild.
+	Build Build `json:"build,omitzero"`
 }
 
 // NodeState is an operator's decision about a node.
@@ -47,14 +51,18 @@ type Gateway struct {
 	Up      bool   `json:"up"`
 	// IsRemoved is final. Every process refuses the certificates with the gateway's ID.
 	IsRemoved bool `json:"removed,omitempty"`
+	// Build is as in Node.
+	Build Build `json:"build,omitzero"`
 }
 
 // Map is one revision of the cluster map. A published Map is immutable. The
 // map of a node has only its own groups, their nodes, and the removed nodes.
 type Map struct {
 	Revision int64
-	Nodes    map[NodeID]*Node
-	Groups   map[GroupID]*Group
+	// ClusterVersion never falls. Every node, gateway and controller supports it, so its formats may be written.
+	ClusterVersion codec.Version
+	Nodes          map[NodeID]*Node
+	Groups         map[GroupID]*Group
 	// Gateways is sorted by ID, and includes those that are down or removed.
 	Gateways []Gateway
 	// ReplacedKeys has the public key of each node's or gateway's certificate that a later one has replaced.
@@ -69,7 +77,8 @@ type Maintenance struct {
 	ScrubSerial uint64 `json:"scrub_serial,omitempty"`
 }
 
-func (m *Map) findGateway(id GatewayID) *Gateway {
+// FindGateway returns the entry of a gateway, or nil.
+func (m *Map) FindGateway(id GatewayID) *Gateway {
 	index, isFound := slices.BinarySearchFunc(m.Gateways, id, func(gateway Gateway, id GatewayID) int { return cmp.Compare(gateway.ID, id) })
 	if !isFound {
 		return nil
@@ -79,13 +88,13 @@ func (m *Map) findGateway(id GatewayID) *Gateway {
 
 // IsGatewayRemoved reports whether the map shows that the gateway was removed.
 func (m *Map) IsGatewayRemoved(id GatewayID) bool {
-	gateway := m.findGateway(id)
+	gateway := m.FindGateway(id)
 	return gateway != nil && gateway.IsRemoved
 }
 
 // FindGatewayAddress returns the address at which a gateway accepts forwarded writes, unless it was removed.
 func (m *Map) FindGatewayAddress(id GatewayID) (string, bool) {
-	if gateway := m.findGateway(id); gateway != nil && !gateway.IsRemoved {
+	if gateway := m.FindGateway(id); gateway != nil && !gateway.IsRemoved {
 		return gateway.Address, true
 	}
 	return "", false

@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/metrics/latency"
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Config is what every Client needs.
@@ -104,7 +105,8 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 			return err
 		}
 		// Controllers that have recovered may lack the registration.
-		if address, _ := c.GetMap().FindGatewayAddress(cluster.GatewayID(c.credentials.Self.ID)); address == forwardingAddress {
+		stored := c.GetMap().FindGateway(cluster.GatewayID(c.credentials.Self.ID))
+		if stored != nil && stored.Address == forwardingAddress && stored.Build == wire.GetBuild() {
 			return nil
 		}
 		_, err := call(c.lifetime, c.transport, RegisterGatewayEndpoint, registration)

@@ -58,4 +58,6 @@ type ControllerStatus struct {
 	// Up means that the controller answered, and votes.
 	Up       bool `json:"up"`
 	IsLeader bool `json:"leader,omitempty"`
+	// Build is zero if the controller did not answer.
+	Build cluster.Build `json:"build,omitzero"`
 }

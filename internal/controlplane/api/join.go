@@ -33,7 +33,8 @@ type JoinConfig struct {
 
 // LoadOrJoin returns the credentials in the data directory. If they are absent,
 // damaged, replaced, or those of another process or cluster, it obtains and stores new
-// ones. With a join token, it waits for the controllers until ctx ends. Credentials.Self.ID is the process's ID.
+// ones. It waits for the controllers until ctx ends, so an incompatible process gets ErrIncompatible before
+// it writes anything. Credentials.Self.ID is the process's ID.
 func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	path := filepath.Join(config.DataDirectory, IdentityFileName)
@@ -51,7 +52,7 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 		if loadErr != nil {
 			return nil, fmt.Errorf("a join token is required: %w", loadErr)
 		}
-		return credentials, nil
+		return credentials, confirmCertificate(ctx, config.Controllers, credentials, logger)
 	}
 	token, err := security.ParseJoinToken(config.JoinToken)
 	if err != nil {

@@ -135,7 +135,8 @@ func (c *Client) applyDelta(delta *MapDelta) {
 }
 
 func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
-	groups := delta.Groups
+	// Controllers that are recovering may not have learned of a raise yet.
+	groups, clusterVersion := delta.Groups, max(base.ClusterVersion, delta.ClusterVersion)
 	if delta.IsRecovering {
 		groups = slices.DeleteFunc(slices.Clone(groups), func(group *cluster.Group) bool {
 			own := base.Groups[group.ID]
@@ -150,12 +151,13 @@ func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
 	gateways := slices.Concat(delta.Gateways, base.Gateways)
 	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
 	return &cluster.Map{
-		Revision:     delta.Revision,
-		Maintenance:  *cmp.Or(delta.Maintenance, &base.Maintenance),
-		Nodes:        mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
-		Groups:       mergeEntries(base.Groups, groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
-		ReplacedKeys: mergeEntries(base.ReplacedKeys, delta.ReplacedKeys, func(key []byte) string { return string(key) }),
-		Gateways:     slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
+		Revision:       delta.Revision,
+		ClusterVersion: clusterVersion,
+		Maintenance:    *cmp.Or(delta.Maintenance, &base.Maintenance),
+		Nodes:          mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
+		Groups:         mergeEntries(base.Groups, groups, func(group *cluster.Group) cluster.GroupID { return group.ID }),
+		ReplacedKeys:   mergeEntries(base.ReplacedKeys, delta.ReplacedKeys, func(key []byte) string { return string(key) }),
+		Gateways:       slices.CompactFunc(gateways, func(a, b cluster.Gateway) bool { return a.ID == b.ID }),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // ReportRequest is one round of a survey. The first takes a baseline of the
@@ -138,6 +139,9 @@ type Status struct {
 	Findings      []Finding          `json:"findings,omitempty"`
 	FindingCounts []FindingCount     `json:"finding_counts,omitempty"`
 	Controllers   []ControllerStatus `json:"controllers"`
+	// ClusterVersion is that of cluster.Map. Builds is in ascending order of version, and includes the nodes and gateways that are down.
+	ClusterVersion wire.Version `json:"cluster_version"`
+	Builds         []BuildCount `json:"builds"`
 }
 
 // DomainCost is an upper bound on what the loss of all nodes of a failure domain would cost.

@@ -61,18 +61,30 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		return nil, err
 	}
 	deadline, backoff, failure := time.Now().Add(retryPeriod), minBackoff, ErrUnavailable
+	// incompatibility is the answer once a whole round has found no compatible controller. One with the wrong release must not stop a call.
+	var incompatibility error
+	hasCompatibleAnswer := false
 	for attemptCount := 1; ; attemptCount++ {
 		address, reply := t.preferred.Load(), new(Reply)
-		mayBeApplied, err := t.post(ctx, "https://"+*address+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
+		mayBeApplied, err := t.post(ctx, "https://"+*address+PathPrefix+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
 		if err == nil {
 			return reply, nil
 		}
 		var refusal *Error
-		if errors.As(err, &refusal) && !isRetryable(err) {
+		switch {
+		case !errors.As(err, &refusal):
+		case refusal.Code == ErrIncompatible:
+			incompatibility = err
+		case !isRetryable(err):
 			return nil, err
+		default:
+			hasCompatibleAnswer = true
 		}
 		if endpoint.IsWrite && mayBeApplied {
 			failure = ErrOutcomeUnknown
+		}
+		if incompatibility != nil && !hasCompatibleAnswer && attemptCount > len(t.addresses) && failure == ErrUnavailable {
+			return nil, incompatibility
 		}
 		if ctx.Err() == nil {
 			t.failOver(address, refusal)
@@ -124,6 +136,7 @@ func (t *transport) post(ctx context.Context, url string, timeout time.Duration,
 	if err != nil {
 		return false, NewError(ErrInvalidArgument, "%v", err)
 	}
+	SetBuildHeader(request.Header)
 	if position := t.position.Load(); position != nil {
 		request.Header.Set(PositionHeader, *position)
 	}
@@ -132,6 +145,9 @@ func (t *transport) post(ctx context.Context, url string, timeout time.Duration,
 		return isConnected.Load(), err
 	}
 	defer func() { _ = response.Body.Close() }()
+	if err := CheckResponder(response); err != nil {
+		return false, err
+	}
 	if response.StatusCode == http.StatusOK {
 		return true, json.NewDecoder(response.Body).Decode(reply)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/metrics/latency"
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Endpoint is one call of the API: a POST of a JSON Request, answered by a JSON
@@ -155,6 +156,8 @@ type MapDelta struct {
 	Gateways []cluster.Gateway `json:"gateways,omitempty"`
 	// ReplacedKeys adds to cluster.Map.ReplacedKeys.
 	ReplacedKeys [][]byte `json:"replaced_keys,omitempty"`
+	// ClusterVersion is 0 if it has not changed.
+	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
 	// Maintenance is nil if it has not changed.
 	Maintenance *cluster.Maintenance `json:"maintenance,omitempty"`
 	// ClearCaches replaces the two lists below when the controller no longer has them in full.
@@ -172,7 +175,7 @@ func (d *MapDelta) GetPosition() HistoryPosition {
 
 // HasMapChanges reports whether the delta changes a client's cluster.Map.
 func (d *MapDelta) HasMapChanges() bool {
-	return d.IsFull || d.Maintenance != nil || len(d.Nodes)+len(d.Groups)+len(d.Gateways)+len(d.ReplacedKeys) > 0
+	return d.IsFull || d.ClusterVersion != 0 || d.Maintenance != nil || len(d.Nodes)+len(d.Groups)+len(d.Gateways)+len(d.ReplacedKeys) > 0
 }
 
 // IsEmpty reports whether the delta only advances the revision.

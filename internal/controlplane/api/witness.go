@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // activityPeriod is how long after its last other write a node keeps storing its peers' disk positions. It covers their way
@@ -36,6 +37,8 @@ type Progress struct {
 	Position HistoryPosition                 `json:"position"`
 	Counters Counters                        `json:"counters"`
 	Disks    map[cluster.NodeID]DiskPosition `json:"disks"`
+	// ClusterVersion is the highest that the node has seen.
+	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
 }
 
 // Topology has the latest record of each group that the node has been in, and of their nodes.
@@ -107,16 +110,22 @@ func (k *witnessKeeper) copyWitness() Witness {
 	}
 }
 
-// recordDelta reports whether a group has changed. The caller must then store the witness before the node acts on the map.
-func (k *witnessKeeper) recordDelta(delta *MapDelta) (hasGroupChanged bool) {
+// recordDelta reports whether a group or the cluster version has changed.
+// The caller must then store the witness before the node acts on the map.
+func (k *witnessKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	previous, position := k.witness.Progress.Position, delta.GetPosition()
-	if position.Branch != previous.Branch || position.ChangeSerial != previous.ChangeSerial {
+	knownVersion := k.witness.Progress.ClusterVersion
+	isRaised := delta.ClusterVersion > knownVersion
+	if isRaised || position.Branch != previous.Branch || position.ChangeSerial != previous.ChangeSerial {
 		k.isDirty[progressRecord] = true
 	}
 	extra := delta.ForNode
-	k.witness.Progress = Progress{Origin: extra.Origin, Position: position, Counters: extra.Counters, Disks: extra.Disks}
+	k.witness.Progress = Progress{
+		Origin: extra.Origin, Position: position, Counters: extra.Counters, Disks: extra.Disks,
+		ClusterVersion: max(knownVersion, delta.ClusterVersion),
+	}
 	k.hasNewPositions = true
 	revocations := &k.witness.Revocations
 	for _, id := range delta.ForNode.RevokedKeys {
@@ -130,7 +139,7 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (hasGroupChanged bool) {
 			setEntry(k, revocationsRecord, revocations.Gateways, gateway.ID, gateway.Name)
 		}
 	}
-	return k.recordTopology(delta.Nodes, delta.Groups)
+	return k.recordTopology(delta.Nodes, delta.Groups) || isRaised
 }
 
 // recordTopology requires the mutex.

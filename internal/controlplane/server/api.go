@@ -81,7 +81,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
 	addRoute(c, mux, api.ForceRecoveryEndpoint, admins, leaderOnly, c.forceRecovery)
 	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
-	return mux
+	return c.requireCompatibleBuild(mux)
 }
 
 func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint api.Endpoint[Request, Reply],
@@ -158,6 +158,7 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 		}
 	}
 	from, err := c.authenticatePeer(peer)
+	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
 	if from.kind&(gateways|users) != 0 && !readState(c.mirror, (*state).hasHeardRevocations) {
 		return caller{}, errRecovering
 	}
@@ -187,6 +188,7 @@ var statusCodes = map[api.ErrorCode]int{
 	api.ErrTooFewNodes:         http.StatusServiceUnavailable,
 	api.ErrCertificateReplaced: http.StatusForbidden,
 	api.ErrWitnessRequired:     http.StatusConflict,
+	api.ErrIncompatible:        http.StatusPreconditionFailed,
 	api.ErrSuperseded:          http.StatusConflict,
 }
 

@@ -14,7 +14,8 @@ import (
 // caller is an authenticated peer.
 type caller struct {
 	security.Peer
-	kind audience
+	kind  audience
+	build cluster.Build
 	// key is set for admins and users.
 	key *api.Key
 }

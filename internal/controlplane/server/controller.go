@@ -128,6 +128,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := checkPeerBuilds(ctx, &config, credentials); err != nil {
+		return err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -205,6 +208,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return c.monitorLiveness(ctx) })
 	tasks.Go(func() error { return c.runReconciler(ctx) })
 	tasks.Go(func() error { return c.runRecoveries(ctx) })
+	tasks.Go(func() error { return c.followClusterVersion(ctx) })
 	c.logger.Info("controller started", "address", listener.Addr().String())
 	return tasks.Wait()
 }

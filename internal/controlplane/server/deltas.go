@@ -26,6 +26,7 @@ type change struct {
 	keyID             string
 	replacedKey       []byte
 	isMaintenance     bool
+	isClusterVersion  bool
 }
 
 // changeLog has every change above startRevision, in order.
@@ -74,6 +75,8 @@ func (s *state) buildDelta(from caller, request *api.MapRequest) *api.MapDelta {
 	}
 	for _, entry := range changes {
 		switch {
+		case entry.isClusterVersion:
+			delta.ClusterVersion = s.header.ClusterVersion
 		case entry.gateway != 0 && !delta.IsFull:
 			delta.Gateways = append(delta.Gateways, *s.gateways[entry.gateway])
 		case entry.replacedKey != nil && !delta.IsFull:
@@ -88,7 +91,7 @@ func (s *state) buildDelta(from caller, request *api.MapRequest) *api.MapDelta {
 }
 
 func (s *state) addFullMap(delta *api.MapDelta, from caller) {
-	delta.IsFull = true
+	delta.IsFull, delta.ClusterVersion = true, s.header.ClusterVersion
 	for _, gateway := range s.gateways {
 		delta.Gateways = append(delta.Gateways, *gateway)
 	}

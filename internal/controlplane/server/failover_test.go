@@ -86,8 +86,10 @@ func (c *testCluster) findLeader() (leader int) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.secrets.JoinToken.NewClientConfig(), DisableKeepAlives: true}}
 	waitUntil(c.t, func() bool {
 		leader = slices.IndexFunc(c.addresses, func(address string) bool {
-			request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+address+api.JoinEndpoint.Path, strings.NewReader("{}"))
+			url := "https://" + address + api.PathPrefix + api.JoinEndpoint.Path
+			request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, url, strings.NewReader("{}"))
 			require.NoError(c.t, err)
+			api.SetBuildHeader(request.Header)
 			response, err := client.Do(request)
 			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusForbidden
 		})

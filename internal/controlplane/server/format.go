@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // formatVersion covers the data directory and the records in etcd: docs/formats.md.
@@ -28,7 +30,8 @@ func refuseNewerFormat(record []byte) error {
 func checkDirectoryFormat(directory string) error {
 	path := filepath.Join(directory, positionsFileName)
 	content, _ := os.ReadFile(path) // openPositionFile handles a file that is absent or unreadable.
-	if err := refuseNewerFormat(content); err != nil {
+	stored := (&positionFile{durable: content}).decode()
+	if err := cmp.Or(refuseNewerFormat(content), checkStoredVersion(stored.ClusterVersion)); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil
@@ -42,5 +45,6 @@ func decodeHeader(value []byte) (decoded header, err error) {
 	if err == nil && decoded.FormatVersion < 1 {
 		err = fmt.Errorf("format_version is %d, expected 1 to %d", decoded.FormatVersion, formatVersion)
 	}
-	return decoded, err
+	// A lower cluster version may be that of a backup. The next write raises it.
+	return decoded, cmp.Or(err, checkStoredVersion(max(decoded.ClusterVersion, wire.MinVersion)))
 }

@@ -48,13 +48,16 @@ func (c *controller) registerGateway(ctx context.Context, from caller, request *
 		return nil, err
 	}
 	c.liveness.recordHeartbeat(ctx, getProcess(from))
-	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true}
+	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true, Build: from.build}
 	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
 		if err := t.checkJoined(from.Peer); err != nil {
 			return err
 		}
 		if t.isRevoked(from.Role, from.ID) {
 			return newRemovedError(from.Role, from.Name)
+		}
+		if err := checkClusterVersion("gateway "+from.Name, from.build, t.header.ClusterVersion); err != nil {
+			return err
 		}
 		t.gateways.put(gateway.ID, gateway)
 		return nil

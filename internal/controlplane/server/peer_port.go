@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -39,6 +41,8 @@ type peerPort struct {
 	damage error
 	// rejoinMutex keeps the two steps of one rejoin together.
 	rejoinMutex sync.Mutex
+	// refusals has those of the API too, for this controller's report.
+	refusals refusalLog
 }
 
 func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *positionFile) (*peerPort, error) {
@@ -55,9 +59,10 @@ func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *position
 	}
 	p := &peerPort{config: config, positions: positions, client: &http.Client{Transport: roundTripper}}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+positionsPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, positions.load()) })
-	mux.Handle("POST "+rejoinPath+"{name...}", p.requireMember(p.serveRejoin))
-	mux.Handle("GET "+reportPath, p.requireMember(p.serveReport))
+	servePositions := func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, positions.load()) }
+	mux.Handle("GET "+positionsPath, p.requireCompatiblePeer(http.HandlerFunc(servePositions)))
+	mux.Handle("POST "+rejoinPath+"{name...}", p.requireCompatiblePeer(p.requireMember(p.serveRejoin)))
+	mux.Handle("GET "+reportPath, p.requireCompatiblePeer(p.requireMember(p.serveReport)))
 	mux.Handle("/", p.requireMember(func(member *etcdMember, w http.ResponseWriter, r *http.Request) { member.peerHandler.ServeHTTP(w, r) }))
 	p.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 	go p.server.Serve(listener) //nolint:errcheck // It retries temporary errors, and otherwise ends at close.
@@ -131,11 +136,19 @@ func (p *peerPort) callPeer(ctx context.Context, method, name, path string, time
 	if err != nil {
 		return err
 	}
+	api.SetBuildHeader(request.Header)
 	response, err := p.client.Do(request)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
+	if err := api.CheckResponder(response); err != nil {
+		return err
+	}
+	var refusal api.Error
+	if response.StatusCode == statusCodes[api.ErrIncompatible] && json.NewDecoder(response.Body).Decode(&refusal) == nil {
+		return &refusal
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("controller %q answered %s", name, response.Status)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const positionsFileName = "positions.json"
@@ -15,6 +16,8 @@ const positionsFileName = "positions.json"
 // publishes a position only once it is durable, so a current disk is never behind one.
 type positions struct {
 	FormatVersion int `json:"format_version"`
+	// ClusterVersion lets an incompatible controller exit before it starts etcd. It follows the header within versionInterval.
+	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
 	// Owner names the cluster and the controller.
 	Owner string `json:"owner"`
 	// Generation identifies the Raft log that Position and Witnessed refer to.

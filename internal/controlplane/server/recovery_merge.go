@@ -12,11 +12,15 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // mergeWitness adds what a node has seen to the state. Each part only moves forward, so the order of the nodes does not matter.
 func (c *controller) mergeWitness(ctx context.Context, from caller, submission *api.WitnessSubmission) (*api.MapDelta, error) {
 	if err := validateTopology(&submission.Topology); err != nil {
+		return nil, err
+	}
+	if err := checkStoredVersion(max(submission.Progress.ClusterVersion, wire.MinVersion)); err != nil {
 		return nil, err
 	}
 	id, hasBegun, isWaiting := cluster.NodeID(from.ID), false, false
@@ -25,6 +29,7 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 			return err
 		}
 		hasBegun = t.mergePosition(submission.Progress)
+		t.raiseClusterVersion(submission.Progress.ClusterVersion)
 		t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
 		t.mergeNodes(id, submission)
 		t.mergeGroups(&submission.Topology)

@@ -38,7 +38,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 	}
 	node := cluster.Node{
 		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address,
-		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true,
+		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true, Build: from.build,
 	}
 	reply, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.RegistrationReply, error) {
 		if err := t.checkJoined(from.Peer); err != nil {
@@ -74,6 +74,9 @@ func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof
 		return false, newRemovedError(security.RoleNode, node.Name)
 	}
 	if err := t.checkDiskCanBeJudged(node.ID); err != nil {
+		return false, err
+	}
+	if err := checkClusterVersion("node "+node.Name, node.Build, t.header.ClusterVersion); err != nil {
 		return false, err
 	}
 	if stored := t.nodes.get(node.ID); stored != nil {

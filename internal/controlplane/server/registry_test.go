@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func TestStartupProof(t *testing.T) {
@@ -152,7 +153,8 @@ func TestMapFollowsLiveness(t *testing.T) {
 	}
 	require.NoError(t, c.admin.Refresh(t.Context()))
 	clusterMap, replaced := c.admin.WatchMap()
-	require.Equal(t, []cluster.Gateway{{ID: 1, Name: "gateway-0", Address: "gateway-0.invalid:1", Up: true}}, clusterMap.Gateways)
+	expectedGateways := []cluster.Gateway{{ID: 1, Name: "gateway-0", Address: "gateway-0.invalid:1", Up: true, Build: wire.GetBuild()}}
+	require.Equal(t, expectedGateways, clusterMap.Gateways)
 	gateway.Close()
 	<-replaced
 	waitUntil(t, func() bool { return !c.admin.GetMap().Gateways[0].Up })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // An etcd key is TABLE/KEY, and its value is the record in JSON.
@@ -35,6 +36,8 @@ type header struct {
 	LastSerial    uint64              `json:"last_serial"`
 	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
 	LastGroupID   cluster.GroupID     `json:"last_group_id,omitempty"`
+	// ClusterVersion is 0 in a state of release 0.1.0.
+	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
 	// Origin is api.NodeDelta.Origin.
 	Origin uint64 `json:"origin,omitempty"`
 	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.
@@ -217,6 +220,9 @@ func (s *state) applyHeader(value []byte, revision int64) error {
 	}
 	if next.Maintenance != s.header.Maintenance {
 		s.changes.append(change{revision: revision, isMaintenance: true})
+	}
+	if next.ClusterVersion != s.header.ClusterVersion {
+		s.changes.append(change{revision: revision, isClusterVersion: true})
 	}
 	if next.getRecoverySerial() != s.header.getRecoverySerial() || next.isRecovering() != s.header.isRecovering() {
 		s.changes.append(change{revision: revision}) // It wakes the held polls.

@@ -65,6 +65,7 @@ func (c *controller) summarizeStatus(inputs *statusInputs) *api.Status {
 	b := &statusBuilder{&api.Status{Groups: len(view.groups)}, inputs}
 	b.UnrebuildableFiles, b.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
 	b.summarizeControllers(c.peers.config.Name)
+	b.summarizeVersions(readState(c.mirror, (*state).copyVersions))
 	b.summarizeGateways()
 	b.summarizeNodes(c.liveness.isConnected)
 	b.summarizeGroups()

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const findingControllerDown api.FindingKind = "controller_down"
@@ -21,10 +23,13 @@ type controllerReport struct {
 	// IsVoting is false while the controller rejoins, or knows of no leader.
 	IsVoting bool          `json:"is_voting"`
 	Findings []api.Finding `json:"findings,omitempty"`
+	Build    cluster.Build `json:"build"`
+	Refusals []refusal     `json:"refusals,omitempty"`
 }
 
 func (p *peerPort) makeReport(member *etcdMember) *controllerReport {
 	report := &controllerReport{IsVoting: member.checkQuorum() == nil && !member.etcd.Server.IsLearner()}
+	report.Build, report.Refusals = wire.GetBuild(), p.refusals.listRefusals()
 	if certificate := p.config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
 	}
@@ -62,7 +67,9 @@ func (b *statusBuilder) summarizeControllers(leaderName string) {
 	for _, name := range slices.Sorted(maps.Keys(b.controllerReports)) {
 		report, subject := b.controllerReports[name], "controller "+name
 		isUp := report != nil && report.IsVoting
-		b.Controllers = append(b.Controllers, api.ControllerStatus{Name: name, Up: isUp, IsLeader: name == leaderName})
+		b.Controllers = append(b.Controllers, api.ControllerStatus{
+			Name: name, Up: isUp, IsLeader: name == leaderName, Build: cmp.Or(report, &controllerReport{}).Build,
+		})
 		if report == nil {
 			b.addFindings(api.Finding{
 				Kind: findingControllerDown, Severity: api.HealthDegraded, Subject: subject,

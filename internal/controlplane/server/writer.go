@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/placement"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -153,6 +154,7 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 	}
 	// The header is part of every commit, so the version rises with the first record that may need it.
 	t.header.FormatVersion = formatVersion
+	t.header.ClusterVersion = max(t.header.ClusterVersion, wire.MinVersion)
 	if w.branch == 0 || w.branch != t.header.Branch {
 		t.startBranch()
 		w.branch = t.header.Branch

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// checkBuild decides whether a controller of build own serves a caller. A client only needs a common wire version,
+// because nobody knows all clients. A process of the cluster must also support the cluster version.
+func (s *state) checkBuild(own cluster.Build, caller processName, build cluster.Build) error {
+	subject := fmt.Sprintf("%s %.80q", caller.role, caller.name)
+	if caller.role == security.RoleAccessKey {
+		subject = "this client"
+	}
+	if !own.HasCommonVersion(build) {
+		return api.NewError(api.ErrIncompatible, "%s is release %s, and the controller is release %s; upgrade the older one", subject, build, own)
+	}
+	version := max(s.header.ClusterVersion, own.MinVersion)
+	// A node must be able to show that the version is higher than an outdated state says. Its registration checks again.
+	mayBeSupported := build.MinVersion > version && s.mayBeOutdated()
+	if caller.role == security.RoleAccessKey || mayBeSupported {
+		return nil
+	}
+	return checkClusterVersion(subject, build, version)
+}
+
+// requireCompatibleBuild refuses an incompatible caller before its request can have an effect.
+func (c *controller) requireCompatibleBuild(endpoints http.Handler) http.Handler {
+	endpoints = http.StripPrefix(api.PathPrefix, endpoints)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		api.SetBuildHeader(w.Header())
+		if err := c.checkCallerBuild(r); err != nil {
+			writeError(w, err)
+			return
+		}
+		endpoints.ServeHTTP(w, r)
+	})
+}
+
+func (c *controller) checkCallerBuild(r *http.Request) error {
+	build, err := api.ParseBuildHeader(r.Header)
+	if err != nil {
+		return err
+	}
+	peer, err := getConnection(r.Context()).identifyPeer(c.credentials, r)
+	if err != nil {
+		return api.NewError(api.ErrPermission, "%v", err)
+	}
+	check := func(s *state) error { return s.checkBuild(wire.GetBuild(), processName{peer.Role, peer.Name}, build) }
+	refusal := readState(c.mirror, check)
+	if refusal != nil && wire.GetBuild().HasCommonVersion(build) {
+		// A mirror that is behind would refuse a process that needs the latest raise.
+		refusal = c.mirror.verify(r.Context(), check)
+	}
+	if !errors.Is(refusal, api.ErrIncompatible) {
+		return refusal
+	}
+	_, err = c.authenticatePeer(peer)
+	isAuthentic := err == nil
+	if peer.Role == "" {
+		peer, isAuthentic = c.identifyApplicant(r)
+	}
+	if isAuthentic {
+		c.peers.refusals.addRefusal(processName{peer.Role, peer.Name}, build)
+	}
+	// The second check names an applicant.
+	return cmp.Or(readState(c.mirror, check), refusal)
+}
+
+// identifyApplicant consumes the body of a join. Only an applicant with the join token may cause a finding.
+func (c *controller) identifyApplicant(r *http.Request) (applicant security.Peer, hasToken bool) {
+	var request api.JoinRequest
+	err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxAnonymousRequestBytes)).Decode(&request)
+	hasRole := request.Role == security.RoleNode || request.Role == security.RoleGateway
+	if err != nil || !hasRole || validateLabel("name", request.Name) != nil {
+		return security.Peer{Role: "process"}, false
+	}
+	return security.Peer{Role: request.Role, Name: request.Name}, request.Secret.Equals(c.secrets.GetJoinToken(request.Role).Secret)
+}
+
+// requireCompatiblePeer keeps an incompatible controller from starting etcd, and from rejoining.
+func (p *peerPort) requireCompatiblePeer(serve http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		api.SetBuildHeader(w.Header())
+		build, err := api.ParseBuildHeader(r.Header)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		// A controller without a state cannot tell that a peer is too new.
+		version := cmp.Or(p.positions.load().ClusterVersion, min(max(build.MinVersion, wire.MinVersion), wire.MaxVersion))
+		caller := processName{security.RoleController, r.TLS.PeerCertificates[0].Subject.CommonName}
+		if err := checkClusterVersion(caller.String(), build, version); err != nil {
+			p.refusals.addRefusal(caller, build)
+			writeError(w, err)
+			return
+		}
+		serve.ServeHTTP(w, r)
+	})
+}
+
+// checkPeerBuilds precedes any write to the data directory. It returns api.ErrIncompatible if a
+// controller has refused this one, or is release 0.1.0, and no other has accepted it.
+func checkPeerBuilds(ctx context.Context, config *Config, credentials *security.Credentials) error {
+	transport := &http.Transport{TLSClientConfig: credentials.NewControllerClientConfig(), DisableKeepAlives: true}
+	p := &peerPort{config: config, client: &http.Client{Transport: transport}}
+	var refusal error
+	for name := range config.Peers {
+		if name == config.Name {
+			continue
+		}
+		err := p.callPeer(ctx, http.MethodGet, name, positionsPath, positionsTimeout, new(positions))
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, api.ErrIncompatible) {
+			refusal = err
+		}
+	}
+	return refusal
+}
