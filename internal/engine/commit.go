@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -62,18 +63,19 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 		c.abortBlobs(m.blobs, err)
 		return history.Result{}, err
 	}
-	stopRenewals(m.blobs)
+	c.forgetBlobs(m.blobs)
 	return result, nil
 }
 
 // CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
 func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
 	m.allocation, m.Operation.Author = id, c.author
-	if len(m.blobs) > 0 || m.hasSharedContent() {
-		return c.commitConfirmed(ctx, m)
-	}
-	result, err := c.commitWrite(ctx, m.makeWrite())
-	if err == nil && result.Status != history.StatusOK {
+	result, err := c.commitWrite(ctx, c.engine.router, m.makeWrite())
+	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
+		err = ConvertStatus(history.Status(status))
+	} else if errors.Is(err, staging.ErrTooManySources) {
+		err = MakeInvalidError("%v", err)
+	} else if err == nil && result.Status != history.StatusOK {
 		err = convertResult(&m.Operation, &result)
 	}
 	return result, err
@@ -87,9 +89,9 @@ func (m *Mutation) makeWrite() router.Write {
 	return router.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.Operation.Changes}
 }
 
-func stopRenewals(blobs []*transfer.StagedBlob) {
+func (h *Handle) forgetBlobs(blobs []*transfer.StagedBlob) {
 	for _, blob := range blobs {
-		blob.StopRenewal()
+		h.engine.stager.ForgetBlob(blob.Allocation, blob.ID)
 	}
 }
 
@@ -99,7 +101,7 @@ func (h *Handle) Abort(m *Mutation, cause error) { h.abortBlobs(m.blobs, cause) 
 // abortBlobs frees the blobs of a write that failed with cause, in the background.
 // It is only an optimization: nodes expire abandoned blobs themselves.
 func (h *Handle) abortBlobs(blobs []*transfer.StagedBlob, cause error) {
-	stopRenewals(blobs)
+	h.forgetBlobs(blobs)
 	// After an unknown outcome the write may still commit. After the other causes an abort would fail too.
 	if len(blobs) == 0 || errors.Is(cause, wire.ErrOutcomeUnknown) || errors.Is(cause, wire.ErrUnavailable) ||
 		errors.Is(cause, wire.ErrPermission) || errors.Is(cause, ErrAllocationNotFound) {

@@ -19,7 +19,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
 	"github.com/picoleta/ostraka/internal/engine/router"
-	"github.com/picoleta/ostraka/internal/engine/transfer"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/clock"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
@@ -27,7 +27,8 @@ import (
 
 const (
 	// closeTimeout bounds each wait of Close for work that nodes would otherwise finish themselves.
-	closeTimeout = time.Second
+	closeTimeout      = time.Second
+	drainPollInterval = 2 * time.Millisecond
 	// maxQueuedBytes admits one fragment for each of 500 concurrent uploads. Coordinators and uploads bound their own backlog.
 	maxQueuedBytes = 128 << 20
 	// coordinatorCapacity holds every allocation of a large cluster, because an evicted coordinator's next write costs a takeover.
@@ -58,7 +59,7 @@ type Engine struct {
 	gateways *rpc.Pool[cluster.GatewayID]
 	env      *wire.Environment
 	router   *router.Router
-	uploader *transfer.Uploader
+	stager   *staging.Stager
 	cache    *blobcache.Cache
 
 	// lifetime ends at Close, and bounds background work.
@@ -81,7 +82,7 @@ func New(config Config) *Engine {
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.env = clock.NewEnvironment(e.nodes, control)
-	e.uploader = transfer.NewUploader(e.env)
+	e.stager = staging.NewStager(e.env)
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: e.gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,
 	}
@@ -144,8 +145,10 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	timer := time.AfterFunc(closeTimeout, e.cancel)
-	e.uploader.StopRenewals()
-	e.uploader.Drain(closeTimeout)
+	e.stager.ForgetAllBlobs()
+	for end := time.Now().Add(closeTimeout); e.stager.HasPendingFragments() && time.Now().Before(end); {
+		time.Sleep(drainPollInterval)
+	}
 	e.cleanups.Wait()
 	timer.Stop()
 	e.cancel()

@@ -34,21 +34,41 @@ func (h *Handle) IsStaged(ctx context.Context, path string) (bool, error) {
 	return err == nil && !answer.File.Extents[0].Blob.ID.IsInline(), err
 }
 
+var errRepeated = errors.New("the write was repeated as a new operation")
+
+// hookedRouter calls afterConfirmation before each submission of the first operation, and refuses any other.
+type hookedRouter struct {
+	*router.Router
+	afterConfirmation func()
+	hasOperation      bool
+}
+
+func (r *hookedRouter) Commit(write router.Write, done func(history.Result, error)) func(error) {
+	if r.hasOperation {
+		done(history.Result{}, errRepeated)
+		return func(error) {}
+	}
+	r.hasOperation = true
+	confirm := write.Confirm
+	write.Confirm = func(submission *coordinator.Submission, timeout time.Duration, confirmed func(error)) func() {
+		return confirm(submission, timeout, func(err error) {
+			go func() {
+				r.afterConfirmation()
+				confirmed(err)
+			}()
+		})
+	}
+	return r.Router.Commit(write, done)
+}
+
 // CopyWithHook is one round of Copy that calls afterConfirmation before each submission. It reports whether Copy would repeat it.
 func (h *Handle) CopyWithHook(ctx context.Context, source, target string, afterConfirmation func()) (isRepeated bool, err error) {
-	call := h.BeginCall()
 	var m Mutation
 	m.AddChange(history.Change{Kind: history.ChangeCopy, Source: source, Path: target})
 	m.allocation, _ = h.ResolveID(ctx, api.AccessWrite)
-	confirmation, err := call.prepareConfirmation(ctx, &m)
-	if err != nil {
-		return false, err
+	_, err = h.BeginCall().commitWrite(ctx, &hookedRouter{Router: h.engine.router, afterConfirmation: afterConfirmation}, m.makeWrite())
+	if errors.Is(err, errRepeated) {
+		return true, nil
 	}
-	write := m.makeWrite()
-	write.Confirm = makeConfirmer(ctx, func(ctx context.Context, submission *coordinator.Submission, timeout time.Duration) error {
-		defer afterConfirmation()
-		return confirmation.confirmSubmission(ctx, submission, timeout)
-	})
-	result, err := call.commitWrite(ctx, write)
-	return errors.Is(confirmation.convertResult(&result), errSourceChanged), err
+	return false, err
 }

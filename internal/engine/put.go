@@ -93,8 +93,11 @@ func (c Call) PrepareBody(
 	if err != nil {
 		return PreparedBody{}, err
 	}
-	blob := c.engine.uploader.NewBlob(base.allocation)
-	etag, err := blob.Upload(ctx, c.deadline, io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete)
+	blob := &transfer.StagedBlob{Blob: history.Blob{ID: c.engine.env.IDs.NewBlobID()}, Allocation: base.allocation}
+	etag, err := blob.Upload(ctx, transfer.UploadRequest{
+		Stager: c.engine.stager, Deadline: c.deadline,
+		Body: io.MultiReader(bytes.NewReader(head), reader), ComputeMD5: stream.ComputeMD5 || isComplete,
+	})
 	body := PreparedBody{blob: blob, Content: history.Content{Size: blob.Size, ETag: etag, Staged: []history.Blob{blob.Blob}}}
 	if err == nil {
 		body.Attributes, err = getAttributes(body.Content)

@@ -2,11 +2,11 @@ package engine
 
 import (
 	"context"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/engine/router"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -35,14 +35,14 @@ func (c Call) readQuorum(ctx context.Context, id cluster.AllocationID, options c
 	}
 }
 
-// commitWrite is router.Router.Commit until ctx ends.
-func (c Call) commitWrite(ctx context.Context, write router.Write) (history.Result, error) {
+// commitWrite is staging.Stager.Commit until ctx ends.
+func (c Call) commitWrite(ctx context.Context, r staging.Router, write router.Write) (history.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return history.Result{}, err
 	}
 	write.Deadline = c.deadline.GetTime(c.engine.env.Clock.GetElapsed()) + router.RefusalTimeout - deadline.Timeout
 	done := make(chan outcome[history.Result], 1)
-	cancel := c.engine.router.Commit(write, func(result history.Result, err error) { done <- outcome[history.Result]{result, err} })
+	cancel := c.engine.stager.Commit(r, write, func(result history.Result, err error) { done <- outcome[history.Result]{result, err} })
 	var ended outcome[history.Result]
 	select {
 	case ended = <-done:
@@ -51,16 +51,4 @@ func (c Call) commitWrite(ctx context.Context, write router.Write) (history.Resu
 		ended = <-done
 	}
 	return ended.value, ended.err
-}
-
-// makeConfirmer returns a router.Write.Confirm that runs confirm on its own goroutine.
-func makeConfirmer(ctx context.Context, confirm func(context.Context, *coordinator.Submission, time.Duration) error) router.Confirmer {
-	return func(submission *coordinator.Submission, timeout time.Duration, done func(error)) func() {
-		ctx, cancel := context.WithCancel(ctx)
-		go func() {
-			defer cancel()
-			done(confirm(ctx, submission, timeout))
-		}()
-		return cancel
-	}
 }

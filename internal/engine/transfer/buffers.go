@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 )
 
 // The pools pass buffers from one transfer to the next.
@@ -24,7 +25,7 @@ type freeList struct {
 }
 
 func makeFreeList(pool *sync.Pool) freeList {
-	return freeList{pool: pool, buffers: make(chan *[]byte, 2*maxWindow)}
+	return freeList{pool: pool, buffers: make(chan *[]byte, 2*staging.MaxWindow)}
 }
 
 func (l freeList) acquireBuffer() *[]byte {

@@ -10,13 +10,14 @@ import (
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
-	// minReadAhead applies to a slow receiver, and while the process has sharedWindow stripes in transit.
+	// minReadAhead applies to a slow receiver, and while the process has staging.SharedWindow stripes in transit.
 	minReadAhead = 2
 	// slowReceiverTime is the time for one stripe from which a receiver gains nothing from more than minReadAhead.
 	slowReceiverTime = 50 * time.Millisecond
@@ -57,7 +58,7 @@ type segment struct {
 
 // NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
 func NewDownload(ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: maxWindow, buffers: makeFreeList(stripePool)}
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: staging.MaxWindow, buffers: makeFreeList(stripePool)}
 	if mayStopEarly {
 		d.window = 1
 	}
@@ -82,13 +83,13 @@ func (d *Download) advanceSegment() error {
 		d.window = minReadAhead
 	}
 	d.releaseCurrent()
-	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < sharedWindow) {
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow) {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
 		fetchCount.Add(1)
 		go d.fetchSegment(next)
 	}
-	d.window = min(2*d.window, maxWindow)
+	d.window = min(2*d.window, staging.MaxWindow)
 	if len(d.inFlight) == 0 {
 		return io.EOF
 	}

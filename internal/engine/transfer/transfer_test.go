@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -59,11 +61,11 @@ func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange)
 // fakeGroup is the transport, directory and clock of a group whose node IDs start as the slots. It runs in a synctest bubble.
 type fakeGroup struct {
 	clock.Clock
-	t        *testing.T
-	start    time.Time
-	env      *wire.Environment
-	uploader *Uploader
-	calls    sync.WaitGroup
+	t      *testing.T
+	start  time.Time
+	env    *wire.Environment
+	stager *staging.Stager
+	calls  sync.WaitGroup
 
 	mutex sync.Mutex
 	group *cluster.Group
@@ -81,9 +83,9 @@ func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 		}
 		g.env = clock.NewEnvironment(g, g)
 		g.env.Clock = g
-		g.uploader = NewUploader(g.env)
+		g.stager = staging.NewStager(g.env)
 		test(t, g)
-		g.uploader.StopRenewals()
+		g.stager.ForgetAllBlobs()
 		g.calls.Wait()
 	})
 }
@@ -163,8 +165,12 @@ func makeContent(size int) []byte {
 }
 
 func (g *fakeGroup) uploadContent(content []byte) (*StagedBlob, error) {
-	blob := g.uploader.NewBlob(cluster.AllocationID{})
-	_, err := blob.Upload(g.t.Context(), new(deadline.Deadline), bytes.NewReader(content), false)
+	return g.uploadBody(g.t.Context(), bytes.NewReader(content))
+}
+
+func (g *fakeGroup) uploadBody(ctx context.Context, body io.Reader) (*StagedBlob, error) {
+	blob := &StagedBlob{Blob: history.Blob{ID: g.env.IDs.NewBlobID()}}
+	_, err := blob.Upload(ctx, UploadRequest{Stager: g.stager, Deadline: new(deadline.Deadline), Body: body})
 	return blob, err
 }
 
@@ -209,10 +215,10 @@ func TestSlowestThreeNeitherDelayTheUploadNorGrowItsMemory(t *testing.T) {
 		require.Equal(t, stripeCount*serviceTime, g.GetElapsed())
 		require.True(t, g.isDurable(blob))
 
-		blob.StopRenewal()
+		g.stager.ForgetBlob(blob.Allocation, blob.ID)
 		g.calls.Wait()
 		for id := range cluster.MemberCount {
-			require.LessOrEqual(t, g.nodes[id].peak, minBacklogLimit+2*maxWindow)
+			require.LessOrEqual(t, g.nodes[id].peak, staging.MinBacklogLimit+2*staging.MaxWindow)
 			require.Equal(t, id >= 2, len(g.nodes[id].fragments) == stripeCount, "node %d", id)
 		}
 	})
@@ -238,9 +244,22 @@ func TestUploadWithoutAQuorumFailsInTime(t *testing.T) {
 	}
 }
 
+func TestCanceledUploadEndsAtOnceAndHasReadOnlyItsWindow(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		const timeout = 10 * time.Millisecond
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = hungTime })
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		blob, err := g.uploadBody(ctx, rand.NewChaCha8([32]byte{1}))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, timeout, g.GetElapsed())
+		require.EqualValues(t, (staging.MaxWindow+1)*erasure.StripeSize, blob.Size)
+	})
+}
+
 func TestUploadOutlastsASlowLink(t *testing.T) {
 	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
-		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = stallTimeout / 2 })
+		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { n.serviceTime = deadline.Timeout / 2 })
 		_, err := g.uploadContent(make([]byte, 4*erasure.StripeSize))
 		require.NoError(t, err)
 	})
@@ -264,9 +283,13 @@ func TestConfirmationRebuildsTheFragmentsOfReplacedMembers(t *testing.T) {
 		g.replaceMembers(0, 1, 2, 9)
 		require.False(t, g.isDurable(blob))
 
-		epoch, err := g.uploader.ConfirmDurability(t.Context(), coordinator.ConfirmationRequest{Staged: []history.Blob{blob.Blob}, Timeout: stallTimeout})
-		require.NoError(t, err)
-		require.Equal(t, cluster.Epoch(2), epoch)
+		confirmed := make(chan cluster.Epoch, 1)
+		request := coordinator.ConfirmationRequest{Staged: []history.Blob{blob.Blob}, Timeout: deadline.Timeout}
+		coordinator.ConfirmDurability(g.env, request, func(epoch cluster.Epoch, err error) {
+			assert.NoError(t, err)
+			confirmed <- epoch
+		})
+		require.Equal(t, cluster.Epoch(2), <-confirmed)
 		require.True(t, g.isDurable(blob))
 		g.calls.Wait()
 		for _, slot := range []int{0, 1, 2, 9} {
@@ -282,7 +305,7 @@ func TestStalledUploadBringsItsStripesToAllMembers(t *testing.T) {
 		body, bodyWriter := io.Pipe()
 		uploadErrors := make(chan error)
 		go func() {
-			_, err := g.uploader.NewBlob(cluster.AllocationID{}).Upload(t.Context(), new(deadline.Deadline), body, false)
+			_, err := g.uploadBody(t.Context(), body)
 			uploadErrors <- err
 		}()
 		_, err := bodyWriter.Write(makeContent(stripeCount*erasure.StripeSize + 1))
@@ -329,7 +352,7 @@ func TestDownloadFetchesOnlyTheNeededFragmentsAndSurvivesFourLosses(t *testing.T
 
 func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
-		const stripeCount = 3 * maxWindow
+		const stripeCount = 3 * staging.MaxWindow
 		content := makeContent(stripeCount * erasure.StripeSize)
 		blob, err := g.uploadContent(content)
 		require.NoError(t, err)

@@ -1,89 +1,99 @@
+// Package transfer streams large blobs to and from the members of a group, in bounded memory.
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"io"
-	"sync"
+	"runtime"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// uploadStripe is one stripe in the pipeline.
-type uploadStripe struct {
-	index  uint32
-	buffer *[]byte
-	data   []byte
-	// isStaged is closed once this stripe and all before it have their quorum, or the upload has failed.
-	isStaged chan struct{}
-	// isEncoded is closed when the encoder no longer reads data.
-	isEncoded chan struct{}
+// StagedBlob is a blob that members store outside any batch. It is not safe for concurrent use.
+type StagedBlob struct {
+	history.Blob
+	Allocation cluster.AllocationID
 }
 
-// upload is a pipeline: the caller reads, one goroutine for each stripe encodes and sends, and one hashes in order.
-type upload struct {
-	deadline *deadline.Deadline
+// UploadRequest has the parameters of StagedBlob.Upload.
+type UploadRequest struct {
+	Stager   *staging.Stager
+	Deadline *deadline.Deadline
+	// Body is read until io.EOF. Any other error, including io.ErrUnexpectedEOF, fails the upload.
+	Body io.Reader
+	// ComputeMD5 makes the ETag the content's MD5. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
+	ComputeMD5 bool
+}
+
+// pipeline feeds a staging.Upload: the caller reads, one goroutine for each stripe encodes, and one hashes in order.
+type pipeline struct {
 	blob     *StagedBlob
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	workers  sync.WaitGroup
-	// inFlight has the stripes that count towards the window, oldest first.
-	inFlight []*uploadStripe
-	unhashed chan *uploadStripe
+	upload   *staging.Upload
+	unhashed chan bodyStripe
 
 	stripeBuffers, fragmentBuffers freeList
 }
 
-// Upload stages body until io.EOF, and returns when a write quorum has acknowledged each stripe.
-// Those members may be lost later, so the commit still needs ConfirmDurability.
-// Any other error of body, including io.ErrUnexpectedEOF, fails the upload.
-// The ETag is the content's MD5 if computeMD5 is set. Otherwise it has the "hex-1" form, which spares MD5's 700 MB/s limit.
-func (b *StagedBlob) Upload(ctx context.Context, callDeadline *deadline.Deadline, body io.Reader, computeMD5 bool) (history.ETag, error) {
-	b.uploader.renewer.addBlob(b)
-	b.uploader.uploadCount.Add(1)
-	defer b.uploader.uploadCount.Add(-1)
-	u := &upload{deadline: callDeadline, blob: b, unhashed: make(chan *uploadStripe, 2), stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool)}
-	defer u.stripeBuffers.returnToPool()
-	defer u.fragmentBuffers.returnToPool()
-	u.ctx, u.cancel = context.WithCancelCause(ctx)
-	defer u.cancel(nil)
-
-	var etag history.ETag
-	u.workers.Go(func() { etag = u.hashStripes(computeMD5) })
-	if err := u.readStripes(body); err != nil {
-		u.cancel(err)
-	}
-	close(u.unhashed)
-	u.waitForStripes(0)
-	u.workers.Wait()
-	return etag, context.Cause(u.ctx)
+// bodyStripe is the data of one stripe.
+type bodyStripe struct {
+	buffer *[]byte
+	data   []byte
+	// isEncoded is closed when the encoder no longer reads data.
+	isEncoded chan struct{}
 }
 
-func (u *upload) readStripes(body io.Reader) error {
-	for index := uint32(0); u.ctx.Err() == nil; index++ {
-		buffer := u.stripeBuffers.acquireBuffer()
+// Upload stages the body as an empty blob with a new ID, and returns when a write quorum has acknowledged each stripe.
+// The stager keeps the blob until ForgetBlob, or until b is unreachable, as that of a batch which the application drops.
+func (b *StagedBlob) Upload(ctx context.Context, request UploadRequest) (history.ETag, error) {
+	stager := request.Stager
+	runtime.AddCleanup(b, func(dropped StagedBlob) { stager.ForgetBlob(dropped.Allocation, dropped.ID) }, *b)
+	p := &pipeline{
+		blob: b, upload: stager.StartUpload(b.Allocation, b.ID, request.Deadline), unhashed: make(chan bodyStripe, 2),
+		stripeBuffers: makeFreeList(stripePool), fragmentBuffers: makeFreeList(fragmentPool),
+	}
+	defer p.stripeBuffers.returnToPool()
+	defer p.fragmentBuffers.returnToPool()
+	defer context.AfterFunc(ctx, func() { p.upload.Cancel(context.Cause(ctx)) })()
+
+	hashed, finished := make(chan history.ETag), make(chan error, 1)
+	go func() { hashed <- p.hashStripes(request.ComputeMD5) }()
+	if err := p.readStripes(ctx, request.Body); err != nil {
+		p.upload.Cancel(err)
+	}
+	close(p.unhashed)
+	p.upload.Finish(func(err error) { finished <- err })
+	return <-hashed, cmp.Or(<-finished, context.Cause(ctx))
+}
+
+func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
+	admitted := make(chan error, 1)
+	for ctx.Err() == nil {
+		buffer := p.stripeBuffers.acquireBuffer()
 		length, isLast, err := FillBuffer(body, *buffer)
 		if err != nil || length == 0 {
-			u.stripeBuffers.releaseBuffer(buffer)
+			p.stripeBuffers.releaseBuffer(buffer)
 			return err
 		}
-		u.blob.Size += int64(length)
-		u.waitForStripes(u.blob.uploader.getWindow() - 1)
-		stripe := &uploadStripe{index: index, buffer: buffer, data: (*buffer)[:length], isStaged: make(chan struct{}), isEncoded: make(chan struct{})}
-		var isPreviousStaged <-chan struct{}
-		if len(u.inFlight) > 0 {
-			isPreviousStaged = u.inFlight[len(u.inFlight)-1].isStaged
-		}
-		u.inFlight = append(u.inFlight, stripe)
-		u.workers.Go(func() {
-			u.sendStripe(stripe)
-			u.finishStripe(stripe, isPreviousStaged)
+		p.blob.Size += int64(length)
+		read := bodyStripe{buffer: buffer, data: (*buffer)[:length], isEncoded: make(chan struct{})}
+		p.upload.AddStripe(length, func(stripe *staging.Stripe, err error) {
+			if err == nil {
+				go p.encodeStripe(stripe, read)
+			}
+			admitted <- err
 		})
-		u.unhashed <- stripe
+		if err := <-admitted; err != nil {
+			return err
+		}
+		p.unhashed <- read
 		if isLast {
 			break
 		}
@@ -91,48 +101,21 @@ func (u *upload) readStripes(body io.Reader) error {
 	return nil
 }
 
-// waitForStripes waits until at most inFlightLimit stripes are in flight.
-func (u *upload) waitForStripes(inFlightLimit int) {
-	for ; len(u.inFlight) > inFlightLimit; u.inFlight = u.inFlight[1:] {
-		<-u.inFlight[0].isStaged
-		u.inFlight[0] = nil
+func (p *pipeline) encodeStripe(stripe *staging.Stripe, read bodyStripe) {
+	// A small stripe gets an allocation of its own size: a batch stages many at once.
+	buffer, release := new([]byte), func() {}
+	if len(read.data) > erasure.InlineLimit {
+		buffer, release = p.fragmentBuffers.acquireBuffer(), func() { p.fragmentBuffers.releaseBuffer(buffer) }
 	}
-}
-
-func (u *upload) sendStripe(stripe *uploadStripe) {
-	var buffer []byte // A small stripe gets an allocation of its own size: a batch stages many at once.
-	if len(stripe.data) > erasure.InlineLimit {
-		pooled := u.fragmentBuffers.acquireBuffer()
-		defer u.fragmentBuffers.releaseBuffer(pooled)
-		buffer = *pooled
-	}
-	fragments := erasure.EncodeInto(buffer, u.blob.ID, stripe.index, stripe.data)
-	close(stripe.isEncoded)
-	err := context.Cause(u.ctx)
-	if err == nil {
-		err = u.blob.stageStripe(u.ctx, u.deadline, stripe.index, &fragments)
-	}
-	if err != nil {
-		u.cancel(err)
-	}
-}
-
-// finishStripe passes the staged prefix of the blob to the replenisher. The reader cannot, because its input may stall.
-// isPreviousStaged is nil if no earlier stripe is in flight.
-func (u *upload) finishStripe(stripe *uploadStripe, isPreviousStaged <-chan struct{}) {
-	defer close(stripe.isStaged)
-	if isPreviousStaged != nil {
-		<-isPreviousStaged
-	}
-	if u.ctx.Err() == nil {
-		u.blob.uploader.renewer.recordStagedPrefix(u.blob, int64(stripe.index)*erasure.StripeSize+int64(len(stripe.data)))
-	}
+	fragments := erasure.EncodeInto(*buffer, p.blob.ID, stripe.Index, read.data)
+	close(read.isEncoded)
+	stripe.Send(&fragments, release)
 }
 
 // hashStripes also releases each stripe's buffer.
-func (u *upload) hashStripes(computeMD5 bool) history.ETag {
+func (p *pipeline) hashStripes(computeMD5 bool) history.ETag {
 	digest := md5.New()
-	for stripe := range u.unhashed {
+	for stripe := range p.unhashed {
 		if computeMD5 {
 			digest.Write(stripe.data)
 		} else {
@@ -140,7 +123,7 @@ func (u *upload) hashStripes(computeMD5 bool) history.ETag {
 			digest.Write(checksum[:])
 		}
 		<-stripe.isEncoded
-		u.stripeBuffers.releaseBuffer(stripe.buffer)
+		p.stripeBuffers.releaseBuffer(stripe.buffer)
 	}
 	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
 	if !computeMD5 {

@@ -1,0 +1,124 @@
+package staging
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// The simulator has too few files and parts for a second page, so these tests answer the lookups themselves.
+
+const pageLength = 3
+
+// makeFile returns a file whose only blob has the sequence number version.
+func makeFile(version uint64) history.File {
+	return history.File{Version: version, Extents: []history.Extent{{Blob: history.Blob{ID: cluster.UniqueID{Sequence: version}}}}}
+}
+
+// resolveChange returns the sequence numbers of the blobs that a confirmation of change would check.
+func resolveChange(change history.Change, answerQuery func(history.Query) *history.Answer) (sequences []uint64, err error) {
+	c := &confirmation{operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause }}
+	c.resolveSharedContent()
+	for ; len(c.lookups) > 0 && err == nil; c.lookups = c.lookups[1:] {
+		c.lookups[0].handle(answerQuery(c.lookups[0].query))
+	}
+	for _, extent := range c.request.Shared {
+		sequences = append(sequences, extent.Blob.ID.Sequence)
+	}
+	return sequences, err
+}
+
+// resolvePrefixRestore takes listings that are sorted by path.
+func resolvePrefixRestore(past, current []history.Entry) ([]uint64, error) {
+	return resolveChange(history.Change{Kind: history.ChangeRestorePrefix}, func(query history.Query) *history.Answer {
+		entries := current
+		if query.AtVersion {
+			entries = past
+		}
+		comparePath := func(entry history.Entry, path string) int { return strings.Compare(entry.Path, path) }
+		if query.Kind == history.QueryFile {
+			index, _ := slices.BinarySearchFunc(entries, query.Path, comparePath)
+			return &history.Answer{File: &entries[index].File}
+		}
+		first, _ := slices.BinarySearchFunc(entries, query.StartAfter+"\x00", comparePath)
+		end := min(first+pageLength, len(entries))
+		return &history.Answer{Entries: entries[first:end], Truncated: end < len(entries)}
+	})
+}
+
+func TestRestoreOfAPrefixConfirmsExactlyTheChangedFiles(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var past, current []history.Entry
+		var expected []uint64
+		for version := range random.Uint64N(10 * pageLength) {
+			entry := history.Entry{Path: fmt.Sprintf("%03d", version), File: makeFile(version)}
+			wasPresent, isPresent, isReplaced := random.IntN(3) > 0, random.IntN(3) > 0, random.IntN(2) > 0
+			if wasPresent {
+				past = append(past, entry)
+			}
+			if wasPresent && (!isPresent || isReplaced) {
+				expected = append(expected, version)
+			}
+			if isReplaced {
+				entry.File = makeFile(1000 + version)
+			}
+			if isPresent {
+				current = append(current, entry)
+			}
+		}
+		actual, err := resolvePrefixRestore(past, current)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func TestRestoreOfAPrefixHasTheLimitOfAnOperation(t *testing.T) {
+	past := make([]history.Entry, history.MaxChangedFiles+1)
+	for index := range past {
+		past[index].Path = fmt.Sprintf("%09d", index)
+	}
+	_, err := resolvePrefixRestore(past, past[:1])
+	require.NoError(t, err)
+	_, err = resolvePrefixRestore(past, nil)
+	require.Equal(t, StatusError(history.StatusTooManyFiles), err)
+}
+
+func TestCompletionConfirmsTheListedPartsOfEachPage(t *testing.T) {
+	const partCount = 3*pageLength + 1
+	change := history.Change{Kind: history.ChangeCompleteUpload, Parts: []history.CompletedPart{{Number: 2}, {Number: 4}, {Number: partCount}}}
+	actual, err := resolveChange(change, func(query history.Query) *history.Answer {
+		answer := &history.Answer{Truncated: query.AfterPart+pageLength < partCount}
+		for number := query.AfterPart + 1; number <= min(query.AfterPart+pageLength, partCount); number++ {
+			answer.Parts = append(answer.Parts, history.Part{Number: number, File: makeFile(uint64(number))})
+		}
+		return answer
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2, 4, partCount}, actual)
+}
+
+func TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile(t *testing.T) {
+	change := history.Change{Kind: history.ChangeCompleteUpload, Parts: []history.CompletedPart{{Number: 1}}}
+	file := makeFile(7)
+	answerQuery := func(query history.Query) *history.Answer {
+		if query.Kind == history.QueryParts {
+			return &history.Answer{Status: history.StatusNoSuchUpload}
+		}
+		return &history.Answer{File: &file}
+	}
+	_, err := resolveChange(change, answerQuery)
+	require.Equal(t, StatusError(history.StatusNoSuchUpload), err)
+
+	file.ETag = history.GetMultipartETag(change.Parts)
+	actual, err := resolveChange(change, answerQuery)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{7}, actual)
+}
