@@ -2,6 +2,7 @@ package test
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -55,6 +56,9 @@ func TestForcedRemovalOfTheFifthEmptyNodeLeavesAUsableCluster(t *testing.T) {
 	c.Start(lost[:4]...)
 	waitUntilTrue(t, "four nodes have rejoined", func() bool { return len(getClusterStatus(c).DownNodes) == 1 })
 	c.Start(fifth)
+	waitUntilTrue(t, "the status says what the fifth node waits for", func() bool {
+		return strings.Contains(c.MustRun("status"), "node "+fifth+": runs, but waits to register")
+	})
 	// The fifth node's previous disk could still return.
 	requireExitCode(t, exitUnavailable, c.Run("allocation", "delete", "--force", "project-0"))
 	require.Contains(t, c.Run("nodes", "remove", fifth).Stderr, "--force")

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -87,4 +88,52 @@ func TestStatusNamesANodeWhoseFilesWereDeleted(t *testing.T) {
 	c.Kill("node-3")
 	c.Start("node-3")
 	c.WaitHealthy()
+}
+
+func TestStatusNamesAControllerWhoseDatabaseWasDeleted(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.WaitHealthy()
+	require.NoError(t, os.Remove(filepath.Join(c.GetProcess("controller-1").DataDirectory, "etcd", "member", "snap", "db")))
+	require.Equal(t, client.HealthDegraded, waitForSubjects(t, c, "store_files_missing", "controller controller-1").Health)
+}
+
+func TestGatewayThatStoppedWithTheControllersIsNeverReportedUp(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	c.WaitHealthy()
+	c.Kill("controller-0", "gateway-0")
+	c.Start("controller-0")
+	var status client.Status
+	waitUntilTrue(t, "the nodes report", func() bool {
+		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.NodesUp == 10
+	})
+	require.Zero(t, status.GatewaysUp)
+}
+
+func TestRestoredBackupRevivesNoRemovedGrant(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	putFile(t, createAllocation(t, c, "film"), "scene", []byte("content"))
+	directory := t.TempDir()
+	backup, reducedConfig, extendedConfig := filepath.Join(directory, "backup"), filepath.Join(directory, "1"), filepath.Join(directory, "2")
+	var reduced, extended client.Key
+	c.MustRunJSON(&reduced, "key", "create", "--read", "film", "--output", reducedConfig)
+	c.MustRunJSON(&extended, "key", "create", "--read", "film", "--output", extendedConfig)
+	c.MustRun("cluster", "backup", backup)
+	c.MustRun("key", "grant", reduced.ID, "--remove", "film")
+	c.MustRun("key", "grant", extended.ID, "--write", "film")
+	// The request for a report arrives with the changes.
+	c.WaitHealthy()
+
+	c.Wipe("controller-0")
+	startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backup)
+	c.WaitHealthy()
+	require.NotZero(t, c.Run("get", "--config", reducedConfig, "film/scene", "-").ExitCode)
+	require.Equal(t, "content", c.MustRun("get", "--config", extendedConfig, "film/scene", "-"))
+	status := waitForSubjects(t, c, "grants_withdrawn", "access key "+reduced.ID)
+	require.Contains(t, fmt.Sprint(status.Findings), "withdrawn: film:read")
+
+	c.MustRun("key", "grant", reduced.ID, "--read", "film")
+	waitForSubjects(t, c, "grants_withdrawn")
 }

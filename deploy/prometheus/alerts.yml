@@ -29,7 +29,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No controller leads, so no process can start and no finding is reported" }
       - alert: OstrakaNoWriteSlack
-        expr: min(ostraka_cluster_min_members_up) < 8
+        expr: min(ostraka_cluster_tolerable_write_losses) < 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "One more loss, or none, stops an allocation's writes" }

@@ -35,6 +35,9 @@ var _ = registerMutants([]mutant{
 	{"unreachable-node-takes-over", "internal/controlplane/server.TestUnreachableNodeDoesNotTakeOver", []edit{
 		{"controlplane/server/handover.go", " && !s.unreachable[group.Incoming.Node]", ""},
 	}},
+	{"restore-revives-a-grant", "internal/controlplane/server.TestOnlyALaterReductionWithdrawsGrants", []edit{
+		{"controlplane/server/recovery_merge.go", "t.mergeReductionCount(id, count)", "t.mergeReductionCount(id, min(count, 0))"},
+	}},
 	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.voting &^ full", "summary.voting"}}},
 	{"dead-address-is-reachable", healthTest, []edit{{reachabilityFile, "len(r.failures[id]) > 0 && !r.isReached[id]", "false"}}},
 	{"one-failed-probe-isolates", healthTest, []edit{{reachabilityFile, "> 0 && !r.isReached[id]", "> 0"}}},

@@ -10,6 +10,9 @@ import (
 // Each kind is a constant beside the code that reports it, and has a row in the table of findings in docs/operations.md.
 type FindingKind string
 
+// FindingStoreFilesMissing is reported by nodes and by controllers.
+const FindingStoreFilesMissing FindingKind = "store_files_missing"
+
 // Finding is one condition that an operator should know about. The health of a cluster is the worst Severity of its findings.
 type Finding struct {
 	Kind FindingKind `json:"kind"`

@@ -55,6 +55,8 @@ type NodeDelta struct {
 	CatalogDigests map[cluster.GroupID]uint64 `json:"catalog_digests"`
 	// RevokedKeys adds to those of earlier deltas.
 	RevokedKeys []string `json:"revoked_keys,omitempty"`
+	// ReductionCounts adds to those of earlier deltas: see Revocations.
+	ReductionCounts map[string]uint64 `json:"reduction_counts,omitempty"`
 }
 
 // WitnessSubmission gives the controllers what a node has seen of their state.

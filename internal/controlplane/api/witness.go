@@ -57,6 +57,8 @@ type Revocations struct {
 	Gateways map[cluster.GatewayID]string `json:"gateways"`
 	// Certificates has the public keys of the replaced certificates, in base64.
 	Certificates map[string]bool `json:"certificates"`
+	// ReductionCounts has, for each key that has lost access, the number of such changes.
+	ReductionCounts map[string]uint64 `json:"reduction_counts"`
 }
 
 // witnessKeeper keeps a node's Witness, and stores it. It is safe for concurrent use.
@@ -86,7 +88,10 @@ func loadWitness(disk Disk, changeSerial uint64) (*witnessKeeper, error) {
 		Topology: Topology{
 			Groups: map[cluster.GroupID]*cluster.Group{}, DeletedGroups: map[cluster.GroupID]bool{}, Nodes: map[cluster.NodeID]cluster.Node{},
 		},
-		Revocations: Revocations{Keys: map[string]bool{}, Gateways: map[cluster.GatewayID]string{}, Certificates: map[string]bool{}},
+		Revocations: Revocations{
+			Keys: map[string]bool{}, Gateways: map[cluster.GatewayID]string{}, Certificates: map[string]bool{},
+			ReductionCounts: map[string]uint64{},
+		},
 	}}
 	for name, record := range k.witness.getRecords() {
 		if stored := disk.LoadWitnessRecord(name); stored != nil {
@@ -104,9 +109,12 @@ func (k *witnessKeeper) copyWitness() Witness {
 	defer k.mutex.Unlock()
 	topology, revocations := k.witness.Topology, k.witness.Revocations
 	return Witness{
-		Progress:    k.witness.Progress,
-		Topology:    Topology{maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.Nodes)},
-		Revocations: Revocations{maps.Clone(revocations.Keys), maps.Clone(revocations.Gateways), maps.Clone(revocations.Certificates)},
+		Progress: k.witness.Progress,
+		Topology: Topology{maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.Nodes)},
+		Revocations: Revocations{
+			maps.Clone(revocations.Keys), maps.Clone(revocations.Gateways), maps.Clone(revocations.Certificates),
+			maps.Clone(revocations.ReductionCounts),
+		},
 	}
 }
 
@@ -130,6 +138,9 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
 	revocations := &k.witness.Revocations
 	for _, id := range delta.ForNode.RevokedKeys {
 		setEntry(k, revocationsRecord, revocations.Keys, id, true)
+	}
+	for id, count := range delta.ForNode.ReductionCounts {
+		setEntry(k, revocationsRecord, revocations.ReductionCounts, id, max(count, revocations.ReductionCounts[id]))
 	}
 	for _, key := range delta.ReplacedKeys {
 		setEntry(k, revocationsRecord, revocations.Certificates, base64.StdEncoding.EncodeToString(key), true)

@@ -100,6 +100,7 @@ type controller struct {
 	liveness      *liveness
 	reports       *reportCollector
 	repairing     repairingNodes
+	refusals      refusedRegistrations
 	scans         scanLimiter
 	verifiers     verifiers
 	recoveryTimer recoveryTimer

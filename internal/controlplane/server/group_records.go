@@ -101,6 +101,7 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	extra := &api.NodeDelta{
 		Origin: s.header.Origin, Counters: s.header.getCounters(),
 		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
+		ReductionCounts: map[string]uint64{},
 	}
 	for peer := range s.getPeers(id) {
 		if disk := s.disks[peer]; disk != nil && s.removedNodes[peer] == nil {
@@ -110,17 +111,19 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	for group := range s.groupsByNode[id] {
 		extra.CatalogDigests[group] = s.catalogDigests[group]
 	}
-	addIfRevoked := func(record *keyRecord) bool {
+	addRevocations := func(record *keyRecord) bool {
 		if record.IsRevoked {
 			extra.RevokedKeys = append(extra.RevokedKeys, record.ID)
+		} else if record.ReductionCount > 0 {
+			extra.ReductionCounts[record.ID] = record.ReductionCount
 		}
 		return true
 	}
 	if delta.ClearCaches {
-		s.keys.Ascend(addIfRevoked)
+		s.keys.Ascend(addRevocations)
 	}
 	for _, keyID := range delta.ChangedKeys {
-		addIfRevoked(s.getKeyRecord(keyID))
+		addRevocations(s.getKeyRecord(keyID))
 	}
 	delta.ForNode = extra
 }

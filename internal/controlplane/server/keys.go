@@ -93,6 +93,10 @@ func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.Gr
 		if request.History != nil {
 			updated.History = *request.History
 		}
+		if isAccessReduced(&stored.Key, &updated.Key) {
+			updated.ReductionCount++
+		}
+		updated.WithdrawnGrants = nil
 		t.keys.put(updated.ID, updated)
 		return removeSecret(updated.Key), nil
 	})

@@ -17,22 +17,27 @@ const (
 	failoverPollInterval = 20 * time.Millisecond
 )
 
-// waitForFailover returns once each node that was up has called this leader, or has had the time for it.
-// A survey before that would count running nodes as down.
+// waitForFailover returns once each node and gateway that was up has called this leader, or has had the time for it.
+// A survey before that would count running processes as down.
 func (c *controller) waitForFailover(ctx context.Context) error {
 	deadline := c.liveness.getLeadershipStart(time.Now()).Add(failoverPeriod)
-	for ctx.Err() == nil && time.Now().Before(deadline) && readState(c.mirror, c.hasUnheardNodes) {
+	for ctx.Err() == nil && time.Now().Before(deadline) && readState(c.mirror, c.hasUnheardProcesses) {
 		if time.Until(deadline) > maxFailoverWait {
-			return api.NewError(api.ErrUnavailable, "the new leader has yet to hear from some nodes")
+			return api.NewError(api.ErrUnavailable, "the new leader has yet to hear from some nodes or gateways")
 		}
 		time.Sleep(failoverPollInterval)
 	}
 	return nil
 }
 
-func (c *controller) hasUnheardNodes(s *state) bool {
+func (c *controller) hasUnheardProcesses(s *state) bool {
 	for id, node := range s.nodes {
 		if node.Up && !c.overview.hasHeartbeat(process{security.RoleNode, uint32(id)}) {
+			return true
+		}
+	}
+	for id, gateway := range s.gateways {
+		if gateway.Up && !c.overview.hasHeartbeat(process{security.RoleGateway, uint32(id)}) {
 			return true
 		}
 	}

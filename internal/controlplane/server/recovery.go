@@ -239,11 +239,11 @@ func (p *recoveryProgress) describeKeys() string {
 	if !p.BackupTime.IsZero() {
 		source = "the backup of " + p.BackupTime.Format(time.RFC3339)
 	}
-	return fmt.Sprintf("keys and grants are as in %s, except that revoked keys stay revoked", source)
+	return fmt.Sprintf("keys and grants are as in %s, except that revoked keys and removed grants stay invalid", source)
 }
 
 func (s *state) listRecoveryFindings() []api.Finding {
-	findings := s.listProvisionalNameFindings()
+	findings := append(s.listProvisionalNameFindings(), s.listWithdrawnGrantFindings()...)
 	if id := s.header.RevivedAdminKey; s.getKey(id) != nil {
 		findings = append(findings, api.Finding{
 			Kind: findingRevivedKey, Severity: api.HealthDegraded, Subject: "access key " + id,
@@ -266,7 +266,7 @@ func (s *state) listRecoveryFindings() []api.Finding {
 		findings = append(findings, api.Finding{
 			Kind: findingRecovered, Severity: api.HealthHealthy, Subject: "controllers",
 			Description: fmt.Sprintf("recovered from the nodes at %s; %s", progress.StartedAt.Format(time.RFC3339), progress.describeKeys()),
-			NextStep:    "review `ostraka key list`: create later keys again, and repeat later changes of grants",
+			NextStep:    "review `ostraka key list`: create later keys again, and repeat later grants",
 		})
 	}
 	return findings

@@ -133,6 +133,9 @@ func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminK
 	if revocations.Keys[firstAdminKey] {
 		t.mergeRevokedKey(firstAdminKey)
 	}
+	for id, count := range revocations.ReductionCounts {
+		t.mergeReductionCount(id, count)
+	}
 	for id, name := range revocations.Gateways {
 		if !isGatewayRemoved(t.gateways.get(id)) {
 			t.gateways.put(id, cluster.Gateway{ID: id, Name: name, IsRemoved: true})

@@ -51,6 +51,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		}
 		return api.RegistrationReply{LostState: lostState}, err
 	})
+	c.refusals.recordResult(node.ID, err)
 	if err == nil && reply.LostState {
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
 	}

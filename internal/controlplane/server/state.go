@@ -62,6 +62,10 @@ type allocationRecord struct {
 type keyRecord struct {
 	api.Key
 	IsRevoked bool `json:"is_revoked,omitempty"`
+	// ReductionCount is the number of changes by which the key has lost access.
+	ReductionCount uint64 `json:"reduction_count,omitempty"`
+	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
+	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
 }
 
 // state is the content of etcd at one revision. Its records are immutable.

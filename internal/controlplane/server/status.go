@@ -15,6 +15,8 @@ type statusInputs struct {
 	evidence     *survey
 	reachability *reachability
 	gateways     []*cluster.Gateway
+	// refusals has the cause for each node that waits to register.
+	refusals map[cluster.NodeID]string
 	// gatewayReports has those of the gateways that are up. It and controllerReports are by name.
 	gatewayReports    map[string]api.GatewayReport
 	controllerReports map[string]*controllerReport
@@ -50,7 +52,7 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	if err != nil {
 		return nil, err
 	}
-	inputs.gateways = readState(c.mirror, (*state).listGateways)
+	inputs.gateways, inputs.refusals = c.listHeardGateways(), c.refusals.listCauses()
 	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
 	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
 	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)

@@ -3,8 +3,10 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +34,14 @@ func (p *peerPort) makeReport(member *etcdMember) *controllerReport {
 	report.Build, report.Refusals = wire.GetBuild(), p.refusals.listRefusals()
 	if certificate := p.config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
+	}
+	// etcd does not notice this, because its descriptors stay valid.
+	if _, err := os.Stat(member.etcd.Server.Cfg.BackendPath()); err != nil {
+		report.Findings = append(report.Findings, api.Finding{
+			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
+			Description: fmt.Sprintf("its database is deleted or inaccessible, so it would lose its state if it stopped: %q", err),
+			NextStep:    "run `ostraka cluster backup`; then restore the mount or the permissions, or restart one such controller at a time",
+		})
 	}
 	return report
 }

@@ -14,6 +14,16 @@ const (
 	findingNoGateway   api.FindingKind = "no_gateway"
 )
 
+// listHeardGateways counts a gateway as down until it has called this leader, whatever an earlier leader has stored.
+func (c *controller) listHeardGateways() (gateways []*cluster.Gateway) {
+	for _, stored := range readState(c.mirror, (*state).listGateways) {
+		gateway := *stored
+		gateway.Up = gateway.Up && c.overview.hasHeartbeat(process{security.RoleGateway, uint32(gateway.ID)})
+		gateways = append(gateways, &gateway)
+	}
+	return gateways
+}
+
 func (c *controller) getGatewayReports(gateways []*cluster.Gateway) map[string]api.GatewayReport {
 	reports := map[string]api.GatewayReport{}
 	for _, gateway := range gateways {

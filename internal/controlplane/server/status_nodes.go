@@ -67,7 +67,10 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 		Description: "is down, in failure domain " + node.FailureDomain,
 		NextStep:    "start it, or run `ostraka nodes remove " + node.Name + "` if it is lost for good",
 	}
-	if isConnected {
+	if cause := b.refusals[node.ID]; cause != "" && !isConnected {
+		finding.Description = "runs, but waits to register (" + cause + ")"
+		finding.NextStep = "check that its own disk is mounted at its --data-dir, before you remove it"
+	} else if isConnected {
 		b.SlowNodes = append(b.SlowNodes, node.Name)
 		finding.Description = "did not report in time, and its last heartbeat is recent"
 		finding.NextStep = "check whether its process hangs, or its disk hangs or is full; it is replaced only after you stop it"

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -41,4 +42,19 @@ func TestPruneThatCannotCommitIsReported(t *testing.T) {
 	stalls := f.Nodes[responsibleNode].Node.GetCollector().ListPruneStalls()
 	require.Len(t, stalls, 1)
 	require.Equal(t, wire.ErrNoSpace.Error(), stalls[0].Cause)
+}
+
+func TestExpiryWithoutAQuorumIsReportedUntilItEnds(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	require.Equal(t, wire.StatusOK, f.stageFragment(f.client.Environment.IDs.NewID(), 0))
+	collector := f.Nodes[1].Node.GetCollector()
+	f.KillNodes(6, 7, 8, 9, 10)
+	f.Clock.Advance(2 * gc.DefaultStagingTimeout)
+	stalls := collector.ListCleanupStalls()
+	require.Len(t, stalls, 1)
+	require.Equal(t, "expiry of abandoned uploads", stalls[0].Operation)
+
+	f.RestartNodes(6, 7, 8, 9, 10)
+	f.requireFragmentCount(gc.DefaultStagingTimeout, 0)
+	require.Empty(t, collector.ListCleanupStalls())
 }

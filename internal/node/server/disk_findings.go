@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	findingStoreSetAside     api.FindingKind = "store_set_aside"
-	findingForeignStore      api.FindingKind = "foreign_store"
-	findingFragmentsDamaged  api.FindingKind = "fragments_damaged"
-	findingReadsFailing      api.FindingKind = "reads_failing"
-	findingStoreFilesMissing api.FindingKind = "store_files_missing"
+	findingStoreSetAside    api.FindingKind = "store_set_aside"
+	findingForeignStore     api.FindingKind = "foreign_store"
+	findingFragmentsDamaged api.FindingKind = "fragments_damaged"
+	findingReadsFailing     api.FindingKind = "reads_failing"
 
 	// The status names a failed read for this long.
 	damageReportDuration    = 24 * time.Hour
@@ -26,7 +25,7 @@ const (
 func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 	if filesErr != nil {
 		findings = append(findings, api.Finding{
-			Kind: findingStoreFilesMissing, Severity: api.HealthDegraded,
+			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it would lose data if it stopped: %q", filesErr),
 			NextStep:    "restore the mount or the permissions; if the files are deleted, drain it, or restart one such node at a time",
 		})

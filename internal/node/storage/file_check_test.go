@@ -1,0 +1,47 @@
+package storage
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/kvtest"
+)
+
+func TestOnlyASegmentThatAnotherProgramDeletedIsMissing(t *testing.T) {
+	store := openTestStore(t, newTestOptions(vfs.NewMem(), smallLimits))
+	for range 50 {
+		writeFragments(store, kvtest.Model{}, 100, 700)
+		require.NoError(t, store.CheckFiles(), "the compactor deletes segments meanwhile")
+	}
+	store = openTestStore(t, newTestOptions(vfs.NewMem(), manualLimits))
+	_, end := store.log.getPendingRange()
+	require.NoError(t, store.directory.fs.Remove(store.directory.getSegmentPath(end.getSegment())))
+	require.ErrorContains(t, store.CheckFiles(), end.getSegment().getFileName())
+}
+
+func TestFailedCompactionIsReportedUntilOneSucceeds(t *testing.T) {
+	var isFailing atomic.Bool
+	isFailing.Store(true)
+	filesystem := interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, segmentDirectoryName) {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	store := openTestStore(t, newTestOptions(filesystem, smallLimits))
+	writeUntil := func(hasFailed bool) {
+		require.Eventually(t, func() bool {
+			writeFragments(store, kvtest.Model{}, 100, 700)
+			return (store.GetCompactionError() != nil) == hasFailed
+		}, testTimeout, pollInterval)
+	}
+	writeUntil(true)
+	isFailing.Store(false)
+	writeUntil(false)
+}

@@ -1,0 +1,25 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSystemdUnitsHaveOwnUsersAndAlwaysRestart(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("../deploy/systemd/*.service")
+	require.NoError(t, err)
+	require.Len(t, paths, 3)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		role := regexp.MustCompile(`ostraka-(\w+)`).FindStringSubmatch(filepath.Base(path))[1]
+		expected := []string{"User=ostraka-" + role, "UMask=0077", "Restart=always", "StartLimitIntervalSec=0"}
+		require.Subset(t, strings.Split(string(content), "\n"), expected, path)
+	}
+}
