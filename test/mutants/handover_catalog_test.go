@@ -19,7 +19,8 @@ var _ = registerMutants([]mutant{
 		{hostFile, "	t.epochs.Store(&epochs)\n}", "	clear(epochs)\n	t.epochs.Store(&epochs)\n}"},
 	}},
 	{"handover-stopped-answers-reads", simulatorTest, []edit{
-		{"node/node/read.go", "entry, status := n.lockReplica(request.Allocation, 0)", "entry, status := n.lockMemberOrIncoming(request.Allocation, 0)"},
+		{"node/node/read.go", "n.lockReplica(request.Allocation, 0, a)\n\tif status != wire.StatusOK {\n\t\treturn status\n\t}\n\t// A reader",
+			"n.lockMemberOrIncoming(request.Allocation, 0, a)\n\tif status != wire.StatusOK {\n\t\treturn status\n\t}\n\t// A reader"},
 	}},
 	{"handover-omits-tail", simulatorTest, []edit{{installFile, "if batch.GetParent() == r.GetHead() {", "if false {"}}},
 	{"handover-omits-certificate", simulatorTest, []edit{
@@ -47,7 +48,7 @@ var _ = registerMutants([]mutant{
 		{replicaFile, "max(membership.JoinEpoch, membership.HandoverEpoch)", "membership.JoinEpoch"},
 	}},
 	{"handover-installs-after-epoch", "internal/node/handover.TestLateCopyDoesNotReplaceAcceptedBatches", []edit{
-		{hostFile, "entry.group.Incoming != group.Incoming || entry.group.StopEpoch != group.StopEpoch", "false"},
+		{hostFile, "present.Incoming == group.Incoming && present.StopEpoch == group.StopEpoch", "true"},
 	}},
 
 	{"handover-reports-before-sync", simulatorTest, []edit{

@@ -20,8 +20,8 @@ const (
 func (c *Collector) runDeletion(allocation cluster.AllocationID, done func(error)) {
 	var header replica.Header
 	var position kv.Position
-	isEmpty := true
-	c.replicas.WithReplica(allocation, func(replica *replica.Replica) {
+	var isEmpty bool
+	isMember := c.replicas.RetryOnReplica(allocation, func(replica *replica.Replica) {
 		header = *replica.GetHeader()
 		isEmpty = replica.CollectDeleted(deletionPageLength)
 		position = replica.GetSyncPosition()
@@ -34,6 +34,8 @@ func (c *Collector) runDeletion(allocation cluster.AllocationID, done func(error
 		done(err)
 	}
 	switch {
+	case !isMember:
+		done(nil)
 	case !isEmpty:
 		// Waiting for the sync keeps the deletion from outrunning the disk.
 		c.store.AfterSync(position, func() { c.deletions.Add(allocation, 0) })

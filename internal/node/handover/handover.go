@@ -31,7 +31,7 @@ type Host interface {
 	// Stop makes the node refuse the group's requests until it starts a later epoch than stopEpoch.
 	// It calls done once that is durable. The node's replicas of the group do not change from then on.
 	Stop(group cluster.GroupID, stopEpoch cluster.Epoch, done func())
-	// WithIncomingReplica is WithReplica, but only while the node's map has the Incoming and the StopEpoch of group.
+	// WithIncomingReplica is RetryOnReplica, but only while the node's map has the Incoming and the StopEpoch of group.
 	WithIncomingReplica(group *cluster.Group, allocation cluster.AllocationID, use func(*replica.Replica)) bool
 	// IsSalvaging reports whether a store that is set aside may have fragments that the node's replicas lack.
 	IsSalvaging() bool

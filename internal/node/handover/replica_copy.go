@@ -7,6 +7,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -35,8 +36,10 @@ func (c *replicaCopy) start(done func(error)) {
 }
 
 func (c *replicaCopy) withReplica(use func(*replica.Replica) error) error {
-	err := errMapChanged
-	c.host.WithIncomingReplica(c.group, c.Allocation, func(replica *replica.Replica) { err = use(replica) })
+	var err error
+	if !c.host.WithIncomingReplica(c.group, c.Allocation, func(replica *replica.Replica) { err = use(replica) }) {
+		return errMapChanged
+	}
 	return err
 }
 
@@ -169,7 +172,7 @@ func (c *replicaCopy) copyMissingPages(version uint64, start wire.FragmentAddres
 		if replica.GetHeader().Installing || replica.GetCommitted().Version != version {
 			return errHistoryChanged
 		}
-		addresses = c.scanMissing(start)
+		addresses = c.scanMissing(replica.GetReader(), start)
 		return nil
 	})
 	if err != nil || len(addresses) == 0 {
@@ -188,8 +191,8 @@ func (c *replicaCopy) copyMissingPages(version uint64, start wire.FragmentAddres
 }
 
 // scanMissing returns a page of the addresses of all stripes of the missing blobs, from start on.
-func (c *replicaCopy) scanMissing(start wire.FragmentAddress) (addresses []wire.FragmentAddress) {
-	for missing := range replica.ScanMissingBlobs(c.Store, c.Allocation, start.Blob) {
+func (c *replicaCopy) scanMissing(reader kv.Reader, start wire.FragmentAddress) (addresses []wire.FragmentAddress) {
+	for missing := range replica.ScanMissingBlobs(reader, c.Allocation, start.Blob) {
 		address := wire.FragmentAddress{Blob: missing.ID, Slot: c.group.Incoming.Slot}
 		if missing.ID == start.Blob {
 			address.Stripe = start.Stripe

@@ -54,7 +54,15 @@ func newRequestLoad(b *testing.B) *requestLoad {
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
 	c := nodetest.NewCluster(b, 1)
 	process := c.Nodes[1].Process
-	c.Nodes[1].Node = node.Start(node.Config{Config: repair.Config{Node: 1, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}})
+	config := repair.Config{Node: 1, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default()}
+	// The virtual clock stands still, so a deferred request needs a goroutine.
+	c.Nodes[1].Node = node.Start(node.Config{Config: config, DiskQueue: func(priority node.Priority, task func()) {
+		if priority == node.PriorityForeground {
+			go task()
+		} else {
+			task()
+		}
+	}})
 	require.True(b, c.Clock.AdvanceUntil(time.Minute, c.Nodes[1].Node.IsReady))
 	return &requestLoad{b: b, node: c.Nodes[1].Node, sender: process, random: rand.New(rand.NewPCG(1, 1)), slots: make(chan struct{}, benchmarkDepth)}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/repair"
@@ -16,6 +17,8 @@ type cacheEntry struct {
 	allocation cluster.AllocationID
 	// isReferenced is guarded by the shard's mutex.
 	isReferenced bool
+	// isRewriting is set while the holder of mutex scans all of the replica's keys, so that requests do not wait for it.
+	isRewriting atomic.Bool
 
 	mutex     sync.Mutex
 	isEvicted bool
@@ -26,8 +29,19 @@ type cacheEntry struct {
 	summary repair.Summary
 	holder  ballotHolder
 	// parkedReads is in order of deadline.
-	parkedReads    []parkedRead
+	parkedReads    []pendingRead
 	isTimerPending bool
+	// deferredWrites is in order of arrival. Unless it is empty, one task of the disk queue serves it.
+	deferredWrites []*deferredRequest
+	// deferredDecision is the highest version for which commitWithoutWait has added to deferredWrites.
+	deferredDecision uint64
+}
+
+// runRewrite requires the mutex.
+func (e *cacheEntry) runRewrite(rewrite func()) {
+	e.isRewriting.Store(true)
+	rewrite()
+	e.isRewriting.Store(false)
 }
 
 // replicaCache evicts with the CLOCK algorithm, so a hit only sets a flag.
@@ -54,9 +68,17 @@ func newReplicaCache(capacity int) *replicaCache {
 
 // lockEntry returns the allocation's only live entry, locked.
 func (c *replicaCache) lockEntry(allocation cluster.AllocationID) *cacheEntry {
+	return c.lockEntryIf(allocation, true)
+}
+
+// lockEntryIf is lockEntry, but returns nil for an entry that is being rewritten, unless waitsForRewrite.
+func (c *replicaCache) lockEntryIf(allocation cluster.AllocationID, waitsForRewrite bool) *cacheEntry {
 	shard := &c.shards[allocation.HashSerial()>>(64-shardBits)]
 	for {
 		entry := shard.getEntry(allocation, c.shardCapacity)
+		if !waitsForRewrite && entry.isRewriting.Load() {
+			return nil
+		}
 		entry.mutex.Lock()
 		if !entry.isEvicted {
 			return entry
@@ -95,7 +117,7 @@ func (s *cacheShard) evictEntry() bool {
 		if !entry.mutex.TryLock() {
 			continue
 		}
-		isIdle := len(entry.parkedReads) == 0
+		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0
 		entry.isEvicted = isIdle
 		entry.mutex.Unlock()
 		if isIdle {

@@ -6,7 +6,6 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -45,8 +44,8 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 	}
 	allocation := request.(wire.AllocationRequest).GetAllocation()
 	if sender.HasCachedGrant(allocation, message.Access) {
-		n.serveRequest(sender, request, responder)
-		return kind == wire.KindStage // The store has copied the fragment.
+		isDeferred := n.serveRequest(sender, request, responder)
+		return kind == wire.KindStage && !isDeferred // The store has copied the fragment.
 	}
 	sender.Authorize(allocation, message.Access, func(status wire.Status) {
 		if status == wire.StatusOK {
@@ -65,14 +64,21 @@ func (n *Node) handleBackground(sender Sender, kind wire.Kind, payload []byte, r
 		return
 	}
 	request, err := wire.DecodeRequest(kind, payload, sender.GetWireVersion())
-	switch service := wire.GetMessage(kind).Service; {
-	case err != nil:
+	if err != nil {
 		responder.Fail(err)
-	case service == wire.ServiceRepair:
+		return
+	}
+	// Most of these requests scan the store.
+	n.diskQueue(PriorityRepair, func() { n.serveBackground(request, responder) })
+}
+
+func (n *Node) serveBackground(request wire.Request, responder Responder) {
+	switch kind := request.GetKind(); wire.GetMessage(kind).Service {
+	case wire.ServiceRepair:
 		n.repairer.Serve(request, responder.Reply)
-	case service == wire.ServiceCollection:
+	case wire.ServiceCollection:
 		n.collector.Serve(request, responder.Reply)
-	case service == wire.ServiceHandover:
+	case wire.ServiceHandover:
 		n.handovers.Serve(request, responder.Reply)
 	default:
 		responder.Fail(fmt.Errorf("%w: a node does not serve request kind %d", codec.ErrMalformed, kind))
@@ -80,53 +86,63 @@ func (n *Node) handleBackground(sender Sender, kind wire.Kind, payload []byte, r
 }
 
 // serveRequest runs an authorized request.
-func (n *Node) serveRequest(sender Sender, request wire.Request, responder Responder) {
+func (n *Node) serveRequest(sender Sender, request wire.Request, responder Responder) (isDeferred bool) {
 	kind := request.GetKind()
 	if kind != wire.KindInspect && !sender.IsNode() {
 		n.repairer.ObserveRequest()
 	}
 	status := wire.StatusNotReady
 	if n.IsReady() || sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments) {
-		status = n.routeRequest(sender, request, responder)
+		status = n.routeRequest(sender, request, responder, inlineAttempt)
 	}
+	isDeferred = status == statusDeferred
+	if isDeferred {
+		status = n.deferRequest(sender, request.(wire.AllocationRequest), responder)
+	}
+	refuseUnlessOK(request, responder, status)
+	return isDeferred
+}
+
+func refuseUnlessOK(request wire.Request, responder Responder, status wire.Status) {
 	if status != wire.StatusOK {
-		responder.Reply(wire.GetMessage(kind).MakeRefusal(status))
+		responder.Reply(wire.GetMessage(request.GetKind()).MakeRefusal(status))
 	}
 }
 
-// routeRequest returns StatusOK if the request has been or will be answered, and otherwise the status to refuse it with.
-func (n *Node) routeRequest(sender Sender, request wire.Request, responder Responder) wire.Status {
+// routeRequest returns StatusOK if the request has been or will be answered,
+// and otherwise statusDeferred or the status to refuse it with.
+func (n *Node) routeRequest(sender Sender, request wire.Request, responder Responder, a attempt) wire.Status {
 	switch request := request.(type) {
 	case *wire.Read:
 		request.Query.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
-		return n.serveRead(sender, request, responder)
+		return n.serveRead(sender, request, responder, a)
 	case *wire.Accept:
 		request.Rights = sender.GetRights(request.Allocation)
-		return n.serveAccept(request, responder)
+		return n.serveAccept(request, responder, a)
 	case *wire.Commit:
-		return n.serveCommit(request, responder)
+		return n.serveCommit(request, responder, a)
 	case *wire.Certify:
-		return n.serveCertify(request, responder)
+		return n.serveCertify(request, responder, a)
 	case *wire.Prepare:
-		return n.servePrepare(request, responder)
+		return n.servePrepare(request, responder, a)
 	case *wire.Stage:
-		return n.serveStage(request, responder)
+		return n.serveStage(request, responder, a)
 	case *wire.RenewStaging:
 		responder.Reply(n.collector.RenewStaging(request))
 		return wire.StatusOK
 	case *wire.CheckStripes:
-		return n.serveCheckStripes(request, responder)
+		return n.serveCheckStripes(request, responder, a)
 	case *wire.ReportStaging:
 		return n.serveReportStaging(request, responder)
 	case *wire.Recover:
-		return n.serveRecover(request, responder)
+		return n.serveRecover(request, responder, a)
 	case *wire.FetchFragments:
-		return n.serveFetchFragments(request, responder)
+		return n.serveFetchFragments(request, responder, a)
 	case *wire.FetchHistory:
 		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
-		return n.serveFetchHistory(sender, request, responder)
+		return n.serveFetchHistory(sender, request, responder, a)
 	case *wire.Inspect:
-		return n.serveQuery(request.Allocation, responder, func(replica *replica.Replica) codec.Value { return replica.Inspect() })
+		return n.serveInspect(request, responder, a)
 	default:
 		return wire.StatusInvalid
 	}

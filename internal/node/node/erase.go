@@ -26,10 +26,12 @@ func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) 
 	if len(entry.parkedReads) > 0 {
 		return false
 	}
-	if entry.replica == nil {
-		entry.replica = replica.LoadReplica(n.store, allocation, replica.Membership{Slot: slot})
-	}
-	entry.replica.Erase()
+	entry.runRewrite(func() {
+		if entry.replica == nil {
+			entry.replica = replica.LoadReplica(n.store, allocation, replica.Membership{Slot: slot})
+		}
+		entry.replica.Erase()
+	})
 	entry.group, entry.summary = nil, repair.Summary{}
 	n.repairer.ObserveReplica(allocation, &entry.summary)
 	return true

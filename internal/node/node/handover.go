@@ -57,30 +57,28 @@ func (n *Node) Stop(group cluster.GroupID, stopEpoch cluster.Epoch, done func())
 
 // WithIncomingReplica implements handover.Host. Once the node is the member, a late copy must not replace what it has accepted.
 func (n *Node) WithIncomingReplica(group *cluster.Group, allocation cluster.AllocationID, use func(*replica.Replica)) bool {
-	entry, status := n.lockMemberOrIncoming(allocation, 0)
-	if status != wire.StatusOK {
-		return false
+	isSameHandover := func(present *cluster.Group) bool {
+		return present.Incoming == group.Incoming && present.StopEpoch == group.StopEpoch
 	}
-	defer n.unlockReplica(entry)
-	if entry.group.Incoming != group.Incoming || entry.group.StopEpoch != group.StopEpoch {
-		return false
-	}
-	use(entry.replica)
-	return true
+	return n.retryInBackground(allocation, isSameHandover, use)
 }
 
 // serveFetchHistory also answers a node while this one is stopped, because its successor needs the history.
-func (n *Node) serveFetchHistory(sender Sender, request *wire.FetchHistory, responder Responder) wire.Status {
+func (n *Node) serveFetchHistory(sender Sender, request *wire.FetchHistory, responder Responder, a attempt) wire.Status {
 	lock := n.lockReplica
 	if sender.IsNode() {
 		lock = n.lockMemberOrIncoming
 	}
-	entry, status := lock(request.Allocation, 0)
+	entry, status := lock(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}
-	reply := entry.replica.FetchHistory(request)
+	var reply *wire.FetchHistoryReply
+	isCached := a.tryLocked(entry, func() { reply = entry.replica.FetchHistory(request) })
 	n.unlockReplica(entry)
+	if !isCached {
+		return statusDeferred
+	}
 	responder.Reply(reply)
 	return wire.StatusOK
 }

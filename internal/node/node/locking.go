@@ -9,22 +9,67 @@ import (
 
 // WithReplica implements repair.Replicas.
 func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
-	entry, status := n.lockMemberOrIncoming(allocation, 0)
-	if status != wire.StatusOK {
+	return n.withEntry(allocation, func(entry *cacheEntry) { use(entry.replica) })
+}
+
+// RewriteReplica implements repair.Replicas.
+func (n *Node) RewriteReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
+	return n.withEntry(allocation, func(entry *cacheEntry) { entry.runRewrite(func() { use(entry.replica) }) })
+}
+
+// RetryOnReplica implements repair.Replicas.
+func (n *Node) RetryOnReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
+	return n.retryInBackground(allocation, n.isRunning, use)
+}
+
+func (n *Node) isRunning(group *cluster.Group) bool { return !n.IsStopped(group) }
+
+func (n *Node) withEntry(allocation cluster.AllocationID, use func(*cacheEntry)) bool {
+	entry := n.lockInBackground(allocation, n.isRunning)
+	if entry == nil {
 		return false
 	}
-	isStopped := n.IsStopped(entry.group)
-	if !isStopped {
-		use(entry.replica)
-	}
+	use(entry)
 	n.unlockReplica(entry)
-	return !isStopped
+	return true
+}
+
+// retryInBackground is a request's sequence of attempts and prefetches, for a caller that may wait for the disk itself.
+func (n *Node) retryInBackground(allocation cluster.AllocationID, isUsable func(*cluster.Group) bool, use func(*replica.Replica)) bool {
+	for a := inlineAttempt + 1; ; a++ {
+		entry := n.lockInBackground(allocation, isUsable)
+		if entry == nil {
+			return false
+		}
+		isCached := a.tryLocked(entry, func() { use(entry.replica) })
+		n.unlockReplica(entry)
+		if isCached {
+			return true
+		}
+		n.prefetchReplica(allocation, use)
+	}
+}
+
+// lockInBackground is lockMemberOrIncoming for a caller that may wait for the disk. It returns nil unless isUsable accepts the group.
+func (n *Node) lockInBackground(allocation cluster.AllocationID, isUsable func(*cluster.Group) bool) *cacheEntry {
+	for a := inlineAttempt + 1; ; a++ {
+		entry, status := n.loadOrUnlock(n.cache.lockEntry(allocation), 0, a)
+		switch {
+		case status == statusDeferred:
+			n.prefetchReplica(allocation, func(*replica.Replica) {})
+		case status == wire.StatusOK && !isUsable(entry.group):
+			n.unlockReplica(entry)
+			return nil
+		default:
+			return entry
+		}
+	}
 }
 
 // lockReplica returns the loaded and locked replica with StatusOK, if the node
 // is a member by a map that has at least the sender's epoch, and has not stopped.
-func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, wire.Status) {
-	entry, status := n.lockMemberOrIncoming(allocation, epoch)
+func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
+	entry, status := n.lockMemberOrIncoming(allocation, epoch, a)
 	if status == wire.StatusOK && (entry.group.Incoming.Node == n.id || n.IsStopped(entry.group)) {
 		// The handover may have ended, so this node's map may be older than the sender's.
 		entry.mutex.Unlock()
@@ -35,43 +80,63 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch)
 }
 
 // lockMemberOrIncoming is lockReplica, but also for a slot that the node has yet to take, or for which it has stopped.
-func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch) (*cacheEntry, wire.Status) {
-	entry := n.cache.lockEntry(allocation)
+func (n *Node) lockMemberOrIncoming(allocation cluster.AllocationID, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
+	entry := n.cache.lockEntryIf(allocation, false)
+	if entry == nil {
+		return nil, wire.StatusNotReady
+	}
+	return n.loadOrUnlock(entry, epoch, a)
+}
+
+// loadOrUnlock returns the locked entry with its replica and StatusOK. With any other status, it unlocks entry and returns nil.
+func (n *Node) loadOrUnlock(entry *cacheEntry, epoch cluster.Epoch, a attempt) (*cacheEntry, wire.Status) {
 	// The map is read under the lock, so a replica never returns to an older membership.
-	group := n.env.Directory.GetGroup(allocation.Group)
-	if group == nil || group.Epoch < max(epoch, allocation.CreationEpoch) {
+	group := n.env.Directory.GetGroup(entry.allocation.Group)
+	if group == nil || group.Epoch < max(epoch, entry.allocation.CreationEpoch) {
 		entry.mutex.Unlock()
 		n.env.Directory.RequestRefresh()
 		return nil, wire.StatusNotReady
 	}
-	if group != entry.group && !n.applyMembership(entry, group) {
-		entry.mutex.Unlock()
-		return nil, wire.StatusNotMember
+	if group != entry.group {
+		status := n.applyMembership(entry, group, a)
+		if status != wire.StatusOK {
+			entry.mutex.Unlock()
+			return nil, status
+		}
 	}
 	return entry, wire.StatusOK
 }
 
-// applyMembership loads or updates the replica, and reports whether the node is a member of group, or incoming.
-func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group) bool {
+// applyMembership loads or updates the replica, if the node is a member of group, or incoming.
+func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attempt) wire.Status {
 	membership, isMember := repair.GetMembership(group, n.id)
 	if !isMember {
-		return false
+		return wire.StatusNotMember
 	}
 	if entry.replica == nil {
-		entry.replica = replica.LoadReplica(n.store, entry.allocation, membership)
-	} else {
-		// A parked read must not be answered from a replica that the new membership has erased.
-		for _, read := range entry.parkedReads {
-			n.finishParkedRead(entry.replica, &read)
+		entry.replica = replica.TryLoadReplica(n.store, entry.allocation, membership.Slot)
+	}
+	if entry.replica == nil {
+		if a < blockingAttempt {
+			return statusDeferred
 		}
-		entry.parkedReads = nil
+		entry.replica = replica.LoadReplica(n.store, entry.allocation, membership)
+	}
+	// A parked read must not be answered from a replica that the new membership has erased.
+	for _, read := range entry.parkedReads {
+		n.finishParkedRead(entry, read)
+	}
+	entry.parkedReads = nil
+	if membership.Slot == entry.replica.GetHeader().Slot {
 		entry.replica.SetMembership(membership)
+	} else {
+		entry.runRewrite(func() { entry.replica.SetMembership(membership) })
 	}
 	// A change of slot erases the replica, also while it loads.
 	entry.group, entry.summary = group, repair.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
 	n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
-	return true
+	return wire.StatusOK
 }
 
 // unlockReplica first acts on what has changed under the lock.

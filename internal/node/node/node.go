@@ -2,7 +2,7 @@
 // requests, locks and caches replicas, and holds replies until they are durable.
 //
 // Like package protocol, it starts no goroutine and reads no clock of its own.
-// Requests run on the caller's goroutine, and the common ones create no timer.
+// Requests run on the caller's goroutine unless they need the disk, and the common ones create no timer.
 package node
 
 import (
@@ -34,6 +34,8 @@ type Config struct {
 	Collection    gc.Options
 	// WriteLatency, if set, receives the time until each write request is durable.
 	WriteLatency *latency.Histogram
+	// DiskQueue runs the requests that have missed the caches. The default is a timer without a delay.
+	DiskQueue DiskQueue
 }
 
 // Node is safe for concurrent use.
@@ -41,6 +43,7 @@ type Node struct {
 	id           cluster.NodeID
 	env          *wire.Environment
 	store        kv.Store
+	diskQueue    DiskQueue
 	repairer     *repair.Repairer
 	collector    *gc.Collector
 	handovers    *handover.Agent
@@ -65,6 +68,10 @@ func Start(config Config) *Node {
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),
 
 		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
+		diskQueue:    config.DiskQueue,
+	}
+	if n.diskQueue == nil {
+		n.diskQueue = func(_ Priority, task func()) { n.env.Clock.AfterFunc(0, task) }
 	}
 	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)

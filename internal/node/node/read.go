@@ -6,7 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -18,43 +18,90 @@ const (
 	maxParkedReads = 4096
 )
 
-type parkedRead struct {
+// pendingRead has the reply of BeginRead, and waits for a commit or for the disk.
+type pendingRead struct {
 	request   *wire.Read
 	reply     *wire.ReadReply
 	responder Responder
-	deadline  time.Duration
+	// slot is the member's at BeginRead.
+	slot cluster.Slot
+	// deadline ends the wait for a commit.
+	deadline time.Duration
 }
 
-func (n *Node) finishParkedRead(replica *replica.Replica, parked *parkedRead) {
-	n.finishRead(replica, parked.request, parked.reply)
-	parked.responder.Reply(parked.reply)
-}
-
-func (n *Node) finishRead(replica *replica.Replica, request *wire.Read, reply *wire.ReadReply) {
-	if err := replica.FinishRead(request, reply); err != nil {
-		n.repairer.ObserveReadFailure(request.Allocation, err)
+func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
+	if n.finishRead(entry, read, inlineAttempt) {
+		read.responder.Reply(read.reply)
 	}
 }
 
-func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder) wire.Status {
-	entry, status := n.lockReplica(request.Allocation, 0)
+// finishRead completes the reply from the locked replica. If it returns false, a worker does that and sends it.
+func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isCached bool) {
+	var err error
+	if !a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
+		read.reply.Answer = nil
+		n.deferAnswer(read, a, func() { replica.PrefetchAnswer(n.store, read.request) })
+		return false
+	}
+	if err != nil {
+		n.repairer.ObserveReadFailure(entry.allocation, err)
+	}
+	return true
+}
+
+// deferAnswer repeats only FinishRead, so the reply keeps the member's state at the request's arrival.
+// The answer and its fragment then both come from a later committed state, as for a parked read.
+func (n *Node) deferAnswer(read pendingRead, failed attempt, prefetch func()) {
+	n.diskQueue(PriorityForeground, func() {
+		prefetch()
+		n.resumeRead(read, failed+1)
+	})
+}
+
+func (n *Node) resumeRead(read pendingRead, a attempt) {
+	entry, status := n.lockReplica(read.request.Allocation, 0, a)
+	if status == statusDeferred {
+		n.deferAnswer(read, a, func() { n.prefetchReplica(read.request.Allocation, func(*replica.Replica) {}) })
+		return
+	}
+	if status != wire.StatusOK {
+		refuseUnlessOK(read.request, read.responder, status)
+		return
+	}
+	if entry.replica.GetHeader().Slot != read.slot {
+		// The sender would take the fragment for that of the earlier slot.
+		read.reply.Status = wire.StatusNotReady
+	}
+	isCached := n.finishRead(entry, read, a)
+	n.unlockReplica(entry)
+	if isCached {
+		read.responder.Reply(read.reply)
+	}
+}
+
+func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder, a attempt) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}
 	// A reader must not be able to commit a batch that a recovery would roll back.
 	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version && sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
-		n.commitOrCatchUp(entry, *request.Decided)
+		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)
+	read := pendingRead{request: request, reply: reply, responder: responder, slot: entry.replica.GetHeader().Slot}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
-		entry.parkedReads = append(entry.parkedReads, parkedRead{request, reply, responder, n.env.Clock.GetElapsed() + parkTimeout})
+		read.deadline = n.env.Clock.GetElapsed() + parkTimeout
+		entry.parkedReads = append(entry.parkedReads, read)
 		n.scheduleParkTimeout(entry)
 		n.unlockReplica(entry)
 		return wire.StatusOK
 	}
-	n.finishRead(entry.replica, request, reply)
+	isCached := n.finishRead(entry, read, inlineAttempt)
 	n.unlockReplica(entry)
-	responder.Reply(reply)
+	if isCached {
+		responder.Reply(reply)
+	}
 	return wire.StatusOK
 }
 
@@ -77,29 +124,31 @@ func (n *Node) scheduleParkTimeout(entry *cacheEntry) {
 // answerParkedReads answers those whose version is committed or whose deadline has passed.
 func (n *Node) answerParkedReads(entry *cacheEntry) {
 	committed, now := entry.replica.GetCommitted().Version, n.env.Clock.GetElapsed()
-	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read parkedRead) bool {
+	entry.parkedReads = slices.DeleteFunc(entry.parkedReads, func(read pendingRead) bool {
 		isDue := read.request.GetAwaitedVersion(read.reply) <= committed || read.deadline <= now
 		if isDue {
-			n.finishParkedRead(entry.replica, &read)
+			n.finishParkedRead(entry, read)
 		}
 		return isDue
 	})
 }
 
-// serveQuery answers with the result of query on the locked replica, without waiting for a sync.
-func (n *Node) serveQuery(allocation cluster.AllocationID, responder Responder, query func(*replica.Replica) codec.Value) wire.Status {
-	entry, status := n.lockReplica(allocation, 0)
+func (n *Node) serveInspect(request *wire.Inspect, responder Responder, a attempt) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}
-	reply := query(entry.replica)
+	reply := entry.replica.Inspect()
 	n.unlockReplica(entry)
 	responder.Reply(reply)
 	return wire.StatusOK
 }
 
-func (n *Node) serveFetchFragments(request *wire.FetchFragments, responder Responder) wire.Status {
-	reply := n.repairer.ReadFragments(request)
+func (n *Node) serveFetchFragments(request *wire.FetchFragments, responder Responder, a attempt) wire.Status {
+	var reply wire.FetchFragmentsReply
+	if !kv.TryCached(func() { reply = n.repairer.ReadFragmentsFrom(n.getUnlockedStore(a), request) }) {
+		return statusDeferred
+	}
 	responder.Reply(&reply)
 	bufferpool.Release(reply.Fragments...)
 	return wire.StatusOK

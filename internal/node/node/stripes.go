@@ -1,10 +1,13 @@
 package node
 
-import "github.com/picoleta/ostraka/internal/replication/wire"
+import (
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
 
 // serveCheckStripes holds the replica's lock only to open its inventory.
-func (n *Node) serveCheckStripes(request *wire.CheckStripes, responder Responder) wire.Status {
-	entry, status := n.lockReplica(request.Allocation, request.Epoch)
+func (n *Node) serveCheckStripes(request *wire.CheckStripes, responder Responder, a attempt) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, request.Epoch, a)
 	if status != wire.StatusOK {
 		return status
 	}
@@ -14,15 +17,19 @@ func (n *Node) serveCheckStripes(request *wire.CheckStripes, responder Responder
 		return wire.StatusNotMember
 	}
 	if request.Decided.Version > entry.replica.GetCommitted().Version {
-		n.commitOrCatchUp(entry, request.Decided)
+		n.commitWithoutWait(entry, request.Decided)
 	}
-	inventory := entry.replica.OpenInventory()
+	inventory := entry.replica.OpenInventory(n.getUnlockedStore(a))
 	n.unlockReplica(entry)
 	if inventory == nil {
 		return wire.StatusNotReady
 	}
-	reply := inventory.CheckStripes(request)
+	var reply *wire.CheckStripesReply
+	isCached := kv.TryCached(func() { reply = inventory.CheckStripes(request) })
 	inventory.Close()
+	if !isCached {
+		return statusDeferred
+	}
 	n.store.AfterSync(inventory.SyncPosition, func() { responder.Reply(reply) })
 	return wire.StatusOK
 }

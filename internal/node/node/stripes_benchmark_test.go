@@ -30,7 +30,7 @@ func BenchmarkCheckLargestBlob(b *testing.B) {
 	for b.Loop() {
 		for first := uint32(0); first < stripeCount; first += pageSize {
 			stripes := wire.StripeRange{Blob: blob, First: first, Count: min(pageSize, stripeCount-first)}
-			inventory := replica.OpenInventory()
+			inventory := replica.OpenInventory(store)
 			reply := inventory.CheckStripes(&wire.CheckStripes{Ranges: []wire.StripeRange{stripes}})
 			inventory.Close()
 			require.EqualValues(b, 0xff, reply.Held[0])

@@ -10,19 +10,33 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// writeHandler changes the locked entry. isFromHolder means that it has called ballotHolder.beginAccept.
+// writeHandler changes the locked entry, within attempt.tryLocked. isFromHolder means that it has called ballotHolder.beginAccept.
 type writeHandler func(entry *cacheEntry, now time.Duration) (reply codec.Value, isFromHolder bool)
 
+// tryWrite returns a nil reply after a cache miss.
+func (write writeHandler) tryWrite(entry *cacheEntry, now time.Duration, a attempt) (reply codec.Value, isFromHolder bool) {
+	a.tryLocked(entry, func() { reply, isFromHolder = write(entry, now) })
+	return reply, isFromHolder
+}
+
 // serveWrite runs write, and sends its reply once all of the replica's writes are durable.
-func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, responder Responder, write writeHandler) wire.Status {
+func (n *Node) serveWrite(request wire.AllocationRequest, epoch cluster.Epoch, responder Responder, a attempt, write writeHandler) wire.Status {
 	start := n.env.Clock.GetElapsed()
-	entry, status := n.lockReplica(allocation, epoch)
+	entry, status := n.lockReplica(request.GetAllocation(), epoch, a)
 	if status != wire.StatusOK {
 		return status
 	}
 	written := entry.replica
 	previous := written.GetStoredAcknowledgements()
-	reply, isFromHolder := write(entry, start)
+	if entry.hasEarlierWrite(a) && isOrdered(request) {
+		n.unlockReplica(entry)
+		return statusDeferred
+	}
+	reply, isFromHolder := write.tryWrite(entry, start, a)
+	if reply == nil {
+		n.unlockReplica(entry)
+		return statusDeferred
+	}
 	written.DeferAcknowledgement(previous)
 	position := written.GetSyncPosition()
 	n.unlockReplica(entry)
@@ -41,15 +55,15 @@ func (n *Node) serveWrite(allocation cluster.AllocationID, epoch cluster.Epoch, 
 }
 
 // serveBallot is serveWrite for a request that may raise the promise.
-func (n *Node) serveBallot(allocation cluster.AllocationID, ballot cluster.Ballot, responder Responder, write writeHandler) wire.Status {
+func (n *Node) serveBallot(request wire.AllocationRequest, ballot cluster.Ballot, responder Responder, a attempt, write writeHandler) wire.Status {
 	if !wire.IsCounterAllowed(ballot.Counter, n.env.Clock) {
 		return wire.StatusInvalid
 	}
-	return n.serveWrite(allocation, ballot.Epoch, responder, write)
+	return n.serveWrite(request, ballot.Epoch, responder, a, write)
 }
 
-func (n *Node) servePrepare(request *wire.Prepare, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
+func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
+	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
 		if entry.holder.shouldRefuse(request, now) {
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
@@ -64,8 +78,8 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder) wire.Sta
 
 // serveAccept starts a catch-up if the member is behind. The coordinator
 // retries, so the member counts toward its quorum a round trip later.
-func (n *Node) serveAccept(request *wire.Accept, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
+	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
 		reply := entry.replica.Accept(request)
 		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
 		if hasOperations(reply) && !request.Recovery {
@@ -90,8 +104,8 @@ func hasOperations(reply *wire.AcceptReply) bool {
 	return len(reply.Outcomes) > 0 && len(reply.Outcomes[len(reply.Outcomes)-1].Results) > 0
 }
 
-func (n *Node) serveCertify(request *wire.Certify, responder Responder) wire.Status {
-	return n.serveBallot(request.Allocation, request.Ballot, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+func (n *Node) serveCertify(request *wire.Certify, responder Responder, a attempt) wire.Status {
+	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
 		reply := entry.replica.Certify(request)
 		if reply.Status == wire.StatusBehind {
 			// Certify names no decided version.
@@ -101,11 +115,11 @@ func (n *Node) serveCertify(request *wire.Certify, responder Responder) wire.Sta
 	})
 }
 
-func (n *Node) serveStage(request *wire.Stage, responder Responder) wire.Status {
+func (n *Node) serveStage(request *wire.Stage, responder Responder, a attempt) wire.Status {
 	if !request.Committed && !n.collector.HasStagingCapacity(request.Allocation, request.Address.Blob) {
 		return wire.StatusBacklogged
 	}
-	return n.serveWrite(request.Allocation, request.Epoch, responder, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+	return n.serveWrite(request, request.Epoch, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
 		status := entry.replica.Stage(request)
 		if status == wire.StatusOK && !request.Committed {
 			n.collector.ObserveStage(request.Allocation, request.Address.Blob)
@@ -120,12 +134,15 @@ func (n *Node) serveStage(request *wire.Stage, responder Responder) wire.Status 
 // successReply is shared, and never modified.
 var successReply = &wire.StatusReply{}
 
-func (n *Node) serveCommit(request *wire.Commit, responder Responder) wire.Status {
-	entry, status := n.lockReplica(request.Allocation, 0)
+func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}
-	n.commitOrCatchUp(entry, request.Decided)
+	if !n.commitOrCatchUp(entry, request.Decided, a) {
+		n.unlockReplica(entry)
+		return statusDeferred
+	}
 	entry.replica.RecordAbandonment(request.Abandoned)
 	if request.Missed != 0 {
 		n.repairer.ReportMissed(request.Allocation, entry.group, entry.replica.GetHeader().Slot, request.Missed)
@@ -136,17 +153,24 @@ func (n *Node) serveCommit(request *wire.Commit, responder Responder) wire.Statu
 	return wire.StatusOK
 }
 
-func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head) {
-	if !entry.replica.Commit(decided) {
+// commitOrCatchUp returns false if the commit has to be deferred: it has missed the cache, or its batch may be in a deferred Accept.
+func (n *Node) commitOrCatchUp(entry *cacheEntry, decided history.Head, a attempt) bool {
+	hasBatch := false
+	isCached := a.tryLocked(entry, func() { hasBatch = entry.replica.Commit(decided) })
+	if !isCached || (!hasBatch && entry.hasEarlierWrite(a)) {
+		return false
+	}
+	if !hasBatch {
 		n.repairer.CatchUp(entry.allocation, decided.Version)
 	}
+	return true
 }
 
 // maxPendingRecovers bounds the Recover requests that wait for a recovery, which lasts while it keeps being preempted.
 const maxPendingRecovers = 4096
 
-func (n *Node) serveRecover(request *wire.Recover, responder Responder) wire.Status {
-	entry, status := n.lockReplica(request.Allocation, 0)
+func (n *Node) serveRecover(request *wire.Recover, responder Responder, a attempt) wire.Status {
+	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status
 	}

@@ -71,7 +71,7 @@ func (a *audit) applyVerdict() outcome {
 // or committed, it needs a write quorum of other members, because they may have to decide that batch without it.
 func (a *audit) discardState(majorityCount int) outcome {
 	r, allocation, isDiscarded := a.repairer, a.own.allocation, false
-	r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
+	r.replicas.RewriteReplica(allocation, func(replica *replica.Replica) {
 		entry := r.inventory.getEntry(allocation)
 		digest, isKnown := r.getStateDigest(&entry, a.own.version)
 		hasLaterBatch := replica.GetHead().Version > a.own.version

@@ -163,8 +163,10 @@ func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {
 	reply := &wire.FetchBatchReply{HasClients: r.throttle.hasClients(), Fragments: make([]wire.FetchFragmentsReply, len(request.Fragments))}
 	byteCount, recordCount := 0, 0
 	for i := 0; i < len(request.Histories) && byteCount < maxBatchHistoryBytes; i++ {
-		page := &wire.FetchHistoryReply{Status: wire.StatusNotMember}
-		r.replicas.WithReplica(request.Histories[i].Allocation, func(replica *replica.Replica) { page = replica.FetchHistory(&request.Histories[i]) })
+		fetch, refusal := &request.Histories[i], &wire.FetchHistoryReply{Status: wire.StatusNotMember}
+		page := ApplyToReplica(r.replicas, fetch.Allocation, refusal, func(replica *replica.Replica) *wire.FetchHistoryReply {
+			return replica.FetchHistory(fetch)
+		})
 		reply.Histories = append(reply.Histories, *page)
 		byteCount, recordCount = byteCount+wire.CountBytes(page.Batches), recordCount+len(page.Batches)
 	}

@@ -191,10 +191,11 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 		return err
 	}
 	for batches := range slices.Chunk(reply.Batches, maxCopyLength) {
-		c.repairer.replicas.WithReplica(c.allocation, func(replica *replica.Replica) {
-			if !replica.GetHeader().Installing {
-				err = replica.CopyCommitted(batches)
+		err = ApplyToReplica(c.repairer.replicas, c.allocation, nil, func(replica *replica.Replica) error {
+			if replica.GetHeader().Installing {
+				return nil
 			}
+			return replica.CopyCommitted(batches)
 		})
 		if err != nil {
 			c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)

@@ -25,9 +25,14 @@ const (
 // ReadFragments returns only verified fragments, and has damaged ones replaced. It needs neither
 // a membership nor a lock: fragments are immutable, and former members serve them too.
 func (r *Repairer) ReadFragments(request *wire.FetchFragments) wire.FetchFragmentsReply {
+	return r.ReadFragmentsFrom(r.Store, request)
+}
+
+// ReadFragmentsFrom is ReadFragments from store, which is the node's or its cached view.
+func (r *Repairer) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragments) wire.FetchFragmentsReply {
 	reply, byteCount := wire.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
 	for i, address := range request.Addresses {
-		fragment, err := replica.ReadFragment(r.Store, request.Allocation, address)
+		fragment, err := replica.ReadFragment(store, request.Allocation, address)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)
 			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)
@@ -95,8 +100,9 @@ func (r *Repairer) visitReferences(allocation cluster.AllocationID, visit func(h
 func (r *Repairer) requestReplacement(
 	allocation cluster.AllocationID, referenceKey []byte, blob history.Blob, address wire.FragmentAddress,
 ) bool {
-	isRecorded := false
-	r.replicas.WithReplica(allocation, func(replica *replica.Replica) { isRecorded = replica.ConfirmDamage(referenceKey, blob, address) })
+	isRecorded := ApplyToReplica(r.replicas, allocation, false, func(replica *replica.Replica) bool {
+		return replica.ConfirmDamage(referenceKey, blob, address)
+	})
 	if isRecorded {
 		r.invalidateStall(allocation)
 		r.ObserveReadFailure(allocation, fmt.Errorf("%w: stripe %d of blob %v", kv.ErrFragmentDamaged, address.Stripe, blob.ID))

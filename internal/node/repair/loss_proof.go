@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -64,19 +65,26 @@ func (p *lossProof) inspectMember(member cluster.SlotHolder, round *round) {
 func (p *lossProof) selectLostBlobs() {
 	r, suspects := p.repairer, p.pass.suspects
 	p.pass.suspects, p.pass.isUndecided = nil, true
+	var snapshot kv.Snapshot
+	var slot cluster.Slot
 	r.replicas.WithReplica(p.allocation, func(locked *replica.Replica) {
 		header := locked.GetHeader()
 		if header.Installing || header.State.Head.Version < p.requiredVersion {
 			return
 		}
-		p.pass.isUndecided = false
-		for _, suspect := range suspects {
-			isRecoverable := canRebuild(suspect.possible|p.silent, header.Slot)
-			if !isRecoverable && replica.IsBlobMissing(r.Store, p.allocation, suspect.id) {
-				p.pass.lostBlobs = append(p.pass.lostBlobs, suspect.lostBlob)
-			}
-		}
+		snapshot, slot = r.Store.NewSnapshot(), header.Slot
 	})
+	if snapshot == nil {
+		return
+	}
+	defer snapshot.Close()
+	p.pass.isUndecided = false
+	for _, suspect := range suspects {
+		isRecoverable := canRebuild(suspect.possible|p.silent, slot)
+		if !isRecoverable && replica.IsBlobMissing(snapshot, p.allocation, suspect.id) {
+			p.pass.lostBlobs = append(p.pass.lostBlobs, suspect.lostBlob)
+		}
+	}
 }
 
 // canRebuild reports whether the fragments of available yield that of slot.

@@ -169,11 +169,17 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes),
 	}
 	byteCount := 0
-	if !fetch.isWorthStarting() || !r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
-		fetch.scanned, fetch.scanPosition = replica, replica.GetSyncPosition()
-		fetch.stripes, byteCount = pass.scanStripes(r.Store, allocation, slot, limits)
-	}) {
+	var snapshot kv.Snapshot
+	if fetch.isWorthStarting() {
+		r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
+			fetch.scanned, fetch.scanPosition, snapshot = replica, replica.GetSyncPosition(), r.Store.NewSnapshot()
+		})
+	}
+	if snapshot == nil {
 		pass.isScanned, pass.hasFailed = true, true
+	} else {
+		fetch.stripes, byteCount = pass.scanStripes(snapshot, allocation, slot, limits)
+		snapshot.Close()
 	}
 	if len(fetch.stripes) == 0 {
 		r.throttle.charge(roleTarget, readCost)
@@ -204,7 +210,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 type stepLimits struct{ stripeCount, byteCount int }
 
 // scanStripes advances the pass by one step, and returns its stripes and the size of their fragments.
-func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits) (stripes []missingStripe, byteCount int) {
+func (p *rebuildPass) scanStripes(store kv.Reader, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits) (stripes []missingStripe, byteCount int) {
 	scanCount := 0
 	isFull := func() bool {
 		scanCount++
@@ -237,7 +243,7 @@ func (p *rebuildPass) scanStripes(store kv.Store, allocation cluster.AllocationI
 }
 
 // selectBlob reports whether the present scan covers missing.
-func (p *rebuildPass) selectBlob(store kv.Store, allocation cluster.AllocationID, missing *replica.MissingBlob) bool {
+func (p *rebuildPass) selectBlob(store kv.Reader, allocation cluster.AllocationID, missing *replica.MissingBlob) bool {
 	if missing.Version < p.minVersion || missing.Version > p.maxVersion {
 		return false
 	}
@@ -267,10 +273,10 @@ func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (positi
 		}
 		rebuilt = append(rebuilt, replica.RebuiltFragment{Missing: stripe.blob, Stripe: stripe.index, Fragment: fragment})
 	}
-	status := wire.StatusNotMember
-	r.replicas.WithReplica(allocation, func(replica *replica.Replica) {
-		status = replica.StoreRebuilt(slot, rebuilt, replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition)
+	status := ApplyToReplica(r.replicas, allocation, wire.StatusNotMember, func(replica *replica.Replica) wire.Status {
+		status := replica.StoreRebuilt(slot, rebuilt, replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition)
 		position = replica.GetSyncPosition()
+		return status
 	})
 	if status == wire.StatusOK {
 		r.progress.addItems(len(rebuilt))

@@ -38,15 +38,6 @@ const (
 	maxBackoff         = 8 * time.Second
 )
 
-// Replicas gives access to the node's replicas.
-type Replicas interface {
-	// WithReplica calls use with the replica locked, and reports any change to
-	// ObserveReplica. It returns false, without the call, if the node is not a member, or has stopped.
-	WithReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool
-	// IsStopped reports whether the node is a member of group that has stopped for a handover. It takes no lock.
-	IsStopped(group *cluster.Group) bool
-}
-
 // Catalog is what repair needs from the controllers beyond wire.Directory.
 type Catalog interface {
 	// GetGroups returns the groups of which the node is a member or the incoming node, in order of ID.

@@ -145,7 +145,7 @@ func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte)
 func (s *installation) storePage(reply *wire.FetchSnapshotReply, isFirst bool) {
 	r, err := s.repairer, errSnapshotRefused
 	r.throttle.charge(roleTarget, getPageCost(reply))
-	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
+	r.replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
 	switch {
 	case err != nil:
 		s.skipPeer(err)

@@ -24,7 +24,7 @@ const (
 )
 
 // acceptConnection admits the cluster's processes, and access keys that the controllers know.
-func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState, _ wire.TrafficClass) (rpc.Handler, error) {
+func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState, class wire.TrafficClass) (rpc.Handler, error) {
 	peer, err := s.credentials.IdentifyPeer(state)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrPermission, err)
@@ -37,10 +37,17 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	sender := &sender{
 		server: s, peer: peer, version: rpc.GetVersion(state), lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations),
 	}
+	bulkFetches := make(chan struct{}, maxBulkFetches)
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
+		// These two waits are the backpressure of bulk transfers, which have their own connections.
 		if kind == wire.KindStage {
 			s.disk.store.WaitForUploadRoom(len(payload))
+		}
+		if kind == wire.KindFetchFragments && class == wire.ClassBulk {
+			bulkFetches <- struct{}{}
+			s.node.Handle(sender, kind, payload, limitedResponder{responder, bulkFetches})
+			return
 		}
 		switch wire.GetMessage(kind).Service {
 		case wire.ServiceCatalog:

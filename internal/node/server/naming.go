@@ -7,6 +7,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/node"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
@@ -32,7 +33,7 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		reply(wire.StatusOK)
 	}
 	if s.HasCachedGrant(id, wire.AccessWrite) && !s.server.node.HasLeft(id.Group) {
-		storeName()
+		s.server.diskQueue(node.PriorityForeground, storeName)
 		return
 	}
 	s.authorizations <- struct{}{}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
@@ -144,7 +145,9 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 		isSettled := false
 		s.gate.run(func() {
 			if hasSpace || !replica.IsBlobMissing(s.disk.store, allocation, address.Blob) {
-				s.node.WithReplica(allocation, func(replica *replica.Replica) { isSettled = replica.StoreSalvaged(address, fragment) })
+				isSettled = repair.ApplyToReplica(s.node, allocation, false, func(replica *replica.Replica) bool {
+					return replica.StoreSalvaged(address, fragment)
+				})
 			}
 		})
 		if !isSettled || !v.caughtUp[allocation.Group] {

@@ -40,6 +40,7 @@ type server struct {
 	unknownGroups atomic.Pointer[[]cluster.GroupID]
 	peers         *rpc.Pool[cluster.NodeID]
 	gate          callbackGate
+	diskQueue     node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *router.Router
 	// baselines maps the round of a recent report to its *repair.Baseline.
@@ -157,7 +158,9 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	id := s.getID()
 	env := clock.NewEnvironment(gatedTransport{pool, &s.gate}, s.control)
 	env.Clock = gatedClock{env.Clock, &s.gate}
-	s.node = node.Start(node.Config{WriteLatency: &s.writeLatency, Collection: s.makeCollectionOptions(ctx, env), Config: repair.Config{
+	s.diskQueue = newDiskQueue(&s.gate)
+	collection := s.makeCollectionOptions(ctx, env)
+	s.node = node.Start(node.Config{WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection, Config: repair.Config{
 		Node:        id,
 		Environment: env,
 		Store:       s.disk.store,

@@ -62,7 +62,7 @@ func (h *Header) IsVoting(allocation cluster.AllocationID, joinEpoch cluster.Epo
 // Certify or Stage may be sent only once GetSyncPosition is durable. A read
 // need not wait: unsynced promises and batches only make a reader more cautious.
 type Replica struct {
-	store      kv.Store
+	store      *switchableStore
 	allocation cluster.AllocationID
 	headerKey  []byte
 	joinEpoch  cluster.Epoch
@@ -72,29 +72,45 @@ type Replica struct {
 	tail         []tailEntry
 	syncPosition kv.Position
 	replies      replyTracker
+	// savepoint is set within TryCached.
+	savepoint *savepoint
 }
 
 // LoadReplica reads a replica from store. One that was never written is empty.
 func LoadReplica(store kv.Store, allocation cluster.AllocationID, membership Membership) *Replica {
-	r := &Replica{store: store, allocation: allocation, headerKey: kv.MakeKey(kv.SpaceReplica, allocation, 0), machine: history.NewMachine(allocation)}
-	r.header.Slot = membership.Slot
-	if value := store.Get(r.headerKey); value != nil {
+	r := newReplica(store, allocation, membership.Slot)
+	r.loadState()
+	r.SetMembership(membership)
+	return r
+}
+
+func newReplica(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot) *Replica {
+	return &Replica{
+		store: &switchableStore{store}, allocation: allocation, headerKey: kv.MakeKey(kv.SpaceReplica, allocation, 0),
+		machine: history.NewMachine(allocation), header: Header{Slot: slot},
+	}
+}
+
+func (r *Replica) loadHeader() {
+	if value := r.store.Get(r.headerKey); value != nil {
 		decodeStored(value, &r.header)
 	}
+}
+
+func (r *Replica) loadState() {
+	r.loadHeader()
 	for _, withoutFragments := range r.header.TailWithoutFragments {
 		version := r.GetHead().Version + 1
-		record, found := history.LoadRecord(store, allocation, version)
+		record, found := history.LoadRecord(r.store, r.allocation, version)
 		if !found {
-			panic(fmt.Sprintf("allocation %v: tentative version %d has no record", allocation, version))
+			panic(fmt.Sprintf("allocation %v: tentative version %d has no record", r.allocation, version))
 		}
 		batch, err := history.ParseBatch(record.Encoded)
 		if err != nil {
-			panic(fmt.Sprintf("allocation %v: record of version %d: %v", allocation, version, err))
+			panic(fmt.Sprintf("allocation %v: record of version %d: %v", r.allocation, version, err))
 		}
 		r.evaluateBatch(batch).withoutFragments = withoutFragments
 	}
-	r.SetMembership(membership)
-	return r
 }
 
 // decodeStored decodes a value that this package wrote. The store has verified its checksum.
@@ -238,4 +254,5 @@ func (r *Replica) writeTransaction(t *transaction) {
 	if len(r.tail) > 0 {
 		r.tail[0].effects.Writes.SetBase(r.store)
 	}
+	r.updateSavepoint()
 }

@@ -196,6 +196,9 @@ func (r *Replica) Erase() {
 
 // deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.
 func (r *Replica) deleteKeys(space kv.Space, matches func(key []byte) bool) {
+	if r.savepoint != nil {
+		panic(fmt.Sprintf("allocation %v: a deletion of space %c cannot be repeated, but runs within TryCached", r.allocation, space))
+	}
 	lower := kv.MakeKey(space, r.allocation, 0)
 	upper := kv.GetPrefixEnd(lower)
 	for {

@@ -20,7 +20,8 @@ type StripeInventory struct {
 }
 
 // OpenInventory returns an inventory, which the caller closes, or nil if the replica answers nothing at present.
-func (r *Replica) OpenInventory() *StripeInventory {
+// source is the replica's store, or its cached view.
+func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 	if r.header.Installing {
 		return nil
 	}
@@ -29,7 +30,7 @@ func (r *Replica) OpenInventory() *StripeInventory {
 		r.writeTransaction(r.beginTransaction())
 	}
 	return &StripeInventory{
-		snapshot: r.store.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
+		snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
 		isComplete: r.header.MissingFragments == 0, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
 	}
 }
