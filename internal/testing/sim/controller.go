@@ -89,7 +89,7 @@ func (s *simulation) startNode(m *machine, store *memstore.Store) {
 		p.startRouter(wire.Home{Node: m.id})
 		collection.Submit = p.submitCollection
 	}
-	p.node = node.Start(node.Config{Config: config, CacheCapacity: s.cacheCapacity, Collection: collection})
+	p.node = node.Start(node.Config{Config: config, CacheCapacity: s.cacheCapacity, Collection: collection, DiskQueue: m.disk.submitTask})
 	p.eraseIfLeft()
 }
 

@@ -73,6 +73,7 @@ const (
 	markCorruptFragmentFound
 	markReadError
 	markReadErrorsOnFiveMembers
+	markCacheMiss
 	markFragmentCollected
 	markFileExpired
 	markBlobExpired
@@ -185,6 +186,7 @@ var markNames = [markCount]string{
 	markFragmentRebuilt:           "missing fragment stored",
 	markCorruptFragmentFound:      "corrupt fragment found by a read or the scrub",
 	markReadError:                 "read of an intact fragment fails",
+	markCacheMiss:                 "read misses the cache",
 	markReadErrorsOnFiveMembers:   "read errors on five or more members",
 	markFragmentCollected:         "fragment collected",
 	markFileExpired:               "collector prunes an overwritten file",

@@ -21,6 +21,7 @@ type disk struct {
 	// readError, unless it is nil, fails one in readErrorRate reads of a stored fragment.
 	readError     error
 	readErrorRate int
+	cachedView    kv.Store
 }
 
 // Write implements kv.Store. A write that nobody awaits stays unsynced for longer, so a crash often loses a commit.

@@ -27,6 +27,7 @@ type profile struct {
 	newClientRate, otherOperationRate int
 	// isFocused limits the schedule to what recovery verdicts depend on: each broadcast is partial, and commits rarely spread.
 	isFocused bool
+	cold      coldProfile
 }
 
 var healthyProfile = profile{
@@ -50,6 +51,7 @@ func (s *simulation) drawProfile() profile {
 		newClientRate:      drawElement(s, 1, 2, 2, 5),
 		otherOperationRate: drawElement(s, 0, 3, 1, 1),
 	}
+	p.cold = s.drawColdProfile()
 	for kind := range p.partialRates {
 		p.partialRates[kind] = drawElement(s, 0, 4, 2, 1, 1, 1)
 	}
