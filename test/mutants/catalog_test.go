@@ -59,7 +59,11 @@ var _ = registerMutants([]mutant{
 		c.highestBallot = cluster.Ballot{`}}},
 	{"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"}}},
 	{"absence-proves-rollback", "TestAbsenceProvesRollback", []edit{
-		{"replication/coordinator/coordinator.go", "undecided = append(undecided, s)", "s.Operation.ID, s.exposures, undecided = c.env.IDs.NewID(), nil, append(undecided, s)"},
+		{"replication/coordinator/coordinator.go", "c.queue = slices.Collect(c.listPending)", `
+			c.queue = slices.Collect(c.listPending)
+			for _, s := range c.queue {
+				s.Operation.ID, s.exposures = c.env.IDs.NewID(), nil
+			}`},
 	}},
 	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"replication/coordinator/submission.go", "if s.MayBeApplied() {", "if false {"}}},
 	{"decide-without-certificate", "TestDecideWithoutCertificate", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"}}},

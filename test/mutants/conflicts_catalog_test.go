@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		{baseTrackerFile, "min(s.confirmedBase, s.arrival.getVersion())", "min(s.confirmedBase)"},
 	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
-		{"node/node/write.go", "replica.DeferAcknowledgement(previous)", "_ = previous"},
+		{"node/node/write.go", "written.DeferAcknowledgement(previous)", "_ = previous"},
 	}},
 	{"yield-before-base-version", travelTimeTest, []edit{{baseTrackerFile, "t.awaitedGroup == nil ||", "true ||"}}},
 	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow == 0)", "true)"}}},
