@@ -17,3 +17,24 @@ var _ = registerMutants([]mutant{
 		{"replication/wire/voting.go", "	Decided    history.Head\n", "	Decided    history.Head\n	Added      uint64\n"},
 	}},
 })
+
+const (
+	clusterVersionFile = "controlplane/server/cluster_version.go"
+	raiseTest          = "internal/controlplane/server.TestClusterVersionWaitsForEveryProcess"
+)
+
+// These violate the rules of the versions.
+var _ = registerMutants([]mutant{
+	{"version-ignores-down-node", raiseTest, []edit{{clusterVersionFile, "if node.State != cluster.NodeRemoved {", "if node.Up {"}}},
+	{"version-rises-on-outdated-state", raiseTest, []edit{{clusterVersionFile, "t.base.mayBeOutdated() || ", ""}}},
+	{"version-ignores-old-controller", raiseTest, []edit{{clusterVersionFile, "slices.Min(versions)", "slices.Max(versions)"}}},
+	{"version-unchecked-at-registration", "internal/controlplane/server.TestRaiseAndRegistrationInOneBatchExcludeEachOther", []edit{
+		{"controlplane/server/registry.go", "node.Build, t.header.ClusterVersion)", "node.Build, t.base.header.ClusterVersion)"},
+	}},
+	{"version-lost-in-recovery", "internal/controlplane/server.TestRecoveryTakesTheHighestWitnessedVersion", []edit{
+		{"controlplane/server/recovery_merge.go", "t.raiseClusterVersion(progress.ClusterVersion)", ""},
+	}},
+	{"version-of-early-request-not-negotiated", "internal/transport/rpc.TestConnectionUsesTheHighestCommonVersion", []edit{
+		{"transport/rpc/queue.go", "*q = alternative", "q.version = version"},
+	}},
+})

@@ -118,9 +118,6 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	if err := checkDirectoryFormat(config.DataDirectory); err != nil {
-		return err
-	}
 	secrets, err := security.LoadControllerSecrets(config.SecretsPath)
 	if err != nil {
 		return err
@@ -129,7 +126,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPeerBuilds(ctx, &config, credentials); err != nil {
+	// The other controllers are asked in any case, so that their status shows a refusal.
+	if err := cmp.Or(checkDirectoryFormat(config.DataDirectory), checkPeerBuilds(ctx, &config, credentials)); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)

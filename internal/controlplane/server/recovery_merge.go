@@ -29,7 +29,6 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 			return err
 		}
 		hasBegun = t.mergePosition(submission.Progress)
-		t.raiseClusterVersion(submission.Progress.ClusterVersion)
 		t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
 		t.mergeNodes(id, submission)
 		t.mergeGroups(&submission.Topology)
@@ -105,6 +104,7 @@ func validateTopology(topology *api.Topology) error {
 
 // mergePosition begins a recovery for the first node that shows a lost position on each branch.
 func (t *transaction) mergePosition(progress api.Progress) (hasBegun bool) {
+	t.raiseClusterVersion(progress.ClusterVersion)
 	position := progress.Position
 	if t.base.includesPosition(position) {
 		return false

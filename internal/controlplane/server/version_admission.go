@@ -21,8 +21,8 @@ func (s *state) checkBuild(own cluster.Build, caller processName, build cluster.
 	if caller.role == security.RoleAccessKey {
 		subject = "this client"
 	}
-	if !own.HasCommonVersion(build) {
-		return api.NewError(api.ErrIncompatible, "%s is release %s, and the controller is release %s; upgrade the older one", subject, build, own)
+	if err := checkCommonVersion(subject, build, own); err != nil {
+		return err
 	}
 	version := max(s.header.ClusterVersion, own.MinVersion)
 	// A node must be able to show that the version is higher than an outdated state says. Its registration checks again.
@@ -31,6 +31,14 @@ func (s *state) checkBuild(own cluster.Build, caller processName, build cluster.
 		return nil
 	}
 	return checkClusterVersion(subject, build, version)
+}
+
+func checkCommonVersion(subject string, build, own cluster.Build) error {
+	if own.HasCommonVersion(build) {
+		return nil
+	}
+	return api.NewError(api.ErrIncompatible, "%s is release %s, and the controller that it has called is release %s; upgrade the older one",
+		subject, build, own)
 }
 
 // requireCompatibleBuild refuses an incompatible caller before its request can have an effect.
@@ -99,7 +107,8 @@ func (p *peerPort) requireCompatiblePeer(serve http.Handler) http.Handler {
 		// A controller without a state cannot tell that a peer is too new.
 		version := cmp.Or(p.positions.load().ClusterVersion, min(max(build.MinVersion, wire.MinVersion), wire.MaxVersion))
 		caller := processName{security.RoleController, r.TLS.PeerCertificates[0].Subject.CommonName}
-		if err := checkClusterVersion(caller.String(), build, version); err != nil {
+		err = cmp.Or(checkCommonVersion(caller.String(), build, wire.GetBuild()), checkClusterVersion(caller.String(), build, version))
+		if err != nil {
 			p.refusals.addRefusal(caller, build)
 			writeError(w, err)
 			return

@@ -71,13 +71,14 @@ func IsRaceEnabled() bool {
 }
 
 // BuildCommand writes the binary of mainPackage, which is relative to the module root, to path. It has -race if the tests do.
-func BuildCommand(mainPackage, path string) error {
+func BuildCommand(mainPackage, path string, buildFlags ...string) error {
 	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return fmt.Errorf("go env GOMOD: %w", err)
 	}
 	// Unlike `go build`, `go run` keeps the linked binary in the build cache, so all test processes share one link.
-	build := exec.Command("go", "run", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-exec=cp", mainPackage, path)
+	arguments := append([]string{"run", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-exec=cp"}, buildFlags...)
+	build := exec.Command("go", append(arguments, mainPackage, path)...)
 	build.Dir = filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)

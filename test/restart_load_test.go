@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +46,7 @@ func newBalancedFrontend(t *testing.T, c *clustertest.Cluster, firstIndex int) f
 type restartLoad struct {
 	t       *testing.T
 	ctx     context.Context
+	cancel  func()
 	workers sync.WaitGroup
 	counts  []*atomic.Int64
 	// files maps each path to its last acknowledged content.
@@ -88,18 +88,14 @@ func (l *restartLoad) waitForProgress() {
 	require.False(l.t, l.t.Failed())
 }
 
-// TestRollingRestartFailsNoRequest follows the procedure of docs/deployment.md.
-func TestRollingRestartFailsNoRequest(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Gateways: 2, Environment: []string{"OSTRAKA_SHUTDOWN_DELAY=2s"}})
+// startRestartLoad writes and reads through two gateways and the Go client, and creates allocations.
+func startRestartLoad(t *testing.T, c *clustertest.Cluster) *restartLoad {
 	createAllocation(t, c, restartedAllocation)
 	for _, name := range c.GetManifest().GetNames(devcluster.RoleGateway) {
 		waitForReadiness(t, c.GetProcess(name), http.StatusOK)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	load := &restartLoad{t: t, ctx: ctx}
-	defer load.workers.Wait()
-	defer cancel()
+	load := &restartLoad{t: t, ctx: ctx, cancel: cancel}
 	for _, f := range []frontend{newBalancedFrontend(t, c, 0), newBalancedFrontend(t, c, 1), newGoFrontend(t, c, restartedAllocation)} {
 		load.startWriter(f, inlineSize, requestInterval)
 		load.startWriter(f, stagedSize/8, 10*requestInterval)
@@ -109,23 +105,18 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 		_, err := admin.CreateAllocation(t.Context(), fmt.Sprint("created-", index))
 		return err
 	})
+	return load
+}
 
-	for _, process := range c.GetManifest().Processes {
-		t.Log("restarting", process.Name)
-		require.NoError(t, process.Signal(syscall.SIGTERM))
-		require.NoError(t, process.WaitForExit(t.Context()))
-		require.Contains(t, process.ReadLogTail(1), "process stopped")
-		load.waitForProgress()
-		c.Start(process.Name)
-		waitForReadiness(t, &process, http.StatusOK)
-		c.WaitHealthy()
-		load.waitForProgress()
+func (l *restartLoad) stop() {
+	l.cancel()
+	l.workers.Wait()
+}
+
+func (l *restartLoad) getFiles() map[string][]byte {
+	files := map[string][]byte{}
+	for path, content := range l.files.Range {
+		files[path.(string)] = content.([]byte)
 	}
-	cancel()
-	load.workers.Wait()
-	expected := map[string][]byte{}
-	for path, content := range load.files.Range {
-		expected[path.(string)] = content.([]byte)
-	}
-	requireFiles(t, c, restartedAllocation, expected)
+	return files
 }
