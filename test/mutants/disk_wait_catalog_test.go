@@ -1,0 +1,29 @@
+//go:build !race
+
+package mutants
+
+const (
+	deferralFile  = "node/node/deferral.go"
+	savepointFile = "replication/replica/cached.go"
+	heldReadTest  = "internal/node/node.TestStatsAndSavesCompleteWhileDiskReadsAreHeld"
+	orderTest     = "internal/node/node.TestWritesKeepTheirOrderBehindADeferredOne"
+)
+
+var _ = registerMutants([]mutant{
+	{"reader-waits-for-the-disk", heldReadTest, []edit{{deferralFile, "if a < blockingAttempt {", "if false {"}}},
+	{"write-overtakes-a-deferred-one", orderTest, []edit{{deferralFile, "a == inlineAttempt && len(e.deferredWrites) > 0", "false"}}},
+	{"miss-keeps-partial-changes", simulatorTest, []edit{{savepointFile, "if !isCached {", "if false {"}}},
+	{"miss-undoes-a-stored-write", simulatorTest, []edit{{replicaFile, "r.updateSavepoint()", ""}}},
+	{"prefetch-stores-its-writes", "internal/node/storage.TestDryRunChangesNothing", []edit{
+		{"base/kv/cached.go", "v.overlay.Set(mutation.Key, mutation.Value)", "v.overlay.Set(mutation.Key, mutation.Value); v.Store.Write(mutations)"},
+	}},
+	{"deferred-read-ignores-its-slot", "internal/node/node.TestDeferredReadIsRefusedInAnotherSlot", []edit{
+		{"node/node/read.go", "entry.replica.GetHeader().Slot != read.slot", "false"},
+	}},
+	{"deferred-stage-loses-its-payload", "internal/node/node.TestDeferredStageKeepsItsPayload", []edit{
+		{"node/node/dispatch.go", "&& !isDeferred", "&& (isDeferred || true)"},
+	}},
+	{"blocking-read-waits-inside-pebble", "internal/node/storage.TestCachedViewDoesNotWaitForAnotherReaderOfItsBlock", []edit{
+		{"node/storage/cached_view.go", "setReportsMisses(true)", "setReportsMisses(mode == readCachedOnly)"},
+	}},
+})
