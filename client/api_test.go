@@ -1,70 +1,122 @@
 package client_test
 
 import (
-	"reflect"
+	"go/importer"
+	"go/token"
+	"go/types"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/picoleta/ostraka/client"
+	"github.com/stretchr/testify/require"
 )
 
-// Another module cannot import an internal package, so it can name such a type only through an alias.
-func TestInternalTypesOfTheAPIHaveAliases(t *testing.T) {
-	hasAlias := map[reflect.Type]bool{}
-	for _, alias := range []any{
-		new(client.Access), new(client.AllocationID), new(client.DomainCost), new(client.Epoch), new(client.Gateway), new(client.GatewayID),
-		new(client.Grant), new(client.GroupID), new(client.Health), new(client.Key), new(client.KeyOptions), new(client.Node),
-		new(client.NodeID), new(client.NodeRepair), new(client.NodeState), new(client.RepairBacklog), new(client.RepairStatus),
-		new(client.ScrubStatus), new(client.Secret), new(client.Status), new(client.UnrebuildableFile),
-		new(client.ControllerStatus), new(client.Finding), new(client.FindingCount), new(client.FindingKind),
-		new(client.Build), new(client.BuildCount), new(client.WireVersion),
-	} {
-		hasAlias[reflect.TypeOf(alias).Elem()] = true
-	}
-	reachable := map[reflect.Type]bool{}
-	collectReachableTypes(reflect.TypeOf(client.Open), reachable)
-	for exposed := range reachable {
-		if isInternalType(exposed) {
-			assert.True(t, hasAlias[exposed], "%s has no alias in package client", exposed)
+const (
+	modulePath = "github.com/picoleta/ostraka"
+	// codecMethod encodes an ID for the wire and the disk. Applications cannot call it, because they cannot create its argument.
+	codecMethod = "Code"
+)
+
+// runGo returns the standard output of the go command.
+func runGo(t *testing.T, directory string, arguments ...string) string {
+	var errorOutput strings.Builder
+	command := exec.CommandContext(t.Context(), "go", arguments...)
+	command.Dir, command.Stderr = directory, &errorOutput
+	output, err := command.Output()
+	require.NoError(t, err, "go %s: %s", strings.Join(arguments, " "), errorOutput.String())
+	return strings.TrimSpace(string(output))
+}
+
+func TestProgramForTheFirstReleaseCompilesAsAnotherModule(t *testing.T) {
+	t.Parallel()
+	repository, err := filepath.Abs("..")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/release-0.1.0")))
+	runGo(t, directory, "mod", "init", "example.com/application")
+	runGo(t, directory, "work", "init", ".", repository)
+	runGo(t, directory, "build", "-o", os.DevNull, ".")
+}
+
+// Another module cannot import an internal package. Records of the control plane are therefore aliased, and no other type may appear.
+func TestAPIExposesOnlyTypesThatAnotherModuleCanName(t *testing.T) {
+	t.Parallel()
+	exportFile := runGo(t, ".", "list", "-export", "-f", "{{.Export}}")
+	openExportFile := func(string) (io.ReadCloser, error) { return os.Open(exportFile) }
+	public, err := importer.ForCompiler(token.NewFileSet(), "gc", openExportFile).Import(modulePath + "/client")
+	require.NoError(t, err)
+
+	exposed, hasAlias := exposedTypes{}, map[types.Type]bool{}
+	for _, name := range public.Scope().Names() {
+		object := public.Scope().Lookup(name)
+		if !object.Exported() {
+			continue
+		}
+		exposed.addType(object.Type(), name)
+		if _, isType := object.(*types.TypeName); isType {
+			hasAlias[types.Unalias(object.Type())] = true
 		}
 	}
-}
-
-func isInternalType(candidate reflect.Type) bool {
-	return strings.Contains(candidate.PkgPath(), "/internal/")
-}
-
-// collectReachableTypes adds root and the types of its elements, parameters, results, exported fields and methods.
-func collectReachableTypes(root reflect.Type, reachable map[reflect.Type]bool) {
-	if reachable[root] {
-		return
+	require.Contains(t, exposed, public.Scope().Lookup("File").Type())
+	for named, path := range exposed {
+		assert.True(t, hasAlias[named], "%s exposes %s", path, named)
+		assert.NotContains(t, named.Obj().Pkg().Path(), "/internal/engine", "%s exposes the engine", path)
 	}
-	reachable[root] = true
-	// The methods of an aliased type serve the cluster's own processes.
-	if root.Kind() == reflect.Pointer && !isInternalType(root.Elem()) {
+}
+
+// exposedTypes maps each of this module's types that the API reaches to one path of names that reaches it.
+type exposedTypes map[*types.Named]string
+
+// addType adds root and the types of its elements, parameters, results, exported fields and exported methods.
+func (e exposedTypes) addType(root types.Type, path string) {
+	switch root := types.Unalias(root).(type) {
+	case *types.Named:
+		e.addNamedType(root, path)
+	case *types.Map:
+		e.addType(root.Key(), path)
+		e.addType(root.Elem(), path)
+	case interface{ Elem() types.Type }:
+		e.addType(root.Elem(), path)
+	case *types.Signature:
+		e.addType(root.Params(), path)
+		e.addType(root.Results(), path)
+	case *types.Tuple:
+		for variable := range root.Variables() {
+			e.addType(variable.Type(), path)
+		}
+	case *types.Interface:
 		for method := range root.Methods() {
-			collectReachableTypes(method.Type, reachable)
+			e.addType(method.Type(), path+"."+method.Name())
 		}
-	}
-	switch root.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		collectReachableTypes(root.Elem(), reachable)
-	case reflect.Func:
-		for parameter := range root.Ins() {
-			collectReachableTypes(parameter, reachable)
-		}
-		for result := range root.Outs() {
-			collectReachableTypes(result, reachable)
-		}
-	case reflect.Struct:
-		// An embedded struct needs no name, because its fields are promoted.
-		for _, field := range reflect.VisibleFields(root) {
-			if field.IsExported() && !field.Anonymous {
-				collectReachableTypes(field.Type, reachable)
+	case *types.Struct:
+		for field := range root.Fields() {
+			if field.Embedded() {
+				// An embedded struct needs no name, because its fields are promoted.
+				e.addType(field.Type().Underlying(), path)
+			} else if field.Exported() {
+				e.addType(field.Type(), path+"."+field.Name())
 			}
 		}
-	default:
+	}
+}
+
+func (e exposedTypes) addNamedType(named *types.Named, path string) {
+	for argument := range named.TypeArgs().Types() {
+		e.addType(argument, path)
+	}
+	origin := named.Obj().Pkg()
+	if origin == nil || !strings.HasPrefix(origin.Path(), modulePath) || e[named] != "" {
+		return
+	}
+	e[named] = path
+	e.addType(named.Underlying(), path)
+	for selection := range types.NewMethodSet(types.NewPointer(named)).Methods() {
+		if method := selection.Obj(); method.Exported() && method.Name() != codecMethod {
+			e.addType(method.Type(), path+"."+method.Name())
+		}
 	}
 }

@@ -44,20 +44,11 @@ type BatchSummary struct {
 
 // CompareHistories asks each member directly, as Inspect does.
 func (a *Allocation) CompareHistories(ctx context.Context) (HistoryComparison, error) {
-	comparison, err := a.compareHistories(ctx)
-	return comparison, a.wrapError("compare the histories of", "", err)
-}
-
-func (a *Allocation) compareHistories(ctx context.Context) (HistoryComparison, error) {
-	id, group, err := a.resolveGroup(ctx)
+	inspection, err := a.inspectMembers(ctx)
 	if err != nil {
-		return HistoryComparison{}, err
+		return HistoryComparison{}, a.wrapError("compare the histories of", "", err)
 	}
-	inspection, err := a.inspectGroup(ctx, id, group)
-	if err != nil {
-		return HistoryComparison{}, err
-	}
-	comparison := HistoryComparison{Inspection: inspection, Versions: selectVersions(inspection.Members)}
+	comparison := HistoryComparison{Inspection: inspection.Inspection, Versions: selectVersions(inspection.Members)}
 	fetchContext, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -72,7 +63,7 @@ func (a *Allocation) compareHistories(ctx context.Context) (HistoryComparison, e
 				} else if row.Version > member.Version {
 					continue
 				}
-				if batch := a.fetchBatch(fetchContext, group.Members[slot].Node, id, row.Version); batch != nil {
+				if batch := a.fetchBatch(fetchContext, inspection.group.Members[slot].Node, inspection.id, row.Version); batch != nil {
 					mutex.Lock()
 					row.Hashes[slot], row.Batch = batch.Hash.String(), summarizeBatch(&batch.Batch)
 					mutex.Unlock()
@@ -81,7 +72,7 @@ func (a *Allocation) compareHistories(ctx context.Context) (HistoryComparison, e
 		})
 	}
 	fetches.Wait()
-	return comparison, ctx.Err()
+	return comparison, a.wrapError("compare the histories of", "", ctx.Err())
 }
 
 func selectVersions(members []MemberReport) []ComparedVersion {

@@ -85,7 +85,9 @@ func describeDecodeError(err error, content string) error {
 
 // newCredentials also validates the other fields.
 func (c *Config) newCredentials() (*security.Credentials, error) {
-	for _, field := range [][2]string{{"access_key", c.AccessKey}, {"secret_key", c.SecretKey.Reveal()}, {"certificate_authority", c.CertificateAuthority}} {
+	for _, field := range [][2]string{
+		{"access_key", c.AccessKey}, {"secret_key", c.SecretKey.Reveal()}, {"certificate_authority", c.CertificateAuthority},
+	} {
 		if field[1] == "" {
 			return nil, engine.MakeInvalidError("%s is missing", field[0])
 		}

@@ -38,7 +38,9 @@ func (a *Allocation) Copy(ctx context.Context, source, target string, options Co
 
 // CopyFrom is Copy with a source in any allocation. From another allocation, it streams one version of the
 // source through this process in bounded memory, and options.Source applies when it opens that version.
-func (a *Allocation) CopyFrom(ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions) (CopyResult, error) {
+func (a *Allocation) CopyFrom(
+	ctx context.Context, sourceAllocation *Allocation, source, target string, options CopyOptions,
+) (CopyResult, error) {
 	if a.getHandle().CanShareContent(sourceAllocation.getHandle()) {
 		return a.Copy(ctx, source, target, options)
 	}
@@ -70,7 +72,9 @@ func (m *mutation) addCopy(source, target string, options *CopyOptions) {
 	m.addCondition(source, options.Source)
 	m.addCondition(target, options.Target)
 	if options.SourceVersion != 0 {
-		m.Operation.Conditions = append(m.Operation.Conditions, history.Condition{Kind: history.ConditionSourceVersion, Path: source, Version: options.SourceVersion})
+		m.Operation.Conditions = append(m.Operation.Conditions, history.Condition{
+			Kind: history.ConditionSourceVersion, Path: source, Version: options.SourceVersion,
+		})
 	}
 	change := history.Change{Kind: history.ChangeCopy, Source: source, Path: target, ReplaceAttributes: options.ReplaceAttributes}
 	if options.ReplaceAttributes {

@@ -38,7 +38,9 @@ func (f *File) clipRange(offset, length int64) (int64, error) {
 		return 0, f.wrapError(fs.ErrClosed)
 	}
 	if offset < f.start || length < 0 {
-		return 0, f.wrapError(engine.MakeInvalidError("range has offset %d and length %d; the lowest offset is %d", offset, length, f.start))
+		return 0, f.wrapError(
+			engine.MakeInvalidError("range has offset %d and length %d; the lowest offset is %d", offset, length, f.start),
+		)
 	}
 	return max(min(length, f.end-offset), 0), nil
 }
@@ -144,7 +146,8 @@ func (f *File) WriteRangeTo(output io.Writer, offset, length int64) (int64, erro
 			return totalCount, f.wrapError(err)
 		}
 		writtenCount, err := writeFully(output, data)
-		if totalCount += writtenCount; err != nil {
+		totalCount += writtenCount
+		if err != nil {
 			return totalCount, err
 		}
 	}

@@ -42,8 +42,8 @@ type MemberReport struct {
 
 // Inspect asks each member directly. It changes nothing, and needs no quorum.
 func (a *Allocation) Inspect(ctx context.Context) (Inspection, error) {
-	inspection, err := a.inspectMembers(ctx)
-	return inspection, a.wrapError("inspect", "", err)
+	inspected, err := a.inspectMembers(ctx)
+	return inspected.Inspection, a.wrapError("inspect", "", err)
 }
 
 type memberReply struct {
@@ -52,27 +52,26 @@ type memberReply struct {
 	err   error
 }
 
-func (a *Allocation) inspectMembers(ctx context.Context) (Inspection, error) {
-	id, group, err := a.resolveGroup(ctx)
-	if err != nil {
-		return Inspection{}, err
-	}
-	return a.inspectGroup(ctx, id, group)
+// inspectedGroup is an Inspection with the allocation and the group that it describes.
+type inspectedGroup struct {
+	Inspection
+	id    cluster.AllocationID
+	group *cluster.Group
 }
 
-func (a *Allocation) resolveGroup(ctx context.Context) (cluster.AllocationID, *cluster.Group, error) {
+func (a *Allocation) inspectMembers(ctx context.Context) (inspectedGroup, error) {
 	id, err := a.getHandle().ResolveID(ctx, AccessRead)
 	if err != nil {
-		return id, nil, err
+		return inspectedGroup{}, err
 	}
-	group := a.getEngine().GetControl().GetGroup(id.Group)
-	if group == nil {
-		return id, nil, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
-	}
-	return id, group, nil
+	return a.inspectGroup(ctx, id)
 }
 
-func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, group *cluster.Group) (Inspection, error) {
+func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID) (inspectedGroup, error) {
+	group := a.getEngine().GetControl().GetGroup(id.Group)
+	if group == nil {
+		return inspectedGroup{}, fmt.Errorf("%w: the cluster map lacks group %d", ErrUnavailable, id.Group)
+	}
 	clusterMap := a.getEngine().GetControl().GetMap()
 	members := make([]MemberReport, cluster.MemberCount)
 	for slot, member := range group.Members {
@@ -80,23 +79,18 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID, 
 		members[slot] = MemberReport{Node: node.Name, State: memberDown, Error: fmt.Sprintf("no reply within %v", inspectTimeout)}
 	}
 	if err := collectReports(ctx, members, a.askMembers(group, id)); err != nil {
-		return Inspection{}, err
+		return inspectedGroup{}, err
 	}
-	return Inspection{Members: members}, nil
+	return inspectedGroup{Inspection{Members: members}, id, group}, nil
 }
 
 // isLost reports whether the allocation can never commit again: a removed
 // node does not return, and admitting a joining member needs DataCount votes.
 func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
-	clusterMap := a.getEngine().GetControl().GetMap()
-	group := clusterMap.Groups[id.Group]
-	if group == nil {
-		return false
-	}
-	inspection, _ := a.inspectGroup(ctx, id, group) // After an error, no member counts as lost.
-	lostCount := 0
+	inspection, _ := a.inspectGroup(ctx, id) // After an error, no member counts as lost.
+	clusterMap, lostCount := a.getEngine().GetControl().GetMap(), 0
 	for slot, member := range inspection.Members {
-		if member.State == memberJoining || clusterMap.IsRemoved(group.Members[slot].Node) {
+		if member.State == memberJoining || clusterMap.IsRemoved(inspection.group.Members[slot].Node) {
 			lostCount++
 		}
 	}
@@ -107,8 +101,8 @@ func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
 func (a *Allocation) askMembers(group *cluster.Group, id cluster.AllocationID) <-chan *memberReply {
 	replies := make(chan *memberReply, cluster.MemberCount)
 	for slot, member := range group.Members {
-		received := &memberReply{slot: slot}
-		a.getEngine().GetNodePool().Call(member.Node, wire.ClassForeground, &wire.Inspect{Allocation: id}, &received.reply, func(err error) {
+		received, request := &memberReply{slot: slot}, &wire.Inspect{Allocation: id}
+		a.getEngine().GetNodePool().Call(member.Node, wire.ClassForeground, request, &received.reply, func(err error) {
 			received.err = wire.GetReplyError(received.reply.Status, err)
 			replies <- received
 		})
@@ -126,7 +120,8 @@ func collectReports(ctx context.Context, members []MemberReport, replies <-chan 
 			return nil
 		case received := <-replies:
 			if errors.Is(received.err, wire.ErrPermission) {
-				if deniedCount++; deniedCount > cluster.MemberCount-cluster.DataCount {
+				deniedCount++
+				if deniedCount > cluster.MemberCount-cluster.DataCount {
 					return received.err
 				}
 			}

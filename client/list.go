@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -44,15 +45,14 @@ type Page struct {
 
 // ListPage returns one page. A page that is not the last may have fewer than PageSize entries, but is never empty.
 func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, error) {
-	if options.PageSize <= 0 {
-		options.PageSize = MaxPageSize
-	}
 	query := history.Query{
 		Kind: history.QueryList, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
-		Limit: uint32(min(options.PageSize, MaxPageSize)), WithoutAttributes: !options.WithAttributes,
+		Limit: getPageLimit(options.PageSize), WithoutAttributes: !options.WithAttributes,
 	}
 	pinned := a.getHandle().GetPinnedVersion()
-	answer, err := a.beginCall().RunRead(ctx, coordinator.ReadOptions{Query: query, WithCurrentVersion: !options.WithoutVersion && pinned == nil})
+	answer, err := a.beginCall().RunRead(ctx, coordinator.ReadOptions{
+		Query: query, WithCurrentVersion: !options.WithoutVersion && pinned == nil,
+	})
 	if err != nil {
 		return Page{}, a.wrapError("list", options.Prefix, err)
 	}
@@ -74,6 +74,10 @@ func (a *Allocation) ListPage(ctx context.Context, options ListOptions) (Page, e
 		}
 	}
 	return page, nil
+}
+
+func getPageLimit(pageSize int) uint32 {
+	return uint32(min(cmp.Or(max(pageSize, 0), MaxPageSize), MaxPageSize))
 }
 
 // List iterates over all pages, and ends after an error. It requests a page while the caller consumes the one before.
@@ -102,9 +106,10 @@ func (a *Allocation) List(ctx context.Context, options ListOptions) iter.Seq2[En
 
 // prefetchPage returns a function that waits for the page after startAfter, or nil if that is empty.
 func (a *Allocation) prefetchPage(ctx context.Context, options ListOptions, startAfter string) func() (Page, error) {
-	if options.StartAfter = startAfter; startAfter == "" {
+	if startAfter == "" {
 		return nil
 	}
+	options.StartAfter = startAfter
 	fetch := sync.OnceValues(func() (Page, error) { return a.ListPage(ctx, options) })
 	go func() { _, _ = fetch() }()
 	return fetch

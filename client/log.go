@@ -100,7 +100,9 @@ func makeLogRecord(entry *history.LogEntry) LogRecord {
 }
 
 func makeLogOperation(operation *history.Operation, result *history.Result) LogOperation {
-	logged := LogOperation{Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(operation.Changes))}
+	logged := LogOperation{
+		Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(operation.Changes)),
+	}
 	if result.Duplicate {
 		logged.Result = "duplicate"
 	} else if result.Status != history.StatusOK {

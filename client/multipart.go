@@ -69,7 +69,9 @@ func (a *Allocation) OpenUpload(ctx context.Context, path, id string) (*Upload, 
 	if !isValid {
 		return nil, a.wrapError("open upload", path, ErrUploadNotFound)
 	}
-	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryParts, Path: path, Upload: parsedID, AfterPart: MaxPartNumber})
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{
+		Kind: history.QueryParts, Path: path, Upload: parsedID, AfterPart: MaxPartNumber,
+	})
 	if err != nil {
 		return nil, a.wrapError("open upload", path, err)
 	}
@@ -115,12 +117,16 @@ type CopyPartOptions struct {
 
 // CopyPart sets a part to a range of a file. Like CopyFrom, it moves data only between allocations.
 // The part's ETag identifies the range, but need not be its MD5.
-func (u *Upload) CopyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options CopyPartOptions) (PartInfo, error) {
+func (u *Upload) CopyPart(
+	ctx context.Context, number int, sourceAllocation *Allocation, source string, options CopyPartOptions,
+) (PartInfo, error) {
 	part, err := u.copyPart(ctx, number, sourceAllocation, source, &options)
 	return part, u.allocation.wrapError("copy part of", u.info.Path, err)
 }
 
-func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
+func (u *Upload) copyPart(
+	ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions,
+) (PartInfo, error) {
 	if err := validatePartNumber(number); err != nil {
 		return PartInfo{}, err
 	}
@@ -130,7 +136,9 @@ func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *All
 	if !u.allocation.getHandle().CanShareContent(sourceAllocation.getHandle()) {
 		return u.streamPart(ctx, number, sourceAllocation, source, options)
 	}
-	change := history.Change{Kind: history.ChangeCopyPart, PartNumber: uint32(number), Source: source, Offset: options.Offset, Length: options.Length}
+	change := history.Change{
+		Kind: history.ChangeCopyPart, PartNumber: uint32(number), Source: source, Offset: options.Offset, Length: options.Length,
+	}
 	if options.Length == 0 {
 		change.Length = history.ToEnd
 	}
@@ -143,7 +151,9 @@ func (u *Upload) copyPart(ctx context.Context, number int, sourceAllocation *All
 	return makePartInfo(number, &history.File{Size: result.Size, ETag: result.ETag, Time: result.Time}), nil
 }
 
-func (u *Upload) streamPart(ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions) (PartInfo, error) {
+func (u *Upload) streamPart(
+	ctx context.Context, number int, sourceAllocation *Allocation, source string, options *CopyPartOptions,
+) (PartInfo, error) {
 	call := u.allocation.beginCall()
 	file, err := sourceAllocation.openIf(ctx, call, source, options.Offset, cmp.Or(options.Length, MaxFileSize), options.Source)
 	if err != nil {

@@ -21,7 +21,8 @@ func (u *Upload) ListParts(ctx context.Context, afterNumber int) iter.Seq2[PartI
 			}
 			for index := range answer.Parts {
 				part := &answer.Parts[index]
-				if query.AfterPart = part.Number; !yield(makePartInfo(int(part.Number), &part.File), nil) {
+				query.AfterPart = part.Number
+				if !yield(makePartInfo(int(part.Number), &part.File), nil) {
 					return
 				}
 			}
@@ -55,13 +56,14 @@ type UploadPage struct {
 
 // ListUploads returns one page of the incomplete multipart uploads.
 func (a *Allocation) ListUploads(ctx context.Context, options ListUploadsOptions) (UploadPage, error) {
-	query := history.Query{Kind: history.QueryUploads, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: MaxPageSize}
-	if options.PageSize > 0 {
-		query.Limit = uint32(min(options.PageSize, MaxPageSize))
+	startAfterID, isValid := parseUploadID(options.StartAfterID)
+	if !isValid && options.StartAfterID != "" {
+		return UploadPage{}, a.wrapError("list uploads", options.Prefix,
+			engine.MakeInvalidError("%.80q is not an upload ID", options.StartAfterID))
 	}
-	var isValid bool
-	if query.Upload, isValid = parseUploadID(options.StartAfterID); !isValid && options.StartAfterID != "" {
-		return UploadPage{}, a.wrapError("list uploads", options.Prefix, engine.MakeInvalidError("%.80q is not an upload ID", options.StartAfterID))
+	query := history.Query{
+		Kind: history.QueryUploads, Path: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
+		Upload: startAfterID, Limit: getPageLimit(options.PageSize),
 	}
 	answer, err := a.beginCall().RunQuery(ctx, query)
 	if err != nil {

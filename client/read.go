@@ -72,7 +72,9 @@ func (a *Allocation) OpenRange(ctx context.Context, path string, offset, length 
 
 // openRange is OpenRange as a step of call, which may have begun on another allocation.
 func (a *Allocation) openRange(ctx context.Context, call engine.Call, path string, offset, length int64) (*File, error) {
-	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length}
+	query := history.Query{
+		Kind: history.QueryFile, Path: path, HasRange: offset != 0 || length < MaxFileSize, Offset: offset, Length: length,
+	}
 	result, err := call.WithHandle(a.getHandle()).Read(ctx, AccessRead, coordinator.ReadOptions{Query: query, WithData: true})
 	if err == nil {
 		err = engine.ConvertStatus(result.Answer.Status)
@@ -97,7 +99,8 @@ func (a *Allocation) GetRange(ctx context.Context, path string, offset, length i
 	if err != nil {
 		return nil, FileInfo{}, err
 	}
-	if length, err = file.clipRange(offset, length); err != nil {
+	length, err = file.clipRange(offset, length)
+	if err != nil {
 		return nil, FileInfo{}, err
 	}
 	if data := file.read.Data; int64(len(data)) == length && length == file.info.Size && !file.read.IsDataShared {

@@ -46,8 +46,12 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 		return Summary{}, a.wrapError("read the state of", "", err)
 	}
 	state := answer.State
-	settings := Settings{LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention()}
-	return Summary{Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings}, nil
+	settings := Settings{
+		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
+	}
+	return Summary{
+		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings,
+	}, nil
 }
 
 // GetVersion returns the latest acknowledged version of the allocation, or a newer one.

@@ -50,7 +50,8 @@ type mutation struct{ engine.Mutation }
 
 func (m *mutation) addCondition(path string, condition Condition) {
 	add := func(isSet bool, added history.Condition) {
-		if added.Path = path; isSet {
+		if isSet {
+			added.Path = path
 			m.Operation.Conditions = append(m.Operation.Conditions, added)
 		}
 	}

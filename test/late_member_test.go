@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,27 @@ func TestUploadSharesItsTimeoutWithAStalledRead(t *testing.T) {
 		_, err := allocation.Restore(t.Context(), "go", version)
 		return err
 	}
+
+	uploads["copy"] = func() error {
+		_, err := allocation.Copy(t.Context(), "go", "copy", client.CopyOptions{})
+		return err
+	}
+	// The gateway serves each of these with one call that reads and another that writes.
+	sdk, bucket := newS3Client(c, 0, c.GetManifest().AccessKey, c.GetManifest().SecretKey), new("film")
+	created, err := allocation.CreateUpload(t.Context(), "parts", nil)
+	require.NoError(t, err)
+	uploads["S3 part"] = func() error {
+		_, err := sdk.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: bucket, Key: new("parts"), UploadId: new(created.GetInfo().ID), PartNumber: new(int32(1)), Body: bytes.NewReader(content),
+		})
+		return convertS3Error(err)
+	}
+	uploads["S3 conditional copy"] = func() error {
+		input := &s3.CopyObjectInput{Bucket: bucket, Key: new("s3-copy"), CopySource: new("film/go"), CopySourceIfNoneMatch: new("other")}
+		_, err := sdk.CopyObject(t.Context(), input)
+		return convertS3Error(err)
+	}
+	waitUntilConverged(t, allocation, version+1)
 
 	members := getMembers(t, allocation)
 	c.Pause(members[:5]...)

@@ -28,7 +28,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	readCount, err := r.source.Read(buffer)
 	r.size += int64(readCount)
 	// Only io.EOF itself is a regular end; a wrapped one reports a truncation.
-	if r.isEOF = err == io.EOF; err != nil && !r.isEOF {
+	r.isEOF = err == io.EOF
+	if err != nil && !r.isEOF {
 		return readCount, fmt.Errorf("read body: %w", err)
 	}
 	if err := checkSize(r.size, r.declaredSize, r.isEOF); err != nil {
@@ -66,7 +67,8 @@ func (r *bodyReader) readHead() (head []byte, isComplete bool, err error) {
 		end := min(capacity, erasure.InlineLimit) + 1
 		head = slices.Grow(head, end-len(head))
 		readCount, isEOF, err := transfer.FillBuffer(r, head[len(head):end])
-		if head = head[:len(head)+readCount]; err != nil || isEOF {
+		head = head[:len(head)+readCount]
+		if err != nil || isEOF {
 			return head, len(head) <= erasure.InlineLimit, err
 		}
 	}

@@ -34,18 +34,21 @@ func (e *Engine) ResolveName(ctx context.Context, name string) (api.Allocation, 
 // runResolved calls action with the allocation's ID. If members answer that this ID is
 // deleted, and the name now has another, it repeats action with that.
 func (h *Handle) runResolved(ctx context.Context, access api.Access, action func(cluster.AllocationID) error) error {
-	id, err := h.ResolveID(ctx, access)
-	for err == nil {
+	var deletedID *cluster.AllocationID
+	for {
+		id, err := h.ResolveID(ctx, access)
+		if err != nil {
+			return err
+		}
+		if deletedID != nil && id == *deletedID {
+			return ErrAllocationNotFound
+		}
 		if err := action(id); !errors.Is(err, ErrAllocationNotFound) {
 			return err
 		}
 		h.engine.control.InvalidateAllocation(h.name)
-		deletedID := id
-		if id, err = h.ResolveID(ctx, access); err == nil && id == deletedID {
-			err = ErrAllocationNotFound
-		}
+		deletedID = new(id)
 	}
-	return err
 }
 
 // namingTimeout bounds the delay of a creation whose members hang. They also copy the name from the controllers, within seconds.

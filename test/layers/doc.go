@@ -1,2 +1,2 @@
-// Package layers checks the source against the table of layers in docs/architecture.md.
+// Package layers checks the source against the tables of parts and layers in docs/architecture.md.
 package layers

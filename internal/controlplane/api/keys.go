@@ -71,7 +71,7 @@ func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.Allocatio
 		return (peer.Role == security.RoleNode || peer.Role == security.RoleGateway) && !c.IsRemoved(peer) || peer.Role == security.RoleController
 	}
 	key := c.keys.getCached(peer.Name)
-	return key != nil && key.Authenticates(peer) && key.Allows(allocation, access)
+	return key != nil && IsKeyHolder(key, peer) && key.Allows(allocation, access)
 }
 
 // GetCachedRights returns the limits of a grant that HasCachedGrant or AuthorizePeer has confirmed.
@@ -84,7 +84,7 @@ func (c *Client) GetCachedRights(peer security.Peer, allocation cluster.Allocati
 	if key == nil {
 		return noRights
 	}
-	return key.GetRights(allocation)
+	return GetKeyRights(key, allocation)
 }
 
 // AuthorizePeer returns nil, ErrPermission or ErrUnavailable. It asks the
@@ -94,7 +94,7 @@ func (c *Client) AuthorizePeer(ctx context.Context, peer security.Peer, allocati
 		return nil
 	}
 	return c.authorize(ctx, peer.Name, allocation, access, func(key *Key) bool {
-		return key.Authenticates(peer) && key.Allows(allocation, access)
+		return IsKeyHolder(key, peer) && key.Allows(allocation, access)
 	})
 }
 

@@ -91,8 +91,9 @@ func (k *Key) Allows(allocation cluster.AllocationID, access Access) bool {
 // noRights reaches no version. The value leaves room for the version after it.
 var noRights = history.Rights{IsUser: true, OldestVersion: math.MaxInt64}
 
-// GetRights returns the limits of the key's grant on the allocation.
-func (k *Key) GetRights(allocation cluster.AllocationID) history.Rights {
+// GetKeyRights returns the limits of the key's grant on the allocation.
+// Like IsKeyHolder, it is no method, because package client exports Key.
+func GetKeyRights(k *Key, allocation cluster.AllocationID) history.Rights {
 	if k.Admin {
 		return history.Rights{}
 	}
@@ -116,8 +117,8 @@ func (k *Key) findGrant(allocation cluster.AllocationID) *Grant {
 	return &k.Grants[index]
 }
 
-// Authenticates reports whether peer proved possession of this key's secret.
-func (k *Key) Authenticates(peer security.Peer) bool {
+// IsKeyHolder reports whether peer proved possession of the key's secret.
+func IsKeyHolder(k *Key, peer security.Peer) bool {
 	return peer.Role == security.RoleAccessKey && peer.Name == k.ID && string(peer.PublicKey[:]) == string(k.PublicKey)
 }
 

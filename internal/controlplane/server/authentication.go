@@ -34,7 +34,7 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		return caller{Peer: peer, kind: gateways}, c.checkNotReplaced(peer)
 	case security.RoleAccessKey:
 		key := readState(c.mirror, func(s *state) *api.Key { return s.getKey(peer.Name) })
-		if key == nil || !key.Authenticates(peer) {
+		if key == nil || !api.IsKeyHolder(key, peer) {
 			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
 		}
 		if key.Admin {

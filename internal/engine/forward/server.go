@@ -52,7 +52,7 @@ func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Author
 		return nil
 	}
 	key, err := authorizer.GetKey(ctx, peer.Name)
-	if errors.Is(err, api.ErrNotFound) || (err == nil && !key.Authenticates(peer)) {
+	if errors.Is(err, api.ErrNotFound) || (err == nil && !api.IsKeyHolder(key, peer)) {
 		return fmt.Errorf("%w: access key is unknown or revoked, or its secret is wrong", wire.ErrPermission)
 	}
 	return err
