@@ -281,7 +281,7 @@ The late refusal was one case of a class. A quota check, a base version, the loo
 | A record of stalled reads for each allocation | Not built. It needs no change at the entry points, but one slow read would shorten the timeouts of unrelated writes |
 | **A record in the call's context** (`internal/quorumwait`) | Chosen. A read of 0.6 s or more counts towards the stripe or commit that directly follows it, which keeps at least 0.5 s |
 
-The cost is that a call whose read stalled has less time for its write, even if the quorum has just returned.
+[engine.md](engine.md#one-deadline) replaced the context value with an explicit deadline. The cost is that a call whose read stalled has less time for its write, even if the quorum has just returned.
 
 ## An eighth independent check
 

@@ -47,7 +47,7 @@ and `--json` does not make `repair pause` print a value.
 
 ## Left as it is
 
-- `client.OpenEmbedded` takes internal types. Only the gateway and the dashboard call it, and hiding it needs either a function variable in an internal package or a wrapper around the whole client.
+- `client.OpenEmbedded` takes internal types. Only the gateway and the dashboard call it, and hiding it needs either a function variable in an internal package or a wrapper around the whole client. [engine.md](engine.md) found a third way.
 - A foreground `dev up` on a running cluster adopts it, so its Ctrl-C stops all processes. No data is lost, and cli.md says so.
 - A duration has no `d` unit. The message names the unit, and cli.md gives a week as `168h`.
 - A gateway obtains its cluster certificate before it reads `--tls-cert`. After a wrong path, it keeps that identity for its next start.
