@@ -49,9 +49,10 @@ type lookup struct {
 
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
-	c := &confirmation{write: w, submission: submission, operation: w.Submission.Operation, done: done}
-	c.isRepeated = submission.ConfirmedEpoch != 0
-	c.request = coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout}
+	c := &confirmation{
+		write: w, submission: submission, operation: w.Submission.Operation, isRepeated: submission.ConfirmedEpoch != 0, done: done,
+		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
+	}
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
 	c.events.Run(c.checkContent)
 	return func() {

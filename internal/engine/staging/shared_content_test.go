@@ -15,7 +15,10 @@ import (
 
 // The simulator has too few files and parts for a second page, so these tests answer the lookups themselves.
 
-const pageLength = 3
+const (
+	pageLength     = 3
+	decidedVersion = 5
+)
 
 // makeFile returns a file whose only blob has the sequence number version.
 func makeFile(version uint64) history.File {
@@ -23,8 +26,12 @@ func makeFile(version uint64) history.File {
 }
 
 // resolveChange returns the sequence numbers of the blobs that a confirmation of change would check.
+// It belongs to the second attempt of a write that began at decidedVersion.
 func resolveChange(change history.Change, answerQuery func(history.Query) *history.Answer) (sequences []uint64, err error) {
-	c := &confirmation{operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause }}
+	c := &confirmation{
+		write: &confirmedWrite{decided: &history.Head{Version: decidedVersion}}, isRepeated: true,
+		operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause },
+	}
 	c.resolveSharedContent()
 	for ; len(c.lookups) > 0 && err == nil; c.lookups = c.lookups[1:] {
 		c.lookups[0].handle(answerQuery(c.lookups[0].query))
@@ -121,4 +128,17 @@ func TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile(t *testing.T) {
 	actual, err := resolveChange(change, answerQuery)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{7}, actual)
+}
+
+func TestRepeatedCopyConfirmsTheEarlierSourceToo(t *testing.T) {
+	const currentVersion = decidedVersion + 2
+	change := history.Change{Kind: history.ChangeCopy, Source: "source", Path: "target"}
+	actual, err := resolveChange(change, func(query history.Query) *history.Answer {
+		if query.AtVersion {
+			return &history.Answer{File: new(makeFile(query.Version))}
+		}
+		return &history.Answer{File: new(makeFile(currentVersion))}
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{currentVersion, decidedVersion}, actual)
 }

@@ -31,7 +31,7 @@ type Upload struct {
 
 // StartUpload begins a new blob. It is renewed, and its stripes are brought to all members, until ForgetBlob.
 func (s *Stager) StartUpload(allocation cluster.AllocationID, blob cluster.UniqueID, callDeadline *deadline.Deadline) *Upload {
-	s.addBlob(allocation, blob)
+	s.TrackBlob(allocation, history.Blob{ID: blob})
 	s.uploadCount.Add(1)
 	return &Upload{stager: s, allocation: allocation, deadline: callDeadline, staged: history.Blob{ID: blob}}
 }
@@ -87,7 +87,7 @@ func (u *Upload) advanceWindow() {
 	for ; len(u.window) > 0 && u.window[0].hasEnded; u.window = u.window[1:] {
 		if u.err == nil {
 			u.staged.Size += int64(u.window[0].size)
-			u.stager.recordStagedPrefix(u.allocation, u.staged)
+			u.stager.TrackBlob(u.allocation, u.staged)
 		}
 	}
 	if resume := u.resume; resume != nil && len(u.window) <= u.resumeLength {

@@ -85,7 +85,7 @@ func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 		g.env.Clock = g
 		g.stager = staging.NewStager(g.env)
 		test(t, g)
-		g.stager.ForgetAllBlobs()
+		g.stager.Stop()
 		g.calls.Wait()
 	})
 }

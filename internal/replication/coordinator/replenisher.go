@@ -21,14 +21,16 @@ const (
 	maxReplenishBackoff = 8 * time.Second
 )
 
-// Replenisher brings the staged stripes of a process's uploads to all members, as repair does for
-// committed ones. It runs on timers, so it also works while an upload waits for its input.
+// Replenisher renews the staged blobs of a process's uploads, and brings their stripes to all members, as repair
+// does for committed ones. It runs on timers, so it also works while an upload waits for its input.
 // It affects no acknowledgement: ConfirmDurability decides those. It is safe for concurrent use.
 type Replenisher struct {
 	env *wire.Environment
 
-	mutex       sync.Mutex
-	allocations map[cluster.AllocationID]*replenishment
+	mutex sync.Mutex
+	// allocations is nil after Stop.
+	allocations     map[cluster.AllocationID]*replenishment
+	renewalInterval time.Duration
 }
 
 // replenishment is the state of one allocation. A sweep checks, page by page, each stripe that a reachable member may lack.
@@ -58,17 +60,21 @@ type trackedBlob struct {
 
 // NewReplenisher returns a replenisher. One without blobs needs no cleanup.
 func NewReplenisher(env *wire.Environment) *Replenisher {
-	return &Replenisher{env: env, allocations: map[cluster.AllocationID]*replenishment{}}
+	return &Replenisher{env: env, allocations: map[cluster.AllocationID]*replenishment{}, renewalInterval: initialRenewalInterval}
 }
 
-// TrackBlob records that the first blob.Size bytes of a blob are staged. They end with a full stripe, or with the blob.
+// TrackBlob records that the first blob.Size bytes of a blob are staged. They are none, or end with a full stripe or the blob.
 func (p *Replenisher) TrackBlob(allocation cluster.AllocationID, blob history.Blob) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.allocations == nil {
+		return
+	}
 	r := p.allocations[allocation]
 	if r == nil {
 		r = &replenishment{allocation: allocation, byID: map[cluster.UniqueID]*trackedBlob{}}
 		p.allocations[allocation] = r
+		p.env.Clock.AfterFunc(p.renewalInterval, func() { p.renewBlobs(r) })
 		p.env.Clock.AfterFunc(replenishInterval, func() { p.handleTimer(r) })
 	}
 	if r.byID[blob.ID] == nil {
@@ -78,13 +84,23 @@ func (p *Replenisher) TrackBlob(allocation cluster.AllocationID, blob history.Bl
 	r.byID[blob.ID].staged = blob
 }
 
-// ForgetBlob ends the work on a blob that is committed or abandoned.
+// ForgetBlob ends the work on a blob that is committed or abandoned. Members abort the latter after their timeout.
 func (p *Replenisher) ForgetBlob(allocation cluster.AllocationID, blob cluster.UniqueID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if r := p.allocations[allocation]; r != nil {
 		delete(r.byID, blob)
 	}
+}
+
+// Stop is ForgetBlob for each present and future blob.
+func (p *Replenisher) Stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, r := range p.allocations {
+		clear(r.byID)
+	}
+	p.allocations = nil
 }
 
 func (p *Replenisher) handleTimer(r *replenishment) {

@@ -81,6 +81,7 @@ var steps = []step{
 	{weight: 10, focusedWeight: 5, run: (*simulation).startRecovery},
 	{weight: 4, run: (*simulation).startSharingScenario},
 	{weight: 30, isRequired: true, run: (*simulation).shareDegradedContent},
+	{weight: 6, run: (*simulation).replaceConfirmedHolders},
 	{weight: 1, run: (*simulation).writeLongHistory},
 	{weight: 2, run: (*simulation).addAllocation},
 	{weight: 20, focusedWeight: 10, isRequired: true, run: (*simulation).crashClient},

@@ -36,6 +36,34 @@ func (s *simulation) drawStagedContent() []byte { return s.drawBytes(drawElement
 
 // startStagedWrite uploads content for change, and commits it. proceed, unless nil, follows a success.
 func (c *client) startStagedWrite(change history.Change, content []byte, proceed func(history.Result)) {
+	c.stageContent(change, content, func(o *operation) { c.commitContent(o, proceed) })
+}
+
+// replaceConfirmedHolders commits a blob that only W members hold, and replaces members between its confirmation and its submission.
+func (s *simulation) replaceConfirmedHolders() {
+	c, absent := s.drawClient(), s.drawSlots(cluster.MemberCount-cluster.WriteQuorum)
+	isStepEnded := false
+	replaceHolders := func() {
+		if !isStepEnded {
+			isStepEnded = true
+			s.setIsolation(absent, false)
+			s.replaceMembers()
+			c.refreshMap()
+		}
+	}
+	s.setIsolation(absent, true)
+	s.runWithHealthyNetwork(func() {
+		c.stageContent(history.Change{Kind: history.ChangePut, Path: s.drawPath()}, s.drawStagedContent(), func(o *operation) {
+			c.commitContent(o, nil).afterConfirmation = replaceHolders
+		})
+		s.clock.AdvanceUntil(100*time.Millisecond, func() bool { return isStepEnded })
+	})
+	isStepEnded = true
+	s.setIsolation(absent, false)
+}
+
+// stageContent uploads content for change. If that succeeds, it passes commit the operation.
+func (c *client) stageContent(change history.Change, content []byte, commit func(*operation)) {
 	s, blob := c.sim, history.Blob{ID: c.env.IDs.NewID(), Size: int64(len(content))}
 	setContent(&change, content)
 	change.Content.Staged = []history.Blob{blob}
@@ -53,7 +81,7 @@ func (c *client) startStagedWrite(change history.Change, content []byte, proceed
 			c.stager.ForgetBlob(c.model.id, blob.ID)
 			return
 		}
-		c.commitContent(c.newOperation(change), proceed)
+		commit(c.newOperation(change))
 	}
 	c.pendingCount++
 	c.scheduleCancellation(u.upload.Cancel)
