@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -37,10 +38,10 @@ type fakeNode struct {
 	status      wire.Status
 	callError   error
 
-	busyUntil     time.Time
-	fragments     map[wire.FragmentAddress][]byte
-	fetchCount    int
-	backlog, peak int
+	busyUntil                time.Time
+	fragments                map[wire.FragmentAddress][]byte
+	fetchCount, renewalCount int
+	backlog, peak            int
 }
 
 func (n *fakeNode) listHeldStripes(slot cluster.Slot, ranges []wire.StripeRange) (held []byte) {
@@ -110,6 +111,7 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Re
 	node := &g.nodes[id]
 	switch request := request.(type) {
 	case *wire.RenewStaging:
+		node.renewalCount++
 		return
 	case *wire.CheckStripes:
 		reply.(*wire.CheckStripesReply).Held = node.listHeldStripes(cluster.Slot(id%cluster.MemberCount), request.Ranges)
@@ -316,6 +318,27 @@ func TestStalledUploadBringsItsStripesToAllMembers(t *testing.T) {
 		g.modifyNodes(cluster.MemberCount, func(n *fakeNode) { assert.Len(t, n.fragments, stripeCount) })
 		require.NoError(t, bodyWriter.Close())
 		require.NoError(t, <-uploadErrors)
+	})
+}
+
+func TestBlobIsRenewedUntilItsCallerDropsIt(t *testing.T) {
+	runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+		countRenewals := func() (count int) {
+			runtime.GC()
+			g.modifyNodes(1, func(n *fakeNode) { n.renewalCount = 0 })
+			time.Sleep(time.Second)
+			g.modifyNodes(1, func(n *fakeNode) { count = n.renewalCount })
+			return count
+		}
+		blob, err := g.uploadContent(makeContent(1000))
+		require.NoError(t, err)
+		for range 3 {
+			require.Positive(t, countRenewals())
+		}
+		runtime.KeepAlive(blob)
+		for countRenewals() > 0 {
+			require.Less(t, g.GetElapsed(), hungTime, "the blob is still renewed")
+		}
 	})
 }
 

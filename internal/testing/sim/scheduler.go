@@ -82,6 +82,7 @@ var steps = []step{
 	{weight: 4, run: (*simulation).startSharingScenario},
 	{weight: 30, isRequired: true, run: (*simulation).shareDegradedContent},
 	{weight: 6, run: (*simulation).replaceConfirmedHolders},
+	{weight: 3, run: (*simulation).readAbandonedWrite},
 	{weight: 1, run: (*simulation).writeLongHistory},
 	{weight: 2, run: (*simulation).addAllocation},
 	{weight: 20, focusedWeight: 10, isRequired: true, run: (*simulation).crashClient},
@@ -205,6 +206,20 @@ func (s *simulation) startRead() {
 		c.isReadOnly = true
 	}
 	c.startRead(c.drawQuery(), nil)
+}
+
+// readAbandonedWrite leaves a tentative batch on the members, for a reader that may not recover it itself.
+func (s *simulation) readAbandonedWrite() {
+	writer, reader, path := s.newClient(s.models[0]), s.newClient(s.models[0]), s.drawPath()
+	s.runWithHealthyNetwork(func() {
+		writer.submitThen(writer.newInlinePut(path), func(history.Result) {
+			writer.submitWrite(writer.newInlinePut(path), nil)
+			writer.AfterFunc(baseLatency, writer.crashProcess)
+		})
+		s.clock.AdvanceUntil(20*time.Millisecond, func() bool { return writer.isDead })
+	})
+	reader.isReadOnly = true
+	reader.startRead(history.Query{Kind: history.QueryFile, Path: path}, nil)
 }
 
 func (s *simulation) startRecovery() {
