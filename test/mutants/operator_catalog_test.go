@@ -13,6 +13,9 @@ var _ = registerMutants([]mutant{
 	{"removal-on-an-old-state", "internal/controlplane/server.TestNodeIsNotRemovedOnAStateThatMayLackItsGroups", []edit{
 		{"controlplane/server/nodes.go", "readState(c.mirror, (*state).checkCurrent)", "error(nil)"},
 	}},
+	{"unlisted-certificate-confirmed", "internal/controlplane/server.TestDiskWithAnUnlistedEarlierCertificateObtainsANewOne", []edit{
+		{"controlplane/server/join.go", "if isReplaced {", "if isReplaced && false {"},
+	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},

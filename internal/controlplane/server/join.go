@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -98,8 +99,15 @@ func newReplacedError(role security.Role, name string) error {
 	return api.NewError(api.ErrCertificateReplaced, "%s %q has since joined with another certificate", role, name)
 }
 
-// confirmCertificate has nothing to add to the authentication of its caller.
-func (*controller) confirmCertificate(context.Context, caller, *api.Empty) (*api.Empty, error) {
+// confirmCertificate also refuses a certificate that a recovery did not list as replaced, so that its holder obtains a new one.
+// A state that may be old does not judge: its nodes must be heard before any of them can join.
+func (c *controller) confirmCertificate(_ context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
+	isReplaced := readState(c.mirror, func(s *state) bool {
+		return s.checkCurrent() == nil && errors.Is(newTransaction(s, nil).adoptCertificate(from.Peer), api.ErrCertificateReplaced)
+	})
+	if isReplaced {
+		return nil, newReplacedError(from.Role, from.Name)
+	}
 	return &api.Empty{}, nil
 }
 

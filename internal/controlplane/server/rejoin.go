@@ -21,6 +21,9 @@ const (
 	startLogInterval   = 5 * time.Second
 	// maxUnfinishedStarts in a row suggest damage on which etcd panics without a log entry.
 	maxUnfinishedStarts = 2
+	// damageTimeout ends a process whose etcd has failed to start and that nobody admits. The cause may be transient, such as a
+	// full disk, and only a new process can open the directory again.
+	damageTimeout = 10 * time.Second
 	// witnessInterval, twice over, bounds the age of a copy of a disk that positions do not reveal.
 	witnessInterval = 250 * time.Millisecond
 	// promotionTimeout bounds the time for which a learner's request delays the exchange of positions.
@@ -36,8 +39,12 @@ var (
 // it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
 // journal/control-plane.md has the reasons.
 func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*etcdMember, error) {
+	lastIntactTime := time.Now()
 	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
 		member, err := p.tryStartMember(ctx, *etcdConfig)
+		if p.damage == nil {
+			lastIntactTime = time.Now()
+		}
 		switch {
 		case err == nil:
 			if err := p.finishRestoration(ctx, member); err != nil {
@@ -48,6 +55,8 @@ func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*
 			return member, nil
 		case ctx.Err() != nil || len(p.config.Peers) == 1:
 			return nil, err
+		case time.Since(lastIntactTime) > damageTimeout:
+			return nil, fmt.Errorf("%w; check the disk's space and errors, and start the controller again", err)
 		case time.Now().After(logAt):
 			p.config.Logger.Warn("waiting for the other controllers", "error", err)
 			logAt = time.Now().Add(startLogInterval)
