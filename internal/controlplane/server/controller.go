@@ -200,6 +200,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return server.ServeTLS(listener, "", "") })
 	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
 	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
+	tasks.Go(func() error { return c.member.monitorProgress(ctx) })
 	tasks.Go(func() error { return c.peers.exchangePositions(ctx) })
 	tasks.Go(func() error { return c.maintainMember(ctx) })
 	tasks.Go(func() error { return c.mirror.run(ctx) })

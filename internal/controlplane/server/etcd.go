@@ -35,6 +35,8 @@ type etcdMember struct {
 	peerHandler          http.Handler
 	positions            *positionFile
 	isStarted, isClosing atomic.Bool
+	// waitingSince is the time since which monitorProgress has waited for a read, or nil.
+	waitingSince atomic.Pointer[time.Time]
 	// halted is closed when interceptPanic has parked a goroutine of etcd.
 	halted   chan struct{}
 	haltOnce sync.Once
@@ -153,10 +155,13 @@ func (m *etcdMember) waitForFailure(ctx context.Context) error {
 	}
 }
 
-// checkQuorum returns ErrUnavailable if the member knows of no leader.
+// checkQuorum returns ErrUnavailable if the member knows of no leader, or is stalled.
 func (m *etcdMember) checkQuorum() error {
 	if m.etcd.Server.Lead() == 0 {
 		return api.NewError(api.ErrUnavailable, "controller is not connected to a majority of the controllers")
+	}
+	if m.isStalled() {
+		return api.NewError(api.ErrUnavailable, "controller has completed no read for %v; its disk may hang", stallTimeout)
 	}
 	return nil
 }

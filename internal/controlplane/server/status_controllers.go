@@ -22,7 +22,7 @@ const reportPath = "/ostraka/v1/report"
 
 // controllerReport is a controller's answer to the leader's status request.
 type controllerReport struct {
-	// IsVoting is false while the controller rejoins, or knows of no leader.
+	// IsVoting is false while the controller rejoins, is stalled, or knows of no leader.
 	IsVoting bool          `json:"is_voting"`
 	Findings []api.Finding `json:"findings,omitempty"`
 	Build    cluster.Build `json:"build"`
@@ -90,7 +90,7 @@ func (b *statusBuilder) summarizeControllers(leaderName string) {
 		if !isUp {
 			b.addFindings(api.Finding{
 				Kind: findingControllerDown, Severity: api.HealthDegraded, Subject: subject,
-				Description: "runs, but does not vote yet", NextStep: "it catches up by itself; if this lasts, read its log",
+				Description: "runs, but does not vote", NextStep: "it catches up by itself; if this lasts, check its log and whether its disk hangs",
 			})
 		}
 		for _, finding := range report.Findings {

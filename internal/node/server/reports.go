@@ -55,6 +55,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
 		}
 		s.disk.flush()
+		s.diskProbe.waitForProbe()
 		report.UsedBytes = s.disk.store.GetUsage().Used
 		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
 	})

@@ -49,6 +49,7 @@ type server struct {
 	requestCounts requestCounts
 	writeLatency  latency.Histogram
 	timerDelays   timerDelays
+	diskProbe     diskProbe
 }
 
 // Run serves until ctx ends or the node fails. It returns nil after a clean
@@ -128,6 +129,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followMap(ctx, s.notifyRepairer) })
 	workers.Go(func() { s.reportPositions(ctx) })
 	workers.Go(func() { s.runErasures(ctx) })
+	workers.Go(func() { s.probeDisk(ctx) })
 	workers.Go(func() { s.followCatalog(ctx) })
 	s.startSalvages(ctx)
 	s.control.StartReporting(s.collectReport)

@@ -3,7 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const probeFileName = "PROBE"
 
 // CheckFiles returns an error if a segment file is no longer in the store's directory, or the directory is inaccessible.
 // Reads and writes do not notice that, because their descriptors stay valid until the process ends.
@@ -33,4 +38,18 @@ func (s *segment) isRemoved() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.removed
+}
+
+// ProbeDevice writes and syncs a file that holds no data. It returns only the errors of a device that has failed.
+// Others, such as a full filesystem or a deleted directory, leave the store readable.
+func (s *Store) ProbeDevice() error {
+	file, err := s.directory.fs.OpenReadWrite(s.directory.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.WriteAt([]byte{'\n'}, 0)
+		err = errors.Join(err, file.SyncData(), file.Close())
+	}
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("probe the disk: %w", err)
+	}
+	return nil
 }

@@ -45,3 +45,15 @@ func TestFailedCompactionIsReportedUntilOneSucceeds(t *testing.T) {
 	isFailing.Store(false)
 	writeUntil(false)
 }
+
+func TestProbeFailsOnlyForAFailedDevice(t *testing.T) {
+	for cause, isFailure := range map[error]bool{syscall.EIO: true, syscall.EROFS: true, syscall.ENOSPC: false, syscall.EACCES: false} {
+		store := openTestStore(t, newTestOptions(interceptWrites(vfs.NewMem(), func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, probeFileName) {
+				return cause
+			}
+			return nil
+		}), manualLimits))
+		require.Equal(t, isFailure, store.ProbeDevice() != nil, "%v", cause)
+	}
+}

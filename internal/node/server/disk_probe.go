@@ -1,0 +1,59 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// diskProbeInterval is a mean. It bounds how long an idle node fails to notice that its disk hangs or has failed.
+const diskProbeInterval = 10 * time.Second
+
+// probedStore is implemented by storage.Store.
+type probedStore interface {
+	GetSyncedPosition() kv.Position
+	ProbeDevice() error
+}
+
+// diskProbe writes to the disk of an idle node, whose reports have nothing to sync and so would not involve the disk.
+type diskProbe struct {
+	// mutex is held during a probe.
+	mutex sync.Mutex
+}
+
+// runProbes returns the error of a failed disk, or nil once ctx ends.
+func (p *diskProbe) runProbes(ctx context.Context, store probedStore) error {
+	for {
+		position := store.GetSyncedPosition()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(diskProbeInterval/2 + rand.N(diskProbeInterval)):
+		}
+		if store.GetSyncedPosition() != position {
+			continue
+		}
+		p.mutex.Lock()
+		err := store.ProbeDevice()
+		p.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// waitForProbe returns once no probe is in progress. A report calls it, so that a hung disk withholds the report.
+func (p *diskProbe) waitForProbe() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+}
+
+// probeDisk ends the node if its disk has failed, as the next write would.
+func (s *server) probeDisk(ctx context.Context) {
+	if err := s.diskProbe.runProbes(ctx, s.disk.store); err != nil {
+		s.directory.options.OnFatal(err)
+	}
+}
