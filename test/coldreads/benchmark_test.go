@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -16,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -90,7 +90,8 @@ func (w *workload) saveFile(ctx context.Context) (*file, error) {
 
 func (w *workload) checkStat(ctx context.Context, f *file) error {
 	info, err := f.allocation.Stat(ctx, f.path)
-	if err == nil && (info.Version != f.version || info.Size != int64(len(f.content))) {
+	isDifferent := info.Version != f.version || info.Size != int64(len(f.content))
+	if errors.Is(err, client.ErrNotFound) || (err == nil && isDifferent) {
 		w.b.Errorf("stat of %s is %+v, expected version %d and size %d", f.path, info, f.version, len(f.content))
 	}
 	return err
@@ -111,7 +112,7 @@ func (w *workload) runStat(ctx context.Context) error {
 func (w *workload) runOpen(ctx context.Context) error {
 	f := w.stored[drawSkewedIndex(storedFileCount)]
 	content, _, err := f.allocation.Get(ctx, f.path)
-	if err == nil && !bytes.Equal(content, f.content) {
+	if errors.Is(err, client.ErrNotFound) || (err == nil && !bytes.Equal(content, f.content)) {
 		w.b.Errorf("open of %s returned the wrong content", f.path)
 	}
 	return err
@@ -195,11 +196,28 @@ func startWorkload(b *testing.B) *workload {
 	return w
 }
 
+// checkSaves returns the number of stats that failed, as they do on a cluster that still has a backlog.
+func (w *workload) checkSaves() (failureCount int) {
+	ctx, cancel := context.WithTimeout(w.b.Context(), 10*callTimeout)
+	defer cancel()
+	var failures atomic.Int64
+	var checks sync.WaitGroup
+	semaphore := make(chan struct{}, 16)
+	for f := range w.saved.Range {
+		semaphore <- struct{}{}
+		checks.Go(func() {
+			if err := w.checkStat(ctx, f.(*file)); err != nil {
+				failures.Add(1)
+			}
+			<-semaphore
+		})
+	}
+	checks.Wait()
+	return int(failures.Load())
+}
+
 func BenchmarkBesideColdOpens(b *testing.B) {
 	w := startWorkload(b)
 	lines := slices.Concat(w.measureRate(420, 3*time.Second), w.measureRate(2100, 1500*time.Millisecond))
-	for f := range w.saved.Range {
-		assert.NoError(b, w.checkStat(b.Context(), f.(*file)))
-	}
-	fmt.Println("\n" + strings.Join(lines, "\n"))
+	fmt.Printf("\n%d acknowledged saves could not be checked\n%s\n", w.checkSaves(), strings.Join(lines, "\n"))
 }

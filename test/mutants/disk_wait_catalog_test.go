@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 	{"miss-keeps-partial-changes", simulatorTest, []edit{{savepointFile, "if !isCached {", "if false {"}}},
 	{"miss-undoes-a-stored-write", simulatorTest, []edit{{replicaFile, "r.updateSavepoint()", ""}}},
 	{"prefetch-stores-its-writes", "internal/node/storage.TestDryRunChangesNothing", []edit{
-		{"base/kv/cached.go", "v.overlay.Set(mutation.Key, mutation.Value)", "v.overlay.Set(mutation.Key, mutation.Value); v.Store.Write(mutations)"},
+		{"base/kv/cached.go", "return 0", "return v.Store.Write(mutations)"},
 	}},
 	{"deferred-read-ignores-its-slot", "internal/node/node.TestDeferredReadIsRefusedInAnotherSlot", []edit{
 		{"node/node/read.go", "entry.replica.GetHeader().Slot != read.slot", "false"},

@@ -146,7 +146,8 @@ func (n *Node) commitWithoutWait(entry *cacheEntry, decided history.Head) {
 		return
 	}
 	commit := &wire.Commit{Allocation: entry.allocation, Decided: decided}
-	if n.enqueueWrite(entry, &deferredRequest{request: commit, responder: discardingResponder{}, attempt: inlineAttempt + 1}) == wire.StatusOK {
+	status := n.enqueueWrite(entry, &deferredRequest{request: commit, responder: discardingResponder{}, attempt: inlineAttempt + 1})
+	if status == wire.StatusOK {
 		entry.deferredDecision = decided.Version
 	}
 }

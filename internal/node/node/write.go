@@ -20,7 +20,9 @@ func (write writeHandler) tryWrite(entry *cacheEntry, now time.Duration, a attem
 }
 
 // serveWrite runs write, and sends its reply once all of the replica's writes are durable.
-func (n *Node) serveWrite(request wire.AllocationRequest, epoch cluster.Epoch, responder Responder, a attempt, write writeHandler) wire.Status {
+func (n *Node) serveWrite(
+	request wire.AllocationRequest, epoch cluster.Epoch, responder Responder, a attempt, write writeHandler,
+) wire.Status {
 	start := n.env.Clock.GetElapsed()
 	entry, status := n.lockReplica(request.GetAllocation(), epoch, a)
 	if status != wire.StatusOK {
@@ -55,7 +57,9 @@ func (n *Node) serveWrite(request wire.AllocationRequest, epoch cluster.Epoch, r
 }
 
 // serveBallot is serveWrite for a request that may raise the promise.
-func (n *Node) serveBallot(request wire.AllocationRequest, ballot cluster.Ballot, responder Responder, a attempt, write writeHandler) wire.Status {
+func (n *Node) serveBallot(
+	request wire.AllocationRequest, ballot cluster.Ballot, responder Responder, a attempt, write writeHandler,
+) wire.Status {
 	if !wire.IsCounterAllowed(ballot.Counter, n.env.Clock) {
 		return wire.StatusInvalid
 	}

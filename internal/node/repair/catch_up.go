@@ -166,11 +166,13 @@ func (c *catchUp) fetchHistory(after uint64) {
 		reply := &wire.FetchHistoryReply{}
 		proceed := r.addTimeout(foregroundPeerTimeout, func(err error) { c.handlePage(reply, err) })
 		r.Environment.Transport.Call(peer, wire.ClassForeground, &request, reply, func(err error) {
-			// A late reply is copied too, or a large batch could never cross a slow network.
-			if err == nil {
-				err = c.storePage(peer, reply)
+			if err != nil {
+				proceed(err)
+				return
 			}
-			proceed(err)
+			// A late reply is copied too, or a large batch could never cross a slow network.
+			// That may wait for the disk, so it leaves the reader of the foreground connection.
+			r.Environment.Clock.AfterFunc(0, func() { proceed(c.storePage(peer, reply)) })
 		})
 		return
 	}

@@ -210,7 +210,9 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 type stepLimits struct{ stripeCount, byteCount int }
 
 // scanStripes advances the pass by one step, and returns its stripes and the size of their fragments.
-func (p *rebuildPass) scanStripes(store kv.Reader, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits) (stripes []missingStripe, byteCount int) {
+func (p *rebuildPass) scanStripes(
+	store kv.Reader, allocation cluster.AllocationID, slot cluster.Slot, limits stepLimits,
+) (stripes []missingStripe, byteCount int) {
 	scanCount := 0
 	isFull := func() bool {
 		scanCount++
