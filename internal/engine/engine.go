@@ -145,7 +145,7 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	timer := time.AfterFunc(closeTimeout, e.cancel)
-	e.stager.Stop()
+	e.stager.ForgetAllBlobs()
 	for end := time.Now().Add(closeTimeout); e.stager.HasPendingFragments() && time.Now().Before(end); {
 		time.Sleep(drainPollInterval)
 	}

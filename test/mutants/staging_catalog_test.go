@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 	{"last-stripe-is-unchecked", simulatorTest, []edit{{confirmationFile, "Count: end - first,", "Count: max(end-first-1, 1),"}}},
 	{"copy-is-unconfirmed", simulatorTest, []edit{{stagedCommitFile, "history.ChangeCopy, ", ""}}},
 	{"completion-is-unconfirmed", simulatorTest, []edit{{stagedCommitFile, "history.ChangeCompleteUpload, ", ""}}},
-	{"parts-are-not-looked-up", simulatorTest, []edit{{sharedContentFile, "if isListed[part.Number] {", "if !isListed[part.Number] {"}}},
+	{"parts-are-not-looked-up", simulatorTest, []edit{{sharedContentFile, "; isListed {", "; !isListed {"}}},
 	{"restore-is-not-looked-up", simulatorTest, []edit{
 		{sharedContentFile, "c.addLookup(makePastQuery(change.Path, change.Version), c.addFile)", ""},
 	}},

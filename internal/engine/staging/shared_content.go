@@ -1,6 +1,9 @@
 package staging
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -17,7 +20,7 @@ func (c *confirmation) resolveSharedContent() {
 	for i := range c.operation.Changes {
 		switch change := &c.operation.Changes[i]; change.Kind {
 		case history.ChangeCompleteUpload:
-			c.resolveParts(change)
+			c.resolveParts(change, 0)
 		case history.ChangeRestore:
 			c.addLookup(makePastQuery(change.Path, change.Version), c.addFile)
 		case history.ChangeRestorePrefix:
@@ -43,14 +46,11 @@ func makePastQuery(path string, version uint64) history.Query {
 func findCopySources(changes []history.Change) (sources []history.Query) {
 	// origins has each path that an earlier change wrote, with the path that its file had before the operation, or "".
 	origins := map[string]string{}
-	findOrigin := func(path string) string {
-		if origin, isWritten := origins[path]; isWritten {
-			return origin
-		}
-		return path
-	}
 	for _, change := range changes {
-		origin := findOrigin(change.Source)
+		origin, isWritten := origins[change.Source]
+		if !isWritten {
+			origin = change.Source
+		}
 		switch change.Kind {
 		case history.ChangeRename:
 			origins[change.Source] = ""
@@ -87,27 +87,25 @@ func (c *confirmation) resolveSource(query history.Query) {
 }
 
 // resolveParts needs no condition: a part that is replaced meanwhile is confirmed by the write that replaces it.
-func (c *confirmation) resolveParts(change *history.Change) {
-	isListed := make(map[uint32]bool, len(change.Parts))
-	for _, part := range change.Parts {
-		isListed[part.Number] = true
-	}
-	query := history.Query{Kind: history.QueryParts, Path: change.Path, Upload: change.Upload, WithExtents: true}
-	var addPage func(*history.Answer)
-	addPage = func(answer *history.Answer) {
+// A list that is not in ascending order fails the operation.
+func (c *confirmation) resolveParts(change *history.Change, afterPart uint32) {
+	query := history.Query{Kind: history.QueryParts, Path: change.Path, Upload: change.Upload, WithExtents: true, AfterPart: afterPart}
+	c.addLookup(query, func(answer *history.Answer) {
 		for _, part := range answer.Parts {
-			if isListed[part.Number] {
+			if _, isListed := slices.BinarySearchFunc(change.Parts, part.Number, comparePartNumber); isListed {
 				c.request.Shared = append(c.request.Shared, part.File.Extents...)
 			}
-			query.AfterPart = part.Number
 		}
 		if answer.Status == history.StatusNoSuchUpload {
 			c.resolveCompletedFile(change)
 		} else if answer.Truncated {
-			c.addLookup(query, addPage)
+			c.resolveParts(change, answer.Parts[len(answer.Parts)-1].Number)
 		}
-	}
-	c.addLookup(query, addPage)
+	})
+}
+
+func comparePartNumber(part history.CompletedPart, number uint32) int {
+	return cmp.Compare(part.Number, number)
 }
 
 // resolveCompletedFile applies to an upload that is gone. An earlier attempt may have completed it, and this one would

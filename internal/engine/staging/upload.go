@@ -2,6 +2,7 @@ package staging
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -18,8 +19,7 @@ type Upload struct {
 	events     taskqueue.Serial
 
 	// staged is the prefix of the blob in which each stripe has had its quorum.
-	staged    history.Blob
-	nextIndex uint32
+	staged history.Blob
 	// window has the admitted stripes that follow staged, oldest first.
 	window []*Stripe
 	// resume, unless nil, continues the caller once window has at most resumeLength stripes.
@@ -44,8 +44,9 @@ func (u *Upload) AddStripe(size int, admit func(*Stripe, error)) {
 			admit(nil, u.err)
 			return
 		}
-		stripe := &Stripe{Index: u.nextIndex, size: size, upload: u, stager: u.stager, blob: u.staged.ID}
-		u.nextIndex++
+		stripe := &Stripe{
+			Index: erasure.CountStripes(u.staged.Size) + uint32(len(u.window)), size: size, blob: u.staged.ID, upload: u, stager: u.stager,
+		}
 		u.window = append(u.window, stripe)
 		admit(stripe, nil)
 	})

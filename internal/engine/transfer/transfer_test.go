@@ -86,7 +86,7 @@ func runFakeGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 		g.env.Clock = g
 		g.stager = staging.NewStager(g.env)
 		test(t, g)
-		g.stager.Stop()
+		g.stager.ForgetAllBlobs()
 		g.calls.Wait()
 	})
 }

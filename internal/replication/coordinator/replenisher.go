@@ -27,8 +27,7 @@ const (
 type Replenisher struct {
 	env *wire.Environment
 
-	mutex sync.Mutex
-	// allocations is nil after Stop.
+	mutex           sync.Mutex
 	allocations     map[cluster.AllocationID]*replenishment
 	renewalInterval time.Duration
 }
@@ -67,9 +66,6 @@ func NewReplenisher(env *wire.Environment) *Replenisher {
 func (p *Replenisher) TrackBlob(allocation cluster.AllocationID, blob history.Blob) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.allocations == nil {
-		return
-	}
 	r := p.allocations[allocation]
 	if r == nil {
 		r = &replenishment{allocation: allocation, byID: map[cluster.UniqueID]*trackedBlob{}}
@@ -93,14 +89,13 @@ func (p *Replenisher) ForgetBlob(allocation cluster.AllocationID, blob cluster.U
 	}
 }
 
-// Stop is ForgetBlob for each present and future blob.
-func (p *Replenisher) Stop() {
+// ForgetAllBlobs is ForgetBlob for each blob.
+func (p *Replenisher) ForgetAllBlobs() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, r := range p.allocations {
 		clear(r.byID)
 	}
-	p.allocations = nil
 }
 
 func (p *Replenisher) handleTimer(r *replenishment) {
