@@ -19,7 +19,8 @@ var _ = registerMutants([]mutant{
 		}`},
 	}},
 	{"earlier-attempt-confirms", simulatorTest, []edit{
-		{writeConfirmerFile, "c.events.Run(c.checkContent)", `if submission.ConfirmedEpoch == w.env.Directory.GetGroup(w.Allocation.Group).Epoch {
+		{writeConfirmerFile, "c.events.Run(c.checkContent)", `
+		if submission.ConfirmedEpoch == w.env.Directory.GetGroup(w.Allocation.Group).Epoch {
 			c.cancelCheck = func() {}
 			done(nil)
 		} else {

@@ -100,7 +100,8 @@ func TestRestoreOfAPrefixHasTheLimitOfAnOperation(t *testing.T) {
 
 func TestCompletionConfirmsTheListedPartsOfEachPage(t *testing.T) {
 	const partCount = 3*pageLength + 1
-	change := history.Change{Kind: history.ChangeCompleteUpload, Parts: []history.CompletedPart{{Number: 2}, {Number: 4}, {Number: partCount}}}
+	listed := []history.CompletedPart{{Number: 2}, {Number: 4}, {Number: partCount}}
+	change := history.Change{Kind: history.ChangeCompleteUpload, Parts: listed}
 	actual, err := resolveChange(change, func(query history.Query) *history.Answer {
 		answer := &history.Answer{Truncated: query.AfterPart+pageLength < partCount}
 		for number := query.AfterPart + 1; number <= min(query.AfterPart+pageLength, partCount); number++ {

@@ -57,7 +57,9 @@ type segment struct {
 }
 
 // NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
-func NewDownload(ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool) *Download {
+func NewDownload(
+	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool,
+) *Download {
 	d := &Download{env: env, allocation: allocation, unrequested: extents, window: staging.MaxWindow, buffers: makeFreeList(stripePool)}
 	if mayStopEarly {
 		d.window = 1
@@ -83,7 +85,8 @@ func (d *Download) advanceSegment() error {
 		d.window = minReadAhead
 	}
 	d.releaseCurrent()
-	for len(d.inFlight) < d.window && len(d.unrequested) > 0 && (len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow) {
+	for len(d.inFlight) < d.window && len(d.unrequested) > 0 &&
+		(len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow) {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
 		fetchCount.Add(1)
@@ -140,7 +143,9 @@ func (d *Download) fetchSegment(s *segment) {
 	defer fetchCount.Add(-1)
 	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
 	shardSize := erasure.GetShardSize(stripeSize)
-	request := coordinator.StripeRequest{Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads}
+	request := coordinator.StripeRequest{
+		Allocation: d.allocation, Blob: s.blob.ID, Stripe: s.stripe, Class: wire.ClassBulk, Payloads: &s.payloads,
+	}
 	for slot := s.start / shardSize; slot*shardSize < s.end; slot++ {
 		request.Needed.Add(cluster.Slot(slot))
 	}

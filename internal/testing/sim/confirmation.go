@@ -113,7 +113,9 @@ func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents 
 // checkConfirmation runs when o is acknowledged with StatusOK.
 func (m *allocationModel) checkConfirmation(o *operation) {
 	s, e, kind := m.sim, o.evidence, o.submission.Operation.Changes[0].Kind
-	extents := slices.DeleteFunc(slices.Clone(e.extents), func(extent history.Extent) bool { return m.isConfirmedByOverlap(o, extent.Blob.ID) })
+	extents := slices.DeleteFunc(slices.Clone(e.extents), func(extent history.Extent) bool {
+		return m.isConfirmedByOverlap(o, extent.Blob.ID)
+	})
 	s.markIf(len(extents) < len(e.extents), markContentOfOverlappingWrite)
 	if len(extents) == 0 {
 		return

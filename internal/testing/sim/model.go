@@ -183,7 +183,8 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 			storedCount += countTrue(epochs>>member.JoinEpoch&1 != 0 || (!blob.isStaged && epochs != 0))
 		}
 		if storedCount < cluster.WriteQuorum {
-			s.failf("durability: version %d names blob %v, whose stripe %d only %d members have stored", batch.Version, named.ID, stripe, storedCount)
+			s.failf("durability: version %d names blob %v, whose stripe %d only %d members have stored",
+				batch.Version, named.ID, stripe, storedCount)
 		}
 	}
 	if blob.isCollected {

@@ -120,7 +120,9 @@ type multipartUpload struct {
 func (c *client) createUpload(proceed func(*multipartUpload)) {
 	s := c.sim
 	u := &multipartUpload{client: c, content: s.drawStagedContent()}
-	u.part = history.Change{Kind: history.ChangePutPart, Path: s.drawPath(), Upload: cluster.UniqueID{Origin: s.random.Uint64()}, PartNumber: 1}
+	u.part = history.Change{
+		Kind: history.ChangePutPart, Path: s.drawPath(), Upload: cluster.UniqueID{Origin: s.random.Uint64()}, PartNumber: 1,
+	}
 	create := u.part
 	setContent(&create, u.content)
 	create.Kind, create.Content = history.ChangeCreateCheckedUpload, history.Content{}

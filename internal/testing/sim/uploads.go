@@ -71,7 +71,8 @@ func (c *client) stageContent(change history.Change, content []byte, commit func
 	c.model.stagedBlobs = append(c.model.stagedBlobs, blob.ID)
 	s.logf("%s uploads %d bytes as blob %v", c.name, blob.Size, blob.ID)
 
-	u := &streamedUpload{client: c, upload: c.stager.StartUpload(c.model.id, blob.ID, new(deadline.Deadline)), blob: blob.ID, unsent: content}
+	upload := c.stager.StartUpload(c.model.id, blob.ID, new(deadline.Deadline))
+	u := &streamedUpload{client: c, upload: upload, blob: blob.ID, unsent: content}
 	u.maxInputDelay = drawElement(s, 0, 0, 0, 0, 0, time.Millisecond, 20*time.Millisecond, 500*time.Millisecond)
 	u.done = func(err error) {
 		s.logf("%s: upload of blob %v returns error %v", c.name, blob.ID, err)
