@@ -41,3 +41,38 @@ func TestDiskWithAnUnlistedEarlierCertificateObtainsANewOne(t *testing.T) {
 	require.NoError(t, c.startNode(t.Context(), mounted))
 	require.True(t, mounted.LostState)
 }
+
+// Empty controllers give new IDs to a gateway and a spare node that have lost their disks. The backup has their earlier ones.
+func TestBackupRevivesNoEarlierHolderOfAName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	c.createAllocation("film")
+	startSpareAndGateway := func() (*testNode, *api.Client) {
+		spare := &testNode{name: "spare", directory: t.TempDir()}
+		require.NoError(t, c.startNode(t.Context(), spare))
+		return spare, c.startGateway()
+	}
+	spare, gateway := startSpareAndGateway()
+	backupPath := c.writeBackup()
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	spare.Close()
+	gateway.Close()
+	c.wipeAllControllers()
+	c.startAllControllers()
+	waitUntil(t, c.isCurrent)
+	startSpareAndGateway()
+
+	c.wipeAllControllers()
+	c.configs[0].RestoreFrom = backupPath
+	c.startAllControllers()
+	waitUntil(t, c.isCurrent)
+	waitUntil(t, func() bool {
+		status := c.getStatus()
+		return status.NodesUp == 11 && status.GatewaysUp == 1
+	})
+	status := c.getStatus()
+	require.Equal(t, [2]int{11, 1}, [2]int{status.NodesTotal, status.GatewaysTotal})
+}

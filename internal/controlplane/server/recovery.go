@@ -173,6 +173,7 @@ func (t *transaction) advanceRecovery(isForced bool) {
 	t.restoreOriginalNames()
 	if isFinished {
 		t.header.Recovery.IsActive = false
+		t.removeSupersededNodes()
 		t.putHeader()
 	}
 }

@@ -38,6 +38,7 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 		isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
 		if !isWaiting && t.adoptCertificate(from.Peer) == nil {
 			t.witnesses.put(id, witnessRecord{Node: id, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk})
+			t.removeSupersededNodes()
 		}
 		return nil
 	})
@@ -189,6 +190,23 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessS
 	}
 }
 
+// removeSupersededNodes removes each node whose name has a later ID, as when a lost history never heard of it. No command can
+// name such a node. Only a finished recovery shows that it is in no group.
+func (t *transaction) removeSupersededNodes() {
+	if t.header.isRecovering() {
+		return
+	}
+	for _, node := range t.base.nodes {
+		name := t.names.get(formatNameKey(security.RoleNode, node.Name))
+		isSuperseded := name != nil && name.ID > uint32(node.ID)
+		if isSuperseded && !t.isRemoved(node.ID) && len(t.base.groupsByNode[node.ID]) == 0 {
+			removed := *node
+			removed.State, removed.Up = cluster.NodeRemoved, false
+			t.putNode(removed)
+		}
+	}
+}
+
 // mergeDisk keeps the latest state that anyone has seen the node's disk in. Every earlier image of that disk then fails its proof.
 func (t *transaction) mergeDisk(id cluster.NodeID, seen api.DiskPosition) {
 	recorded := t.disks.get(id)
@@ -259,6 +277,11 @@ func (t *transaction) adoptCertificate(peer security.Peer) error {
 		if holder := t.names.get(formatNameKey(peer.Role, other)); holder != nil && holder.ID == peer.ID && other != peer.Name {
 			return api.NewError(api.ErrPermission, "ID %d of %s belongs to %q; start it with an empty data directory", peer.ID, peer, other)
 		}
+	}
+	if peer.Role == security.RoleGateway && !isSameID && record.ID != 0 {
+		// A command finds only the latest gateway of a name, so nothing else could remove the earlier one.
+		earlier := cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: peer.Name, IsRemoved: true}
+		t.gateways.put(earlier.ID, earlier)
 	}
 	record.ID, record.PublicKey = peer.ID, peer.PublicKey[:]
 	t.names.put(key, record)
