@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -63,4 +64,39 @@ func TestHoldEndsWithSilenceADisplacementOrARecovery(t *testing.T) {
 	contender.Coordinator.Recover(func(err error) { results = append(results, err) })
 	c.Clock.Advance(10 * time.Millisecond)
 	require.Equal(t, []error{nil}, results)
+}
+
+// splittingTransport makes the members promise remainingCount times, as they do if the holder's requests to them are late.
+type splittingTransport struct {
+	wire.Transport
+	remainingCount int
+}
+
+func (s *splittingTransport) Call(to cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	if prepare, isPrepare := request.(*wire.Prepare); isPrepare && s.remainingCount > 0 {
+		s.remainingCount--
+		insistent := *prepare
+		insistent.YieldsToHolder = false
+		request = &insistent
+	}
+	s.Transport.Call(to, class, request, reply, done)
+}
+
+// The contender has six promises, and needs one of the three members that still hear from the holder.
+func TestContenderBesideADownMemberLearnsThatTheHolderHasWon(t *testing.T) {
+	c, client := startCluster(t)
+	holder, contender := newTestHome(c, client.Allocation, 1), newTestHome(c, client.Allocation, 2)
+	c.KillNodes(10)
+	holder.Put("file", "content")
+	contender.Environment.Transport = &splittingTransport{Transport: contender.Environment.Transport, remainingCount: cluster.DataCount}
+	var results []error
+	submission := contender.MakePut("other", "content")
+	contender.Coordinator.Submit(submission, func(_ history.Result, err error) { results = append(results, err) })
+	for range 20 {
+		c.Clock.Advance(5 * time.Millisecond)
+		_, err := holder.submitPut(t, c, contender.home)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []error{wire.ErrContended}, results)
+	require.Equal(t, holder.home, submission.Holder)
 }

@@ -82,9 +82,18 @@ func (c *Coordinator) advancePrepare(t *term) {
 	case p.plan != nil && !c.shouldAwaitVotes(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
 		c.activateTerm(t)
+	case hasEnoughReplies && c.isBlockedByHeldMinority(t):
+		// Only a new ballot asks all members again, and shows whether the holder has taken back those that promised.
+		c.endTerm()
 	default:
 		c.sendPrepares(t)
 	}
+}
+
+// isBlockedByHeldMinority reports whether a quorum needs members that name another home, because further ones are down.
+func (c *Coordinator) isBlockedByHeldMinority(t *term) bool {
+	p := t.prepare
+	return p.held != 0 && p.plan == nil && c.getHealthy(t, p.pending) == 0 && c.hasReached(p.retryAt)
 }
 
 // yieldToHolder ends the term, and returns the submissions that may go to holder.
