@@ -39,7 +39,7 @@ func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration) route 
 	r := w.router
 	chosen := route{home: r.config.Self, displaced: w.failedHome}
 	var first wire.Home
-	for home := range r.rankHomes(w.Allocation, hint) {
+	for home := range r.rankHomes(w.Allocation, hint, now) {
 		if home == first || home == w.failedHome {
 			continue
 		}
@@ -76,18 +76,22 @@ func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
 }
 
 // rankHomes iterates over the allocation's homes in order of preference. For a Go client, the members follow the gateways.
-func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint) iter.Seq[wire.Home] {
+func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint, now time.Duration) iter.Seq[wire.Home] {
 	return func(yield func(wire.Home) bool) {
 		if hint != nil && !hint.home.IsZero() && !yield(hint.home) {
 			return
 		}
-		for gateway := range rankGateways(r.config.ListGateways(), r.config.Self.Gateway, allocation) {
-			if !yield(wire.Home{Gateway: gateway}) {
-				return
+		// Gateways that cannot reach each other would displace each other forever. A member is a home that all of them reach.
+		isPartitioned := hint != nil && hint.wasSuspected && r.getPeer(hint.home).isHung(now)
+		if !isPartitioned {
+			for gateway := range rankGateways(r.config.ListGateways(), r.config.Self.Gateway, allocation) {
+				if !yield(wire.Home{Gateway: gateway}) {
+					return
+				}
 			}
 		}
 		group := r.env.Directory.GetGroup(allocation.Group)
-		if group == nil || !r.isGoClient() {
+		if mayUseMembers := r.isGoClient() || isPartitioned; group == nil || !mayUseMembers {
 			return
 		}
 		firstSlot := computeScore(allocation, 0) % cluster.MemberCount

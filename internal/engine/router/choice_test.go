@@ -81,18 +81,34 @@ func TestWritesFollowTheNamedHolderWhileOthersUseItToo(t *testing.T) {
 	b.requireRequestCounts(2, 0, 4)
 }
 
+// makeObservedWrite returns a write, and access to the submission of its latest attempt.
+func makeObservedWrite() (write Write, getSubmission func() *coordinator.Submission) {
+	var latest *coordinator.Submission
+	write = makeTestWrite()
+	write.Confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
+		latest = submission
+		done(nil)
+		return func() {}
+	}
+	return write, func() *coordinator.Submission { return latest }
+}
+
 func TestHolderThatMembersHearIsDisplacedOnlyAfterALastingSuspicion(t *testing.T) {
 	b := newTestbed(t)
 	b.requireCommit()
 	b.gateways[0] = hungGateway
 	b.gateways[1].replies = slices.Repeat([]wire.WriteReply{makeRedirection(b.getHome(0))}, 1000)
-	b.router.Commit(makeTestWrite(), func(history.Result, error) {})
+	write, getSubmission := makeObservedWrite()
+	b.router.Commit(write, func(history.Result, error) {})
 	isDisplaced := func(request *wire.WriteRequest) bool { return request.Displaced == b.getHome(0) }
 	b.clock.Advance(maxProbeLatency)
 	require.False(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced))
 	require.Less(t, len(b.gateways[1].requests), 2*int(maxProbeLatency/checkInterval), "the detours are paced")
+	require.False(t, b.hasLocalAttempt)
 	b.clock.Advance(100 * time.Millisecond)
-	require.True(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced))
+	require.Equal(t, b.getHome(0), getSubmission().Displaced)
+	require.False(t, slices.ContainsFunc(b.gateways[1].requests, isDisplaced), "the holder may not reach another gateway")
+	require.True(t, b.hasLocalAttempt, "the testbed has no member")
 }
 
 func TestHomeWithoutAQuorumIsDisplacedForThatAllocation(t *testing.T) {
@@ -110,18 +126,12 @@ func TestOnlyTheLastAttemptWaitsForSilentMembers(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0].replies = []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}
 	b.gateways[1].replies = b.gateways[0].replies
-	write := makeTestWrite()
-	var last *coordinator.Submission
-	write.Confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
-		last = submission
-		done(nil)
-		return func() {}
-	}
+	write, getSubmission := makeObservedWrite()
 	b.requireFailureInTime(write, wire.ErrUnavailable)
 	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
 	require.True(t, b.getRequest(1, 0).ReturnsIfCutOff)
 	require.True(t, b.hasLocalAttempt)
-	require.False(t, last.ReturnsIfCutOff, "the nodes may be down for everyone")
+	require.False(t, getSubmission().ReturnsIfCutOff, "the nodes may be down for everyone")
 }
 
 func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {

@@ -24,10 +24,8 @@ type entry struct {
 type holderHint struct {
 	home      wire.Home
 	expiresAt time.Duration
-}
-
-func (e *entry) setHolder(home wire.Home, now time.Duration) {
-	e.holder.Store(&holderHint{home: home, expiresAt: now + idlePeriod})
+	// wasSuspected means that members still heard from home while this process did not.
+	wasSuspected bool
 }
 
 // getHolder returns nil unless a hint is in force.

@@ -168,7 +168,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
 		w.retryWrite(now)
 	case errors.Is(err, wire.ErrContended):
-		w.entry.setHolder(ended.Holder, now)
+		w.setHolder(ended.Holder, now)
 		w.retryAfterDetour(now)
 	case isQuorumFailure(err) && w.mayTryAnotherCoordinator(home):
 		w.quorumFailureCount++
@@ -220,8 +220,12 @@ func (w *routedWrite) renewHolder(home wire.Home, result history.Result, now tim
 	hasOtherWriters := result.Version > w.Submission.Operation.KnownVersion+1
 	isStillShared := hasOtherWriters && w.entry.getHolder(now) != nil
 	if !home.IsZero() && (isStillShared || w.quorumFailureCount > 0) {
-		w.entry.setHolder(home, now)
+		w.setHolder(home, now)
 	}
+}
+
+func (w *routedWrite) setHolder(home wire.Home, now time.Duration) {
+	w.entry.holder.Store(&holderHint{home: home, expiresAt: now + idlePeriod, wasSuspected: w.router.getPeer(home).isSuspected()})
 }
 
 // retryAfterDetour follows the first hint at once. Further ones mean that homes disagree, which takes time to settle.
