@@ -87,14 +87,28 @@ func (a *Allocation) inspectGroup(ctx context.Context, id cluster.AllocationID) 
 // isLost reports whether the allocation can never commit again: a removed
 // node does not return, and admitting a joining member needs DataCount votes.
 func (a *Allocation) isLost(ctx context.Context, id cluster.AllocationID) bool {
-	inspection, _ := a.inspectGroup(ctx, id) // After an error, no member counts as lost.
-	clusterMap, lostCount := a.getEngine().GetControl().GetMap(), 0
+	clusterMap := a.getEngine().GetControl().GetMap()
+	lacksVoters := func(group *cluster.Group, joining cluster.SlotSet) bool {
+		voting := cluster.AllSlots &^ joining
+		for slot, member := range group.Members {
+			if clusterMap.IsRemoved(member.Node) {
+				voting.Remove(cluster.Slot(slot))
+			}
+		}
+		return voting.Count() < cluster.DataCount
+	}
+	// The map has every member that may be joining. An inspection waits for the silent ones, which would delay an ordinary refusal.
+	if group := clusterMap.Groups[id.Group]; group == nil || !lacksVoters(group, group.Joining) {
+		return false
+	}
+	inspection, err := a.inspectGroup(ctx, id)
+	var joining cluster.SlotSet
 	for slot, member := range inspection.Members {
-		if member.State == memberJoining || clusterMap.IsRemoved(inspection.group.Members[slot].Node) {
-			lostCount++
+		if member.State == memberJoining {
+			joining.Add(cluster.Slot(slot))
 		}
 	}
-	return cluster.MemberCount-lostCount < cluster.DataCount
+	return err == nil && lacksVoters(inspection.group, joining)
 }
 
 // askMembers returns a channel that receives one reply or error for each member.

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,4 +133,16 @@ func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 			requireFiles(t, c, "film", files)
 		})
 	}
+}
+
+// After its refusal, a forced deletion checks whether the allocation is lost. That may not wait for the members that are silent.
+func TestForcedDeletionWithoutAQuorumFailsInTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	members, admin := getMembers(t, createAllocation(t, c, "film")), c.NewClient()
+	c.Pause(members[:4]...)
+	defer c.Resume(members[:4]...)
+	start := time.Now()
+	require.ErrorIs(t, admin.DeleteAllocation(t.Context(), "film", client.DeleteAllocationOptions{Force: true}), client.ErrUnavailable)
+	require.Less(t, time.Since(start), 5*time.Second)
 }
