@@ -77,7 +77,7 @@ Opening a table cannot report a miss, because the file cache hands that error to
 Before, the backlog at 2,100 op/s also filled the phases without opens, so its ratio means nothing. After, no call failed, and a cold open took 7 to 8 ms at the median.
 
 I took the saves' 87 ms for a defect. In eight further measurements at 2,100 op/s their ratio was 0.52 to 2.75. In four of those, a separate process timed `fdatasync` on the same disk:
-every burst of slow saves without slow stats coincided with a stall of that sync, with or without opens. The stats' ratio was 1.00 to 1.40, against 1.03 to 1.15 beside opens without a delay.
+10 of the 11 bursts of slow saves without slow stats coincided with a stall of that sync, with or without opens. The stats' ratio was 1.00 to 1.40, against 1.03 to 1.15 beside opens without a delay.
 So at that rate the bound of 1.2 is not shown on a saturated machine; the hand-offs to workers are the likely cost.
 
 A download of 400 MiB through the CLI, after the segments were dropped from the page cache, took 772 to 858 ms before and 718 to 813 ms after (three alternating runs).
