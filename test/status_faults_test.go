@@ -84,6 +84,7 @@ func TestStatusNamesANodeWhoseFilesWereDeleted(t *testing.T) {
 	require.Equal(t, client.HealthDegraded, status.Health)
 	require.LessOrEqual(t, status.TolerableLosses, 3)
 	require.Contains(t, strings.Join(status.Causes, "\n"), filepath.Base(segments[0]))
+	require.Contains(t, c.Run("scrub", "--wait").Stderr, "deleted or inaccessible files: node-3")
 
 	c.Kill("node-3")
 	c.Start("node-3")

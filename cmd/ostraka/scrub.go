@@ -20,7 +20,7 @@ func newScrubCommand() *cobra.Command {
 		Use:   "scrub",
 		Short: "Verify every stored fragment now, and replace the damaged ones",
 		Long: "Verify every stored fragment now, and replace the damaged ones. 'ostraka repair status' shows the progress.\n" +
-			"With --wait, the exit code is 1 if a file cannot be rebuilt, a node is down, or repair is paused.",
+			"With --wait, the exit code is 1 if a file cannot be rebuilt, a node is down or cannot open its files, or repair is paused.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return useClient(command, func(connection *client.Client) error {
@@ -49,6 +49,8 @@ func checkScrubResult(status *client.RepairStatus) error {
 		return errors.New("repair is " + pausedDescription)
 	case len(status.DownNodes) > 0:
 		return fmt.Errorf("these nodes are down, and scrub when they return: %s", strings.Join(status.DownNodes, " "))
+	case len(status.NodesWithMissingFiles) > 0:
+		return fmt.Errorf("these nodes have deleted or inaccessible files: %s", strings.Join(status.NodesWithMissingFiles, " "))
 	default:
 		return nil
 	}

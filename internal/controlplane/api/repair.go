@@ -83,9 +83,11 @@ type RepairStatus struct {
 	// Nodes has those with pending work, the largest backlog first.
 	Nodes []NodeRepair `json:"nodes"`
 	// DownNodes did not report, so their backlog is unknown.
-	DownNodes          []string            `json:"down_nodes,omitempty"`
-	Scrub              ScrubStatus         `json:"scrub"`
-	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
+	DownNodes []string `json:"down_nodes,omitempty"`
+	// NodesWithMissingFiles have the finding FindingStoreFilesMissing, so their scrub proves nothing.
+	NodesWithMissingFiles []string            `json:"nodes_with_missing_files,omitempty"`
+	Scrub                 ScrubStatus         `json:"scrub"`
+	UnrebuildableFiles    []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
 }
 
 // GetRepairStatus asks every node for a new report. It needs an admin key.

@@ -62,11 +62,15 @@ func (c *controller) summarizeRepair(nodes map[cluster.NodeID]*cluster.Node, mai
 			addNodeRepair(status, api.NodeRepair{Node: node.Name, RepairReport: report.Repair})
 			status.Scrub.CheckedFragments += report.Scrub.CheckedFragments
 			status.Scrub.DamagedFragments += report.Scrub.DamagedFragments
+			if slices.ContainsFunc(report.Findings, func(finding api.Finding) bool { return finding.Kind == api.FindingStoreFilesMissing }) {
+				status.NodesWithMissingFiles = append(status.NodesWithMissingFiles, node.Name)
+			}
 		} else if node.State != cluster.NodeRemoved {
 			status.DownNodes = append(status.DownNodes, node.Name)
 		}
 	}
 	slices.Sort(status.DownNodes)
+	slices.Sort(status.NodesWithMissingFiles)
 	slices.SortFunc(status.Nodes, func(a, b api.NodeRepair) int {
 		return cmp.Or(cmp.Compare(b.CountItems(), a.CountItems()), cmp.Compare(a.Node, b.Node))
 	})

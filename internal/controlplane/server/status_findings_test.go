@@ -196,6 +196,17 @@ func TestNodeThatOnlyTheControllersMissIsNotCalledLost(t *testing.T) {
 	require.Contains(t, causes[1], "node n2: is down")
 }
 
+func TestGroupThatCannotRecoverGetsNoAdviceToAddNodes(t *testing.T) {
+	for removedCount, expected := range map[cluster.NodeID]string{4: "add nodes, and start", 5: "new nodes do not help"} {
+		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+		s.stopNodes(1, removedCount)
+		for index := range removedCount {
+			s.view.nodes[index+1].State = cluster.NodeRemoved
+		}
+		require.Contains(t, fmt.Sprint(s.buildStatus().Causes), expected)
+	}
+}
+
 func TestFailureDomainThatHoldsOnlyWhatItMustIsNoFinding(t *testing.T) {
 	for _, domainCount := range []int{2, 3, 4, 5, 12} {
 		require.Empty(t, newStatusScenario(t, domainCount, 6, 500).buildStatus().Findings, "%d domains", domainCount)

@@ -43,7 +43,8 @@ func (b *statusBuilder) summarizeGateways() {
 		if !gateway.Up {
 			b.addFindings(api.Finding{
 				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
-				Description: "is down", NextStep: "start it, or run `ostraka gateways remove " + gateway.Name + "`",
+				Description: "is down, or does not reach the controllers",
+				NextStep:    "start it, or read its log; if you no longer use it, run `ostraka gateways remove " + gateway.Name + "`",
 			})
 			continue
 		}

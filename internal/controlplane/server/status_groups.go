@@ -47,6 +47,7 @@ func (b *statusBuilder) summarizeGroups() {
 			summary := b.evidence.groups[id].summarize()
 			b.addBacklog(totals, group, &summary, allocationCount)
 			b.checkQuorums(group, &summary, allocationCount)
+			b.checkRemovedMembers(group)
 			b.checkUploads(group)
 			b.addDomains(totals, group, &summary, allocationCount)
 		}
@@ -143,13 +144,31 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary
 		finding.Description = fmt.Sprintf("%s, because these members are low on disk space: %s", refusal, b.view.formatMembers(group, full))
 		b.addFindings(finding)
 	}
-	if removed := b.view.selectSlots(group, func(node *cluster.Node) bool { return node.State == cluster.NodeRemoved }); removed != 0 {
-		b.addFindings(api.Finding{
-			Kind: findingVacantSlot, Severity: api.HealthDegraded, Subject: finding.Subject,
-			Description: "has removed members, which wait for a spare node and 6 voting members: " + b.view.formatMembers(group, removed),
-			NextStep:    "add nodes, and start the members that are down",
-		})
+}
+
+func (b *statusBuilder) checkRemovedMembers(group *cluster.Group) {
+	removed := b.view.selectSlots(group, func(node *cluster.Node) bool { return node.State == cluster.NodeRemoved })
+	if removed == 0 {
+		return
 	}
+	finding := api.Finding{
+		Kind: findingVacantSlot, Severity: api.HealthDegraded, Subject: fmt.Sprint("group ", group.ID),
+		Description: "has removed members, which wait for a spare node and 6 voting members: " + b.view.formatMembers(group, removed),
+		NextStep:    "add nodes, and start the members that are down",
+	}
+	// A member that the map calls joining may have been admitted since, so only its own report counts.
+	lost := removed
+	for slot, report := range b.evidence.groups[group.ID].members {
+		if report != nil && report.Joining > 0 {
+			lost.Add(cluster.Slot(slot))
+		}
+	}
+	if lost.Count() > maxReplacedCount {
+		finding.Description = "cannot replace its removed members, because 6 must vote, and these are removed or joining: " +
+			b.view.formatMembers(group, lost)
+		finding.NextStep = "new nodes do not help; `ostraka allocation inspect` shows which allocations are lost; delete only those"
+	}
+	b.addFindings(finding)
 }
 
 func (t *topology) formatMembers(group *cluster.Group, slots cluster.SlotSet) string {

@@ -26,7 +26,7 @@ func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 	if filesErr != nil {
 		findings = append(findings, api.Finding{
 			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
-			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it would lose data if it stopped: %q", filesErr),
+			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it does not count toward redundancy: %q", filesErr),
 			NextStep:    "restore the mount or the permissions; if the files are deleted, drain it, or restart one such node at a time",
 		})
 	}

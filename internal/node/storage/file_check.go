@@ -12,6 +12,7 @@ const probeFileName = "PROBE"
 
 // CheckFiles returns an error if a segment file is no longer in the store's directory, or the directory is inaccessible.
 // Reads and writes do not notice that, because their descriptors stay valid until the process ends.
+// It also repeats each open that has failed, so that the error lasts as long as its cause.
 func (s *Store) CheckFiles() error {
 	// A segment is listed only after its file exists, so the directory is read second.
 	segments := s.segments.listSegments()
@@ -24,8 +25,14 @@ func (s *Store) CheckFiles() error {
 		isPresent[name] = true
 	}
 	for _, segment := range segments {
-		if !isPresent[segment.id.getFileName()] && !segment.isRemoved() {
-			return fmt.Errorf("%s does not exist", s.directory.getSegmentPath(segment.id))
+		var err error
+		if !isPresent[segment.id.getFileName()] {
+			err = fmt.Errorf("%s does not exist", s.directory.getSegmentPath(segment.id))
+		} else if segment.hasOpenFailed.Load() {
+			err = s.segments.openSegment(segment)
+		}
+		if err != nil && !segment.isRemoved() {
+			return err
 		}
 	}
 	_, formatErr := s.directory.fs.Stat(s.directory.getPath(formatFileName))

@@ -57,3 +57,19 @@ func TestProbeFailsOnlyForAFailedDevice(t *testing.T) {
 		require.Equal(t, isFailure, store.ProbeDevice() != nil, "%v", cause)
 	}
 }
+
+func TestFailedOpenIsReportedUntilItSucceeds(t *testing.T) {
+	image, _ := makeStoreImage(t, 60)
+	var isFailing atomic.Bool
+	filesystem := injectReadErrors(image, func(path string) bool { return isFailing.Load() && strings.HasSuffix(path, ".log") })
+	store := openTestStore(t, newTestOptions(filesystem, manualLimits))
+	key := makeFragmentKey(40)
+	require.NoError(t, store.segments.getSegment(parseLocation(store.Get(key)).address.getSegment()).closeFile(false))
+
+	isFailing.Store(true)
+	_, err := store.ReadFragment(key)
+	require.Error(t, err)
+	require.ErrorIs(t, store.CheckFiles(), syscall.EIO)
+	isFailing.Store(false)
+	require.NoError(t, store.CheckFiles())
+}

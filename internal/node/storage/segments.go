@@ -21,6 +21,8 @@ const (
 type segment struct {
 	id   segmentID
 	size atomic.Int64
+	// hasOpenFailed describes the last attempt to open the file.
+	hasOpenFailed atomic.Bool
 
 	// mutex is held for reading during I/O on file, and for writing to open or close it.
 	mutex   sync.RWMutex
@@ -206,6 +208,7 @@ func (s *segmentSet) openSegment(target *segment) error {
 		return nil
 	}
 	file, err := s.directory.fs.Open(s.directory.getSegmentPath(target.id))
+	target.hasOpenFailed.Store(err != nil)
 	if err == nil {
 		target.file = file
 	}
