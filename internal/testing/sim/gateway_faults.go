@@ -95,8 +95,11 @@ func (s *simulation) hideGateway(m *machine, description string, getList func(*p
 func (s *simulation) pauseOriginDuringLongHistory() {
 	c := s.newOrigin(s.models[0])
 	s.runWithHealthyNetwork(func() {
-		c.submitWrite(c.newInlinePut(s.drawPath()), nil)
-		s.clock.Advance(s.drawDuration(time.Millisecond, 2*time.Millisecond))
+		o := c.newInlinePut(s.drawPath())
+		c.submitWrite(o, nil)
+		// Before the decision, the coordinator must repeat the write under a new ballot. After it, only the reply is late.
+		batchCount, awaitsDecision := len(c.model.batches), s.drawChance(3)
+		s.clock.AdvanceUntil(20*time.Millisecond, func() bool { return o.result != nil || !awaitsDecision && len(c.model.batches) > batchCount })
 	})
 	c.suspendProcess()
 	s.writeLongHistory()

@@ -239,7 +239,7 @@ func (c *call) finishAfter(delay time.Duration, err error) {
 func (c *call) failAfterLoss() {
 	if c.done != nil {
 		s, timeout := c.sender.sim, callTimeout
-		if s.profile.retransmitsToHomes && isForwardedKind(c.kind) {
+		if s.profile.reportsLossQuickly {
 			timeout = time.Second
 		}
 		c.finishAfter(s.drawDuration(s.profile.resetDelay, time.Second, timeout), errConnectionLost)

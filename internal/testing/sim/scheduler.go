@@ -14,9 +14,9 @@ type profile struct {
 	disruptionRate, lateDeliveryRate, duplicationRate, replyLossRate int
 	// forwardingDisruptionRate applies to the messages between origins and homes.
 	forwardingDisruptionRate int
-	// retransmitsToHomes reports the loss of such a message within a second. Otherwise its
-	// connection alone may stay broken until the call's timeout, while the home answers probes.
-	retransmitsToHomes bool
+	// reportsLossQuickly fails a lost call within a second, which stands for TCP's retransmission once a partition has ended.
+	// Otherwise the call may hang until its timeout while its target answers all others.
+	reportsLossQuickly bool
 	// byteTime is how long each byte of a request occupies its sender's link.
 	byteTime, extraLatency time.Duration
 	jitter, resetDelay     time.Duration
