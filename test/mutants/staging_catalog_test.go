@@ -8,7 +8,7 @@ const (
 	writeConfirmerFile = "engine/staging/confirmation.go"
 )
 
-// The rules of journal/staging.md. The simulator's check of each acknowledgement finds them.
+// The rules of journal/staging.md. The simulator's check of each acknowledgement finds all but the last two in its first schedules.
 var _ = registerMutants([]mutant{
 	{"stage-receipts-confirm", simulatorTest, []edit{
 		{writeConfirmerFile, "c.events.Run(c.checkContent)", `if w.decided == nil {
@@ -41,9 +41,10 @@ var _ = registerMutants([]mutant{
 	{"copy-follows-a-rename", simulatorTest, []edit{
 		{sharedContentFile, "c.operation.Conditions = append(c.operation.Conditions, condition)", ""},
 	}},
-	{"repeated-copy-confirms-the-new-source", "internal/engine/staging.TestRepeatedCopyConfirmsTheEarlierSourceToo", []edit{
-		{sharedContentFile, "if c.isRepeated {", "if false {"},
-	}},
+	{"repeated-copy-confirms-the-new-source",
+		"internal/engine/staging.TestEarlierAttemptOfACopyIsAcknowledgedOnlyWithAnUnchangedSource", []edit{
+			{stagedCommitFile, " && w.hasNewSource:", " && false:"},
+		}},
 	{"repeated-completion-confirms-any-file", "internal/engine/staging.TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile", []edit{
 		{sharedContentFile, " || answer.File.ETag != history.GetMultipartETag(change.Parts)", ""},
 	}},

@@ -16,7 +16,11 @@ import (
 // maxSourceChanges bounds the repetitions of a copy whose source is replaced by a rename between its confirmation and its commit.
 const maxSourceChanges = 64
 
-var errSourceChanged = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
+var (
+	errSourceChanged   = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
+	errCopyUnconfirmed = fmt.Errorf("%w: an earlier attempt copied a source that has changed, so its content was not confirmed",
+		wire.ErrOutcomeUnknown)
+)
 
 // sharingKinds are the changes that give committed content another reference. A rename only moves one.
 var sharingKinds = []history.ChangeKind{
@@ -51,6 +55,8 @@ type confirmedWrite struct {
 	cancelOperation func(cause error)
 	cancelCause     error
 	operationCount  int
+	// hasNewSource is that of the last confirmation, which sets it before its attempt begins.
+	hasNewSource bool
 }
 
 // Commit is router.Router.Commit for any write, whose Confirm it sets. The uploads of its staged blobs must have finished.
@@ -108,9 +114,12 @@ func (w *confirmedWrite) commitOperation() {
 }
 
 // handleResult repeats an operation that failed a condition of its confirmation. That one is decided and had no effect.
+// The recorded result of an earlier attempt is acknowledged only if the last confirmation has covered what that attempt copied.
 func (w *confirmedWrite) handleResult(result history.Result, err error) {
 	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
 	switch {
+	case result.Duplicate && result.Status == history.StatusOK && w.hasNewSource:
+		w.endWrite(history.Result{}, errCopyUnconfirmed)
 	case !isSourceChanged:
 		w.endWrite(result, err)
 	case w.cancelCause != nil, w.operationCount == maxSourceChanges:

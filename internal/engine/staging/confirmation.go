@@ -35,8 +35,8 @@ type confirmation struct {
 	lookups      []lookup
 	pendingCount int
 	cancelCheck  func()
-	// isRepeated means that an earlier attempt has had a confirmation.
-	isRepeated bool
+	// hasNewSource means that a lookup has found a source written or removed since the write began.
+	hasNewSource bool
 	// done is nil once the confirmation has ended.
 	done func(error)
 }
@@ -50,7 +50,7 @@ type lookup struct {
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
 	c := &confirmation{
-		write: w, submission: submission, operation: w.Submission.Operation, isRepeated: submission.ConfirmedEpoch != 0, done: done,
+		write: w, submission: submission, operation: w.Submission.Operation, done: done,
 		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
 	}
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
@@ -121,6 +121,7 @@ func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
 	c.done = nil
 	if err == nil {
 		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
+		c.write.hasNewSource = c.hasNewSource
 	}
 	done(err)
 }

@@ -11,11 +11,6 @@ import (
 func (c *confirmation) resolveSharedContent() {
 	for _, query := range findCopySources(c.operation.Changes) {
 		c.resolveSource(query)
-		// An earlier attempt may have copied a source that has changed since, and this one would return its result.
-		if c.isRepeated {
-			query.AtVersion, query.Version = true, c.write.decided.Version
-			c.addLookup(query, c.addFile)
-		}
 	}
 	for i := range c.operation.Changes {
 		switch change := &c.operation.Changes[i]; change.Kind {
@@ -81,6 +76,7 @@ func (c *confirmation) resolveSource(query history.Query) {
 		if answer.Status == history.StatusOK {
 			condition.Version = answer.File.Version
 		}
+		c.hasNewSource = c.hasNewSource || answer.Status != history.StatusOK || condition.Version > c.write.decided.Version
 		c.operation.Conditions = append(c.operation.Conditions, condition)
 		c.addFile(answer)
 	})

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,15 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // The simulator has too few files and parts for a second page, so these tests answer the lookups themselves.
 
-const (
-	pageLength     = 3
-	decidedVersion = 5
-)
+const pageLength = 3
 
 // makeFile returns a file whose only blob has the sequence number version.
 func makeFile(version uint64) history.File {
@@ -26,12 +26,8 @@ func makeFile(version uint64) history.File {
 }
 
 // resolveChange returns the sequence numbers of the blobs that a confirmation of change would check.
-// It belongs to the second attempt of a write that began at decidedVersion.
 func resolveChange(change history.Change, answerQuery func(history.Query) *history.Answer) (sequences []uint64, err error) {
-	c := &confirmation{
-		write: &confirmedWrite{decided: &history.Head{Version: decidedVersion}}, isRepeated: true,
-		operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause },
-	}
+	c := &confirmation{operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause }}
 	c.resolveSharedContent()
 	for ; len(c.lookups) > 0 && err == nil; c.lookups = c.lookups[1:] {
 		c.lookups[0].handle(answerQuery(c.lookups[0].query))
@@ -131,15 +127,25 @@ func TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile(t *testing.T) {
 	require.Equal(t, []uint64{7}, actual)
 }
 
-func TestRepeatedCopyConfirmsTheEarlierSourceToo(t *testing.T) {
-	const currentVersion = decidedVersion + 2
-	change := history.Change{Kind: history.ChangeCopy, Source: "source", Path: "target"}
-	actual, err := resolveChange(change, func(query history.Query) *history.Answer {
-		if query.AtVersion {
-			return &history.Answer{File: new(makeFile(query.Version))}
-		}
-		return &history.Answer{File: new(makeFile(currentVersion))}
-	})
-	require.NoError(t, err)
-	require.Equal(t, []uint64{currentVersion, decidedVersion}, actual)
+func TestEarlierAttemptOfACopyIsAcknowledgedOnlyWithAnUnchangedSource(t *testing.T) {
+	const decidedVersion = 5
+	for _, test := range []struct {
+		source      history.Answer
+		isDuplicate bool
+		expected    error
+	}{
+		{history.Answer{File: new(makeFile(decidedVersion))}, true, nil},
+		{history.Answer{File: new(makeFile(decidedVersion + 1))}, false, nil},
+		{history.Answer{File: new(makeFile(decidedVersion + 1))}, true, wire.ErrOutcomeUnknown},
+		{history.Answer{Status: history.StatusNotFound}, true, wire.ErrOutcomeUnknown},
+	} {
+		actual := errors.New("the write has not ended")
+		w := &confirmedWrite{decided: &history.Head{Version: decidedVersion}, done: func(_ history.Result, err error) { actual = err }}
+		c := &confirmation{write: w, submission: &coordinator.Submission{}, done: func(error) {}}
+		c.resolveSource(history.Query{Kind: history.QueryFile, Path: "source"})
+		c.lookups[0].handle(&test.source)
+		c.endConfirmation(1, nil)
+		w.handleResult(history.Result{Duplicate: test.isDuplicate}, nil)
+		require.ErrorIs(t, actual, test.expected, "%+v", test)
+	}
 }

@@ -83,7 +83,7 @@ func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *his
 	}
 }
 
-// listNewExtents returns what o has made current at version. It omits a path that a later operation of the batch has changed.
+// listNewExtents returns what o has made current at version. It omits a path that another operation of the batch has written.
 func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents []history.Extent) {
 	change, state := &o.submission.Operation.Changes[0], &m.versions[version]
 	for _, blob := range change.Content.Staged {
@@ -99,7 +99,7 @@ func (m *allocationModel) listNewExtents(o *operation, version uint64) (extents 
 	targets := o.targetPaths
 	for _, other := range m.applied {
 		if other != o && other.result.Version == version {
-			targets &^= other.writtenPaths
+			targets &^= other.targetPaths
 		}
 	}
 	for i, path := range paths {

@@ -114,6 +114,7 @@ func (s *simulation) revertAmnesiac() {
 		s.mark(markUndetectedOldDisk)
 		s.lossSlots.Add(m.slot)
 		s.startNode(m, s.drawImage(m))
+		s.recordStoredFragments(m, s.getGroup().Members[m.slot].JoinEpoch)
 	}
 }
 
