@@ -12,7 +12,8 @@ import (
 const (
 	// BuildHeader has the sender's cluster.Build in each request and response, as JSON.
 	BuildHeader = "Ostraka-Build"
-	// PathPrefix precedes Endpoint.Path in a URL. Release 0.1.0 would ignore BuildHeader and execute a request, but does not know these URLs.
+	// PathPrefix precedes Endpoint.Path in a URL.
+	// Release 0.1.0 would ignore BuildHeader and execute a request, but does not know these URLs.
 	PathPrefix = "/api"
 )
 

@@ -94,7 +94,8 @@ func TestWhichBuildsAreServed(t *testing.T) {
 
 	s.header.ClusterVersion = 3
 	require.NoError(t, s.checkBuild(newBuild, client, oldBuild), "a raise must not fail the requests of a client")
-	require.ErrorContains(t, s.checkBuild(newBuild, node, oldBuild), "release old (wire version 2), and the cluster version is 3: it is too old")
+	require.ErrorContains(t, s.checkBuild(newBuild, node, oldBuild),
+		"release old (wire version 2), and the cluster version is 3: it is too old")
 }
 
 func TestOldControllerRefusesAHigherClusterVersion(t *testing.T) {

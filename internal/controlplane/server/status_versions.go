@@ -73,7 +73,7 @@ func (b *statusBuilder) summarizeVersions(inputs versionInputs) {
 		if build.MaxVersion < highest {
 			b.addFindings(api.Finding{
 				Kind: findingUpgradePending, Severity: api.HealthHealthy, Subject: process.String(),
-				Description: fmt.Sprintf("last ran release %s, so the cluster version cannot rise to %d", build, highest),
+				Description: fmt.Sprintf("last ran release %s, which lacks wire version %d", build, highest),
 				NextStep:    "start it with the new release, or remove it if it is lost",
 			})
 		}

@@ -97,7 +97,8 @@ func TestControllerOfTheFirstReleaseIsRecognized(t *testing.T) {
 	require.ErrorContains(t, err, expected)
 
 	join := api.JoinConfig{
-		Controllers: []string{address}, DataDirectory: directory, Role: security.RoleNode, Name: "new", JoinToken: c.secrets.JoinToken.Encode(),
+		Controllers: []string{address}, DataDirectory: directory, Role: security.RoleNode, Name: "new",
+		JoinToken: c.secrets.JoinToken.Encode(),
 	}
 	_, err = api.LoadOrJoin(t.Context(), join)
 	require.ErrorContains(t, err, expected)

@@ -194,12 +194,12 @@ func (p *process) GetRights(cluster.AllocationID) history.Rights {
 }
 
 // HasCachedGrant implements node.Sender.
-func (p *process) HasCachedGrant(_ cluster.AllocationID, access node.Access) bool {
-	return access == node.AccessRead || !p.isReadOnly
+func (p *process) HasCachedGrant(_ cluster.AllocationID, access wire.Access) bool {
+	return access == wire.AccessRead || !p.isReadOnly
 }
 
 // Authorize implements node.Sender. Every grant is cached, so it only denies.
-func (p *process) Authorize(_ cluster.AllocationID, _ node.Access, done func(wire.Status)) {
+func (p *process) Authorize(_ cluster.AllocationID, _ wire.Access, done func(wire.Status)) {
 	done(wire.StatusDenied)
 }
 
