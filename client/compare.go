@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -94,17 +95,13 @@ func selectVersions(members []MemberReport) []ComparedVersion {
 
 // fetchBatch returns nil if the node does not supply the version before ctx ends.
 func (a *Allocation) fetchBatch(ctx context.Context, node cluster.NodeID, id cluster.AllocationID, version uint64) *history.SealedBatch {
-	var reply wire.FetchHistoryReply
-	result := make(chan error, 1)
 	request := &wire.FetchHistory{Allocation: id, After: version - 1, MaxBatches: 1}
-	a.getEngine().GetNodePool().Call(node, wire.ClassForeground, request, &reply, func(err error) { result <- err })
-	select {
-	case <-ctx.Done():
+	reply, err := wait.ForCallback(ctx, func(done func(*wire.FetchHistoryReply, error)) {
+		reply := new(wire.FetchHistoryReply)
+		a.getEngine().GetNodePool().Call(node, wire.ClassForeground, request, reply, func(err error) { done(reply, err) })
+	})
+	if err != nil || len(reply.Batches) == 0 {
 		return nil
-	case err := <-result:
-		if err != nil || len(reply.Batches) == 0 {
-			return nil
-		}
 	}
 	batch, err := history.ParseBatch(reply.Batches[0])
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // pollUntil repeats fetch until isDone holds for its result. It outlasts an outage of the controllers.
@@ -15,10 +16,8 @@ func pollUntil[T any](ctx context.Context, interval time.Duration, fetch func(co
 		if err == nil && isDone(result) || err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return result, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return result, ctx.Err()
-		case <-time.After(interval):
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -190,7 +192,7 @@ func (c *cache[Value]) invalidate(names ...string) {
 		c.prefetch.recordInvalidation(name)
 		if queue := c.queues[name]; queue != nil {
 			queue.isInvalidated = true
-			signal(queue.wake)
+			wait.SendSignal(queue.wake)
 		}
 	}
 }

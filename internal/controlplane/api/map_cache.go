@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -37,7 +38,7 @@ func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
 func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
 
 // RequestRefresh implements wire.Directory. It never blocks, and is rate-limited.
-func (c *Client) RequestRefresh() { signal(c.refreshRequests) }
+func (c *Client) RequestRefresh() { wait.SendSignal(c.refreshRequests) }
 
 // Refresh returns once the map includes every change that was committed before the call.
 func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetMapEndpoint) }
@@ -69,11 +70,11 @@ func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapD
 func (c *Client) startWatching(poll func() error) {
 	c.workers.Go(func() { c.runPolls(poll) })
 	c.workers.Go(func() {
-		for receiveSignal(c.lifetime, c.refreshRequests) {
+		for wait.ReceiveSignal(c.lifetime, c.refreshRequests) {
 			if err := c.Refresh(c.lifetime); err != nil {
 				c.logger.Debug("cluster map refresh failed", "error", err)
 			}
-			sleep(c.lifetime, minPollInterval)
+			wait.Sleep(c.lifetime, minPollInterval)
 		}
 	})
 }
@@ -94,7 +95,7 @@ func (c *Client) runPolls(poll func() error) {
 			interval = refusedPollInterval
 		}
 		if remaining := interval - time.Since(start); remaining > 0 {
-			sleep(c.lifetime, remaining)
+			wait.Sleep(c.lifetime, remaining)
 		}
 	}
 }

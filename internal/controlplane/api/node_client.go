@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // positionInterval, plus the controller's batching delay, stays below the 1 s
@@ -161,7 +162,7 @@ func storeRecord(disk Disk, record incarnationRecord) error {
 func (n *NodeClient) NotifyPosition(position uint64) {
 	for known := n.position.Load(); position > known; known = n.position.Load() {
 		if n.position.CompareAndSwap(known, position) {
-			signal(n.positionChanged)
+			wait.SendSignal(n.positionChanged)
 		}
 	}
 }
@@ -219,12 +220,12 @@ func (n *NodeClient) sendHeartbeat() error {
 }
 
 func (n *NodeClient) runPositionReports() {
-	for receiveSignal(n.lifetime, n.positionChanged) {
+	for wait.ReceiveSignal(n.lifetime, n.positionChanged) {
 		start := time.Now()
 		if err := n.FlushPosition(n.lifetime); isRetryable(err) {
-			signal(n.positionChanged)
+			wait.SendSignal(n.positionChanged)
 		}
-		sleep(n.lifetime, positionInterval-time.Since(start))
+		wait.Sleep(n.lifetime, positionInterval-time.Since(start))
 	}
 }
 

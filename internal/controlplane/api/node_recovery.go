@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // catalogPageSize keeps one submission well below the size of the controllers' largest transaction.
@@ -17,15 +18,15 @@ func (n *NodeClient) witnessDelta(delta *MapDelta) {
 	if n.witness.recordDelta(delta) {
 		n.witness.store()
 	} else {
-		signal(n.witnessChanged)
+		wait.SendSignal(n.witnessChanged)
 	}
 	n.catalogDigests.Store(&delta.ForNode.CatalogDigests)
-	signal(n.catalogDigestsChanged)
+	wait.SendSignal(n.catalogDigestsChanged)
 }
 
 // storeWitness runs beside the heartbeat, which a slow disk must not delay.
 func (n *NodeClient) storeWitness() {
-	for receiveSignal(n.lifetime, n.witnessChanged) {
+	for wait.ReceiveSignal(n.lifetime, n.witnessChanged) {
 		n.witness.store()
 	}
 	// Close may overtake the last signal.

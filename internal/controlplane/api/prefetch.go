@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -33,7 +35,7 @@ func (p *prefetchState) recordMiss() {
 		return
 	}
 	if p.remainingMisses--; p.remainingMisses == 0 {
-		signal(p.isDue)
+		wait.SendSignal(p.isDue)
 	}
 }
 
@@ -81,9 +83,9 @@ func startPrefetching[Value any](ctx context.Context, c *Client, target *cache[V
 	target.mutex.Unlock()
 	target.loadAll(scan(ctx), getName)
 	c.workers.Go(func() {
-		for receiveSignal(c.lifetime, isDue) {
+		for wait.ReceiveSignal(c.lifetime, isDue) {
 			target.loadAll(scan(c.lifetime), getName)
-			sleep(c.lifetime, minPrefetchInterval)
+			wait.Sleep(c.lifetime, minPrefetchInterval)
 		}
 	})
 }

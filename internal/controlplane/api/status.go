@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -183,7 +184,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) (*Status, error) {
 		case ctx.Err() == nil && !isRetryable(err):
 			return last, err
 		}
-		if !sleep(ctx, healthPollInterval) {
+		if !wait.Sleep(ctx, healthPollInterval) {
 			return last, fmt.Errorf("cluster did not become healthy: %w", ctx.Err())
 		}
 	}

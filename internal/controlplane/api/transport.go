@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -90,7 +91,7 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 			t.failOver(address, refusal)
 		}
 		if attemptCount%(len(t.addresses)+1) == 0 {
-			sleep(ctx, backoff/2+rand.N(backoff/2))
+			wait.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {

@@ -14,6 +14,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -249,10 +251,8 @@ func (p *peerPort) exchangePositions(ctx context.Context) error {
 			wasLearner = false
 			p.config.Logger.Info("controller has caught up, and votes again")
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, witnessInterval) {
 			return ctx.Err()
-		case <-time.After(witnessInterval):
 		}
 	}
 	return nil

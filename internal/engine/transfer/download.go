@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -152,7 +153,7 @@ func (d *Download) fetchSegment(s *segment) {
 	if request.Needed.Count() == cluster.DataCount {
 		request.Needed = 0
 	}
-	fragments, err := fetchFragments(d.ctx, d.env, request)
+	fragments, err := wait.ForCallback(d.ctx, func(done func(*erasure.Fragments, error)) { coordinator.FetchStripe(d.env, request, done) })
 	if s.err = err; err != nil {
 		return
 	}
@@ -166,23 +167,4 @@ func (d *Download) fetchSegment(s *segment) {
 	s.unread = [][]byte{(*s.decoded)[s.start:s.end]}
 	bufferpool.Release(s.payloads[:]...)
 	clear(s.payloads[:])
-}
-
-// fetchFragments is coordinator.FetchStripe until ctx ends.
-func fetchFragments(ctx context.Context, env *wire.Environment, request coordinator.StripeRequest) (*erasure.Fragments, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	var fragments *erasure.Fragments
-	done := make(chan error, 1)
-	coordinator.FetchStripe(env, request, func(fetched *erasure.Fragments, err error) {
-		fragments = fetched
-		done <- err
-	})
-	select {
-	case err := <-done:
-		return fragments, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

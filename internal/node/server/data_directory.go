@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/node/storage"
 )
@@ -93,7 +94,7 @@ func (d *dataDirectory) inspectStores(ctx context.Context) error {
 			break
 		}
 		d.options.Logger.Warn("waiting until the store is readable", "deadline", deadline, "error", d.active.damage)
-		if !sleep(ctx, inspectionInterval) {
+		if !wait.Sleep(ctx, inspectionInterval) {
 			return ctx.Err()
 		}
 	}
@@ -212,7 +213,7 @@ func (d *dataDirectory) setActiveStoreAside(node api.StoreOwner) error {
 
 // waitForUsableStore returns true once a store that is set aside would be better than the active one, and false when ctx ends.
 func (d *dataDirectory) waitForUsableStore(ctx context.Context, node api.StoreOwner) bool {
-	for d.active.owner != node && sleep(ctx, inspectionInterval) {
+	for d.active.owner != node && wait.Sleep(ctx, inspectionInterval) {
 		for _, store := range d.setAside {
 			if store.isForeignTo(node) {
 				continue
@@ -223,14 +224,4 @@ func (d *dataDirectory) waitForUsableStore(ctx context.Context, node api.StoreOw
 		}
 	}
 	return false
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

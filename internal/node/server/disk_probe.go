@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // diskProbeInterval is a mean. It bounds how long an idle node fails to notice that its disk hangs or has failed.
@@ -28,10 +29,8 @@ type diskProbe struct {
 func (p *diskProbe) runProbes(ctx context.Context, store probedStore) error {
 	for {
 		position := store.GetSyncedPosition()
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, diskProbeInterval/2+rand.N(diskProbeInterval)) {
 			return nil
-		case <-time.After(diskProbeInterval/2 + rand.N(diskProbeInterval)):
 		}
 		if store.GetSyncedPosition() != position {
 			continue

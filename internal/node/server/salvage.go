@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -52,7 +53,7 @@ func (v *salvage) run(ctx context.Context) {
 	delay, nextPassTime := rebuildPollInterval, time.Now()
 	// passProgress is the progress at the start of the last pass. Further progress ends the delay.
 	var passProgress salvageProgress
-	for sleep(ctx, rebuildPollInterval) {
+	for wait.Sleep(ctx, rebuildPollInterval) {
 		v.updateProgress()
 		if v.isRebuilt && !v.isOwn {
 			return
@@ -110,7 +111,7 @@ func (v *salvage) updateProgress() {
 func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 	segments, err := storage.ListSegmentFiles(v.path)
 	for _, segment := range segments {
-		for v.server.control.GetMap().Maintenance.IsRepairPaused && sleep(ctx, rebuildPollInterval) {
+		for v.server.control.GetMap().Maintenance.IsRepairPaused && wait.Sleep(ctx, rebuildPollInterval) {
 		}
 		if ctx.Err() != nil {
 			return keptCount, ctx.Err()
@@ -154,7 +155,7 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 			unsettled[allocation.Group] = true
 		}
 	})
-	sleep(ctx, time.Since(start)*salvagePauseFactor)
+	wait.Sleep(ctx, time.Since(start)*salvagePauseFactor)
 	for group := range unsettled {
 		if !v.isReleased(ctx, group) {
 			return false

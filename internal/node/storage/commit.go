@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // A commit writes, syncs and seals the pending frame. One is in flight at a time.
@@ -138,7 +140,7 @@ func (l *commitLog) advanceSynced(synced address) {
 		}
 		return waiter.position <= synced
 	})
-	sendSignal(l.notifications)
+	wait.SendSignal(l.notifications)
 }
 
 // dispatchCallbacks requires the mutex, and releases it during the calls.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -62,7 +63,7 @@ func (s *Store) runCheckpointer() {
 		if s.Checkpoint() != nil {
 			return
 		}
-		sendSignal(s.compactor.wakeup)
+		wait.SendSignal(s.compactor.wakeup)
 		for s.sampleIndexSize().Levels[0].Sublevels > maxLevel0Sublevels && s.sleep(indexStallDelay) == nil {
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // stallFactor is the multiple of the checkpoint threshold at which writes wait for the checkpoint.
@@ -193,7 +194,7 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 func (s *Store) lockForWrite() {
 	s.mutex.Lock()
 	for s.memtables[0].exceedsLimits(&s.options.limits, 1) {
-		sendSignal(s.checkpointer.wakeup)
+		wait.SendSignal(s.checkpointer.wakeup)
 		if !s.memtables[0].exceedsLimits(&s.options.limits, stallFactor) || s.isClosing() {
 			break
 		}
@@ -233,12 +234,4 @@ func (s *Store) GetSyncedPosition() kv.Position {
 // whenever the synced position has advanced since the last receive.
 func (s *Store) GetSyncNotifications() <-chan struct{} {
 	return s.log.notifications
-}
-
-// sendSignal sends on a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
 
@@ -168,7 +169,8 @@ func (g *generator) waitForStart(ctx context.Context) error {
 	// Adding to the present time gives StartTime a monotonic reading, so a clock step does not change any latency.
 	now := time.Now()
 	g.config.StartTime = now.Add(g.config.StartTime.Round(0).Sub(now))
-	return sleepUntil(ctx, g.config.StartTime)
+	wait.Sleep(ctx, time.Until(g.config.StartTime))
+	return ctx.Err()
 }
 
 func (g *generator) applyLoad(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // worker performs one operation at a time and checks its answers.
@@ -47,20 +48,12 @@ func (w *worker) retryUntil(ctx context.Context, deadline time.Time, attempt fun
 		result = attempt()
 		result.retryCount = retryCount
 		isRetryable := errors.Is(result.err, client.ErrUnavailable) || errors.Is(result.err, client.ErrOutcomeUnknown)
-		if !isRetryable || sleepUntil(ctx, time.Now().Add(min(delay/2+rand.N(delay/2+1), time.Until(deadline)))) != nil {
+		if !isRetryable || !wait.Sleep(ctx, min(delay/2+rand.N(delay/2+1), time.Until(deadline))) {
 			break
 		}
 		delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
 	}
 	return result
-}
-
-func sleepUntil(ctx context.Context, end time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(end)):
-	}
-	return ctx.Err()
 }
 
 // createAllocation succeeds if the allocation exists.

@@ -19,6 +19,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 // watchInterval is long, because each pass reads the state of every process.
@@ -112,10 +114,8 @@ func (c *Cluster) Down() error {
 func (c *Cluster) Watch(ctx context.Context, onExit func(Process)) {
 	reported := map[Process]bool{}
 	for {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, watchInterval) {
 			return
-		case <-time.After(watchInterval):
 		}
 		manifest, err := c.ReadManifest()
 		if err != nil {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -77,10 +79,8 @@ func (p *Process) Signal(signal syscall.Signal) error {
 // WaitForExit returns once the process is no longer running.
 func (p *Process) WaitForExit(ctx context.Context) error {
 	for p.IsRunning() {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("wait for %s (PID %d) to exit: %w", p.Name, p.PID, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
@@ -44,10 +45,8 @@ func pollUntilReady(ctx context.Context, processes []Process, interval time.Dura
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return fmt.Errorf("start-up did not finish (%w): %w", context.Cause(ctx), err)
-		case <-time.After(interval):
 		}
 	}
 }
