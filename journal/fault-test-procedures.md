@@ -60,14 +60,23 @@ The S3 body stalls below the SDK, which reads all of it first for the signature.
 | Symptom | Cause | State |
 |---|---|---|
 | "Allocation not found" for an existing one, in 3 of 3 runs, and once a successful deletion that deleted nothing | For about 1 s after all controllers started empty or old, they answered from that state | Fixed: they wait for nodes to verify it. No recurrence in 3 runs |
-| A client that reaches all 10 nodes gets "a write is undecided" after 4 s, in 3 of 11 episodes of `bridge`. Release 0.1.0 does too | A trace shows that each new ballot restarts the delay of the reader's recovery. Coordinators that reach 6 nodes keep raising ballots | **Open** |
-| That client's writes fail too, in 1 of 11 | By reading: a home without a quorum holds them for 4 s, and the local attempt has 0.5 s | **Open** |
-| A running client's put to a known allocation failed with "controllers are recovering", once in 5 episodes of `sole-survivor` | By reading: the first map of restored controllers clears the client's cache of names, and the recovery outlasted the lookup's 5 s | **Open** |
+| A client that reaches all 10 nodes gets "a write is undecided" after 4 s, in 3 of 11 episodes of `bridge`. Release 0.1.0 does too | A trace shows that each new ballot restarts the delay of the reader's recovery. Coordinators that reach 6 nodes keep raising ballots | Fixed: no ballot is raised that cannot reach a quorum. No violation in 15 episodes since |
+| That client's writes fail too, in 1 of 11 | By reading: a home without a quorum holds them for 4 s, and the local attempt has 0.5 s | Fixed: a home that is cut off returns the write |
+| A running client's put to a known allocation failed with "controllers are recovering", once in 5 episodes of `sole-survivor` | By reading: the first map of restored controllers clears the client's cache of names, and the recovery outlasted the lookup's 5 s | Fixed in two steps, see below |
+| `healthy` for 3.6 s after a gateway was killed | Only a cancelled heartbeat shortened the 8 s timeout. A process pauses for up to 50 ms between polls that return at once, as they do while allocations are deleted. The record fits that, and a test reproduces it | Fixed: the close of the connection counts too |
+| A forced deletion took 5.5 s to fail without a quorum. The code of release 0.1.0 has the same steps | After the refusal, the check for a lost allocation waited 2 s for paused members | Fixed: it first consults the map |
 
-CI runs neither `bridge` nor `sole-survivor` until those are fixed.
+**The cache of names.** The first fix only moved the clearing to the end of the recovery. With 11 episodes of `sole-survivor` in a row, 15 operations still failed: a client had not used
+a cold allocation between one recovery's end and the next outage. Looking all names up again at once would cost a gateway 80,000 requests, and still leave a window. So the names expire instead:
+the next use asks the controllers, and takes the old ID after 250 ms without an answer. That is what a client that is cut off from them uses anyway. The same seed then had no violation.
+Keys get no such fallback, because one may be revoked.
+
+[test-review.md](test-review.md) has the review of the four wider rules. Two of them were tightened.
 
 ## Wrong guesses and false alarms
 
+- `nodes remove` was refused for over a minute in `replace-two`. It was right: the episode had destroyed 2 of 7 holders 0.5 s after the other 3 nodes returned, so a running upload had 5 fragments.
+  The episode now waits for a healthy status first.
 - Two stalled uploads succeeded "without a quorum". The injector's process is the router, which no partition affects. The checker now knows that.
 - The worker for allocations sent values that only the Go client stores with an opaque ETag through S3, which looked like corruption.
 - One run had 46 failures with a quorum, at load averages of up to 215. The five that the report shows fall into two stalls. In one, two other clusters slowed at the same time.

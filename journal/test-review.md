@@ -22,7 +22,7 @@ The mechanical moves after ae87f94 were compared by their assertions only. Where
 | Change | Verdict |
 |---|---|
 | `checkNamedBlob` counts the fragments with which a node begins a membership | Right: the node holds and confirms them. The mutant `staging-counts-replaced-members` failed 3 of 8,000 schedules, and 4 without this change. |
-| That mutant's detection | **Too weak.** It rested on seed 105, and was lost when routers changed the schedules. See below. |
+| That mutant's detection | **Too weak.** It rested on seed 105, and was lost when routers changed the schedules. With the step `replaceConfirmedHolders`, it fails 220 of 8,000. |
 | `checkDrain` became `stopPredecessor` and `finishHandover` | Stricter. The copy must become ready, the successor's state and fragments are compared, and 4 members may fail meanwhile. |
 | Deleting a fragment that fails its reads | Stricter: it was allowed. |
 | Focused schedules do not drop a successor's requests to its predecessor | Accepted. The other schedules do. |

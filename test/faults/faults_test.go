@@ -35,7 +35,7 @@ func runEpisodes(t *testing.T, episodes string) string {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	output := runEpisodes(t, "minority,lost-commit,quorum-loss,partial-write,old-disk,wipe-four,kill-all")
+	output := runEpisodes(t, "minority,lost-commit,quorum-loss,bridge,partial-write,old-disk,wipe-four,kill-all")
 	require.Regexp(t, `required to succeed on exactly 7 nodes: [1-9]\d*; required to fail: [1-9]`, output)
 }
 
