@@ -14,8 +14,8 @@ const findingGrantsWithdrawn api.FindingKind = "grants_withdrawn"
 
 // isAccessReduced reports whether updated lacks something that previous permits.
 func isAccessReduced(previous, updated *api.Key) bool {
-	isGrantReduced := slices.ContainsFunc(previous.Grants, func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) })
-	return isGrantReduced || (previous.History && !updated.History)
+	isReduced := func(grant api.Grant) bool { return !updated.Allows(grant.Allocation, grant.Access) }
+	return slices.ContainsFunc(previous.Grants, isReduced) || (previous.History && !updated.History)
 }
 
 func (t *transaction) mergeReductionCount(id string, witnessedCount uint64) {
@@ -40,7 +40,7 @@ func (s *state) listWithdrawnGrantFindings() (findings []api.Finding) {
 		}
 		findings = append(findings, api.Finding{
 			Kind: findingGrantsWithdrawn, Severity: api.HealthHealthy, Subject: "access key " + record.ID,
-			Description: "lost some access after the state that the controllers recovered, so all its grants are withdrawn: " + formatNames(grants),
+			Description: "lost some access after the recovered state, so all its grants are withdrawn: " + formatNames(grants),
 			NextStep:    "give back those that it should have with `ostraka key grant`, or revoke it",
 		})
 		return true

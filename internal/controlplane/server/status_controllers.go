@@ -90,7 +90,8 @@ func (b *statusBuilder) summarizeControllers(leaderName string) {
 		if !isUp {
 			b.addFindings(api.Finding{
 				Kind: findingControllerDown, Severity: api.HealthDegraded, Subject: subject,
-				Description: "runs, but does not vote", NextStep: "it catches up by itself; if this lasts, check its log and whether its disk hangs",
+				Description: "runs, but does not vote",
+				NextStep:    "it catches up by itself; if this lasts, check its log and whether its disk hangs",
 			})
 		}
 		for _, finding := range report.Findings {

@@ -39,7 +39,7 @@ func (s *server) reportPositions(ctx context.Context) {
 func (s *server) collectReport(request *api.ReportRequest) (report api.NodeReport) {
 	probes := s.startProbes(request)
 	s.gate.run(func() {
-		isReady, filesErr := s.node.IsReady(), s.disk.store.CheckFiles()
+		isReady, filesErr := s.node.IsReady(), s.fileCheck.loadResult(s.disk.store.CheckFiles)
 		if request.BaselineRound == 0 {
 			report.Groups = s.takeBaseline(request)
 			s.addRepairReport(&report)

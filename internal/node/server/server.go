@@ -50,6 +50,7 @@ type server struct {
 	writeLatency  latency.Histogram
 	timerDelays   timerDelays
 	diskProbe     diskProbe
+	fileCheck     fileCheck
 }
 
 // Run serves until ctx ends or the node fails. It returns nil after a clean

@@ -36,7 +36,8 @@ func (s *Store) CheckFiles() error {
 		}
 	}
 	_, formatErr := s.directory.fs.Stat(s.directory.getPath(formatFileName))
-	_, indexErr := s.directory.fs.Stat(s.directory.getPath(indexDirectoryName))
+	// Pebble replaces the other files of the index while it runs.
+	_, indexErr := s.directory.fs.Stat(s.directory.getPath(indexDirectoryName, lockFileName))
 	return errors.Join(formatErr, indexErr)
 }
 
