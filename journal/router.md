@@ -57,6 +57,8 @@ although the origin already has a reset connection. The p99 of the cut-off case 
 
 The new rule stays, because it is as fast with half of the constants, and can be simulated. `experiments/declining-homes` says how to build the old one.
 
+[router-simulation.md](router-simulation.md) shows which rule prevents the duel and the cascade, and why gateways that cannot reach each other use a member.
+
 ## Coordinators that reach six members
 
 The fault test's `bridge` episode has two sides that each reach 6 nodes, and one client that reaches all 10. In 3 of 11 episodes that client's reads failed, also in 0.1.0:
