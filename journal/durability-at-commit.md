@@ -2,6 +2,8 @@
 
 Status: current
 
+[staging.md](staging.md) moves the confirmation into state machines, and corrects it for a repeated copy or completion.
+
 ## The problem
 
 Release 0.1.0 acknowledged writes whose content had fewer than 7 holders. Four scripts showed it on real processes:

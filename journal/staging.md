@@ -58,6 +58,7 @@ Both faults need a second attempt that returns the recorded result of the first,
 - **A completion** whose upload was gone confirmed whatever file its path had. It now makes no further attempt unless that file has its ETag.
 
 Two further failures were the model's. It did not count the fragments of an undetected old disk after a readmission, and it ignored a restore in a batch with the deletion of another prefix.
+After these corrections, 55,000 schedules had no violation of safety. Four failed the check that a routed inline put succeeds among faulty homes, which involves no staging.
 
 ## Cost
 
