@@ -16,14 +16,20 @@ var _ = registerMutants([]mutant{
 	// A write applies at most once, and a definite error is true.
 	{"router-ignores-repeated-copy", simulatorTest, []edit{{routerHomeFile, "s.IsRepeated(), true", "false, true"}}},
 	{"router-refreshes-known-version", simulatorTest, []edit{{routerWriteFile, "if !w.hasUnresolvedCopy {", "if true {"}}},
-	{"router-leaves-known-version-open", simulatorTest, []edit{{routerWriteFile, "s.KnownVersionFixed = w.hasUnresolvedCopy", "s.KnownVersionFixed = false"}}},
-	{"router-forgets-earlier-copy", simulatorTest, []edit{{routerWriteFile, "w.hasUnresolvedCopy || ended.HasUnresolvedCopy", "ended.HasUnresolvedCopy"}}},
+	{"router-leaves-known-version-open", simulatorTest, []edit{
+		{routerWriteFile, "s.KnownVersionFixed = w.hasUnresolvedCopy", "s.KnownVersionFixed = false"},
+	}},
+	{"router-forgets-earlier-copy", simulatorTest, []edit{
+		{routerWriteFile, "w.hasUnresolvedCopy || ended.HasUnresolvedCopy", "ended.HasUnresolvedCopy"},
+	}},
 	{"router-repeats-stale-copy", simulatorTest, []edit{{routerWriteFile, "case isStale && w.hasUnresolvedCopy:", "case false:"}}},
 	{"home-hides-exposed-copy", simulatorTest, []edit{{routerHomeFile, "s.MayBeApplied(), s.Base", "false, s.Base"}}},
 	{"bypassed-copy-is-resolved", simulatorTest, []edit{{routerRemoteFile, "errBypassed, HasUnresolvedCopy: true", "errBypassed"}}},
 	{"lost-reply-is-resolved", simulatorTest, []edit{{routerRemoteFile, "!errors.Is(err, wire.ErrNotSent)", "false"}}},
 	{"canceled-copy-is-resolved", simulatorTest, []edit{{routerRemoteFile, "w.cancelCause, HasUnresolvedCopy: true", "w.cancelCause"}}},
-	{"late-reply-ends-another-attempt", simulatorTest, []edit{{routerRemoteFile, "wire.Attempt) {\n\tif a.isEnded {", "wire.Attempt) {\n\tif false {"}}},
+	{"late-reply-ends-another-attempt", simulatorTest, []edit{
+		{routerRemoteFile, "wire.Attempt) {\n\tif a.isEnded {", "wire.Attempt) {\n\tif false {"},
+	}},
 
 	// A write that moves keeps its beginning.
 	{"router-drops-base-version", simulatorTest, []edit{{routerWriteFile, "if ended.IsBaseVersionFixed {", "if false {"}}},
@@ -31,12 +37,18 @@ var _ = registerMutants([]mutant{
 	{"new-id-drops-base-version", simulatorTest, []edit{{routerWriteFile, ", BaseVersionFixed: s.BaseVersionFixed}", "}"}}},
 
 	// A write succeeds if its origin has a quorum, and otherwise ends in time.
-	{"silent-home-keeps-write", simulatorTest, []edit{{routerRemoteFile, "if isSilent || a.peer.isSuspected() {", "if isSilent && false {"}}},
-	{"origin-never-tries-itself", simulatorTest, []edit{{routerChoiceFile, "isSearchTooLong || isLastAttempt", "isSearchTooLong || isLastAttempt && false"}}},
+	{"silent-home-keeps-write", simulatorTest, []edit{
+		{routerRemoteFile, "if isSilent || a.peer.isSuspected() {", "if isSilent && false {"},
+	}},
+	{"origin-never-tries-itself", simulatorTest, []edit{
+		{routerChoiceFile, "isSearchTooLong || isLastAttempt", "isSearchTooLong || isLastAttempt && false"},
+	}},
 	{"second-home-waits-for-members", routerTests + "TestOnlyTheLastAttemptWaitsForSilentMembers", []edit{
 		{routerWriteFile, "= w.mayTryAnotherCoordinator(chosen.home)", "= w.quorumFailureCount == 0"},
 	}},
-	{"attempt-ignores-deadline", simulatorTest, []edit{{routerWriteFile, "s.Timeout, s.Displaced = w.getTimeout(now),", "s.Timeout, s.Displaced = 0,"}}},
+	{"attempt-ignores-deadline", simulatorTest, []edit{
+		{routerWriteFile, "s.Timeout, s.Displaced = w.getTimeout(now),", "s.Timeout, s.Displaced = 0,"},
+	}},
 	{"home-never-gives-up", scenarioTests + "TestWriteOfAnEndlesslyPreemptedHomeEndsInTime", []edit{
 		{routerHomeFile, "homePreemptionLimit = 3", "homePreemptionLimit = 0"},
 	}},
@@ -55,7 +67,10 @@ var _ = registerMutants([]mutant{
 		{routerChoiceFile, "r.getDelay(chosen.home) < starvedFactor*r.getDelay(next)", "false"},
 	}},
 	{"delay-is-compared-with-all-homes", scenarioTests + "TestOverloadOfHalfTheGatewaysDoesNotCascade", []edit{
-		{routerChoiceFile, "return r.avoidStarvedHome(chosen, home)", "if moved := r.avoidStarvedHome(chosen, home); moved != chosen { return moved }"},
+		{routerChoiceFile, "return r.avoidStarvedHome(chosen, home)", `
+			if moved := r.avoidStarvedHome(chosen, home); moved != chosen {
+				return moved
+			}`},
 	}},
 	{"any-delay-moves-writes", scenarioTests + "TestSmallDelaysMoveFewBallots", []edit{
 		{routerChoiceFile, "r.getDelay(first) < minStarvedDelay", "r.getDelay(first) == 0"},

@@ -191,7 +191,8 @@ func TestOverloadOfAllGatewaysMovesFewBallots(t *testing.T) {
 }
 
 func TestOverloadOfHalfTheGatewaysDoesNotCascade(t *testing.T) {
-	makeOverload(4, 200*time.Microsecond).requireBounds(t, loadOutcome{slowestWrite: 400 * time.Millisecond, ballotCount: 170, homeCount: 3})
+	scenario := makeOverload(4, 200*time.Microsecond)
+	scenario.requireBounds(t, loadOutcome{slowestWrite: 400 * time.Millisecond, ballotCount: 170, homeCount: 3})
 }
 
 func TestSmallDelaysMoveFewBallots(t *testing.T) {

@@ -99,7 +99,10 @@ func (s *simulation) pauseOriginDuringLongHistory() {
 		c.submitWrite(o, nil)
 		// Before the decision, the coordinator must repeat the write under a new ballot. After it, only the reply is late.
 		batchCount, awaitsDecision := len(c.model.batches), s.drawChance(3)
-		s.clock.AdvanceUntil(20*time.Millisecond, func() bool { return o.result != nil || !awaitsDecision && len(c.model.batches) > batchCount })
+		s.clock.AdvanceUntil(20*time.Millisecond, func() bool {
+			isSent := len(c.model.batches) > batchCount
+			return o.result != nil || isSent && !awaitsDecision
+		})
 	})
 	c.suspendProcess()
 	s.writeLongHistory()
