@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -193,29 +194,16 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 }
 
 // callPeers sends request to the other members, and calls done with the replies of those that answered.
-func callPeers[Reply any, Pointer interface {
-	*Reply
-	codec.Value
-}](c *Collector, group *cluster.Group, request wire.Request, done func([]Pointer)) {
-	var mutex sync.Mutex
-	var replies []Pointer
-	pendingCount := cluster.MemberCount - 1
-	for _, member := range group.Members {
-		if member.Node == c.node {
-			continue
+func callPeers[Reply any, Pointer repair.ReplyPointer[Reply]](
+	c *Collector, group *cluster.Group, request wire.Request, done func([]Pointer),
+) {
+	var peers []cluster.SlotHolder
+	for slot, member := range group.Members {
+		if member.Node != c.node {
+			peers = append(peers, cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
 		}
-		reply := Pointer(new(Reply))
-		c.env.Transport.Call(member.Node, wire.ClassRepair, request, reply, func(err error) {
-			mutex.Lock()
-			if err == nil {
-				replies = append(replies, reply)
-			}
-			pendingCount--
-			isLast := pendingCount == 0
-			mutex.Unlock()
-			if isLast {
-				done(replies)
-			}
-		})
 	}
+	repair.CallPeers(c.env.Transport, peers, request, func(replies []Pointer) {
+		done(slices.DeleteFunc(replies, func(reply Pointer) bool { return reply == nil }))
+	})
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -19,7 +18,6 @@ type lossProof struct {
 	allocation cluster.AllocationID
 	pass       *rebuildPass
 
-	mutex sync.Mutex
 	// silent has the slots of the members that did not answer as members.
 	silent          cluster.SlotSet
 	requiredVersion uint64
@@ -32,33 +30,18 @@ func (r *Repairer) isRemoved(holder cluster.SlotHolder) bool { return r.Catalog.
 func (r *Repairer) proveLosses(allocation cluster.AllocationID, group *cluster.Group, pass *rebuildPass, done func()) {
 	p := &lossProof{repairer: r, allocation: allocation, pass: pass}
 	members := slices.DeleteFunc(r.listPeers(group), r.isRemoved)
-	catchUp := func(int) {
-		r.requestCatchUp(catchUpKey{allocation: allocation}, catchUpRequest{version: p.requiredVersion, waiters: []func(){func() {
+	CallPeers(r.Environment.Transport, members, &wire.Inspect{Allocation: allocation}, func(replies []*wire.InspectReply) {
+		for index, reply := range replies {
+			if reply != nil && reply.Status == wire.StatusOK {
+				p.requiredVersion = max(p.requiredVersion, reply.Committed.Version)
+			} else {
+				p.silent.Add(members[index].Slot)
+			}
+		}
+		r.CatchUpThen(allocation, p.requiredVersion, false, func() {
 			p.selectLostBlobs()
 			done()
-		}}})
-	}
-	if len(members) == 0 {
-		catchUp(0)
-		return
-	}
-	round := newRound(len(members), catchUp)
-	for _, member := range members {
-		p.inspectMember(member, round)
-	}
-}
-
-func (p *lossProof) inspectMember(member cluster.SlotHolder, round *round) {
-	request, reply := &wire.Inspect{Allocation: p.allocation}, &wire.InspectReply{}
-	p.repairer.Environment.Transport.Call(member.Node, wire.ClassRepair, request, reply, func(err error) {
-		p.mutex.Lock()
-		if wire.GetReplyError(reply.Status, err) == nil {
-			p.requiredVersion = max(p.requiredVersion, reply.Committed.Version)
-		} else {
-			p.silent.Add(member.Slot)
-		}
-		p.mutex.Unlock()
-		round.finishCall(err)
+		})
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -93,5 +94,33 @@ func (r *round) finishCall(err error) {
 	}
 	if r.pendingCount.Add(-1) == 0 {
 		r.done(int(r.successCount.Load()))
+	}
+}
+
+// ReplyPointer constrains a type parameter to the pointer through which a Reply is decoded.
+type ReplyPointer[Reply any] interface {
+	*Reply
+	codec.Value
+}
+
+// CallPeers sends request to each of peers, and calls done once all calls have ended.
+// replies is indexed like peers, and has nil for a call that failed.
+func CallPeers[Reply any, Pointer ReplyPointer[Reply]](
+	transport wire.Transport, peers []cluster.SlotHolder, request wire.Request, done func(replies []Pointer),
+) {
+	if len(peers) == 0 {
+		done(nil)
+		return
+	}
+	replies := make([]Pointer, len(peers))
+	round := newRound(len(peers), func(int) { done(replies) })
+	for index, peer := range peers {
+		reply := Pointer(new(Reply))
+		transport.Call(peer.Node, wire.ClassRepair, request, reply, func(err error) {
+			if err == nil {
+				replies[index] = reply
+			}
+			round.finishCall(err)
+		})
 	}
 }
