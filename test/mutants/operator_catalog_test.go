@@ -6,6 +6,7 @@ const (
 	rejoinFile = "controlplane/server/rejoin.go"
 
 	earlierGenerationTest = "internal/controlplane/server.TestDiskOfAnEarlierGenerationRejoinsTheRunningControllers"
+	forgottenGroupTest    = "internal/controlplane/server.TestMembersWithoutARecordOfAGroupDoNotConfirmIt"
 )
 
 var _ = registerMutants([]mutant{
@@ -15,6 +16,10 @@ var _ = registerMutants([]mutant{
 	}},
 	{"unlisted-certificate-confirmed", "internal/controlplane/server.TestDiskWithAnUnlistedEarlierCertificateObtainsANewOne", []edit{
 		{"controlplane/server/join.go", "if isReplaced {", "if isReplaced && false {"},
+	}},
+	{"forgetful-members-confirm", forgottenGroupTest, []edit{{controllerRecoveryFile, "group.Serial >= witness.UnseenSerial", "true"}}},
+	{"forgotten-group-is-taught", forgottenGroupTest, []edit{
+		{"controlplane/server/group_records.go", "slices.DeleteFunc(delta.Groups, isWithheld)", "slices.Clone(delta.Groups)"},
 	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},

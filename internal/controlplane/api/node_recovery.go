@@ -57,8 +57,14 @@ func (n *NodeClient) submitWitness(ctx context.Context) error {
 		return err
 	}
 	if n.listCatalog != nil {
-		if err := n.SubmitCatalog(ctx, n.listCatalog()); err != nil {
+		entries := n.listCatalog()
+		if err := n.SubmitCatalog(ctx, entries); err != nil {
 			return err
+		}
+		for _, entry := range entries {
+			if !slices.Contains(submission.CatalogGroups, entry.ID.Group) {
+				submission.CatalogGroups = append(submission.CatalogGroups, entry.ID.Group)
+			}
 		}
 	}
 	submission.IsComplete = true

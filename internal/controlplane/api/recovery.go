@@ -68,6 +68,8 @@ type WitnessSubmission struct {
 	ControllerCount int `json:"controller_count"`
 	// IsEmptyDisk means that the node has forgotten whatever it had seen.
 	IsEmptyDisk bool `json:"is_empty_disk,omitempty"`
+	// CatalogGroups has the groups of its catalog entries. Those include the replicas of release 0.1.0, which have no record in Topology.
+	CatalogGroups []cluster.GroupID `json:"catalog_groups,omitempty"`
 	// IsComplete means that the node has also submitted its catalog entries. Only then is the reply a map.
 	IsComplete bool `json:"is_complete,omitempty"`
 }

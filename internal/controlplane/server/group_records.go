@@ -98,6 +98,9 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 		return
 	}
 	id := cluster.NodeID(from.ID)
+	// A node that has forgotten a group must not vote on an outdated record, or offer it to the next recovery as its own.
+	isWithheld := func(group *cluster.Group) bool { return !s.header.isConfirmed(group) && !s.isHeardOn(id, group) }
+	delta.Groups = slices.DeleteFunc(delta.Groups, isWithheld)
 	extra := &api.NodeDelta{
 		Origin: s.header.Origin, Counters: s.header.getCounters(),
 		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
@@ -108,8 +111,10 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 			extra.Disks[peer] = *disk
 		}
 	}
-	for group := range s.groupsByNode[id] {
-		extra.CatalogDigests[group] = s.catalogDigests[group]
+	for _, group := range s.groupsByNode[id] {
+		if !isWithheld(group) {
+			extra.CatalogDigests[group.ID] = s.catalogDigests[group.ID]
+		}
 	}
 	addRevocations := func(record *keyRecord) bool {
 		if record.IsRevoked {

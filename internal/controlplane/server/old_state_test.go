@@ -1,10 +1,12 @@
 package server
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -75,4 +77,31 @@ func TestBackupRevivesNoEarlierHolderOfAName(t *testing.T) {
 	})
 	status := c.getStatus()
 	require.Equal(t, [2]int{11, 1}, [2]int{status.NodesTotal, status.GatewaysTotal})
+}
+
+// Six nodes have lost their records of the group, as if they had left it and then got new disks.
+func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film := c.createAllocation("film")
+	rollBack := c.copyOnlyController()
+	c.createKey(api.KeyOptions{})
+	rollBack(nodes...)
+	forgetful := nodes[:cluster.DataCount]
+	for _, node := range forgetful {
+		node.disk.WriteWitnessRecords(map[string][]byte{"topology": []byte("{}")})
+	}
+	waitForForgetful := c.restartNodes(forgetful...)
+	// The lookup is repeated for longer than the recovery's quiet period.
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrUnavailable)
+	for _, node := range forgetful {
+		var topology api.Topology
+		require.NoError(t, json.Unmarshal(node.disk.LoadWitnessRecord("topology"), &topology))
+		require.Nil(t, topology.Groups[film.ID.Group], node.name)
+	}
+
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	waitForForgetful()
+	require.NotNil(t, forgetful[0].GetGroup(film.ID.Group))
 }

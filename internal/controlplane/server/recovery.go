@@ -103,6 +103,16 @@ func (s *state) isHeard(id cluster.NodeID) bool {
 	return witness != nil && !witness.IsEmptyDisk
 }
 
+// isHeardOn reports whether the node would have named a later record of the group. One that has seen later maps and
+// has no record at all had left the group, and has forgotten that with its previous disk.
+func (s *state) isHeardOn(id cluster.NodeID, group *cluster.Group) bool {
+	if !s.isHeard(id) {
+		return false
+	}
+	witness := s.getWitness(id)
+	return slices.Contains(witness.Groups, group.ID) || group.Serial >= witness.UnseenSerial
+}
+
 // hasHeardRevocations is false while a key or a gateway that the state accepts may be revoked.
 func (s *state) hasHeardRevocations() bool {
 	if !s.header.isRecovering() {
@@ -120,7 +130,7 @@ func (s *state) hasHeardRevocations() bool {
 // listUnheardMembers includes the removed members: a drained one may have left a group that lives on with others.
 func (s *state) listUnheardMembers(group *cluster.Group) (names []string) {
 	for _, member := range group.Members {
-		if !s.isHeard(member.Node) {
+		if !s.isHeardOn(member.Node, group) {
 			names = append(names, s.nodes[member.Node].Name)
 		}
 	}
@@ -284,7 +294,8 @@ func (s *state) describeWaitingRecovery() []api.Finding {
 			findings = append(findings, api.Finding{
 				Kind: findingUnconfirmedGroup, Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID),
 				Description: fmt.Sprintf("the recovery needs 6 members with their disks, and has not heard %v", unheard),
-				NextStep:    "start these nodes; if they are lost for good, run `ostraka cluster finish-recovery --force`",
+				NextStep: "start every node, also those that joined later; if 5 members are lost for good, " +
+					"run `ostraka cluster finish-recovery --force`",
 			})
 		}
 	}

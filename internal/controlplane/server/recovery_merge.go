@@ -37,7 +37,7 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 		}
 		isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
 		if !isWaiting && t.adoptCertificate(from.Peer) == nil {
-			t.witnesses.put(id, witnessRecord{Node: id, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk})
+			t.witnesses.put(id, newWitnessRecord(id, t.header.getRecoverySerial(), submission))
 			t.removeSupersededNodes()
 		}
 		return nil

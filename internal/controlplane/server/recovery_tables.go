@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -23,6 +25,21 @@ type witnessRecord struct {
 	// RecoverySerial identifies the recovery that got them.
 	RecoverySerial uint64 `json:"recovery_serial"`
 	IsEmptyDisk    bool   `json:"is_empty_disk,omitempty"`
+	// Groups has the groups of which the node had a record or data. It had no occasion to learn of a record from UnseenSerial on.
+	Groups       []cluster.GroupID `json:"groups,omitempty"`
+	UnseenSerial uint64            `json:"unseen_serial,omitempty"`
+}
+
+func newWitnessRecord(node cluster.NodeID, recoverySerial uint64, submission *api.WitnessSubmission) witnessRecord {
+	record := witnessRecord{Node: node, RecoverySerial: recoverySerial, IsEmptyDisk: submission.IsEmptyDisk}
+	record.Groups = slices.AppendSeq(slices.Clone(submission.CatalogGroups), maps.Keys(submission.Topology.Groups))
+	slices.Sort(record.Groups)
+	record.Groups = slices.Compact(record.Groups)
+	// A disk of release 0.1.0 has a serial, but neither a branch nor records.
+	if position := submission.Progress.Position; position.Branch != 0 {
+		record.UnseenSerial = position.ChangeSerial + 1
+	}
+	return record
 }
 
 // recoveryTables is a part of state.
