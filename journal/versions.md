@@ -35,7 +35,7 @@ Status: current
 
 ## Measured
 
-- The rolling upgrade test took 86 s on a shared 32-core VM at a load of about 47, with both builds. It replaces the rolling restart.
+- The rolling upgrade test took 102 s on a shared 32-core VM at a load of about 80, with both builds. It replaces the rolling restart.
 - The table shortened the packages that it touched from 6,583 to 6,519 statements. Allocations are unchanged: 45 in `BenchmarkOverwrite`, 16 in `BenchmarkRead`, and 3 to 5 in `BenchmarkEcho`.
 - Against the real 0.1.0, the CLI is refused in 44 ms in either direction. A refused node, gateway or controller of this release leaves its directory identical.
 

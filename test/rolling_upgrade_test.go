@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,9 @@ const (
 	// raiseWindow exceeds the time in which the controllers raise the cluster version once they may.
 	raiseWindow = 5 * time.Second
 )
+
+// revertedProcesses return to the old release once, which they may until the cluster version has risen.
+var revertedProcesses = []string{"node-1", "controller-0"}
 
 // upgradeOrder mixes the roles, so that each talks to an older and a newer release of the others.
 var upgradeOrder = []string{
@@ -41,6 +45,12 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	require.ElementsMatch(t, c.GetManifest().GetNames(), upgradeOrder)
 	load := startRestartLoad(t, c)
 	defer load.stop()
+	startProcess := func(binary, name string) {
+		startWithBinary(t, c, binary, name)
+		waitForReadiness(t, c.GetProcess(name), http.StatusOK)
+		c.WaitHealthy()
+		load.waitForProgress()
+	}
 
 	for index, name := range upgradeOrder {
 		t.Log("upgrading", name)
@@ -50,10 +60,13 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 			requireUpgradeWaitsFor(t, c, name)
 		}
 		require.Equal(t, wire.MaxVersion, getClusterStatus(c).ClusterVersion)
-		startWithBinary(t, c, nextBinary, name)
-		waitForReadiness(t, c.GetProcess(name), http.StatusOK)
-		c.WaitHealthy()
-		load.waitForProgress()
+		startProcess(nextBinary, name)
+		if slices.Contains(revertedProcesses, name) {
+			for _, binary := range []string{clustertest.GetBinary(t), nextBinary} {
+				stopProcess(t, c, name)
+				startProcess(binary, name)
+			}
+		}
 	}
 	waitUntilTrue(t, "the cluster version rises", func() bool { return getClusterStatus(c).ClusterVersion == nextVersion })
 	load.waitForProgress()
