@@ -3,11 +3,11 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -37,7 +37,7 @@ type ConfirmationRequest struct {
 // epoch to done, for Submission.ConfirmedEpoch. Only what members report after this call counts, because a member may have
 // lost its disk since any earlier reply. A stripe with fewer holders is rebuilt, and one with fewer than DataCount is an error.
 //
-// done is called once, also after cancel. For a request without content, it is called at once with epoch 0.
+// done is called once, also after cancel, and possibly before the call returns. For a request without content, it gets epoch 0.
 func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done func(cluster.Epoch, error)) (cancel func()) {
 	ranges := make([]wire.StripeRange, 0, len(request.Staged)+len(request.Shared))
 	for _, blob := range request.Staged {
@@ -57,9 +57,7 @@ func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done 
 		done(0, nil)
 		return func() {}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.startCheck(request.Timeout)
+	c.events.Run(func() { c.startCheck(request.Timeout) })
 	return c.cancel
 }
 
@@ -70,7 +68,7 @@ type confirmation struct {
 	pages []wire.CheckStripes
 	done  func(cluster.Epoch, error)
 
-	mutex      sync.Mutex
+	events     taskqueue.Serial
 	check      *stripeCheck
 	isCanceled bool
 	passCount  int
@@ -82,31 +80,28 @@ type confirmation struct {
 }
 
 func (c *confirmation) startCheck(timeout time.Duration) {
-	c.check = &stripeCheck{env: c.env, request: c.pages[c.pageIndex], done: c.handleResult}
+	c.check = &stripeCheck{env: c.env, request: c.pages[c.pageIndex]}
+	c.check.done = func(result checkResult, err error) { c.events.Run(func() { c.handleResult(result, err) }) }
 	c.check.start(timeout)
 }
 
 func (c *confirmation) cancel() {
-	c.mutex.Lock()
-	c.isCanceled = true
-	check := c.check
-	c.mutex.Unlock()
-	check.cancel()
+	c.events.Run(func() {
+		// The check may have ended already, with its result still queued.
+		c.isCanceled = true
+		c.check.cancel()
+	})
 }
 
 func (c *confirmation) handleResult(result checkResult, err error) {
 	isFinished := true
-	c.mutex.Lock()
 	if err == nil {
 		isFinished, err = c.finishPage(result)
 	}
-	if !isFinished {
-		c.startCheck(stallTimeout)
-	}
-	epoch := c.epoch
-	c.mutex.Unlock()
 	if isFinished {
-		c.done(epoch, err)
+		c.done(c.epoch, err)
+	} else {
+		c.startCheck(stallTimeout)
 	}
 }
 
