@@ -45,11 +45,6 @@ var (
 	ErrTooLarge         error = &causeError{ErrInvalid, history.StatusTooLarge.String()}
 )
 
-var uploadErrors = map[history.Status]error{
-	history.StatusNoSuchUpload: ErrUploadNotFound, history.StatusInvalidPart: ErrInvalidPart, history.StatusInvalidPartOrder: ErrInvalidPartOrder,
-	history.StatusPartTooSmall: ErrPartTooSmall, history.StatusInvalidRange: ErrInvalidRange, history.StatusTooLarge: ErrTooLarge,
-}
-
 type causeError struct {
 	class   error
 	message string
@@ -98,37 +93,35 @@ func MakeInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }
 
+// statusErrors has the error for each status of a query or an operation that is not simply ErrInvalid.
+var statusErrors = map[history.Status]error{
+	history.StatusNotFound:          ErrNotFound,
+	history.StatusConditionFailed:   ErrConditionFailed,
+	history.StatusConflict:          ErrConcurrentWrite,
+	history.StatusDeleted:           ErrAllocationNotFound,
+	history.StatusNotEmpty:          ErrAllocationNotEmpty,
+	history.StatusQuotaExceeded:     ErrQuotaExceeded,
+	history.StatusBlobAborted:       fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted),
+	history.StatusVersionPruned:     ErrVersionPruned,
+	history.StatusVersionNotGranted: fmt.Errorf("%w: %s", ErrPermission, history.StatusVersionNotGranted),
+	history.StatusTooManyFiles:      ErrTooManyFiles,
+	history.StatusNoSuchUpload:      ErrUploadNotFound,
+	history.StatusInvalidPart:       ErrInvalidPart,
+	history.StatusInvalidPartOrder:  ErrInvalidPartOrder,
+	history.StatusPartTooSmall:      ErrPartTooSmall,
+	history.StatusInvalidRange:      ErrInvalidRange,
+	history.StatusTooLarge:          ErrTooLarge,
+}
+
 // ConvertStatus returns the error for the status of a query or an operation.
 func ConvertStatus(status history.Status) error {
-	switch status {
-	case history.StatusOK:
+	if status == history.StatusOK {
 		return nil
-	case history.StatusNotFound:
-		return ErrNotFound
-	case history.StatusConditionFailed:
-		return ErrConditionFailed
-	case history.StatusConflict:
-		return ErrConcurrentWrite
-	case history.StatusDeleted:
-		return ErrAllocationNotFound
-	case history.StatusNotEmpty:
-		return ErrAllocationNotEmpty
-	case history.StatusQuotaExceeded:
-		return ErrQuotaExceeded
-	case history.StatusBlobAborted:
-		return fmt.Errorf("%w: %s", ErrUnavailable, status)
-	case history.StatusVersionPruned:
-		return ErrVersionPruned
-	case history.StatusVersionNotGranted:
-		return fmt.Errorf("%w: %s", ErrPermission, status)
-	case history.StatusTooManyFiles:
-		return ErrTooManyFiles
-	default:
-		if err, found := uploadErrors[status]; found {
-			return err
-		}
-		return MakeInvalidError("%s", status)
 	}
+	if err, isFound := statusErrors[status]; isFound {
+		return err
+	}
+	return MakeInvalidError("%s", status)
 }
 
 // convertResult returns the error for result. It names the failed path if the operation has several.
