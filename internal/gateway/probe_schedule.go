@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
 const (
@@ -22,13 +23,19 @@ type probeTarget struct {
 	address string
 }
 
-// takeDueNodes returns nodes that are up and due, and records them as probed at now.
-func (s probeSchedule) takeDueNodes(nodes map[cluster.NodeID]*cluster.Node, now time.Time) (due []cluster.NodeID) {
+// takeDueNodes returns nodes that are up and due, and records them as probed at now. It adds those whose probe in previous has failed,
+// because the pool does not remember a failure while it has an idle connection from before.
+func (s probeSchedule) takeDueNodes(nodes map[cluster.NodeID]*cluster.Node, previous []api.Probe, now time.Time) (due []cluster.NodeID) {
 	for id, node := range nodes {
 		target := probeTarget{id, node.Address}
 		isDue := node.Up && now.Sub(s[target]) >= probeInterval
 		if isDue && len(due) < maxProbeCount {
 			s[target], due = now, append(due, id)
+		}
+	}
+	for _, probe := range previous {
+		if node := nodes[probe.Node]; node != nil && node.Up && probe.Error != "" {
+			due = append(due, probe.Node)
 		}
 	}
 	return due

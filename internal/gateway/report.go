@@ -16,10 +16,10 @@ const reportInterval = time.Second
 func runReports(ctx context.Context, controlClient *api.Client, store *engine.Engine, certificate *security.HTTPSCertificate) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
-	schedule := probeSchedule{}
+	schedule, report := probeSchedule{}, &api.GatewayReport{}
 	for {
-		targets := schedule.takeDueNodes(controlClient.GetMap().Nodes, time.Now())
-		report := &api.GatewayReport{Probes: controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval)}
+		targets := schedule.takeDueNodes(controlClient.GetMap().Nodes, report.Probes, time.Now())
+		report = &api.GatewayReport{Probes: controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval)}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}
