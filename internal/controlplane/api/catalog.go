@@ -23,11 +23,7 @@ func (c *Client) CreateAllocation(ctx context.Context, name string) (Allocation,
 // cached result costs no lock. ErrNotFound is never cached. A key without a
 // grant gets ErrPermission, whether or not the name exists.
 func (c *Client) ResolveAllocation(ctx context.Context, name string) (Allocation, error) {
-	allocation, err := c.allocations.get(ctx, name)
-	if err != nil {
-		return Allocation{}, err
-	}
-	return *allocation, nil
+	return dereference(c.allocations.get(ctx, name))
 }
 
 // InvalidateAllocation makes the next ResolveAllocation of name ask the
@@ -64,9 +60,8 @@ func (c *Client) hasGroupOf(allocation cluster.AllocationID) bool {
 // DeleteAllocation removes the catalog entry with this ID, if there is one. The
 // caller first commits the allocation's final batch, unless its quorum is lost for good. It needs an admin key, a gateway or a member.
 func (c *Client) DeleteAllocation(ctx context.Context, allocation Allocation) error {
-	_, err := call(ctx, c.transport, DeleteAllocationEndpoint, &allocation.ID)
-	c.allocations.invalidate(allocation.Name)
-	return err
+	defer c.allocations.invalidate(allocation.Name)
+	return send(ctx, c.transport, DeleteAllocationEndpoint, &allocation.ID)
 }
 
 // ListAllocations returns one page of the catalog.

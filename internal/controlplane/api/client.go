@@ -109,8 +109,7 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 		if stored != nil && stored.Address == forwardingAddress && stored.Build == wire.GetBuild() {
 			return nil
 		}
-		_, err := call(c.lifetime, c.transport, RegisterGatewayEndpoint, registration)
-		return err
+		return send(c.lifetime, c.transport, RegisterGatewayEndpoint, registration)
 	})
 	return c, nil
 }

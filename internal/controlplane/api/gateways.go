@@ -14,15 +14,10 @@ var (
 
 // ListGateways returns the gateways that have a valid certificate, in order of ID. One that never registered has no address. It needs an admin key.
 func (c *Client) ListGateways(ctx context.Context) ([]cluster.Gateway, error) {
-	gateways, err := call(ctx, c.transport, ListGatewaysEndpoint, &Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return *gateways, nil
+	return dereference(call(ctx, c.transport, ListGatewaysEndpoint, &Empty{}))
 }
 
 // RemoveGateway revokes every certificate that was issued for name. It needs an admin key.
 func (c *Client) RemoveGateway(ctx context.Context, name string) error {
-	_, err := call(ctx, c.transport, RemoveGatewayEndpoint, &name)
-	return err
+	return send(ctx, c.transport, RemoveGatewayEndpoint, &name)
 }

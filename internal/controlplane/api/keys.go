@@ -25,8 +25,7 @@ func (c *Client) UpdateKey(ctx context.Context, update GrantUpdate) (*Key, error
 // RevokeKey permanently disables a key. The last admin key cannot be revoked.
 func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
 	defer c.keys.invalidate(keyID)
-	_, err := call(ctx, c.transport, RevokeKeyEndpoint, &keyID)
-	return err
+	return send(ctx, c.transport, RevokeKeyEndpoint, &keyID)
 }
 
 // ScanKeys iterates over all keys that are not revoked, with their secrets if the caller is a gateway. It ends after an error.
@@ -56,11 +55,7 @@ func (c *Client) GetKeyName(ctx context.Context, keyID string) (string, error) {
 	if !security.IsAccessKeyID(keyID) {
 		return "", NewError(ErrNotFound, "access key ID is malformed")
 	}
-	name, err := call(ctx, c.transport, GetKeyNameEndpoint, &keyID)
-	if err != nil {
-		return "", err
-	}
-	return *name, nil
+	return dereference(call(ctx, c.transport, GetKeyNameEndpoint, &keyID))
 }
 
 // HasCachedGrant reports whether peer is known to have this access. It neither

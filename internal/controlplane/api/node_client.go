@@ -181,7 +181,7 @@ func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeRepor
 			case request := <-n.reportRequests:
 				reports.Go(func() error {
 					submission := ReportSubmission{Incarnation: n.incarnation, Round: request.Round, Report: collectReport(request)}
-					if _, err := call(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
+					if err := send(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
 						n.logger.Debug("status report failed", "error", err)
 					}
 					return nil
@@ -231,6 +231,5 @@ func (n *NodeClient) runPositionReports() {
 
 // FlushPosition returns once the controllers have stored the last notified position.
 func (n *NodeClient) FlushPosition(ctx context.Context) error {
-	_, err := call(ctx, n.transport, ReportPositionEndpoint, &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()})
-	return err
+	return send(ctx, n.transport, ReportPositionEndpoint, &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()})
 }

@@ -53,21 +53,15 @@ type RemovalRequest struct {
 // ListNodes returns the nodes in order of ID, and a removed one only until it is replaced in every group.
 // One that has a certificate and never registered has no address. This and the next two methods need an admin key.
 func (c *Client) ListNodes(ctx context.Context) ([]NodeInfo, error) {
-	nodes, err := call(ctx, c.transport, ListNodesEndpoint, &Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return *nodes, nil
+	return dereference(call(ctx, c.transport, ListNodesEndpoint, &Empty{}))
 }
 
 // DrainNode returns once the request is stored. The copies follow in the background.
 func (c *Client) DrainNode(ctx context.Context, request DrainRequest) error {
-	_, err := call(ctx, c.transport, DrainNodeEndpoint, &request)
-	return err
+	return send(ctx, c.transport, DrainNodeEndpoint, &request)
 }
 
 // RemoveNode returns once the node is revoked. Other nodes rebuild any slots that it still had.
 func (c *Client) RemoveNode(ctx context.Context, request RemovalRequest) error {
-	_, err := call(ctx, c.transport, RemoveNodeEndpoint, &request)
-	return err
+	return send(ctx, c.transport, RemoveNodeEndpoint, &request)
 }

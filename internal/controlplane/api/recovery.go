@@ -128,28 +128,21 @@ type AllocationAdoption struct {
 
 // FetchBackup returns the content of a backup file. This and the next three methods need an admin key.
 func (c *Client) FetchBackup(ctx context.Context) ([]byte, error) {
-	content, err := call(ctx, c.transport, BackupEndpoint, &Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return *content, nil
+	return dereference(call(ctx, c.transport, BackupEndpoint, &Empty{}))
 }
 
 // AdoptAllocation gives a recovered allocation a name.
 func (c *Client) AdoptAllocation(ctx context.Context, adoption AllocationAdoption) error {
 	defer c.allocations.invalidate(adoption.ProvisionalName, adoption.Name)
-	_, err := call(ctx, c.transport, AdoptAllocationEndpoint, &adoption)
-	return err
+	return send(ctx, c.transport, AdoptAllocationEndpoint, &adoption)
 }
 
 // DiscardGroup lets the nodes erase a group that the controllers do not know.
 func (c *Client) DiscardGroup(ctx context.Context, id cluster.GroupID) error {
-	_, err := call(ctx, c.transport, DiscardGroupEndpoint, &id)
-	return err
+	return send(ctx, c.transport, DiscardGroupEndpoint, &id)
 }
 
 // ForceRecovery ends a recovery without the nodes that it waits for.
 func (c *Client) ForceRecovery(ctx context.Context) error {
-	_, err := call(ctx, c.transport, ForceRecoveryEndpoint, &Empty{})
-	return err
+	return send(ctx, c.transport, ForceRecoveryEndpoint, &Empty{})
 }

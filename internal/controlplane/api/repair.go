@@ -97,12 +97,10 @@ func (c *Client) GetRepairStatus(ctx context.Context) (*RepairStatus, error) {
 
 // SetRepairPaused returns once the setting is stored. It outlasts restarts, and needs an admin key.
 func (c *Client) SetRepairPaused(ctx context.Context, isPaused bool) error {
-	_, err := call(ctx, c.transport, PauseRepairEndpoint, &isPaused)
-	return err
+	return send(ctx, c.transport, PauseRepairEndpoint, &isPaused)
 }
 
 // StartScrub makes every node begin a pass. A node that is down begins when it returns. It needs an admin key.
 func (c *Client) StartScrub(ctx context.Context) error {
-	_, err := call(ctx, c.transport, StartScrubEndpoint, &Empty{})
-	return err
+	return send(ctx, c.transport, StartScrubEndpoint, &Empty{})
 }

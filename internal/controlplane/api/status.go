@@ -166,7 +166,7 @@ func (c *Client) waitForRepair(ctx context.Context) {
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	_, _ = call(ctx, c.transport, WaitForRepairEndpoint, &Empty{}) // GetStatus reports any lasting error.
+	_ = send(ctx, c.transport, WaitForRepairEndpoint, &Empty{}) // GetStatus reports any lasting error.
 }
 
 // WaitUntilHealthy polls GetStatus. When ctx ends first, it returns the last

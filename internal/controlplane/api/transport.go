@@ -104,6 +104,20 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 	}
 }
 
+// send is call for an endpoint whose reply has no content.
+func send[Request any](ctx context.Context, t *transport, endpoint Endpoint[Request, Empty], request *Request) error {
+	_, err := call(ctx, t, endpoint, request)
+	return err
+}
+
+// dereference returns the results of a call with the reply as a value, which is zero after an error.
+func dereference[Reply any](reply *Reply, err error) (Reply, error) {
+	if err != nil {
+		return *new(Reply), err
+	}
+	return *reply, nil
+}
+
 // callUntilAnswered repeats call while the controllers are unreachable.
 func callUntilAnswered[Request, Reply any](ctx context.Context, t *transport, logger *slog.Logger, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {
 	for {
