@@ -72,8 +72,7 @@ type NodeClient struct {
 
 // incarnationRecord is what a Disk stores.
 type incarnationRecord struct {
-	ClusterID string `json:"cluster_id"`
-	Node      uint32 `json:"node"`
+	StoreOwner
 	Confirmed uint64 `json:"confirmed"`
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
@@ -93,8 +92,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	}
 	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount)}
 	n.listCatalog, n.witnessChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
-	owner := incarnationRecord{ClusterID: config.Credentials.GetClusterID(), Node: config.Credentials.Self.ID}
-	if err := n.proveDisk(ctx, node, owner); err != nil {
+	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
 		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)
 	}
@@ -105,15 +103,15 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	return n, nil
 }
 
-func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner incarnationRecord) error {
-	record := owner
+func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner StoreOwner) error {
+	record := incarnationRecord{StoreOwner: owner}
 	if stored := node.Disk.LoadIncarnationRecord(); stored != nil {
 		if err := json.Unmarshal(stored, &record); err != nil {
 			return fmt.Errorf("decode incarnation record: %w", err)
 		}
 	}
-	if record.ClusterID != owner.ClusterID || record.Node != owner.Node {
-		return fmt.Errorf("%w: node %d of cluster %.12s, expected node %d of cluster %.12s", ErrForeignDisk, record.Node, record.ClusterID, owner.Node, owner.ClusterID)
+	if record.StoreOwner != owner {
+		return fmt.Errorf("%w: %s, expected %s", ErrForeignDisk, record.StoreOwner, owner)
 	}
 	if record.Pending == nil {
 		record.Pending = &DiskPosition{Incarnation: rand.Uint64() | 1, Position: node.Disk.GetSyncedPosition()}

@@ -3,12 +3,19 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+
+	"github.com/picoleta/ostraka/internal/base/security"
 )
 
 // StoreOwner identifies the node to which a store belongs.
 type StoreOwner struct {
-	ClusterID string
-	Node      uint32
+	ClusterID string `json:"cluster_id"`
+	Node      uint32 `json:"node"`
+}
+
+// GetStoreOwner returns the node that credentials identify.
+func GetStoreOwner(credentials *security.Credentials) StoreOwner {
+	return StoreOwner{ClusterID: credentials.GetClusterID(), Node: credentials.Self.ID}
 }
 
 // ParseStoreOwner takes a record that a Disk has stored. Unless isConfirmed, the owner has never served, and the store has no data.
@@ -17,7 +24,7 @@ func ParseStoreOwner(stored []byte) (owner StoreOwner, isConfirmed bool, err err
 	if err := json.Unmarshal(stored, &record); err != nil {
 		return owner, false, fmt.Errorf("decode incarnation record: %w", err)
 	}
-	return StoreOwner{ClusterID: record.ClusterID, Node: record.Node}, record.Confirmed != 0, nil
+	return record.StoreOwner, record.Confirmed != 0, nil
 }
 
 func (o StoreOwner) String() string {

@@ -103,7 +103,7 @@ func (d *dataDirectory) inspectStores(ctx context.Context) error {
 	}
 	if d.active.damage != nil && !d.active.hasOwner() {
 		if credentials, err := security.LoadCredentials(filepath.Join(d.path, api.IdentityFileName)); err == nil {
-			d.active.owner = getStoreOwner(credentials)
+			d.active.owner = api.GetStoreOwner(credentials)
 		}
 	}
 	return d.inspectSetAsideStores()
@@ -142,10 +142,6 @@ func (d *dataDirectory) isOwnStore(store *inspectedStore, node api.StoreOwner) b
 	}
 	hasOtherOwner := slices.ContainsFunc(d.setAside, func(other inspectedStore) bool { return other.isForeignTo(node) })
 	return strings.HasPrefix(filepath.Base(store.path), unusableStorePrefix) && (store.isEmpty() || !hasOtherOwner)
-}
-
-func getStoreOwner(credentials *security.Credentials) api.StoreOwner {
-	return api.StoreOwner{ClusterID: credentials.GetClusterID(), Node: credentials.Self.ID}
 }
 
 // listOwnerIDs returns the nodes of a cluster that may start on the directory, or nil if any may. The active store's is first.

@@ -54,7 +54,7 @@ func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 }
 
 func (s *server) describeSetAsideStore(store *inspectedStore) api.Finding {
-	if s.directory.isOwnStore(store, getStoreOwner(s.credentials)) {
+	if s.directory.isOwnStore(store, api.GetStoreOwner(s.credentials)) {
 		return api.Finding{
 			Kind: findingStoreSetAside, Severity: api.HealthHealthy,
 			Description: fmt.Sprintf("its earlier store is set aside as %q", store.path),

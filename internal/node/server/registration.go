@@ -41,7 +41,7 @@ func (s *server) register(ctx context.Context) (err error) {
 // openAndConnect gives up if a store that is set aside becomes usable meanwhile.
 // The controllers let the fifth empty member of a group wait, and its earlier store is then still current.
 func (s *server) openAndConnect(ctx context.Context) (hasBetterStore bool, err error) {
-	node := getStoreOwner(s.credentials)
+	node := api.GetStoreOwner(s.credentials)
 	if err := s.directory.selectStore(node); err != nil {
 		return false, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -38,7 +39,7 @@ type salvage struct {
 
 // startSalvages runs in the background. A shutdown does not wait for it, and the next start resumes it.
 func (s *server) startSalvages(ctx context.Context) {
-	node := getStoreOwner(s.credentials)
+	node := api.GetStoreOwner(s.credentials)
 	for _, store := range s.directory.setAside {
 		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
 			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
