@@ -58,7 +58,6 @@ type Gateway struct {
 // Map is one revision of the cluster map. A published Map is immutable. The
 // map of a node has only its own groups, their nodes, and the removed nodes.
 type Map struct {
-	Revision int64
 	// ClusterVersion never falls. Every node, gateway and controller supports it, so its formats may be written.
 	ClusterVersion codec.Version
 	Nodes          map[NodeID]*Node

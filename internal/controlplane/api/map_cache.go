@@ -152,7 +152,6 @@ func mergeDelta(base *cluster.Map, delta *MapDelta) *cluster.Map {
 	gateways := slices.Concat(delta.Gateways, base.Gateways)
 	slices.SortStableFunc(gateways, func(a, b cluster.Gateway) int { return cmp.Compare(a.ID, b.ID) })
 	return &cluster.Map{
-		Revision:       delta.Revision,
 		ClusterVersion: clusterVersion,
 		Maintenance:    *cmp.Or(delta.Maintenance, &base.Maintenance),
 		Nodes:          mergeEntries(base.Nodes, delta.Nodes, func(node *cluster.Node) cluster.NodeID { return node.ID }),
