@@ -103,7 +103,12 @@ func readIndex(mode readMode, read func() error) error {
 			break
 		}
 	}
-	return read()
+	// No new miss occurs from here on. But a table's iterator keeps its error, which Pebble returns once more when a seek leaves the table.
+	err := read()
+	for count := 0; count < maxMissCount && getCacheMiss(err) != nil; count++ {
+		err = read()
+	}
+	return err
 }
 
 // setReportsMisses says whether the index's files return a cacheMiss to the calling goroutine, and returns the previous value.
