@@ -89,3 +89,33 @@ and a save 33.7 to 40.9 and 37.4 to 38.8. The difference is within that noise, a
 
 `node.DiskQueue` receives each task that may wait, with its priority; `node/server` has one pool for each. An emulated disk is a `vfs.FS` whose files implement `storage.CachingFile`, as `testing/colddisk` does.
 Repair's own tasks and compaction read on their own goroutines, so a queue for each device needs their priority beneath `Store` too. One allocation's cold writes are prefetched one at a time.
+
+## Review
+
+A model that did not write the code read it against Pebble 2.1.7, the text of `readv(2)` and Go's runtime. It found no lost write or wrong answer, and two defects.
+
+**A blocking scan could crash the node.** A table's iterator keeps its error, and `levelIter` returns it once more when a seek leaves that table. A step that skips deleted keys
+from one table into the next therefore saw each miss twice. If the 16th repetition ended with a new miss, the final blocking call returned that one, and the scan panicked with
+`ErrUncached` outside any `TryCached`. The final call is now repeated until no such error is left. A clone of the iterator after each miss would work too, but discards Pebble's
+readahead state, so it was not built. The first versions of the test passed without the fix: a call that opens a table reports no further miss, and a long scan switches to a second descriptor.
+
+**Deferred requests had no bound.** A connection's limits leave out requests without a reply, and end with the connection. With a hung disk, each client that reconnected left up to
+64 MiB behind. A node now refuses requests past 256 MiB (`deferralBudget`). The requests of repair and `NameAllocation` are outside it: only the cluster's processes and admins send them.
+
+| Checked | Why it holds |
+|---|---|
+| A promise or certificate that a rollback forgets | The savepoint moves with each write. Only `Prepare` and `CopyCommitted` read after a write, and both can be repeated |
+| A reply before its sync | Only the attempt that completes gives a reply, and takes the position under the same lock |
+| The holder, acknowledgements, observers | Each changes after the handler's last read. Prefetches call only the copy's methods |
+| The cache of operation IDs, outside the savepoint | It is keyed by the head's hash, and `loadRange` assigns entries only after its last read |
+| Iterators, snapshots and pooled objects at a panic | The first two close with `defer`. A transaction or an applier is dropped, and never returns to its pool |
+| A handover's stop, eviction, a new slot | Each retry checks the membership under the lock. An entry with deferred writes is not evicted |
+| A concurrent reader of the block | `setReadError` gives the next waiter its own turn, and caches nothing. The panic starts outside Pebble |
+| A miss taken for corruption or absence | Pebble passes the error on unmarked, `Get` returns it from `Close`, and `checkIndexRead` tests for it first. Compactions never have the flag |
+| `RWF_NOWAIT` | A short read, 0 bytes or `EAGAIN` is a miss, and any other error (`EOPNOTSUPP`, `ENOSYS`) leads to a blocking read, which alone reports damage. No read uses `O_DIRECT` |
+
+`debug.SetPanicOnFault` stays. The runtime reads the flag only at a memory fault, clears it when a goroutine ends, and does not pass it to a new one. Profiler labels can be read only through
+`linkname`; `Get` has no context, so `LoadBlockSema` cannot tell callers apart; and a goroutine's ID costs a stack trace. One effect remains: Pebble recovers from panics while it parses a block's
+header, so a fault at a non-nil address there would be reported as corruption instead of ending the process.
+
+Not changed: two bulk connections with 32 cold fetches each occupy all 64 foreground workers, so other cold requests queue behind them.

@@ -26,4 +26,16 @@ var _ = registerMutants([]mutant{
 	{"blocking-read-waits-inside-pebble", "internal/node/storage.TestCachedViewDoesNotWaitForAnotherReaderOfItsBlock", []edit{
 		{"node/storage/cached_view.go", "setReportsMisses(true)", "setReportsMisses(mode == readCachedOnly)"},
 	}},
+	{"blocking-read-returns-a-stale-miss", "internal/node/storage.TestBlockingScanSkipsDeletedKeysAcrossColdTables", []edit{
+		{"node/storage/cached_view.go", "count < maxMissCount &&", "false &&"},
+	}},
+	{"deferred-writes-have-no-limit", "internal/node/node.TestWritesBeyondTheLimitOfAReplicaAreRefused", []edit{
+		{deferralFile, "len(entry.deferredWrites) >= maxDeferredWrites", "false"},
+	}},
+	{"deferred-requests-have-no-budget", "internal/node/node.TestRequestsBeyondTheBudgetOfANodeAreRefused", []edit{
+		{"node/node/deferral_budget.go", "usedBytes > maxDeferredBytes", "usedBytes < 0"},
+	}},
+	{"bulk-fetches-have-no-limit", "internal/node/server.TestBulkConnectionIsNotReadWhileItsFetchesWaitForTheDisk", []edit{
+		{"node/server/disk_queue.go", "make(chan struct{}, maxBulkFetches)", "make(chan struct{}, 1<<20)"},
+	}},
 })

@@ -43,7 +43,7 @@ const (
 // statusDeferred is the status of a request that has to be tried again by a worker. It is never sent.
 const statusDeferred wire.Status = math.MaxUint8
 
-// maxDeferredWrites applies to one replica. A connection's own limit does not cover Commit, which has no reply.
+// maxDeferredWrites applies to one replica. It includes the Commits of commitWithoutWait, which deferralBudget does not count.
 const maxDeferredWrites = 4096
 
 // tryLocked runs use on the locked replica, and reports false if that has missed the cache.
@@ -82,16 +82,22 @@ func isOrdered(request wire.Request) bool {
 	return false
 }
 
-// deferRequest returns StatusOK if request will be answered.
-func (n *Node) deferRequest(sender Sender, request wire.AllocationRequest, responder Responder) wire.Status {
+// deferRequest leaves request to a worker, or refuses it if too many wait.
+func (n *Node) deferRequest(sender Sender, request wire.AllocationRequest, payloadSize int, responder Responder) {
+	responder, isAdmitted := n.deferralBudget.reserveBytes(responder, payloadSize)
+	if !isAdmitted {
+		refuseUnlessOK(request, responder, wire.StatusNotReady)
+		return
+	}
 	deferred := &deferredRequest{sender: sender, request: request, responder: responder, attempt: inlineAttempt + 1}
 	if !isOrdered(request) {
 		n.submitPrefetch(deferred, func() { n.serveUnordered(deferred) })
-		return wire.StatusOK
+		return
 	}
 	entry := n.cache.lockEntry(request.GetAllocation())
-	defer entry.mutex.Unlock()
-	return n.enqueueWrite(entry, deferred)
+	status := n.enqueueWrite(entry, deferred)
+	entry.mutex.Unlock()
+	refuseUnlessOK(request, responder, status)
 }
 
 func (n *Node) serveUnordered(deferred *deferredRequest) {

@@ -44,12 +44,12 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 	}
 	allocation := request.(wire.AllocationRequest).GetAllocation()
 	if sender.HasCachedGrant(allocation, message.Access) {
-		isDeferred := n.serveRequest(sender, request, responder)
+		isDeferred := n.serveRequest(sender, request, len(payload), responder)
 		return kind == wire.KindStage && !isDeferred // The store has copied the fragment.
 	}
 	sender.Authorize(allocation, message.Access, func(status wire.Status) {
 		if status == wire.StatusOK {
-			n.serveRequest(sender, request, responder)
+			n.serveRequest(sender, request, len(payload), responder)
 		} else {
 			responder.Reply(message.MakeRefusal(status))
 		}
@@ -86,7 +86,7 @@ func (n *Node) serveBackground(request wire.Request, responder Responder) {
 }
 
 // serveRequest runs an authorized request.
-func (n *Node) serveRequest(sender Sender, request wire.Request, responder Responder) (isDeferred bool) {
+func (n *Node) serveRequest(sender Sender, request wire.Request, payloadSize int, responder Responder) (isDeferred bool) {
 	kind := request.GetKind()
 	if kind != wire.KindInspect && !sender.IsNode() {
 		n.repairer.ObserveRequest()
@@ -95,12 +95,12 @@ func (n *Node) serveRequest(sender Sender, request wire.Request, responder Respo
 	if n.IsReady() || sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments) {
 		status = n.routeRequest(sender, request, responder, inlineAttempt)
 	}
-	isDeferred = status == statusDeferred
-	if isDeferred {
-		status = n.deferRequest(sender, request.(wire.AllocationRequest), responder)
+	if status == statusDeferred {
+		n.deferRequest(sender, request.(wire.AllocationRequest), payloadSize, responder)
+		return true
 	}
 	refuseUnlessOK(request, responder, status)
-	return isDeferred
+	return false
 }
 
 func refuseUnlessOK(request wire.Request, responder Responder, status wire.Status) {

@@ -55,6 +55,7 @@ type Node struct {
 	pendingRecoverCount atomic.Int64
 	salvageCount        atomic.Int32
 	stagingReports      stagingReports
+	deferralBudget      deferralBudget
 }
 
 // Start returns a node that serves only its peers' repair until it has compared

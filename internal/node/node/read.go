@@ -36,17 +36,25 @@ func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
 }
 
 // finishRead completes the reply from the locked replica. If it returns false, a worker does that and sends it.
-func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isCached bool) {
+func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFinished bool) {
 	var err error
-	if !a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
-		read.reply.Answer = nil
-		n.deferAnswer(read, a, func() { replica.PrefetchAnswer(n.store, read.request) })
-		return false
+	if a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
+		if err != nil {
+			n.repairer.ObserveReadFailure(entry.allocation, err)
+		}
+		return true
 	}
-	if err != nil {
-		n.repairer.ObserveReadFailure(entry.allocation, err)
+	read.reply.Answer = nil
+	isAdmitted := true
+	if a == inlineAttempt {
+		read.responder, isAdmitted = n.deferralBudget.reserveBytes(read.responder, len(read.request.Query.Path))
 	}
-	return true
+	if !isAdmitted {
+		read.reply.Status = wire.StatusNotReady
+		return true
+	}
+	n.deferAnswer(read, a, func() { replica.PrefetchAnswer(n.store, read.request) })
+	return false
 }
 
 // deferAnswer repeats only FinishRead, so the reply keeps the member's state at the request's arrival.
@@ -72,9 +80,9 @@ func (n *Node) resumeRead(read pendingRead, a attempt) {
 		// The sender would take the fragment for that of the earlier slot.
 		read.reply.Status = wire.StatusNotReady
 	}
-	isCached := n.finishRead(entry, read, a)
+	isFinished := n.finishRead(entry, read, a)
 	n.unlockReplica(entry)
-	if isCached {
+	if isFinished {
 		read.responder.Reply(read.reply)
 	}
 }
@@ -97,9 +105,9 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		n.unlockReplica(entry)
 		return wire.StatusOK
 	}
-	isCached := n.finishRead(entry, read, inlineAttempt)
+	isFinished := n.finishRead(entry, read, inlineAttempt)
 	n.unlockReplica(entry)
-	if isCached {
+	if isFinished {
 		responder.Reply(reply)
 	}
 	return wire.StatusOK

@@ -37,7 +37,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	sender := &sender{
 		server: s, peer: peer, version: rpc.GetVersion(state), lifetime: ctx, authorizations: make(chan struct{}, maxAuthorizations),
 	}
-	bulkFetches := make(chan struct{}, maxBulkFetches)
+	handleBulkFetch := newBulkFetchHandler(s.node, sender)
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
 		// These two waits are the backpressure of bulk transfers, which have their own connections.
@@ -45,8 +45,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 			s.disk.store.WaitForUploadRoom(len(payload))
 		}
 		if kind == wire.KindFetchFragments && class == wire.ClassBulk {
-			bulkFetches <- struct{}{}
-			s.node.Handle(sender, kind, payload, limitedResponder{responder, bulkFetches})
+			handleBulkFetch(payload, responder)
 			return
 		}
 		switch wire.GetMessage(kind).Service {

@@ -4,7 +4,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/node/node"
-	"github.com/picoleta/ostraka/internal/transport/rpc"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Each worker that waits for the disk occupies a thread. Repair has its own, so that it cannot take all of them.
@@ -16,7 +16,7 @@ const (
 	maxBulkFetches = 32
 )
 
-// newDiskQueue returns a queue whose tasks are dropped once gate is closed. The connections' limits on requests bound its length.
+// newDiskQueue returns a queue whose tasks are dropped once gate is closed. Its callers bound its length.
 func newDiskQueue(gate *callbackGate) node.DiskQueue {
 	pools := [node.PriorityCount]*taskqueue.Pool{
 		node.PriorityForeground: taskqueue.NewPool(foregroundWorkerCount),
@@ -25,9 +25,18 @@ func newDiskQueue(gate *callbackGate) node.DiskQueue {
 	return func(priority node.Priority, task func()) { pools[priority].Submit(func() { gate.run(task) }) }
 }
 
+// newBulkFetchHandler returns one connection's handler of FetchFragments, which blocks while maxBulkFetches have no answer.
+func newBulkFetchHandler(target *node.Node, sender node.Sender) func(payload []byte, responder node.Responder) {
+	semaphore := make(chan struct{}, maxBulkFetches)
+	return func(payload []byte, responder node.Responder) {
+		semaphore <- struct{}{}
+		target.Handle(sender, wire.KindFetchFragments, payload, limitedResponder{responder, semaphore})
+	}
+}
+
 // limitedResponder holds an element of semaphore until the answer.
 type limitedResponder struct {
-	rpc.Responder
+	node.Responder
 	semaphore chan struct{}
 }
 
