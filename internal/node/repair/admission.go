@@ -64,7 +64,7 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 	}
 	r.throttle.charge(roleTarget, recoveryCost)
 	r.admissionCatchUpCount.Add(1)
-	r.requestCatchUp(catchUpKey{allocation, false}, catchUpRequest{waiters: []func(){func() {
+	r.CatchUpThen(allocation, 0, false, func() {
 		r.admissionCatchUpCount.Add(-1)
 		// A writer's recovery may have admitted the node meanwhile, and should then keep its ballot.
 		if !r.isJoining(allocation) {
@@ -72,7 +72,7 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 			return
 		}
 		r.windows.runTask(allocation.Group, done, func(done func(outcome)) { r.recoverForAdmission(allocation, done) })
-	}}})
+	})
 }
 
 func (r *Repairer) recoverForAdmission(allocation cluster.AllocationID, done func(outcome)) {

@@ -42,6 +42,11 @@ func (r *Repairer) CatchUp(allocation cluster.AllocationID, version uint64) {
 	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: version})
 }
 
+// CatchUpThen is CatchUp, but calls done when it ends, whatever it achieved. Unless isUrgent, the throttle applies.
+func (r *Repairer) CatchUpThen(allocation cluster.AllocationID, version uint64, isUrgent bool, done func()) {
+	r.requestCatchUp(catchUpKey{allocation, isUrgent}, catchUpRequest{version: version, waiters: []func(){done}})
+}
+
 // hasMetadataBacklog reports whether a comparison would mostly list work that is already known.
 func (r *Repairer) hasMetadataBacklog() bool {
 	return r.catchUps.countProgressingTasks() > metadataBacklogLength

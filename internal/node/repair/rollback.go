@@ -93,7 +93,7 @@ func (r *Repairer) ResolveForUser(allocation cluster.AllocationID, slot cluster.
 // resolveTailIf is ResolveTail, but omits the recovery unless isDue holds after the catch-up.
 func (r *Repairer) resolveTailIf(allocation cluster.AllocationID, isDue func() bool, done func(error)) {
 	nextVersion := r.inventory.getEntry(allocation).version + 1
-	r.requestCatchUp(catchUpKey{allocation, true}, catchUpRequest{version: nextVersion, waiters: []func(){func() {
+	r.CatchUpThen(allocation, nextVersion, true, func() {
 		if r.inventory.getEntry(allocation).version < nextVersion {
 			if isDue() {
 				r.runRecovery(allocation, done)
@@ -107,7 +107,7 @@ func (r *Repairer) resolveTailIf(allocation cluster.AllocationID, isDue func() b
 			r.announceVersion(allocation, group, cluster.AllSlots)
 		}
 		done(nil)
-	}}})
+	})
 }
 
 // runRecovery joins the node's running recovery of the allocation, or starts one.

@@ -37,11 +37,6 @@ func (r *Repairer) HasFinishedCopy(group *cluster.Group) bool {
 	return true
 }
 
-// CatchUpThen is CatchUp, but calls done when it ends, whatever it achieved. Unless isUrgent, the throttle applies.
-func (r *Repairer) CatchUpThen(allocation cluster.AllocationID, version uint64, isUrgent bool, done func()) {
-	r.requestCatchUp(catchUpKey{allocation, isUrgent}, catchUpRequest{version: version, waiters: []func(){done}})
-}
-
 // PaceCopy charges the throttle for copied fragments, and calls next when the throttle and any pause allow more.
 func (r *Repairer) PaceCopy(fragments [][]byte, next func()) {
 	r.throttle.charge(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(wire.CountBytes(fragments))*byteCost)
