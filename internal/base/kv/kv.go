@@ -89,6 +89,7 @@ type Store interface {
 	// before it returns. It does not wait for the disk; the write is synced soon
 	// even without AfterSync. The store may retain keys and values, except
 	// fragments, but not the mutations slice itself.
+	// Without mutations, it stores nothing, and its position covers all earlier writes.
 	Write(mutations []Mutation) Position
 	// AfterSync calls done once every write up to position is durable. It may
 	// call done before it returns. done must not block.

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -87,8 +86,8 @@ func (p *pass) resetUnlistedReplicas(done func(error)) {
 
 // waitForSync continues from a timer, because the callback of AfterSync runs on the store's own goroutine.
 func (p *pass) waitForSync(done func(error)) {
-	// Deleting a key that never exists yields a position after all earlier writes, including those of repair.
-	position := p.Store.Write([]kv.Mutation{{Key: []byte{byte(kv.SpaceNode)}}})
+	// The position covers all earlier writes, including those of repair.
+	position := p.Store.Write(nil)
 	p.Store.AfterSync(position, func() { p.Environment.Clock.AfterFunc(0, func() { done(nil) }) })
 }
 
