@@ -59,6 +59,11 @@ The new rule stays, because it is as fast with half of the constants, and can be
 
 [router-simulation.md](router-simulation.md) shows which rule prevents the duel and the cascade, and why gateways that cannot reach each other use a member.
 
+## A cost of the separate connection
+
+If the network drops only the connection for writes, probes still answer. The simulator showed writes that then waited for the transport's timeout of 5 to 10 s.
+A write now leaves after 1 s if the transport reports that connection as silent. Leaving at the transport's 250 ms would bring back the false bypass during a burst.
+
 ## Coordinators that reach six members
 
 The fault test's `bridge` episode has two sides that each reach 6 nodes, and one client that reaches all 10. In 3 of 11 episodes that client's reads failed, also in 0.1.0:

@@ -218,3 +218,10 @@ func TestHomeWithABrokenConnectionIsDisplacedAtOnce(t *testing.T) {
 	require.Zero(t, b.requireCommit())
 	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 }
+
+func TestHomeThatAnswersOnlyProbesIsDisplaced(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0] = fakeGateway{writeLatency: hungLatency, health: wire.HealthSilent}
+	require.InDelta(t, idlePeriod, b.requireCommit(), float64(checkInterval))
+	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
+}

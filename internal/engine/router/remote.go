@@ -2,6 +2,8 @@ package router
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -10,13 +12,17 @@ import (
 // errBypassed ends an attempt at a home that is dead or silent.
 var errBypassed = errors.New("home coordinator does not answer")
 
+// errConnectionSilent ends an attempt at a home that answers probes, but nothing on the connection for writes.
+var errConnectionSilent = fmt.Errorf("%w: the connection to the home coordinator is silent", wire.ErrUnavailable)
+
 // remoteAttempt waits for a home's reply. The tasks of its write's events use it.
 type remoteAttempt struct {
-	write *routedWrite
-	home  wire.Home
-	peer  *peer
-	reply wire.WriteReply
-	timer wire.Timer
+	write  *routedWrite
+	home   wire.Home
+	peer   *peer
+	reply  wire.WriteReply
+	timer  wire.Timer
+	sentAt time.Duration
 	// replyCount is that of peer at the last check. Silence is counted in checks,
 	// not read from the clock, so a pause of this process is not blamed on the home.
 	replyCount       uint64
@@ -26,7 +32,7 @@ type remoteAttempt struct {
 
 func (w *routedWrite) forwardWrite(home wire.Home) {
 	r := w.router
-	a := &remoteAttempt{write: w, home: home, peer: r.getPeer(home)}
+	a := &remoteAttempt{write: w, home: home, peer: r.getPeer(home), sentAt: r.getElapsed()}
 	a.replyCount = a.peer.replyCount.Load()
 	if a.replyCount == 0 {
 		// This dials the connection for probes before a silence depends on it.
@@ -80,12 +86,17 @@ func (a *remoteAttempt) checkHome() {
 		r.probeHome(a.home)
 		a.silentCheckCount++
 	}
+	now := r.getElapsed()
 	// A node writes so rarely that its connections to gateways are usually closed.
-	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(r.getElapsed(), r.config.Self.Node != 0)
-	if isSilent || a.peer.isSuspected() {
-		a.peer.markSuspected(r.getElapsed() + maxProbeLatency)
+	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(now, r.config.Self.Node != 0)
+	switch {
+	case isSilent || a.peer.isSuspected():
+		a.peer.markSuspected(now + maxProbeLatency)
 		a.endAttempt(wire.Attempt{Err: errBypassed, HasUnresolvedCopy: true})
-	} else {
+	case now-a.sentAt >= idlePeriod && r.getHealth(a.home) == wire.HealthSilent:
+		// A shorter silence may be that of a home which reads a burst.
+		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
+	default:
 		a.timer.Reset(checkInterval)
 	}
 }

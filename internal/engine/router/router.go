@@ -28,9 +28,10 @@ import (
 // and that a Go client's own ballot still stands. It also ends the search for a home that answers.
 const idlePeriod = time.Second
 
-// GatewayCaller is wire.Transport.Call for gateways.
+// GatewayCaller is the part of wire.Transport that a router needs, for gateways.
 type GatewayCaller interface {
 	Call(gateway cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error))
+	GetHealth(gateway cluster.GatewayID) wire.Health
 }
 
 // Config configures a Router.
@@ -85,4 +86,11 @@ func (r *Router) callHome(home wire.Home, class wire.TrafficClass, request wire.
 	} else {
 		r.config.Gateways.Call(home.Gateway, class, request, reply, done)
 	}
+}
+
+func (r *Router) getHealth(home wire.Home) wire.Health {
+	if home.Node != 0 {
+		return r.env.Transport.GetHealth(home.Node)
+	}
+	return r.config.Gateways.GetHealth(home.Gateway)
 }

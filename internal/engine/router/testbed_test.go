@@ -27,6 +27,7 @@ var (
 // fakeGateway answers after its latencies.
 type fakeGateway struct {
 	writeLatency, probeLatency time.Duration
+	health                     wire.Health
 	callError                  error
 	delay                      time.Duration
 	// replies answer the first writes. Later ones succeed.
@@ -69,6 +70,10 @@ func newTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID) *testb
 // GetGroup has no group, which makes the local coordinator unavailable.
 func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
 func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt = true }
+
+func (b *testbed) GetHealth(id cluster.GatewayID) wire.Health {
+	return b.gateways[slices.Index(b.order, id)].health
+}
 
 func (b *testbed) Call(id cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	gateway := &b.gateways[slices.Index(b.order, id)]

@@ -19,6 +19,9 @@ func (g gatewayCaller) Call(to cluster.GatewayID, _ wire.TrafficClass, request w
 }
 
 // startGateways starts gateways with the IDs 1 to count.
+// GetHealth is HealthUp, because simulated messages have no connections.
+func (gatewayCaller) GetHealth(cluster.GatewayID) wire.Health { return wire.HealthUp }
+
 func (s *simulation) startGateways(count int) {
 	for index := range count {
 		s.gateways = append(s.gateways, &machine{gateway: cluster.GatewayID(index + 1)})
