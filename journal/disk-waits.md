@@ -100,7 +100,7 @@ from one table into the next therefore saw each miss twice. If the 16th repetiti
 readahead state, so it was not built. The first versions of the test passed without the fix: a call that opens a table reports no further miss, and a long scan switches to a second descriptor.
 
 **Deferred requests had no bound.** A connection's limits leave out requests without a reply, and end with the connection. With a hung disk, each client that reconnected left up to
-64 MiB behind. A node now refuses requests past 256 MiB (`deferralBudget`). The requests of repair and `NameAllocation` are outside it: only the cluster's processes and admins send them.
+64 MiB behind. A node now refuses requests past 256 MiB (`deferralBudget`). The requests of repair and `NameAllocation` are outside it: the former need a node's certificate, and the latter a write grant.
 
 | Checked | Why it holds |
 |---|---|
@@ -119,3 +119,5 @@ readahead state, so it was not built. The first versions of the test passed with
 header, so a fault at a non-nil address there would be reported as corruption instead of ending the process.
 
 Not changed: two bulk connections with 32 cold fetches each occupy all 64 foreground workers, so other cold requests queue behind them.
+
+The race detector reported nothing in the node's tests, in two cluster tests, or in one run of the cold-read benchmark, in which no call failed. The limit of 32 fetches is tested at its handler, without a socket.
