@@ -190,7 +190,7 @@ func (c *Coordinator) yieldWithBaseVersions(t *term) {
 
 // isBoundFinal reports whether no prompt reply can lower the bound of group further.
 func (c *Coordinator) isBoundFinal(t *term, group *arrivalGroup) bool {
-	return group.getVersion() <= c.GetKnownVersion() || c.getHealthy(t, cluster.AllSlots&^group.reporters) == 0
+	return group.getVersion() <= c.GetKnownVersion() || selectHealthy(c.env.Transport, t.group, cluster.AllSlots&^group.reporters) == 0
 }
 
 // announceAbandonment tells the members that the term's undecided batches were not acknowledged, whoever holds them.

@@ -93,7 +93,7 @@ func (c *Coordinator) advancePrepare(t *term) {
 // isBlockedByHeldMinority reports whether a quorum needs members that name another home, because further ones are down.
 func (c *Coordinator) isBlockedByHeldMinority(t *term) bool {
 	p := t.prepare
-	return p.held != 0 && p.plan == nil && c.getHealthy(t, p.pending) == 0 && c.hasReached(p.retryAt)
+	return p.held != 0 && p.plan == nil && selectHealthy(c.env.Transport, t.group, p.pending) == 0 && c.hasReached(p.retryAt)
 }
 
 // yieldToHolder ends the term, and returns the submissions that may go to holder.
@@ -126,7 +126,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 		})
 	}
 	// Every member's reply is awaited, because an earlier Accept counts as exposed until it is denied too.
-	if t.errors.getDenied().Count() > toleratedCount && c.getHealthy(t, t.prepare.pending) == 0 {
+	if t.errors.getDenied().Count() > toleratedCount && selectHealthy(c.env.Transport, t.group, t.prepare.pending) == 0 {
 		c.failQueued(func(*Submission) error { return wire.ErrPermission })
 	}
 	if t.errors.getUnreachable().Count() > toleratedCount && c.hasReached(t.prepare.startedAt+refusalDelay/4) {
@@ -143,9 +143,9 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	}
 }
 
-func (c *Coordinator) getHealthy(t *term, slots cluster.SlotSet) (healthy cluster.SlotSet) {
+func selectHealthy(transport wire.Transport, group *cluster.Group, slots cluster.SlotSet) (healthy cluster.SlotSet) {
 	for slot := range slots.All() {
-		if c.env.Transport.GetHealth(t.group.Members[slot].Node) == wire.HealthUp {
+		if transport.GetHealth(group.Members[slot].Node) == wire.HealthUp {
 			healthy.Add(slot)
 		}
 	}
@@ -160,7 +160,7 @@ func (c *Coordinator) shouldAwaitVotes(t *term) bool {
 	}
 	// Further replies may show that a kept batch was not acknowledged, which makes it a conflict for the waiting writes.
 	mayChange := len(p.plan.undone) > 0 || len(p.plan.kept) > 0 || t.lowSpace != 0
-	return mayChange && c.getHealthy(t, p.pending) != 0 && !c.hasReached(p.quorumAt+briefVoteWait)
+	return mayChange && selectHealthy(c.env.Transport, t.group, p.pending) != 0 && !c.hasReached(p.quorumAt+briefVoteWait)
 }
 
 func (c *Coordinator) sendPrepares(t *term) {

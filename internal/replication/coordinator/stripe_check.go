@@ -138,12 +138,7 @@ func (k *stripeCheck) hasAwaitedReplies(r *checkRound) bool {
 	if k.env.Clock.GetElapsed()-r.startedAt >= 4*k.env.Transport.GetHedgeDelay()+bulkHedgeDelay {
 		return true
 	}
-	for slot := range r.pending.All() {
-		if r.errors[slot] == nil && k.env.Transport.GetHealth(r.group.Members[slot].Node) == wire.HealthUp {
-			return false
-		}
-	}
-	return true
+	return selectHealthy(k.env.Transport, r.group, r.pending&^r.errors.FindFailed(nil)) == 0
 }
 
 // askMembers begins a round if the map has a newer epoch, and sends the requests that are due.
@@ -194,7 +189,7 @@ func (k *stripeCheck) recordStatus(r *checkRound, slot cluster.Slot, status wire
 	if status == wire.StatusNotMember {
 		k.env.Directory.RequestRefresh()
 	}
-	if r.errors.getDenied().Count() > cluster.MemberCount-cluster.WriteQuorum {
+	if r.errors.getDenied().Count() > toleratedCount {
 		k.err = wire.ErrPermission
 	}
 }
