@@ -21,6 +21,9 @@ var _ = registerMutants([]mutant{
 	{"forgotten-group-is-taught", forgottenGroupTest, []edit{
 		{"controlplane/server/group_records.go", "slices.DeleteFunc(delta.Groups, isWithheld)", "slices.Clone(delta.Groups)"},
 	}},
+	{"empty-disks-verify", "internal/controlplane/server.TestEmptyDisksAloneDoNotVerifyAState", []edit{
+		{historyFile, "maxEmptyVerifiers = 2", "maxEmptyVerifiers = 6"},
+	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},

@@ -87,32 +87,42 @@ func (s *state) checkCurrent() error {
 	return s.checkVerified()
 }
 
+// maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
+// nodes with lost disks can join where fewer than DataCount others are left.
+const maxEmptyVerifiers = 2
+
 // verifiers has the nodes that have contacted this leader without contradicting its state.
 type verifiers struct {
 	mutex sync.Mutex
 	term  uint64
+	// nodes is true for those that have shown a position.
 	nodes map[cluster.NodeID]bool
 }
 
-func (v *verifiers) addNode(term uint64, id cluster.NodeID) (nodeCount int) {
+func (v *verifiers) addNode(term uint64, id cluster.NodeID, hasPosition bool) (nodeCount int) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.term != term {
 		v.term, v.nodes = term, map[cluster.NodeID]bool{}
 	}
-	v.nodes[id] = true
-	return len(v.nodes)
+	v.nodes[id] = v.nodes[id] || hasPosition
+	for _, isWitness := range v.nodes {
+		if isWitness {
+			nodeCount++
+		}
+	}
+	return min(len(v.nodes), nodeCount+maxEmptyVerifiers)
 }
 
 // addVerifier runs on the leader, for a node whose position the state includes.
-func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID) error {
+func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID, position api.HistoryPosition) error {
 	term := c.member.etcd.Server.Term()
 	// Each leader records its term, for the controllers that start during it.
 	isDue := readState(c.mirror, func(s *state) bool {
 		if s.header.VerifiedTerm == term {
 			return false
 		}
-		return c.verifiers.addNode(term, id) >= s.countRequiredWitnesses() || s.isVerified()
+		return c.verifiers.addNode(term, id, position != api.HistoryPosition{}) >= s.countRequiredWitnesses() || s.isVerified()
 	})
 	if !isDue {
 		return nil
@@ -169,5 +179,5 @@ func (c *controller) admitPosition(ctx context.Context, from caller, position ap
 	if err != nil || from.kind != nodes {
 		return err
 	}
-	return c.addVerifier(ctx, cluster.NodeID(from.ID))
+	return c.addVerifier(ctx, cluster.NodeID(from.ID), position)
 }

@@ -40,7 +40,7 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 	// A node that has lost its disk has no position to show. It counts all the same, or five of them would keep each other out.
 	known := readState(c.mirror, func(s *state) *nameRecord { return s.names[formatNameKey(security.RoleNode, request.Name)] })
 	if request.Role == security.RoleNode && known != nil {
-		if err := c.addVerifier(ctx, cluster.NodeID(known.ID)); err != nil {
+		if err := c.addVerifier(ctx, cluster.NodeID(known.ID), api.HistoryPosition{}); err != nil {
 			return nil, err
 		}
 	}

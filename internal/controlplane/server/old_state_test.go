@@ -1,12 +1,17 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -104,4 +109,27 @@ func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForForgetful()
 	require.NotNil(t, forgetful[0].GetGroup(film.ID.Group))
+}
+
+// A verified state would raise the epochs of these nodes' groups, and its outdated records would then prevail in the recovery.
+func TestEmptyDisksAloneDoNotVerifyAState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	c.createAllocation("film")
+	rollBack := c.copyOnlyController()
+	c.createKey(api.KeyOptions{})
+	rollBack(nodes...)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	var joining sync.WaitGroup
+	for _, node := range nodes[:cluster.DataCount] {
+		config := api.JoinConfig{
+			Controllers: c.addresses, DataDirectory: t.TempDir(), Role: security.RoleNode, Name: node.name,
+			JoinToken: c.secrets.JoinToken.Encode(), Logger: discardLogger,
+		}
+		joining.Go(func() { assert.Error(t, getError(api.LoadOrJoin(ctx, config)), node.name) })
+	}
+	joining.Wait()
+	require.False(t, c.isCurrent())
 }
