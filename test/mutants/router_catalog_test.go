@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 
 	// A write succeeds if its origin has a quorum, and otherwise ends in time.
 	{"silent-home-keeps-write", simulatorTest, []edit{
-		{routerRemoteFile, "if isSilent || a.peer.isSuspected() {", "if isSilent && false {"},
+		{routerRemoteFile, "case isSilent || a.peer.isSuspected():", "case isSilent && false:"},
 	}},
 	{"origin-never-tries-itself", simulatorTest, []edit{
 		{routerChoiceFile, "isSearchTooLong || isLastAttempt", "isSearchTooLong || isLastAttempt && false"},
