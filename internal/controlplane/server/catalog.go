@@ -51,10 +51,18 @@ func (t *transaction) createAllocation(request *api.AllocationCreation) (api.All
 
 func getTimestamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 
+// checkNodeIsInGroup limits a node to the catalog of its own groups. It permits any other kind of caller.
+func (s *state) checkNodeIsInGroup(from caller, id cluster.GroupID) error {
+	if from.kind == nodes && s.groupsByNode[cluster.NodeID(from.ID)][id] == nil {
+		return api.NewError(api.ErrPermission, "%s is not in group %d", from.Peer, id)
+	}
+	return nil
+}
+
 func (c *controller) deleteAllocation(ctx context.Context, from caller, id *cluster.AllocationID) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		if from.kind == nodes && t.base.groupsByNode[cluster.NodeID(from.ID)][id.Group] == nil {
-			return api.NewError(api.ErrPermission, "%s is not in group %d", from.Peer, id.Group)
+		if err := t.base.checkNodeIsInGroup(from, id.Group); err != nil {
+			return err
 		}
 		if group := t.groups.get(id.Group); group != nil && !t.header.isConfirmed(group) {
 			return errRecovering
@@ -108,8 +116,8 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	c.mirror.mutex.RLock()
 	defer c.mirror.mutex.RUnlock()
 	s := c.mirror.state
-	if from.kind == nodes && s.groupsByNode[cluster.NodeID(from.ID)][query.Group] == nil {
-		return nil, api.NewError(api.ErrPermission, "%s is not in group %d", from.Peer, query.Group)
+	if err := s.checkNodeIsInGroup(from, query.Group); err != nil {
+		return nil, err
 	}
 	if len(s.nodes) == 0 {
 		return nil, errNoNodes

@@ -165,8 +165,7 @@ func (s *membershipStep) store(t *transaction) error {
 		isChanged := func(id cluster.NodeID) bool { return t.nodes.get(id).State != s.view.nodes[id].State }
 		hasFirstAllocation := s.view.allocationCounts[id] == 0 && t.hasAllocations(id)
 		if t.groups.get(id) == s.view.groups[id] && !hasFirstAllocation && !slices.ContainsFunc(group.GetNodes(), isChanged) {
-			t.groups.put(id, *group)
-			t.planner = nil
+			t.putGroup(*group)
 		}
 	}
 	return nil

@@ -42,9 +42,8 @@ func (m *mirror) getRevision() int64 {
 
 // run returns when ctx ends or a record cannot be decoded.
 func (m *mirror) run(ctx context.Context) error {
-	select {
-	case <-m.member.etcd.Server.ReadyNotify():
-	case <-ctx.Done():
+	if err := m.member.waitUntilReady(ctx); err != nil {
+		return err
 	}
 	for ctx.Err() == nil {
 		if response, err := m.member.client.Get(ctx, "", clientv3.WithPrefix()); err == nil {

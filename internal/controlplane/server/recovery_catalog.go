@@ -14,19 +14,18 @@ const findingProvisionalName api.FindingKind = "provisional_allocation"
 
 // listCatalog serves a node's copy of the names and tombstones of one group.
 func (c *controller) listCatalog(_ context.Context, from caller, query *api.CatalogQuery) (*api.Page[api.CatalogEntry], error) {
-	entries, isInGroup := []api.CatalogEntry{}, false
-	readState(c.mirror, func(s *state) bool {
-		isInGroup = s.groupsByNode[cluster.NodeID(from.ID)][query.Group] != nil
+	var entries []api.CatalogEntry
+	err := readState(c.mirror, func(s *state) error {
 		for _, record := range s.allocationsByGroup[query.Group] {
 			entries = append(entries, api.CatalogEntry{Allocation: record.Allocation})
 		}
 		for id := range s.tombstones[query.Group] {
 			entries = append(entries, api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: true})
 		}
-		return true
+		return s.checkNodeIsInGroup(from, query.Group)
 	})
-	if !isInGroup {
-		return nil, api.NewError(api.ErrPermission, "%s is not in group %d", from.Peer, query.Group)
+	if err != nil {
+		return nil, err
 	}
 	getCursor := func(entry api.CatalogEntry) string { return hex.EncodeToString(entry.ID.AppendKey(nil)) }
 	entries = slices.DeleteFunc(entries, func(entry api.CatalogEntry) bool { return getCursor(entry) <= query.After })
