@@ -86,19 +86,27 @@ func (s *sender) HasCachedGrant(allocation cluster.AllocationID, access wire.Acc
 	return s.server.control.HasCachedGrant(s.peer, allocation, controlAccess[access])
 }
 
-// Authorize uses a goroutine, so that a denial does not delay the connection's permitted requests.
 func (s *sender) Authorize(allocation cluster.AllocationID, access wire.Access, done func(wire.Status)) {
+	s.startAuthorization(func(ctx context.Context) wire.Status {
+		switch err := s.server.control.AuthorizePeer(ctx, s.peer, allocation, controlAccess[access]); {
+		case err == nil:
+			return wire.StatusOK
+		case errors.Is(err, api.ErrPermission):
+			return wire.StatusDenied
+		default:
+			return wire.StatusNotReady
+		}
+	}, done)
+}
+
+// startAuthorization runs authorize on a goroutine, so that a denial does not delay the connection's permitted requests.
+func (s *sender) startAuthorization(authorize func(context.Context) wire.Status, done func(wire.Status)) {
 	s.authorizations <- struct{}{}
 	go func() {
 		defer func() { <-s.authorizations }()
 		ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
 		defer cancel()
-		status := wire.StatusNotReady
-		if err := s.server.control.AuthorizePeer(ctx, s.peer, allocation, controlAccess[access]); err == nil {
-			status = wire.StatusOK
-		} else if errors.Is(err, api.ErrPermission) {
-			status = wire.StatusDenied
-		}
+		status := authorize(ctx)
 		s.server.gate.run(func() { done(status) })
 	}()
 }

@@ -36,22 +36,18 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		s.server.diskQueue(node.PriorityForeground, storeName)
 		return
 	}
-	s.authorizations <- struct{}{}
-	go func() {
-		defer func() { <-s.authorizations }()
-		if status := s.waitForNamingAdmission(id); status != wire.StatusOK {
+	s.startAuthorization(func(ctx context.Context) wire.Status { return s.waitForNamingAdmission(ctx, id) }, func(status wire.Status) {
+		if status == wire.StatusOK {
+			storeName()
+		} else {
 			reply(status)
-			return
 		}
-		s.server.gate.run(storeName)
-	}()
+	})
 }
 
 // waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be
 // recovered only with the group's record.
-func (s *sender) waitForNamingAdmission(id cluster.AllocationID) wire.Status {
-	ctx, cancel := context.WithTimeout(s.lifetime, authorizationTimeout)
-	defer cancel()
+func (s *sender) waitForNamingAdmission(ctx context.Context, id cluster.AllocationID) wire.Status {
 	client := s.server.control
 	if client.AuthorizePeer(ctx, s.peer, id, api.AccessWrite) != nil || client.GetCachedRights(s.peer, id).IsUser {
 		return wire.StatusDenied

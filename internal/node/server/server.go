@@ -127,7 +127,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	var workers sync.WaitGroup
 	serveErrors := make(chan error, 1)
 	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
-	workers.Go(func() { s.followMap(ctx, s.notifyRepairer) })
+	workers.Go(func() { s.followMap(ctx) })
 	workers.Go(func() { s.reportPositions(ctx) })
 	workers.Go(func() { s.runErasures(ctx) })
 	workers.Go(func() { s.probeDisk(ctx) })
@@ -182,20 +182,16 @@ func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {
 	return address, tlsConfig, err
 }
 
-// followMap calls handleMap with the current map, and then after each change, until ctx ends.
-func (s *server) followMap(ctx context.Context, handleMap func(*cluster.Map)) {
+// followMap passes the current map to the node, and then each later one, until ctx ends.
+func (s *server) followMap(ctx context.Context) {
 	for {
 		clusterMap, replaced := s.control.WatchMap()
-		handleMap(clusterMap)
+		s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
+		s.node.HandleMapChange()
 		select {
 		case <-ctx.Done():
 			return
 		case <-replaced:
 		}
 	}
-}
-
-func (s *server) notifyRepairer(clusterMap *cluster.Map) {
-	s.node.GetRepairer().SetMaintenance(clusterMap.Maintenance)
-	s.node.HandleMapChange()
 }
