@@ -100,8 +100,8 @@ func (a *Allocation) openIf(
 		return nil, err
 	}
 	etag, isValid := history.ParseETag(condition.IfETag)
-	if condition.IfAbsent || condition.IfVersion != 0 && condition.IfVersion != file.info.Version ||
-		condition.IfETag != "" && (!isValid || etag != file.read.Answer.File.ETag) {
+	if condition.IfAbsent || (condition.IfVersion != 0 && condition.IfVersion != file.info.Version) ||
+		(condition.IfETag != "" && (!isValid || etag != file.read.Answer.File.ETag)) {
 		return nil, a.wrapError("open", path, ErrConditionFailed)
 	}
 	return file, nil

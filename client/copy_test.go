@@ -42,7 +42,9 @@ func testCopy(t *testing.T, f *clienttest.Fixture) {
 			require.ErrorIs(t, err, client.ErrConditionFailed)
 			_, err = f.Delete(ctx, "source", client.DeleteOptions{})
 			require.NoError(t, err)
-			expected := client.FileInfo{Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes}
+			expected := client.FileInfo{
+				Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes,
+			}
 			require.Equal(t, expected, target.RequireFile(path, content))
 			_, err = copyFile(client.CopyOptions{})
 			require.ErrorIs(t, err, client.ErrNotFound)
@@ -89,7 +91,8 @@ func testMultipart(t *testing.T, f *clienttest.Fixture) {
 	require.Equal(t, client.UploadPage{Entries: []client.UploadEntry{{UploadInfo: upload.GetInfo()}}}, page)
 
 	for expected, invalid := range map[error][]client.PartInfo{
-		client.ErrPartTooSmall: parts, client.ErrInvalidPartOrder: {parts[1], parts[0]}, client.ErrInvalidPart: {{Number: 1, ETag: parts[1].ETag}},
+		client.ErrPartTooSmall: parts, client.ErrInvalidPartOrder: {parts[1], parts[0]},
+		client.ErrInvalidPart: {{Number: 1, ETag: parts[1].ETag}},
 	} {
 		_, err = upload.Complete(ctx, invalid, client.CompleteOptions{})
 		require.ErrorIs(t, err, expected)

@@ -28,5 +28,6 @@ func TestExamples(t *testing.T) {
 
 	actual, err := os.ReadFile(output.Name())
 	require.NoError(t, err)
-	require.Equal(t, "first take\n9 bytes\nnotes.txt\nrender/\nshots/\n[render/0000.exr render/0001.exr]\ndeleted: first take\n", string(actual))
+	require.Equal(t, "first take\n9 bytes\nnotes.txt\nrender/\nshots/\n[render/0000.exr render/0001.exr]\ndeleted: first take\n",
+		string(actual))
 }

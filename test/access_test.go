@@ -84,7 +84,7 @@ func TestAccessControl(t *testing.T) {
 func requirePrivateSecrets(t *testing.T, directory string, secrets []string) {
 	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		isLog := strings.HasSuffix(path, ".log") && filepath.Base(filepath.Dir(path)) == "logs"
-		if err != nil || !info.Mode().IsRegular() || !isLog && info.Mode().Perm()&0o077 == 0 {
+		if err != nil || !info.Mode().IsRegular() || (!isLog && info.Mode().Perm()&0o077 == 0) {
 			return nil // A running process may have deleted the file.
 		}
 		content, _ := os.ReadFile(path)
@@ -144,12 +144,15 @@ func (u *user) forwardChange(t *testing.T, author string, change history.Change)
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: directory.ResolveGateway})
 	defer gateways.Close()
 	// Without a route to the nodes, the router cannot fall back to coordinating by itself.
-	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported }})
+	nodes := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
+		Resolve: func(cluster.NodeID) (string, *tls.Config, error) { return "", nil, errors.ErrUnsupported },
+	})
 	defer nodes.Close()
 	environment := clock.NewEnvironment(nodes, directory)
 	operation := history.Operation{Author: author, Changes: []history.Change{change}}
 	origin := router.New(router.Config{
-		Environment: environment, Gateways: gateways, ListGateways: directory.ListCachedGateways, Self: wire.Home{Node: 1}, CoordinatorCapacity: 1,
+		Environment: environment, Gateways: gateways, ListGateways: directory.ListCachedGateways,
+		Self: wire.Home{Node: 1}, CoordinatorCapacity: 1,
 	})
 	write, done := router.Write{Allocation: allocation.ID, Submission: coordinator.Submission{Operation: operation}}, make(chan error, 1)
 	origin.Commit(write, func(_ history.Result, err error) { done <- err })
@@ -159,9 +162,11 @@ func (u *user) forwardChange(t *testing.T, author string, change history.Change)
 func checkUserIsNoAdmin(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation, u *user) {
 	c.MustRun("allocation", "set", "admin", "--quota=1MiB")
 	for _, commandLine := range []string{
-		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0", "allocation set admin --retention=0s --force",
+		"allocation create other", "allocation delete admin --force", "allocation set admin --quota=0",
+		"allocation set admin --retention=0s --force",
 		"allocation set admin --conflict-mode=last-writer-wins",
-		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID, "status", "nodes list", "nodes drain node-0", "repair pause",
+		"key create", "key list", "key grant " + u.key.ID + " --write=admin", "key revoke " + u.key.ID,
+		"status", "nodes list", "nodes drain node-0", "repair pause",
 	} {
 		require.Contains(t, c.Run(append(strings.Fields(commandLine), "--config", u.configPath)...).Stderr, "permission denied", commandLine)
 	}

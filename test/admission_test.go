@@ -23,7 +23,9 @@ import (
 func TestJoinTokenAdmitsOnlyItsRole(t *testing.T) {
 	t.Parallel()
 	c := startMembershipCluster(t, 10, time.Hour)
-	for role, otherRole := range map[security.Role]security.Role{security.RoleNode: security.RoleGateway, security.RoleGateway: security.RoleNode} {
+	for role, otherRole := range map[security.Role]security.Role{
+		security.RoleNode: security.RoleGateway, security.RoleGateway: security.RoleNode,
+	} {
 		token, err := os.ReadFile(filepath.Join(filepath.Dir(c.GetManifest().Config), security.GetJoinTokenFileName(otherRole)))
 		require.NoError(t, err)
 		_, err = api.LoadOrJoin(t.Context(), api.JoinConfig{

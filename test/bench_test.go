@@ -18,7 +18,9 @@ func TestBenchFindsNoWrongAnswerOn30Nodes(t *testing.T) {
 		workload = []string{"bench", "--allocations=1000", "--duration=60s"}
 	}
 
-	for _, target := range [][]string{nil, {"--endpoints", manifest.S3Endpoints[0], "--access-key", manifest.AccessKey, "--secret-key", manifest.SecretKey}} {
+	for _, target := range [][]string{
+		nil, {"--endpoints", manifest.S3Endpoints[0], "--access-key", manifest.AccessKey, "--secret-key", manifest.SecretKey},
+	} {
 		var report bench.Report
 		c.MustRunJSON(&report, append(workload, target...)...)
 		require.NoError(t, report.WriteText(t.Output()))

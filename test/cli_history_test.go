@@ -100,7 +100,9 @@ func TestRestoreFirstBringsBlobsToAWriteQuorum(t *testing.T) {
 	members := getMembers(t, allocation)
 	c.MustRun("repair", "pause")
 	c.Kill(members[7:]...)
-	files := map[string][]byte{"a/small": makeContent("small", inlineSize), "a/large": makeContent("large", stagedSize), "single": makeContent("single", inlineSize)}
+	files := map[string][]byte{
+		"a/small": makeContent("small", inlineSize), "a/large": makeContent("large", stagedSize), "single": makeContent("single", inlineSize),
+	}
 	var version uint64
 	for path, content := range files {
 		version = putFile(t, allocation, path, content).Version

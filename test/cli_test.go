@@ -203,14 +203,18 @@ func checkDocumentedJSONFields(t *testing.T, c *clustertest.Cluster, allocation 
 	version := putFile(t, allocation, "file", []byte("content")).Version
 	var status map[string]any
 	c.MustRunJSON(&status, "status", "--wait-healthy")
-	require.Subset(t, status, map[string]any{"health": "healthy", "nodes_up": 10.0, "nodes_total": 10.0, "lagging_allocations": 0.0, "missing_fragments": 0.0})
+	require.Subset(t, status, map[string]any{
+		"health": "healthy", "nodes_up": 10.0, "nodes_total": 10.0, "lagging_allocations": 0.0, "missing_fragments": 0.0,
+	})
 	require.Positive(t, status["allocations"])
 
 	var inspection map[string]any
 	c.MustRunJSON(&inspection, "allocation", "inspect", "status")
 	require.Len(t, inspection["members"], 10)
 	for _, member := range inspection["members"].([]any) {
-		require.Subset(t, member, map[string]any{"state": "voting", "version": float64(version), "tentative_batches": 0.0, "missing_fragments": 0.0})
+		require.Subset(t, member, map[string]any{
+			"state": "voting", "version": float64(version), "tentative_batches": 0.0, "missing_fragments": 0.0,
+		})
 		require.Regexp(t, `^node-\d$`, member.(map[string]any)["node"])
 		require.Regexp(t, `^[0-9a-f]{64}$`, member.(map[string]any)["history_hash"])
 	}

@@ -49,10 +49,13 @@ func describeTree(t *testing.T, directory string) map[string]string {
 }
 
 func checkTreeRoundTrip(t *testing.T, c *clustertest.Cluster, allocation *client.Allocation) {
-	source := writeTree(t, map[string]string{"script": "run", "private/key": "key", "old": "", "not UTF-8 \xff": "x", "plain.rclonelink": "text"})
+	source := writeTree(t, map[string]string{
+		"script": "run", "private/key": "key", "old": "", "not UTF-8 \xff": "x", "plain.rclonelink": "text",
+	})
 	join := func(name string) string { return filepath.Join(source, name) }
 	require.NoError(t, errors.Join(
-		os.Chmod(join("script"), 0o777), os.Chmod(join("private/key"), 0o400), os.Chmod(join("private"), 0o700), os.MkdirAll(join("empty/nested"), 0o750),
+		os.Chmod(join("script"), 0o777), os.Chmod(join("private/key"), 0o400), os.Chmod(join("private"), 0o700),
+		os.MkdirAll(join("empty/nested"), 0o750),
 		os.Symlink("private/key", join("link")), os.Symlink("/absent/target", join("dangling")), os.Symlink("..", join("private/parent")),
 		os.Chtimes(join("old"), time.Time{}, time.Unix(-86400, 250))))
 	require.Equal(t, transferSummary{Files: 8, Directories: 4}, runTransfer(c, "put", "-r", source, "tree/a"))
@@ -86,7 +89,9 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 	parent := writeTree(t, map[string]string{"outside/file": "untouched"})
 	outside, output := filepath.Join(parent, "outside"), filepath.Join(parent, "output")
 	expected := describeTree(t, outside)
-	for path, content := range map[string]string{"first/directory.rclonelink": outside, "first/relative.rclonelink": "../outside", "first/file.rclonelink": "../outside/file"} {
+	for path, content := range map[string]string{
+		"first/directory.rclonelink": outside, "first/relative.rclonelink": "../outside", "first/file.rclonelink": "../outside/file",
+	} {
 		putFile(t, allocation, path, []byte(content))
 	}
 	for _, path := range []string{"second/directory/file", "second/relative/new/file", "second/file"} {
@@ -153,7 +158,8 @@ func checkAtomicPut(t *testing.T, c *clustertest.Cluster, allocation *client.All
 	}
 	require.Equal(t, transferSummary{Unchanged: len(files)}, runTransfer(c, "put", "-r", "--atomic", source, "atomic/shot"))
 
-	require.NoError(t, errors.Join(os.WriteFile(filepath.Join(source, "new"), []byte("new"), 0o644), syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600)))
+	require.NoError(t, errors.Join(os.WriteFile(filepath.Join(source, "new"), []byte("new"), 0o644),
+		syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600)))
 	require.Contains(t, c.Run("put", "-r", "--atomic", source, "atomic/shot").Stderr, "nothing was stored")
 	require.NoError(t, os.Remove(filepath.Join(source, "pipe")))
 	requireExitCode(t, exitConflict, c.Run("put", "-r", "--atomic", "--if-absent", source, "atomic/shot"))

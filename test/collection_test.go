@@ -126,10 +126,11 @@ func testPruneUsesTheGatewayBallot(t *testing.T, c *clustertest.Cluster) {
 	waitUntilCollectorCommits(t, allocation, history.ChangePrune)
 	reader, done := newCrashingClient(t, c, "forwarded"), make(chan error, 1)
 	var result *coordinator.ReadResult
-	reader.Coordinator.Read(coordinator.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}}, func(read *coordinator.ReadResult, err error) {
-		result = read
-		done <- err
-	})
+	reader.Coordinator.Read(coordinator.ReadOptions{Query: history.Query{Kind: history.QueryLog, Descending: true}},
+		func(read *coordinator.ReadResult, err error) {
+			result = read
+			done <- err
+		})
 	reader.requireSuccess(done)
 	prune, put := result.Answer.Log[0].Batch, result.Answer.Log[1].Batch
 	require.Equal(t, put.Ballot.Coordinator, prune.Ballot.Coordinator)
@@ -171,7 +172,8 @@ func testWritesAreRolledBack(t *testing.T, c *clustertest.Cluster) {
 
 func testStalledUploadSurvives(t *testing.T, c *clustertest.Cluster) {
 	allocation, content := createAllocation(t, c, "stalled"), makeContent("stalled", stagedSize)
-	_, err := allocation.Put(t.Context(), "file", io.MultiReader(bytes.NewReader(content), eofHook(func() { time.Sleep(3 * collectionTimeout) })), client.PutOptions{})
+	_, err := allocation.Put(t.Context(), "file",
+		io.MultiReader(bytes.NewReader(content), eofHook(func() { time.Sleep(3 * collectionTimeout) })), client.PutOptions{})
 	require.NoError(t, err)
 	requireFiles(t, c, "stalled", map[string][]byte{"file": content})
 	require.Empty(t, listCollectorChanges(t, allocation))

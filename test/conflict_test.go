@@ -51,7 +51,8 @@ func TestRacingWritersWithTheSameCondition(t *testing.T) {
 	allocation := createAllocation(t, c, "film")
 	goFrontend, cliFrontend, s3Frontend := newGoFrontend(t, c, "film"), newCLIFrontend(c, "film"), newS3Frontend(t, c, "film", 0)
 	pairs := [][2]frontend{
-		{goFrontend, newGoFrontend(t, c, "film")}, {s3Frontend, newS3Frontend(t, c, "film", 1)}, {cliFrontend, cliFrontend}, {goFrontend, s3Frontend},
+		{goFrontend, newGoFrontend(t, c, "film")}, {s3Frontend, newS3Frontend(t, c, "film", 1)},
+		{cliFrontend, cliFrontend}, {goFrontend, s3Frontend},
 	}
 	clients := [2]*client.Allocation{allocation, c.NewClient().Allocation("film")}
 
@@ -132,7 +133,8 @@ func TestWriteDuringALargeUploadMakesItConflict(t *testing.T) {
 	other := newGoFrontend(t, c, "film")
 
 	var results [2]error
-	body := io.MultiReader(newContentReader("large", 20*stagedSize), eofHook(func() { results[1] = other.put("file", makeWriterContent("file", 1), false) }))
+	body := io.MultiReader(newContentReader("large", 20*stagedSize),
+		eofHook(func() { results[1] = other.put("file", makeWriterContent("file", 1), false) }))
 	_, results[0] = allocation.Put(t.Context(), "file", body, client.PutOptions{})
 	requireOneWinner(t, allocation, "file", results)
 }
@@ -142,7 +144,9 @@ func TestSequentialWritesThroughDifferentGatewaysNeverConflict(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Gateways: 3})
 	createAllocation(t, c, "film")
 	// The Go client takes the ballot away from the gateways in each round.
-	frontends := []frontend{newS3Frontend(t, c, "film", 0), newS3Frontend(t, c, "film", 1), newS3Frontend(t, c, "film", 2), newGoFrontend(t, c, "film")}
+	frontends := []frontend{
+		newS3Frontend(t, c, "film", 0), newS3Frontend(t, c, "film", 1), newS3Frontend(t, c, "film", 2), newGoFrontend(t, c, "film"),
+	}
 
 	for index := range 120 {
 		writer, reader := frontends[index%len(frontends)], frontends[(index+2)%len(frontends)]

@@ -83,7 +83,8 @@ func TestDevUpExplainsAFailureAndLeavesNothingRunning(t *testing.T) {
 	t.Parallel()
 	directory, portBase := clustertest.MakeDirectory(t), clustertest.ReservePorts(t, devcluster.NewSettings().CountPorts())
 	runUp := func() clustertest.Result {
-		return clustertest.RunCommand(t, clustertest.NewCommand(t, "dev", "up", "--detach", "--dir", directory, fmt.Sprint("--port-base=", portBase)))
+		return clustertest.RunCommand(t, clustertest.NewCommand(t, "dev", "up", "--detach", "--dir", directory,
+			fmt.Sprint("--port-base=", portBase)))
 	}
 
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", portBase))
@@ -107,7 +108,8 @@ func TestForegroundDefaultClusterStopsOnInterrupt(t *testing.T) {
 	home, directory := t.TempDir(), clustertest.MakeDirectory(t)
 	require.NoError(t, os.Mkdir(filepath.Join(home, ".ostraka"), 0o700))
 	require.NoError(t, os.Symlink(directory, filepath.Join(home, ".ostraka", "dev")))
-	up := clustertest.NewCommand(t, "dev", "up", fmt.Sprint("--port-base=", clustertest.ReservePorts(t, devcluster.NewSettings().CountPorts())))
+	up := clustertest.NewCommand(t, "dev", "up",
+		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, devcluster.NewSettings().CountPorts())))
 	up.Env, up.Stderr = append(up.Env, "HOME="+home), t.Output()
 	stdout, err := up.StdoutPipe()
 	require.NoError(t, err)

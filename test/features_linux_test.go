@@ -126,7 +126,8 @@ func BenchmarkListing(b *testing.B) {
 		runParallel(b, prefixCount, 4, func(prefixIndex int) error {
 			batch := allocation.NewBatch()
 			for index := range keysPerPrefix {
-				require.NoError(b, batch.Put(b.Context(), fmt.Sprintf("%sshot-%04d/frame-%06d.exr", root, prefixIndex, index), http.NoBody, client.PutOptions{}))
+				require.NoError(b, batch.Put(b.Context(), fmt.Sprintf("%sshot-%04d/frame-%06d.exr", root, prefixIndex, index),
+					http.NoBody, client.PutOptions{}))
 			}
 			_, err := batch.Commit(b.Context())
 			return err
@@ -134,7 +135,9 @@ func BenchmarkListing(b *testing.B) {
 		for delimiter, expectedCount := range map[string]int{"": prefixCount * keysPerPrefix, "/": prefixCount} {
 			for name, countEntries := range makeListers(b, c, allocation, sdk, root, delimiter) {
 				for range 3 {
-					logDuration(fmt.Sprintf("%s list, delimiter %q, %d keys", name, delimiter, prefixCount*keysPerPrefix), func() { require.Equal(b, expectedCount, countEntries()) })
+					logDuration(fmt.Sprintf("%s list, delimiter %q, %d keys", name, delimiter, prefixCount*keysPerPrefix), func() {
+						require.Equal(b, expectedCount, countEntries())
+					})
 				}
 			}
 		}
@@ -146,11 +149,14 @@ func BenchmarkListing(b *testing.B) {
 	logDuration("CLI rm -r of 1,000,000 files", func() { c.MustRun("rm", "-r", "film/1000") })
 }
 
-func makeListers(b *testing.B, c *clustertest.Cluster, allocation *client.Allocation, sdk *s3.Client, prefix, delimiter string) map[string]func() int {
+func makeListers(
+	b *testing.B, c *clustertest.Cluster, allocation *client.Allocation, sdk *s3.Client, prefix, delimiter string,
+) map[string]func() int {
 	return map[string]func() int{
 		"Go": func() (count int) {
 			for _, err := range allocation.List(b.Context(), client.ListOptions{Prefix: prefix, Delimiter: delimiter}) {
-				if count++; err != nil {
+				count++
+				if err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -160,7 +166,8 @@ func makeListers(b *testing.B, c *clustertest.Cluster, allocation *client.Alloca
 			return bytes.Count([]byte(c.MustRun("ls", fmt.Sprint("--recursive=", delimiter == ""), "film/"+prefix)), []byte("\n"))
 		},
 		"S3": func() (count int) {
-			for pages := s3.NewListObjectsV2Paginator(sdk, &s3.ListObjectsV2Input{Bucket: new("film"), Prefix: &prefix, Delimiter: &delimiter}); pages.HasMorePages(); {
+			for pages := s3.NewListObjectsV2Paginator(sdk,
+				&s3.ListObjectsV2Input{Bucket: new("film"), Prefix: &prefix, Delimiter: &delimiter}); pages.HasMorePages(); {
 				page, err := pages.NextPage(b.Context())
 				require.NoError(b, err)
 				count += len(page.Contents) + len(page.CommonPrefixes)
@@ -222,13 +229,17 @@ func BenchmarkLargeFile(b *testing.B) {
 			parts := &types.CompletedMultipartUpload{Parts: make([]types.CompletedPart, partCount)}
 			runParallel(b, partCount, parallelPartCount, func(index int) error {
 				number := new(int32(index + 1))
-				output, err := sdk.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(part)})
+				output, err := sdk.UploadPart(ctx, &s3.UploadPartInput{
+					Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(part),
+				})
 				if err == nil {
 					parts.Parts[index] = types.CompletedPart{PartNumber: number, ETag: output.ETag}
 				}
 				return err
 			})
-			_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
+			_, err = sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+				Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: parts,
+			})
 			require.NoError(b, err)
 		})
 		timeDownload(b, "S3 get", func(output io.Writer) error {

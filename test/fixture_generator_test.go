@@ -15,7 +15,8 @@ import (
 	"github.com/picoleta/ostraka/internal/tools/devcluster"
 )
 
-const fixtureNotice = "Test fixture of Ostraka. Every key, token and certificate here is a public throw-away: never use one in a real cluster.\n"
+const fixtureNotice = "Test fixture of Ostraka. Every key, token and certificate here is a public throw-away: " +
+	"never use one in a real cluster.\n"
 
 // TestGenerateFixture writes the archive of a new release: docs/formats.md.
 func TestGenerateFixture(t *testing.T) {
@@ -39,14 +40,17 @@ func TestGenerateFixture(t *testing.T) {
 	c.MustRun("dev", "down", "--dir", c.Directory)
 
 	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, "THROW-AWAY-CREDENTIALS.txt"), []byte(fixtureNotice), 0o600))
-	output, err := exec.Command("tar", "-czf", outputPath, "-C", c.Directory, "THROW-AWAY-CREDENTIALS.txt", "credentials", "data").CombinedOutput()
+	output, err := exec.Command("tar", "-czf", outputPath, "-C", c.Directory,
+		"THROW-AWAY-CREDENTIALS.txt", "credentials", "data").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
 func writeFixtureFiles(t *testing.T, allocation *client.Allocation) {
 	ctx := t.Context()
 	requireCommitted := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
-	require.NoError(t, allocation.UpdateSettings(ctx, client.SettingsUpdate{LastWriterWins: new(true), QuotaBytes: new(int64(fixtureQuota)), Retention: new(fixtureRetention)}))
+	require.NoError(t, allocation.UpdateSettings(ctx, client.SettingsUpdate{
+		LastWriterWins: new(true), QuotaBytes: new(int64(fixtureQuota)), Retention: new(fixtureRetention),
+	}))
 	putFile(t, allocation, "empty", nil)
 	putFile(t, allocation, "overwritten", []byte("first version"))
 	putFile(t, allocation, "overwritten", []byte("second version"))
@@ -88,9 +92,13 @@ func writeFixtureRollback(t *testing.T, c *clustertest.Cluster) {
 func writeFixtureKeys(t *testing.T, c *clustertest.Cluster) {
 	connection, config := c.NewClient(), c.GetClientConfig()
 	for _, name := range []string{"granted", "revoked"} {
-		key, err := connection.CreateKey(t.Context(), client.KeyOptions{Name: name, Grants: map[string]client.Access{"documents": client.AccessRead, "rolled-back": client.AccessWrite}})
+		key, err := connection.CreateKey(t.Context(), client.KeyOptions{
+			Name: name, Grants: map[string]client.Access{"documents": client.AccessRead, "rolled-back": client.AccessWrite},
+		})
 		require.NoError(t, err)
-		file := security.ClientConfig{Controllers: config.Controllers, AccessKey: key.ID, SecretKey: key.Secret, CertificateAuthority: config.CertificateAuthority}
+		file := security.ClientConfig{
+			Controllers: config.Controllers, AccessKey: key.ID, SecretKey: key.Secret, CertificateAuthority: config.CertificateAuthority,
+		}
 		require.NoError(t, file.Save(filepath.Join(c.Directory, "credentials", name+".toml")))
 		if name == "revoked" {
 			require.NoError(t, connection.RevokeKey(t.Context(), key.ID))

@@ -48,7 +48,8 @@ func makeFixtureFiles() map[string]map[string][]byte {
 		},
 		"rolled-back": {"file": []byte("acknowledged")},
 		"log-only": {
-			"staged": makePeriodicContent("staged", 400_000), "committed": []byte("committed in the log"), "tentative": []byte("accepted by every member"),
+			"staged": makePeriodicContent("staged", 400_000), "committed": []byte("committed in the log"),
+			"tentative": []byte("accepted by every member"),
 		},
 	}
 }
@@ -135,7 +136,8 @@ func requireFixtureHistory(t *testing.T, c *clustertest.Cluster) {
 		parentHash = record.ParentHash
 		for _, operation := range record.Operations {
 			change := operation.Changes[0]
-			if kinds = slices.Insert(kinds, 0, change.Kind); change.Kind == "put" {
+			kinds = slices.Insert(kinds, 0, change.Kind)
+			if change.Kind == "put" {
 				firstPutVersions[change.Path] = record.Version
 			}
 		}
@@ -144,7 +146,9 @@ func requireFixtureHistory(t *testing.T, c *clustertest.Cluster) {
 		"settings", "put", "put", "put", "put", "delete", "put", "rename", "put", "put", "copy",
 		"create-upload", "put-part", "copy-part", "complete-upload", "create-upload", "put-part",
 	}, kinds)
-	for path, expected := range map[string]string{"overwritten": "first version", "deleted": "deleted content", "old name": "renamed content"} {
+	for path, expected := range map[string]string{
+		"overwritten": "first version", "deleted": "deleted content", "old name": "renamed content",
+	} {
 		content, _, err := documents.AtVersion(firstPutVersions[path]).Get(t.Context(), path)
 		require.NoError(t, err, path)
 		require.Equal(t, expected, string(content))

@@ -97,7 +97,8 @@ func TestUserWritesBesidePruning(t *testing.T) {
 	for writerIndex := range 4 {
 		writers.Go(func() error {
 			for horizons := map[uint64]bool{}; len(horizons) < 4; {
-				if _, err := u.allocation.Put(t.Context(), fmt.Sprint("file", writerIndex), strings.NewReader("content"), client.PutOptions{}); err != nil {
+				if _, err := u.allocation.Put(t.Context(), fmt.Sprint("file", writerIndex), strings.NewReader("content"),
+					client.PutOptions{}); err != nil {
 					return err
 				}
 				summary, err := u.allocation.GetSummary(t.Context())

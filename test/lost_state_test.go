@@ -212,7 +212,9 @@ func TestControllerWithTruncatedLogExitsAndThenRejoins(t *testing.T) {
 	c.Kill("node-0")
 	follower := ""
 	waitUntilTrue(t, "the leader is known", func() bool {
-		for leader, other := range map[string]string{"controller-0": "controller-1", "controller-1": "controller-2", "controller-2": "controller-0"} {
+		for leader, other := range map[string]string{
+			"controller-0": "controller-1", "controller-1": "controller-2", "controller-2": "controller-0",
+		} {
 			if countLogMatches(t, c, leader, "process=node/node-0 up=false") > 0 {
 				follower = other
 			}

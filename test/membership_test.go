@@ -20,7 +20,9 @@ import (
 const replaceAfter = 2 * time.Second
 
 func startMembershipCluster(t *testing.T, nodeCount int, timeout time.Duration) *clustertest.Cluster {
-	return clustertest.Start(t, clustertest.Options{Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()}})
+	return clustertest.Start(t, clustertest.Options{
+		Nodes: nodeCount, Controllers: 1, Environment: []string{"OSTRAKA_REPLACE_AFTER=" + timeout.String()},
+	})
 }
 
 // allocationContents maps the names of allocations to their files.

@@ -108,15 +108,18 @@ func checkMetrics(t *testing.T, manifest *devcluster.Manifest) {
 		bodies[process.Role] += body
 	}
 	for role, patterns := range map[devcluster.Role][]string{
-		devcluster.RoleGateway:    {`gateway_request_duration_seconds_count{operation="put"} 1`, `gateway_errors_total{status="404"} 1`},
-		devcluster.RoleNode:       {`node_requests_total{kind="accept"} [1-9]`, `node_write_duration_seconds_count [1-9]\d*`, `node_missing_fragments 0`},
+		devcluster.RoleGateway: {`gateway_request_duration_seconds_count{operation="put"} 1`, `gateway_errors_total{status="404"} 1`},
+		devcluster.RoleNode: {
+			`node_requests_total{kind="accept"} [1-9]`, `node_write_duration_seconds_count [1-9]\d*`, `node_missing_fragments 0`,
+		},
 		devcluster.RoleController: {`cluster_nodes{state="up"} 10`, `cluster_allocations 1`, `cluster_min_members_up 10`},
 	} {
 		for _, pattern := range patterns {
 			require.Regexp(t, "(?m)^ostraka_"+pattern+"$", bodies[role])
 		}
 	}
-	require.Equal(t, 1, strings.Count(bodies[devcluster.RoleController], "\nostraka_cluster_allocations "), "only the leader describes the cluster")
+	require.Equal(t, 1, strings.Count(bodies[devcluster.RoleController], "\nostraka_cluster_allocations "),
+		"only the leader describes the cluster")
 }
 
 // checkDashboardAccess returns the token of an open session.
@@ -139,7 +142,9 @@ func checkDashboardAccess(t *testing.T, manifest *devcluster.Manifest) string {
 	}
 	sendRequest(http.MethodDelete, url, sessions[0].Token, "")
 	for _, path := range []string{"overview", "allocations", "histories?allocation=unreleased-film"} {
-		for token, expectedStatus := range map[string]int{"": http.StatusUnauthorized, sessions[0].Token: http.StatusUnauthorized, sessions[1].Token: http.StatusOK} {
+		for token, expectedStatus := range map[string]int{
+			"": http.StatusUnauthorized, sessions[0].Token: http.StatusUnauthorized, sessions[1].Token: http.StatusOK,
+		} {
 			status, body := sendRequest(http.MethodGet, manifest.Dashboard+"/api/"+path, token, "")
 			require.Equal(t, expectedStatus, status, "%s: %s", path, body)
 		}
@@ -150,7 +155,10 @@ func checkDashboardAccess(t *testing.T, manifest *devcluster.Manifest) string {
 func checkLogs(t *testing.T, manifest *devcluster.Manifest, sessionToken string) {
 	loaded, err := security.LoadControllerSecrets(filepath.Join(filepath.Dir(manifest.Config), security.ControllerSecretsFileName))
 	require.NoError(t, err)
-	secrets := []string{manifest.SecretKey, sessionToken, "PRIVATE KEY", loaded.GetJoinToken(security.RoleNode).Secret.Reveal(), loaded.GetJoinToken(security.RoleGateway).Secret.Reveal()}
+	secrets := []string{
+		manifest.SecretKey, sessionToken, "PRIVATE KEY", loaded.GetJoinToken(security.RoleNode).Secret.Reveal(),
+		loaded.GetJoinToken(security.RoleGateway).Secret.Reveal(),
+	}
 	for _, process := range manifest.Processes {
 		log, err := os.ReadFile(process.LogFile)
 		require.NoError(t, err)

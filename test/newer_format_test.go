@@ -26,7 +26,8 @@ func TestNewerFormatIsRefusedAndLeftUnchanged(t *testing.T) {
 		files         map[string]string
 	}{
 		{"node-0", ".", map[string]string{
-			"store/FORMAT": fmt.Sprintf("%schecksum %08x\n", storeFormat, crc32.ChecksumIEEE([]byte(storeFormat))), "store/LOST": "", "store/RESERVE": "",
+			"store/FORMAT": fmt.Sprintf("%schecksum %08x\n",
+				storeFormat, crc32.ChecksumIEEE([]byte(storeFormat))), "store/LOST": "", "store/RESERVE": "",
 		}},
 		{"node-1", "identity.toml", map[string]string{"identity.toml": identity}},
 		{"gateway-0", ".", map[string]string{"identity.toml": identity}},

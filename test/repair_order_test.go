@@ -26,7 +26,9 @@ func countRebuilt(t *testing.T, allocations []*client.Allocation, node string) (
 }
 
 // createAllocationsOf returns at least minCount allocations of node with otherNode as a member, and as many without.
-func createAllocationsOf(t *testing.T, c *clustertest.Cluster, node string, minCount int) (otherNode string, with, without []*client.Allocation) {
+func createAllocationsOf(
+	t *testing.T, c *clustertest.Cluster, node string, minCount int,
+) (otherNode string, with, without []*client.Allocation) {
 	connection := c.NewClient()
 	var allocations []*client.Allocation
 	byMember := map[string][]*client.Allocation{}
@@ -41,7 +43,8 @@ func createAllocationsOf(t *testing.T, c *clustertest.Cluster, node string, minC
 		allocations = append(allocations, allocation)
 		for _, member := range members {
 			byMember[member] = append(byMember[member], allocation)
-			if with = byMember[member]; len(with) >= minCount && len(allocations)-len(with) >= minCount {
+			with = byMember[member]
+			if len(with) >= minCount && len(allocations)-len(with) >= minCount {
 				return member, with, slices.DeleteFunc(allocations, func(a *client.Allocation) bool { return slices.Contains(with, a) })
 			}
 		}

@@ -18,7 +18,9 @@ import (
 )
 
 // editReplicas stops nodes, applies the mutations that edit returns for each replica, and starts them again.
-func editReplicas(t *testing.T, c *clustertest.Cluster, names []string, edit func(*storage.Store, cluster.AllocationID, *replica.Header) []kv.Mutation) {
+func editReplicas(
+	t *testing.T, c *clustertest.Cluster, names []string, edit func(*storage.Store, cluster.AllocationID, *replica.Header) []kv.Mutation,
+) {
 	t.Helper()
 	c.WaitHealthy()
 	c.Kill(names...)
@@ -87,7 +89,9 @@ func TestScrub(t *testing.T) {
 		corruptFile(t, c, "inline", members[:1])
 		c.Kill(members[0])
 		startWithVariable(t, c, members[0], "OSTRAKA_SCRUB_INTERVAL=1s")
-		waitUntilTrue(t, "a pass finds the damage", func() bool { return countLogMatches(t, c, members[0], "damaged_fragments=1") > earlierCount })
+		waitUntilTrue(t, "a pass finds the damage", func() bool {
+			return countLogMatches(t, c, members[0], "damaged_fragments=1") > earlierCount
+		})
 		c.Kill(members[0])
 		c.Start(members[0])
 	})
@@ -103,7 +107,9 @@ func TestScrub(t *testing.T) {
 		c := c.ForSubtest(t)
 		editReplicas(t, c, members[:1], func(_ *storage.Store, id cluster.AllocationID, header *replica.Header) []kv.Mutation {
 			header.State.Digest++
-			return []kv.Mutation{{Key: kv.MakeKey(kv.SpaceReplica, id, 0), Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, id, 0), "inline"...)}}
+			return []kv.Mutation{
+				{Key: kv.MakeKey(kv.SpaceReplica, id, 0), Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, id, 0), "inline"...)},
+			}
 		})
 		c.WaitHealthy()
 		var status client.RepairStatus

@@ -20,7 +20,10 @@ func newAllocationCommand() *cobra.Command {
 	return newParentCommand("allocation", "Manage allocations (S3 buckets)",
 		&cobra.Command{Use: "create NAME", Short: "Create an allocation", Args: cobra.ExactArgs(1), RunE: createAllocation},
 		&cobra.Command{Use: "list", Short: "List the allocations that the key may use", Args: cobra.NoArgs, RunE: listAllocations},
-		&cobra.Command{Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1), ValidArgsFunction: completeAllocation, RunE: inspectAllocation},
+		&cobra.Command{
+			Use: "inspect NAME", Short: "Ask each member for its version and history hash", Args: cobra.ExactArgs(1),
+			ValidArgsFunction: completeAllocation, RunE: inspectAllocation,
+		},
 		newAllocationDeleteCommand(),
 		newAllocationSetCommand(),
 		newAllocationAdoptCommand(),
@@ -126,7 +129,8 @@ func newAllocationSetCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&conflictMode, "conflict-mode", "", "`mode` for overlapping writes to one path: strict (one gets a conflict error) or last-writer-wins")
+	flags.StringVar(&conflictMode, "conflict-mode", "",
+		"`mode` for overlapping writes to one path: strict (one gets a conflict error) or last-writer-wins")
 	flags.Var((*byteSize)(&quota), "quota", "limit on the total size of the files; 0 for none")
 	flags.Var((*retentionValue)(&retention), "retention", "how long earlier versions are kept, such as 12h, 30d or forever")
 	flags.Lookup("retention").DefValue = "" // An omitted flag leaves the retention as it is.
@@ -148,7 +152,8 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 		quota = (*byteSize)(&summary.Settings.QuotaBytes).String()
 	}
 	return printResult(command, summary, func(output io.Writer) {
-		fmt.Fprintf(output, "allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
+		fmt.Fprintf(output,
+			"allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
 			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota,
 			retentionValue(summary.Settings.Retention))
 	})

@@ -25,8 +25,9 @@ func newBenchCommand() *cobra.Command {
 		Short: "Generate load through the Go client or S3, and check every answer",
 		Long: `Generate load through the Go client, or through any S3 server if --endpoints is set, and check every answer.
 The default workload is the studio mix. The exit code is 1 if any answer was wrong.`,
-		Example: "  ostraka bench --duration 60s --allocations 1000\n  ostraka bench --endpoints http://127.0.0.1:9000 --access-key KEY --secret-key SECRET --rate 5000",
-		Args:    cobra.NoArgs,
+		Example: "  ostraka bench --duration 60s --allocations 1000\n  ostraka bench --endpoints " +
+			"http://127.0.0.1:9000 --access-key KEY --secret-key SECRET --rate 5000",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := startProfiler(profilerAddress, slog.Default()); err != nil {
 				return err
@@ -53,7 +54,9 @@ func addBenchTargetFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.BoolVar(&config.UnsignedPayload, "unsigned-payload", false, "omit the SHA-256 of uploads, as S3 clients do over HTTPS")
 	flags.BoolVar(&config.SkipsCreation, "no-create", false, "assume that the allocations exist")
 	flags.DurationVar(&config.Retention, "retention", 0, "retention to set on the allocations, so that collection runs (default: unchanged)")
-	flags.IntVar(&config.KeyCount, "keys", 0, "number of access keys to create for the run; without --endpoints, each is an independent client")
+	flags.IntVar(
+		&config.KeyCount, "keys", 0, "number of access keys to create for the run; without --endpoints, each is an independent client",
+	)
 }
 
 func addBenchWorkloadFlags(flags *pflag.FlagSet, config *bench.Config) {
@@ -61,12 +64,15 @@ func addBenchWorkloadFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.Var((*byteSize)(&config.MinSize), "min-size", "smallest file")
 	flags.Var((*byteSize)(&config.MedianSize), "median-size", "median file")
 	flags.Var((*byteSize)(&config.MaxSize), "max-size", "largest file")
-	flags.StringVar(&config.AllocationPrefix, "allocation-prefix", config.AllocationPrefix, "`prefix` of the allocations' names; missing ones are created")
+	flags.StringVar(&config.AllocationPrefix, "allocation-prefix", config.AllocationPrefix,
+		"`prefix` of the allocations' names; missing ones are created")
 	flags.IntVar(&config.AllocationCount, "allocations", config.AllocationCount, "number of allocations")
 	flags.IntVar(&config.PathCount, "paths", config.PathCount, "number of paths in each allocation")
 	flags.IntVar(&config.DirectorySize, "directory-size", config.DirectorySize, "number of paths that one listing covers")
-	flags.IntVar(&config.PreloadCount, "preload", config.PreloadCount, "number of paths of each allocation to write before the load; negative for all")
-	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent, "`exponent` that skews the choice of allocation and path; 0 is uniform")
+	flags.IntVar(&config.PreloadCount, "preload", config.PreloadCount,
+		"number of paths of each allocation to write before the load; negative for all")
+	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent,
+		"`exponent` that skews the choice of allocation and path; 0 is uniform")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the sequence of operations (default: random)")
 }
 
@@ -80,7 +86,8 @@ func addBenchScheduleFlags(flags *pflag.FlagSet, config *bench.Config) {
 	flags.StringVar(&config.RunID, "run-id", "", "first component of every path, common to all generators (default: random)")
 	flags.IntVar(&config.GeneratorCount, "generators", config.GeneratorCount, "number of generators that share the allocations")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "index of this generator, from 0")
-	flags.TimeVar(&config.StartTime, "start-time", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which all generators begin the warm-up")
+	flags.TimeVar(&config.StartTime, "start-time", time.Time{}, []string{time.RFC3339Nano},
+		"RFC 3339 time at which all generators begin the warm-up")
 }
 
 func runBench(command *cobra.Command, config bench.Config) error {

@@ -29,7 +29,8 @@ func findConfigPath(command *cobra.Command) (string, error) {
 	}
 	manifest, err := cluster.ReadManifest()
 	if errors.Is(err, devcluster.ErrNoCluster) {
-		return "", fmt.Errorf("no cluster is configured: pass --config FILE, set %s, or start a local cluster with 'ostraka dev up'", configVariable)
+		return "", fmt.Errorf("no cluster is configured: pass --config FILE, set %s, or start a local cluster with 'ostraka dev up'",
+			configVariable)
 	}
 	if err != nil {
 		return "", err

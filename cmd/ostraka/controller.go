@@ -20,15 +20,20 @@ func newControllerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of this controller in --peers")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the controller's data")
-	flags.StringVar(&config.SecretsPath, "secrets-file", "", "the "+security.ControllerSecretsFileName+" `file` that 'ostraka cluster init' wrote")
+	flags.StringVar(&config.SecretsPath, "secrets-file", "",
+		"the "+security.ControllerSecretsFileName+" `file` that 'ostraka cluster init' wrote")
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to bind for the API, as HOST:PORT")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` of the API that others dial (default: --listen)")
 	flags.StringToStringVar(&config.Peers, "peers", nil, "comma-separated `NAME=ADDRESS` of every controller's peer port, this one included")
-	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`address` to bind for the other controllers (default: this one's entry in --peers)")
-	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`time` that a node may stay down before other nodes rebuild its data")
+	flags.StringVar(&config.PeerListenAddress, "peer-listen", "",
+		"`address` to bind for the other controllers (default: this one's entry in --peers)")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter,
+		"`time` that a node may stay down before other nodes rebuild its data")
 	flags.Var((*byteSize)(&config.DatabaseQuota), "database-quota", "size at which the controller's database refuses changes")
-	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false, "restore the controllers from this one, after all others have lost their data")
-	flags.StringVar(&config.RestoreFrom, "restore-from", "", "`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
+	flags.BoolVar(&config.IsSoleSurvivor, "sole-survivor", false,
+		"restore the controllers from this one, after all others have lost their data")
+	flags.StringVar(&config.RestoreFrom, "restore-from", "",
+		"`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
 	// Release 0.1.0 documented this flag, so it stays valid.
 	flags.Bool("accept-lost-changes", false, "no effect: the controllers recover lost changes from the nodes")
 	flags.Lookup("accept-lost-changes").Hidden = true

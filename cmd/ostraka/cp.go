@@ -89,7 +89,8 @@ func (r *copyRequest) copyFile(command *cobra.Command) error {
 		return explainMissingFile(command.Context(), r.source, r.sourcePath, err, "use -r")
 	}
 	return printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "copied %s to %s: %d bytes, version %d\n", formatRemote(r.source, r.sourcePath), formatRemote(r.target, r.targetPath), result.Size, result.Version)
+		fmt.Fprintf(output, "copied %s to %s: %d bytes, version %d\n",
+			formatRemote(r.source, r.sourcePath), formatRemote(r.target, r.targetPath), result.Size, result.Version)
 	})
 }
 

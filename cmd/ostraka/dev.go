@@ -15,7 +15,10 @@ import (
 func newDevCommand() *cobra.Command {
 	command := newParentCommand("dev", "Run a local cluster of real processes",
 		newDevUpCommand(),
-		&cobra.Command{Use: "start NAME...", Short: "Start processes that are not running, such as node-3", Args: cobra.MinimumNArgs(1), RunE: startDevProcesses},
+		&cobra.Command{
+			Use: "start NAME...", Short: "Start processes that are not running, such as node-3", Args: cobra.MinimumNArgs(1),
+			RunE: startDevProcesses,
+		},
 		&cobra.Command{Use: "down", Short: "Stop every process; the data stays", Args: cobra.NoArgs, RunE: stopDevCluster},
 	)
 	command.PersistentFlags().String(directoryFlag, "", "`directory` of the cluster (default ~/.ostraka/dev)")
@@ -83,7 +86,8 @@ func runDevCluster(command *cobra.Command, cluster *devcluster.Cluster, settings
 	}
 	if err == nil {
 		cluster.Watch(ctx, func(process devcluster.Process) {
-			command.PrintErrf("%s exited; its log is %s. To start it again: %s\n", process.Name, process.LogFile, formatDevCommand(command, "start "+process.Name))
+			command.PrintErrf("%s exited; its log is %s. To start it again: %s\n",
+				process.Name, process.LogFile, formatDevCommand(command, "start "+process.Name))
 		})
 	}
 	return errors.Join(err, cluster.Down())
@@ -91,7 +95,8 @@ func runDevCluster(command *cobra.Command, cluster *devcluster.Cluster, settings
 
 func writeDevInstructions(output io.Writer, command *cobra.Command, manifest *devcluster.Manifest, isDetached bool) {
 	settings, program := manifest.Settings, quoteForShell(os.Args[0])
-	fmt.Fprintf(output, "The cluster is up. Nodes: %d, gateways: %d, controllers: %d.\n\n", settings.NodeCount, settings.GatewayCount, settings.ControllerCount)
+	fmt.Fprintf(output, "The cluster is up. Nodes: %d, gateways: %d, controllers: %d.\n\n",
+		settings.NodeCount, settings.GatewayCount, settings.ControllerCount)
 	for _, endpoint := range manifest.S3Endpoints {
 		fmt.Fprintf(output, "  S3 endpoint\t%s\n", endpoint)
 	}

@@ -45,7 +45,10 @@ var errorClasses = []struct {
 	exitCode int
 	advice   string
 }{
-	{client.ErrOutcomeUnknown, exitOutcomeUnknown, "The write may have been applied. Check with 'ostraka stat' or 'ostraka log' before you repeat it."},
+	{
+		client.ErrOutcomeUnknown, exitOutcomeUnknown,
+		"The write may have been applied. Check with 'ostraka stat' or 'ostraka log' before you repeat it.",
+	},
 	{client.ErrConditionFailed, exitConflict, "The write was not applied. 'ostraka stat' shows the file's current version."},
 	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
 	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files and its history."},
@@ -53,8 +56,14 @@ var errorClasses = []struct {
 		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones."},
 	{client.ErrConflict, exitConflict, ""},
 	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
-	{client.ErrAllocationNotFound, exitNotFound, "'ostraka allocation list' shows the allocations, and 'ostraka allocation create NAME' creates one."},
-	{client.ErrVersionPruned, exitNotFound, "'ostraka stat ALLOCATION' shows the oldest version. An admin keeps more with 'ostraka allocation set NAME --retention DURATION'."},
+	{
+		client.ErrAllocationNotFound, exitNotFound,
+		"'ostraka allocation list' shows the allocations, and 'ostraka allocation create NAME' creates one.",
+	},
+	{
+		client.ErrVersionPruned, exitNotFound,
+		"'ostraka stat ALLOCATION' shows the oldest version. An admin keeps more with 'ostraka allocation set NAME --retention DURATION'.",
+	},
 	{client.ErrNotFound, exitNotFound, ""},
 	{client.ErrPermission, exitFailure, "Check the access key in the configuration file. An admin sees its grants with 'ostraka key list'."},
 	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
@@ -74,7 +83,8 @@ func classifyError(command *cobra.Command, err error) (exitCode int, advice stri
 		return exitUsage, advice
 	}
 	if errors.As(err, new(unreachableClusterError)) {
-		return exitUnavailable, "The request was not applied. Check that the controllers are running, and that the configuration file belongs to their cluster. 'ostraka dev up' resumes a local cluster."
+		return exitUnavailable, "The request was not applied. Check that the controllers are running, " +
+			"and that the configuration file belongs to their cluster. 'ostraka dev up' resumes a local cluster."
 	}
 	for _, class := range errorClasses {
 		if errors.Is(err, class.target) {

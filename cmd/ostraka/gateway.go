@@ -21,13 +21,18 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain; the S3 endpoint then serves HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	flags.BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false, "serve unencrypted HTTP on an address other than loopback, such as behind a TLS proxy")
-	flags.StringSliceVar(&config.Domains, "domain", nil, "comma-separated `names` under which BUCKET.NAME selects a bucket (virtual-host style)")
-	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "", "`address` to bind for writes that other gateways and Go clients forward")
+	flags.BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false,
+		"serve unencrypted HTTP on an address other than loopback, such as behind a TLS proxy")
+	flags.StringSliceVar(&config.Domains, "domain", nil,
+		"comma-separated `names` under which BUCKET.NAME selects a bucket (virtual-host style)")
+	flags.StringVar(&config.ForwardListenAddress, "forward-listen", "",
+		"`address` to bind for writes that other gateways and Go clients forward")
 	flags.StringVar(&config.ForwardAdvertiseAddress, "forward-advertise", "", "`address` that they dial (default: --forward-listen)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "limit on the cache of decoded files; 0 turns it off")
-	flags.Uint32Var(&config.MaxRequests, "max-requests", gateway.DefaultMaxRequests, "limit on the requests in progress, of which one bucket can have half; others get 503 SlowDown")
-	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", gateway.DefaultShutdownDelay, "`time` for which the gateway keeps serving after SIGTERM, while /readyz fails")
+	flags.Uint32Var(&config.MaxRequests, "max-requests", gateway.DefaultMaxRequests,
+		"limit on the requests in progress, of which one bucket can have half; others get 503 SlowDown")
+	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", gateway.DefaultShutdownDelay,
+		"`time` for which the gateway keeps serving after SIGTERM, while /readyz fails")
 	requireFlags(command, "name", "data-dir", "listen", "forward-listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {

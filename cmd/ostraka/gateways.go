@@ -12,7 +12,10 @@ import (
 func newGatewaysCommand() *cobra.Command {
 	return newParentCommand("gateways", "List and remove S3 gateways",
 		&cobra.Command{Use: "list", Short: "List the gateways that have a valid certificate", Args: cobra.NoArgs, RunE: listGateways},
-		&cobra.Command{Use: "remove NAME...", Short: "Permanently remove gateways, and revoke their certificates", Args: cobra.MinimumNArgs(1), RunE: removeGateways})
+		&cobra.Command{
+			Use: "remove NAME...", Short: "Permanently remove gateways, and revoke their certificates",
+			Args: cobra.MinimumNArgs(1), RunE: removeGateways,
+		})
 }
 
 func listGateways(command *cobra.Command, _ []string) error {

@@ -119,7 +119,8 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 		}
 		err = replaceFileIn(filepath.Dir(local), filepath.Base(local), metadata, download)
 	}
-	if progress.stop(); err != nil {
+	progress.stop()
+	if err != nil {
 		return err
 	}
 	return printResult(command, info, func(output io.Writer) {

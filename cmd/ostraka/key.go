@@ -123,7 +123,9 @@ func saveKeyConfig(command *cobra.Command, key *client.Key, outputPath string) e
 	if err != nil {
 		return err
 	}
-	config := security.ClientConfig{Controllers: admin.Controllers, CertificateAuthority: admin.CertificateAuthority, AccessKey: key.ID, SecretKey: key.Secret}
+	config := security.ClientConfig{
+		Controllers: admin.Controllers, CertificateAuthority: admin.CertificateAuthority, AccessKey: key.ID, SecretKey: key.Secret,
+	}
 	return config.Save(outputPath)
 }
 
@@ -155,6 +157,8 @@ func revokeKey(command *cobra.Command, arguments []string) error {
 		if err := connection.RevokeKey(command.Context(), id); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"access_key": id}, func(output io.Writer) { fmt.Fprintf(output, "revoked %s\n", escapeText(id)) })
+		return printResult(command, map[string]string{"access_key": id}, func(output io.Writer) {
+			fmt.Fprintf(output, "revoked %s\n", escapeText(id))
+		})
 	})
 }

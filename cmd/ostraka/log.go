@@ -56,9 +56,9 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 func affectsPath(change client.LogChange, path string) bool {
 	prefix := makePrefix(path)
 	matches := func(changed string) bool {
-		return changed == path || strings.HasPrefix(changed, prefix) || isPrefixChange(change) && strings.HasPrefix(prefix, changed)
+		return changed == path || strings.HasPrefix(changed, prefix) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
 	}
-	return matches(change.Path) || strings.HasPrefix(change.Kind, "rename") && matches(change.Source)
+	return matches(change.Path) || (strings.HasPrefix(change.Kind, "rename") && matches(change.Source))
 }
 
 func isPrefixChange(change client.LogChange) bool { return strings.HasSuffix(change.Kind, "-prefix") }
@@ -68,7 +68,8 @@ func limitSequence[T any](items iter.Seq2[T, error], limit uint) iter.Seq2[T, er
 	return func(yield func(T, error) bool) {
 		count := uint(0)
 		for item, err := range items {
-			if count++; !yield(item, err) || count == limit {
+			count++
+			if !yield(item, err) || count == limit {
 				return
 			}
 		}
@@ -76,7 +77,8 @@ func limitSequence[T any](items iter.Seq2[T, error], limit uint) iter.Seq2[T, er
 }
 
 func writeLogRecord(output io.Writer, record client.LogRecord) {
-	fmt.Fprintf(output, "version %d  %s  parent %s  %s\n", record.Version, abbreviateHash(record.Hash), abbreviateHash(record.ParentHash), formatTime(record.Time))
+	fmt.Fprintf(output, "version %d  %s  parent %s  %s\n",
+		record.Version, abbreviateHash(record.Hash), abbreviateHash(record.ParentHash), formatTime(record.Time))
 	if len(record.RolledBack) > 0 {
 		fmt.Fprintf(output, "    rollback of batch %s\n", strings.Join(record.RolledBack, ", "))
 	}

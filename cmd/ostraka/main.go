@@ -59,11 +59,14 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 4 unavailable (certainly not applied), 5 outcome unknown, 6 not found.`
 	root.Version = wire.Release
 	root.SilenceErrors, root.SilenceUsage = true, true
-	root.PersistentFlags().String(configFlag, "", "client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
+	root.PersistentFlags().String(configFlag, "",
+		"client configuration `file` (default $"+configVariable+", else that of the default dev cluster)")
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
 
-	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand())
-	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(), newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())
+	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(),
+		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand())
+	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(),
+		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())
 	addCommandGroup(root, "Servers", newDevCommand(), newClusterCommand(), newControllerCommand(), newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -123,7 +123,9 @@ func TestServerFlagsOverrideTheEnvironment(t *testing.T) {
 	server.Flags().StringVar(&name, "name", "", "")
 	server.Flags().StringVar(&dataDirectory, "data-dir", "", "")
 	requireFlags(server, "name", "data-dir")
-	root := newParentCommand("ostraka", "", finishServerCommand(server, func(context.Context, *slog.Logger, *monitoring.Monitor) error { return nil }))
+	root := newParentCommand("ostraka", "", finishServerCommand(server, func(context.Context, *slog.Logger, *monitoring.Monitor) error {
+		return nil
+	}))
 	t.Setenv("OSTRAKA_NAME", "from the environment")
 	t.Setenv("OSTRAKA_DATA_DIR", "/data")
 
@@ -179,7 +181,8 @@ func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
 
 func TestGatewayRefusesPlainHTTPBeyondLoopback(t *testing.T) {
 	exitCode, stderr := runInProcess(t, newRootCommand(),
-		"gateway", "--name", "a", "--data-dir", t.TempDir(), "--listen", ":0", "--forward-listen", "127.0.0.1:0", "--controllers", "127.0.0.1:1", "--join-token", "unused")
+		"gateway", "--name", "a", "--data-dir", t.TempDir(),
+		"--listen", ":0", "--forward-listen", "127.0.0.1:0", "--controllers", "127.0.0.1:1", "--join-token", "unused")
 	require.Equal(t, exitFailure, exitCode)
 	require.Contains(t, stderr, "--allow-plain-http")
 }

@@ -35,7 +35,8 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 					return err
 				}
 				return printResult(command, result, func(output io.Writer) {
-					fmt.Fprintf(output, "renamed %s to %s: version %d\n", formatRemote(allocation, source), formatRemote(allocation, target), result.Version)
+					fmt.Fprintf(output, "renamed %s to %s: version %d\n",
+						formatRemote(allocation, source), formatRemote(allocation, target), result.Version)
 				})
 			})
 		},
@@ -56,10 +57,12 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 	if isDirectory, err := hasDirectory(ctx, allocation, source); err != nil {
 		return client.ChangeResult{}, err
 	} else if !isDirectory {
-		return client.ChangeResult{}, explainMissingFile(ctx, allocation, source, fmt.Errorf("%s: %w", formatRemote(allocation, source), client.ErrNotFound), "repeat the command")
+		return client.ChangeResult{}, explainMissingFile(ctx, allocation, source,
+			fmt.Errorf("%s: %w", formatRemote(allocation, source), client.ErrNotFound), "repeat the command")
 	}
 	if strings.HasPrefix(makePrefix(target), makePrefix(source)) {
-		return client.ChangeResult{}, newUsageError("cannot move the directory %s into itself, as %s", formatRemote(allocation, source), formatRemote(allocation, target))
+		return client.ChangeResult{}, newUsageError("cannot move the directory %s into itself, as %s",
+			formatRemote(allocation, source), formatRemote(allocation, target))
 	}
 	return allocation.RenamePrefix(ctx, makePrefix(source), makePrefix(target), client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

@@ -25,8 +25,10 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` that clients and peers dial (default: --listen)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`name` of what fails together with this node (default: the host name)")
 	addSpaceFlags(flags, &config)
-	flags.Var((*repairShare)(&config.Repair.FixedShare), "repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
-	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", repair.DefaultScrubInterval, "time between the starts of two background scrubs")
+	flags.Var((*repairShare)(&config.Repair.FixedShare),
+		"repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
+	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", repair.DefaultScrubInterval,
+		"time between the starts of two background scrubs")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)
 	return finishServerCommand(command, func(ctx context.Context, logger *slog.Logger, monitor *monitoring.Monitor) error {
@@ -44,8 +46,12 @@ func newNodeCommand() *cobra.Command {
 func addSpaceFlags(flags *pflag.FlagSet, config *nodeserver.Config) {
 	timeouts := &config.Collection
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "limit on the `size` of the node's data (default: the filesystem's size)")
-	flags.DurationVar(&timeouts.MinRetention, "min-retention", 0, "`duration` to which low disk space may shorten an allocation's retention (default: it is never shortened)")
-	flags.DurationVar(&timeouts.Staging, "staging-timeout", gc.DefaultStagingTimeout, "`duration` after which the data of a client that ended in mid-upload is freed")
-	flags.DurationVar(&timeouts.Upload, "upload-timeout", gc.DefaultUploadTimeout, "`duration` without a new part after which a multipart upload may be aborted")
-	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", 0, "`duration` for which a file that cannot be rebuilt keeps its earlier versions (default: until it is restored or deleted)")
+	flags.DurationVar(&timeouts.MinRetention, "min-retention", 0,
+		"`duration` to which low disk space may shorten an allocation's retention (default: it is never shortened)")
+	flags.DurationVar(&timeouts.Staging, "staging-timeout", gc.DefaultStagingTimeout,
+		"`duration` after which the data of a client that ended in mid-upload is freed")
+	flags.DurationVar(&timeouts.Upload, "upload-timeout", gc.DefaultUploadTimeout,
+		"`duration` without a new part after which a multipart upload may be aborted")
+	flags.DurationVar(&timeouts.LostFile, "lost-file-timeout", 0,
+		"`duration` for which a file that cannot be rebuilt keeps its earlier versions (default: until it is restored or deleted)")
 }

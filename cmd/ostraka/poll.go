@@ -13,7 +13,7 @@ import (
 func pollUntil[T any](ctx context.Context, interval time.Duration, fetch func(context.Context) (T, error), isDone func(T) bool) (T, error) {
 	for {
 		result, err := fetch(ctx)
-		if err == nil && isDone(result) || err != nil && !errors.Is(err, client.ErrUnavailable) {
+		if (err == nil && isDone(result)) || (err != nil && !errors.Is(err, client.ErrUnavailable)) {
 			return result, err
 		}
 		if !wait.Sleep(ctx, interval) {

@@ -12,7 +12,8 @@ import (
 )
 
 func addProfilerFlag(flags *pflag.FlagSet, address *string) {
-	flags.StringVar(address, "pprof-listen", "", "loopback `address` on which to serve /debug/pprof, such as 127.0.0.1:0 (the log names the port)")
+	flags.StringVar(address, "pprof-listen", "",
+		"loopback `address` on which to serve /debug/pprof, such as 127.0.0.1:0 (the log names the port)")
 }
 
 // startProfiler serves net/http/pprof until the process exits, unless address is empty.

@@ -94,7 +94,8 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 		}
 		err = uploadFile(local, options, progress, put)
 	}
-	if progress.stop(); err != nil {
+	progress.stop()
+	if err != nil {
 		return err
 	}
 	return printResult(command, result, func(output io.Writer) {

@@ -47,7 +47,9 @@ func makePrefix(path string) string {
 }
 
 // listDirectory iterates over the entries under path. Only the root may be empty: directories exist through their files.
-func listDirectory(ctx context.Context, allocation *client.Allocation, path string, options client.ListOptions) iter.Seq2[client.Entry, error] {
+func listDirectory(
+	ctx context.Context, allocation *client.Allocation, path string, options client.ListOptions,
+) iter.Seq2[client.Entry, error] {
 	options.Prefix = makePrefix(path)
 	return func(yield func(client.Entry, error) bool) {
 		exists := path == ""
@@ -75,7 +77,7 @@ func listPath(ctx context.Context, allocation *client.Allocation, path, delimite
 			}
 		}
 		for entry, err := range listDirectory(ctx, allocation, path, client.ListOptions{Delimiter: delimiter}) {
-			if isFile && errors.Is(err, client.ErrNotFound) || !yield(entry, err) {
+			if (isFile && errors.Is(err, client.ErrNotFound)) || !yield(entry, err) {
 				return
 			}
 		}

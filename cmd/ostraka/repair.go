@@ -52,7 +52,8 @@ func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 	} else {
 		fmt.Fprintf(output, "estimated time:\t%s\n", time.Duration(math.Ceil(*status.EstimatedSeconds))*time.Second)
 	}
-	fmt.Fprintf(output, "scrub:\t%d nodes pending, %d fragments checked, %d damaged\n", status.Scrub.PendingNodes, status.Scrub.CheckedFragments, status.Scrub.DamagedFragments)
+	fmt.Fprintf(output, "scrub:\t%d nodes pending, %d fragments checked, %d damaged\n",
+		status.Scrub.PendingNodes, status.Scrub.CheckedFragments, status.Scrub.DamagedFragments)
 	writeUnrebuildableFiles(output, status.UnrebuildableFiles)
 	if len(status.DownNodes) > 0 {
 		fmt.Fprintf(output, "not counted:\t%s\n", escapeText(strings.Join(status.DownNodes, " ")))
@@ -65,7 +66,8 @@ func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 		if node.ThrottleShare > 0 {
 			throttle = fmt.Sprintf("%.0f%% of a core", 100*node.ThrottleShare)
 		}
-		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%.0f\t%s\n", escapeText(node.Node), node.LaggingAllocations, node.JoiningAllocations, node.MissingFragments, node.ItemsPerSecond, throttle)
+		fmt.Fprintf(output, "%s\t%d\t%d\t%d\t%.0f\t%s\n", escapeText(node.Node), node.LaggingAllocations,
+			node.JoiningAllocations, node.MissingFragments, node.ItemsPerSecond, throttle)
 	}
 }
 

@@ -14,9 +14,10 @@ import (
 func newRemoveCommand() *cobra.Command {
 	var isRecursive, isForced bool
 	command := &cobra.Command{
-		Use:               "rm [-r] REMOTE",
-		Short:             "Delete a file or a directory",
-		Long:              fmt.Sprintf("Delete a file, or with -r a directory. A directory of up to %d files is deleted as one version.", client.MaxChangedFiles),
+		Use:   "rm [-r] REMOTE",
+		Short: "Delete a file or a directory",
+		Long: fmt.Sprintf("Delete a file, or with -r a directory. A directory of up to %d files is deleted as one version.",
+			client.MaxChangedFiles),
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -100,7 +101,8 @@ func deleteInBatches(ctx context.Context, allocation treeDeleter, prefix string)
 			return result, err
 		}
 		result.FileCount += len(page.Entries)
-		if options.StartAfter = page.Next; page.Next == "" {
+		options.StartAfter = page.Next
+		if page.Next == "" {
 			return result, nil
 		}
 	}

@@ -24,7 +24,8 @@ func finishServerCommand(command *cobra.Command, serve func(context.Context, *sl
 	var logFormat, metricsAddress, profilerAddress string
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "`level` of the log on standard error: debug, info, warn or error")
 	command.Flags().StringVar(&logFormat, "log-format", "text", "`format` of the log: text or json")
-	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`address` on which to serve /metrics, /livez and /readyz, without authentication")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "",
+		"`address` on which to serve /metrics, /livez and /readyz, without authentication")
 	addProfilerFlag(command.Flags(), &profilerAddress)
 	command.Flags().VisitAll(bindEnvironment)
 	command.Args = cobra.NoArgs

@@ -116,7 +116,8 @@ func writeStatus(output io.Writer, status *client.Status) {
 		fmt.Fprintf(output, "release:\t%s on %d controllers, %d nodes and %d gateways\n",
 			escapeText(count.String()), count.Controllers, count.Nodes, count.Gateways)
 	}
-	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n", status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
+	fmt.Fprintf(output, "allocations:\t%d (%d lagging, %d unavailable)\n",
+		status.Allocations, status.LaggingAllocations, status.UnavailableAllocations)
 	fmt.Fprintf(output, "missing fragments:\t%d\n", status.MissingFragments)
 	fmt.Fprintf(output, "further losses:\t%s\n", describeTolerableLosses(status))
 	if status.MovingGroups > 0 {

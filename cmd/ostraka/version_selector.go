@@ -44,7 +44,8 @@ func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client
 		if s.version < summary.OldestVersion {
 			class = client.ErrVersionPruned
 		}
-		err = fmt.Errorf("--%s %d: %w; %s has versions %d to %d", s.versionFlag.Name, s.version, class, allocation.GetName(), summary.OldestVersion, summary.Version)
+		err = fmt.Errorf("--%s %d: %w; %s has versions %d to %d",
+			s.versionFlag.Name, s.version, class, allocation.GetName(), summary.OldestVersion, summary.Version)
 	}
 	return s.version, err
 }
@@ -59,7 +60,9 @@ func (s *versionSelector) selectVersion(ctx context.Context, allocation *client.
 }
 
 // useRemote is the function of that name, at the selected version.
-func (s *versionSelector) useRemote(command *cobra.Command, remote string, use func(allocation *client.Allocation, path string) error) error {
+func (s *versionSelector) useRemote(
+	command *cobra.Command, remote string, use func(allocation *client.Allocation, path string) error,
+) error {
 	return useRemote(command, remote, func(allocation *client.Allocation, path string) error {
 		allocation, err := s.selectVersion(command.Context(), allocation)
 		if err != nil {
@@ -95,7 +98,9 @@ func (v *timeValue) Set(text string) error {
 		*v = timeValue(time.Now().Add(-age.Abs()))
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
+	for _, layout := range []string{
+		time.RFC3339, "2006-01-02 15:04:05Z07:00", time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly,
+	} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
 			*v = timeValue(instant)
 			return nil

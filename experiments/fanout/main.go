@@ -72,7 +72,8 @@ func main() {
 		latencies[i] = (<-completed).Round(10 * time.Microsecond)
 	}
 	slices.Sort(latencies)
-	fmt.Printf("%v/s, %d of %d: p50 %v, p99 %v, p99.9 %v\n", *rate, *quorum, *width, latencies[count/2], latencies[count*99/100], latencies[count*999/1000])
+	fmt.Printf("%v/s, %d of %d: p50 %v, p99 %v, p99.9 %v\n",
+		*rate, *quorum, *width, latencies[count/2], latencies[count*99/100], latencies[count*999/1000])
 }
 
 func (s server) receiveReplies(completed chan<- time.Duration) {

@@ -53,7 +53,8 @@ func listFiles(bucket, query string) file {
 	var entries []string
 	for path, stored := range files.Range {
 		if key, found := strings.CutPrefix(path.(string), bucket); found && strings.HasPrefix(key, parameters.Get("prefix")) {
-			entries = append(entries, fmt.Sprintf("<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size></Contents>", key, stored.(file).etag, len(stored.(file).data)))
+			entries = append(entries, fmt.Sprintf("<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size></Contents>",
+				key, stored.(file).etag, len(stored.(file).data)))
 		}
 	}
 	slices.Sort(entries)

@@ -78,7 +78,8 @@ func serve(path, method string) {
 		var event [4]int64
 		var timeout unix.Timespec
 		_ = events.Read(func(uintptr) bool {
-			if count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0); count == 1 {
+			if count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, context, 0, 1, uintptr(unsafe.Pointer(&event)),
+				uintptr(unsafe.Pointer(&timeout)), 0); count == 1 {
 				reply()
 			}
 			return false
@@ -88,7 +89,8 @@ func serve(path, method string) {
 	position := 0
 	commit := func() {
 		start, data := position, buffer[:frameSize]
-		if position += frameSize; flags&unix.O_DIRECT != 0 {
+		position += frameSize
+		if flags&unix.O_DIRECT != 0 {
 			start &^= blockSize - 1
 			data = buffer[:(position-start+blockSize-1)&^(blockSize-1)]
 		}
@@ -97,7 +99,8 @@ func serve(path, method string) {
 		case strings.Contains(method, "aio"):
 			*block = controlBlock{opcode: 3, descriptor: uint32(descriptor), mode: 1, notification: uint32(notification)}
 			if flags&unix.O_DIRECT != 0 {
-				block.opcode, block.flags, block.buffer, block.length, block.offset = 1, unix.RWF_DSYNC, uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data)), uint64(start)
+				block.opcode, block.flags, block.buffer, block.length, block.offset = 1, unix.RWF_DSYNC,
+					uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data)), uint64(start)
 			} else {
 				_, _ = transfer(unix.SYS_PWRITE64, uintptr(descriptor), data, start)
 			}
@@ -181,7 +184,8 @@ func measure(directory, method string) {
 	process, kernel := sampleCPU()
 	slices.Sort(latencies)
 	const count = processCount * requestCount
-	fmt.Printf("%-24s p50=%v p90=%v process=%v kworker=%v\n", method, latencies[requestCount/2], latencies[requestCount*9/10], (process-processBefore)/count, (kernel-kernelBefore)/count)
+	fmt.Printf("%-24s p50=%v p90=%v process=%v kworker=%v\n",
+		method, latencies[requestCount/2], latencies[requestCount*9/10], (process-processBefore)/count, (kernel-kernelBefore)/count)
 	for index, socket := range sockets {
 		must(0, socket.Close())
 		must(0, commands[index].Wait())

@@ -128,8 +128,8 @@ func (s *Store) NewSnapshot() kv.Snapshot { return snapshot{reader{s.db.NewSnaps
 // GetSpaceLevel implements kv.Store.
 func (*Store) GetSpaceLevel() kv.SpaceLevel { return kv.SpaceAvailable }
 
-// WaitForUploadRoom does nothing, because Pebble has its own write stalls.
-func (*Store) WaitForUploadRoom(int) {}
+// WaitForUploadCapacity does nothing, because Pebble has its own write stalls.
+func (*Store) WaitForUploadCapacity(int) {}
 
 // GetUsage reports an empty disk.
 func (*Store) GetUsage() storage.Usage { return storage.Usage{Capacity: 1 << 40, Available: 1 << 40} }

@@ -63,7 +63,9 @@ func TestCongestedHomeMakesTheClientStageFiles(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.False(t, isStaged(f, "small"))
-	_, err := f.PutBytes(t.Context(), "bytes", clienttest.MakeContent("other", len(content)), client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+	_, err := f.PutBytes(t.Context(), "bytes", clienttest.MakeContent("other", len(content)), client.PutOptions{
+		Condition: client.Condition{IfAbsent: true},
+	})
 	require.ErrorIs(t, err, client.ErrConditionFailed)
 	for _, path := range []string{"bytes", "stream"} {
 		require.Equal(t, fmt.Sprintf("%x", md5.Sum(content)), f.RequireFile(path, content).ETag)

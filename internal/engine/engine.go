@@ -120,7 +120,7 @@ func (e *Engine) RequireAdmin(ctx context.Context) error {
 		return nil
 	}
 	key, err := e.control.GetKey(ctx, self.Name)
-	if errors.Is(err, api.ErrNotFound) || err == nil && !key.Admin {
+	if errors.Is(err, api.ErrNotFound) || (err == nil && !key.Admin) {
 		return fmt.Errorf("%w: access key %s is not an admin key", ErrPermission, self.Name)
 	}
 	return err

@@ -135,11 +135,12 @@ func convertResult(operation *history.Operation, result *history.Result) error {
 		path = operation.Conditions[index].Path
 	case (result.Status == history.StatusNotFound || result.Status == history.StatusConflict) && index < len(operation.Changes):
 		change := &operation.Changes[index]
-		if path = change.Path; result.Status == history.StatusNotFound && change.Source != "" {
+		path = change.Path
+		if result.Status == history.StatusNotFound && change.Source != "" {
 			path = change.Source
 		}
 	}
-	if path == "" || len(operation.Changes) == 1 && path == operation.Changes[0].Path {
+	if path == "" || (len(operation.Changes) == 1 && path == operation.Changes[0].Path) {
 		return err
 	}
 	return fmt.Errorf("path %q: %w", path, err)

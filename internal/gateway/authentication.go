@@ -36,7 +36,8 @@ func (h *handler) authenticateRequest(r *request) error {
 	if r.timestamp, err = parseTimestamp(r, authorization.Scope); err != nil {
 		return err
 	}
-	if r.payloadHash = r.Header.Get("x-amz-content-sha256"); r.payloadHash == "" {
+	r.payloadHash = r.Header.Get("x-amz-content-sha256")
+	if r.payloadHash == "" {
 		return newBadRequest("InvalidRequest", "header x-amz-content-sha256 is required")
 	}
 	return h.verifySignature(r, &authorization)
@@ -55,7 +56,8 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 		return err
 	}
 	var isCached bool
-	if r.signingKey, isCached = h.signingKeys.findKey(r.accessKey.ID, authorization.Scope); !isCached {
+	r.signingKey, isCached = h.signingKeys.findKey(r.accessKey.ID, authorization.Scope)
+	if !isCached {
 		r.signingKey = sigv4.DeriveKey(r.accessKey.Secret.Reveal(), authorization.Scope)
 	}
 	signed := sigv4.Request{
@@ -93,9 +95,11 @@ func parseTimestamp(r *request, scope string) (string, error) {
 		return "", newError(http.StatusForbidden, "AccessDenied",
 			"x-amz-date or Date %q does not have the form %s", timestamp, sigv4.TimestampLayout)
 	case r.startTime.Sub(signedTime).Abs() > maxClockSkew:
-		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v", timestamp, maxClockSkew)
+		return "", newError(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from the server's by more than %v",
+			timestamp, maxClockSkew)
 	case scope[:sigv4.DateLength] != timestamp[:sigv4.DateLength]:
-		return "", newBadRequest("AuthorizationHeaderMalformed", "the date of credential scope %q is not that of request time %s", scope, timestamp)
+		return "", newBadRequest("AuthorizationHeaderMalformed", "the date of credential scope %q is not that of request time %s",
+			scope, timestamp)
 	}
 	return timestamp, nil
 }
@@ -104,7 +108,7 @@ func parseTimestamp(r *request, scope string) (string, error) {
 func appendSignedHeaders(headers []sigv4.Field, r *request, names string) ([]sigv4.Field, error) {
 	for name := range strings.SplitSeq(names, ";") {
 		// The order also keeps a repeated name from multiplying the size of the canonical request.
-		if len(headers) > 0 && name <= headers[len(headers)-1].Name || name != strings.ToLower(name) {
+		if (len(headers) > 0 && name <= headers[len(headers)-1].Name) || name != strings.ToLower(name) {
 			return nil, newBadRequest("AuthorizationHeaderMalformed", "SignedHeaders is not a sorted list of distinct lowercase names at %q", name)
 		}
 		headers = append(headers, sigv4.Field{Name: name, Value: getSignedHeader(r, name)})

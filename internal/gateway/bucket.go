@@ -63,7 +63,8 @@ func (h *handler) deleteBucket(r *request) error {
 	if err := h.store.DeleteAllocation(r.ctx, r.bucket, client.DeleteAllocationOptions{}); err != nil {
 		return err
 	}
-	h.logger.Info(api.AuditMessage, "action", "DeleteBucket", "caller", r.accessKey.ID, "caller_name", r.accessKey.Name, "allocation", r.bucket)
+	h.logger.Info(api.AuditMessage, "action", "DeleteBucket", "caller", r.accessKey.ID, "caller_name", r.accessKey.Name,
+		"allocation", r.bucket)
 	r.response.WriteHeader(http.StatusNoContent, 0)
 	return nil
 }

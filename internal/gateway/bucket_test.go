@@ -16,7 +16,9 @@ import (
 )
 
 func testBuckets(f *fixture) {
-	creation := &s3.CreateBucketInput{Bucket: f.bucket, CreateBucketConfiguration: &types.CreateBucketConfiguration{LocationConstraint: "eu-south-2"}}
+	creation := &s3.CreateBucketInput{
+		Bucket: f.bucket, CreateBucketConfiguration: &types.CreateBucketConfiguration{LocationConstraint: "eu-south-2"},
+	}
 	_, err := f.s3.CreateBucket(f.ctx, creation)
 	f.requireError(err, http.StatusConflict, "BucketAlreadyOwnedByYou")
 	_, err = f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: aws.String("a b")})
@@ -74,7 +76,9 @@ func testListing(f *fixture) {
 	_, output, err := f.get("a", s3.GetObjectInput{})
 	require.NoError(f, err)
 	listed := page.Contents[0]
-	require.Equal(f, []any{*output.ETag, *output.ContentLength, output.LastModified.Unix()}, []any{*listed.ETag, *listed.Size, listed.LastModified.Unix()})
+	require.Equal(f, []any{*output.ETag, *output.ContentLength, output.LastModified.Unix()}, []any{
+		*listed.ETag, *listed.Size, listed.LastModified.Unix(),
+	})
 }
 
 func testAuthentication(f *fixture) {

@@ -31,13 +31,17 @@ func testDeleteObjects(f *fixture) {
 	etag := f.mustPut("matched", makeData(1))
 	objects := []types.ObjectIdentifier{
 		{Key: aws.String(escapedKey)}, {Key: aws.String("matched"), ETag: etag, VersionId: aws.String("null")},
-		{Key: aws.String("kept"), ETag: etag}, {Key: aws.String("kept"), VersionId: aws.String("1")}, {Key: aws.String(strings.Repeat("k", 1025))},
+		{Key: aws.String("kept"), ETag: etag}, {Key: aws.String("kept"), VersionId: aws.String("1")}, {
+			Key: aws.String(strings.Repeat("k", 1025)),
+		},
 	}
 	for len(objects) < 1001 {
 		objects = append(objects, types.ObjectIdentifier{Key: aws.String(fmt.Sprint("absent-", len(objects)))})
 	}
 	f.expectError(http.StatusBadRequest, "MalformedXML")(deleteObjects(objects...))
-	f.expectError(http.StatusNotImplemented, "NotImplemented")(deleteObjects(types.ObjectIdentifier{Key: aws.String("kept"), Size: aws.Int64(1)}))
+	f.expectError(http.StatusNotImplemented, "NotImplemented")(deleteObjects(types.ObjectIdentifier{
+		Key: aws.String("kept"), Size: aws.Int64(1),
+	}))
 	output, err := deleteObjects(objects[:1000]...)
 	require.NoError(f, err)
 	require.Len(f, output.Deleted, 997)
@@ -71,7 +75,8 @@ func testBucketPages(f *fixture) {
 		f.withNewBucket(suffix)
 	}
 	var pages []string
-	for paginator := s3.NewListBucketsPaginator(f.s3, &s3.ListBucketsInput{Prefix: aws.String(*f.bucket + "-"), MaxBuckets: aws.Int32(2)}); paginator.HasMorePages(); {
+	for paginator := s3.NewListBucketsPaginator(f.s3,
+		&s3.ListBucketsInput{Prefix: aws.String(*f.bucket + "-"), MaxBuckets: aws.Int32(2)}); paginator.HasMorePages(); {
 		page, err := paginator.NextPage(f.ctx)
 		require.NoError(f, err)
 		var suffixes string
@@ -103,17 +108,22 @@ func testPresignedURLs(f *fixture) {
 	status, _, body := f.sendPresigned(put, "content")
 	require.Equal(f, http.StatusOK, status, body)
 
-	input := &s3.GetObjectInput{Bucket: f.bucket, Key: key, ResponseContentDisposition: aws.String("attachment"), ChecksumMode: types.ChecksumModeEnabled}
+	input := &s3.GetObjectInput{
+		Bucket: f.bucket, Key: key, ResponseContentDisposition: aws.String("attachment"), ChecksumMode: types.ChecksumModeEnabled,
+	}
 	get, err := presigner.PresignGetObject(f.ctx, input)
 	require.NoError(f, err)
 	status, header, body := f.sendPresigned(get, "")
-	require.Equal(f, []any{http.StatusOK, "content", "7", "attachment"}, []any{status, body, header.Get("x-amz-meta-shot"), header.Get("Content-Disposition")})
+	require.Equal(f, []any{http.StatusOK, "content", "7", "attachment"}, []any{
+		status, body, header.Get("x-amz-meta-shot"), header.Get("Content-Disposition"),
+	})
 
 	// Go's client always declares a length.
 	connection, err := net.Dial("tcp", put.SignedHeader.Get("Host"))
 	require.NoError(f, err)
 	defer connection.Close()
-	_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.0\r\nHost: %s\r\nx-amz-meta-shot: 7\r\n\r\nundeclared", put.URL, put.SignedHeader.Get("Host"))
+	_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.0\r\nHost: %s\r\nx-amz-meta-shot: 7\r\n\r\nundeclared",
+		put.URL, put.SignedHeader.Get("Host"))
 	require.NoError(f, err)
 	response, err := io.ReadAll(connection)
 	require.NoError(f, err)
@@ -126,7 +136,8 @@ func testPresignedURLs(f *fixture) {
 		require.Equal(f, expectedStatus, status, body)
 		require.Contains(f, body, expectedText)
 	}
-	requireRefusal(v4.PresignedHTTPRequest{Method: http.MethodDelete, URL: get.URL, SignedHeader: get.SignedHeader}, http.StatusForbidden, "SignatureDoesNotMatch")
+	requireRefusal(v4.PresignedHTTPRequest{Method: http.MethodDelete, URL: get.URL, SignedHeader: get.SignedHeader},
+		http.StatusForbidden, "SignatureDoesNotMatch")
 	get.URL = strings.Replace(get.URL, "X-Amz-Expires=900", "X-Amz-Expires=901", 1)
 	requireRefusal(*get, http.StatusForbidden, "SignatureDoesNotMatch")
 	put.SignedHeader.Set("X-Amz-Copy-Source", *f.formatCopySource())
@@ -140,12 +151,13 @@ func testVirtualHosts(f *fixture) {
 	address := strings.TrimPrefix(*f.s3.Options().BaseEndpoint, "http://")
 	hosted := f.withOptions(func(options *s3.Options) {
 		options.UsePathStyle, options.BaseEndpoint = false, aws.String("http://"+strings.Replace(address, "127.0.0.1", "localhost", 1))
-		options.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, network, host string) (net.Conn, error) {
+		dial := func(_ context.Context, network, host string) (net.Conn, error) {
 			if !strings.HasPrefix(host, *f.bucket+".localhost:") {
 				return nil, fmt.Errorf("host %q does not name the bucket", host)
 			}
 			return net.Dial(network, address)
-		}}}
+		}
+		options.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: dial}}
 	})
 	hosted.mustPut("a/b", makeData(1))
 	f.requireContent("a/b", makeData(1))
@@ -160,7 +172,9 @@ func (f *fixture) withHTTPS() *fixture {
 	roots := x509.NewCertPool()
 	require.True(f, roots.AppendCertsFromPEM(certificate))
 	return f.withOptions(func(options *s3.Options) {
-		options.BaseEndpoint, options.HTTPClient = &endpoint, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+		options.BaseEndpoint, options.HTTPClient = &endpoint, &http.Client{
+			Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
+		}
 	})
 }
 
@@ -169,7 +183,9 @@ func testLineBreaksStayInTheirHeader(f *fixture) {
 	options := client.PutOptions{Attributes: map[string]string{"x-amz-meta-value": value, "x-amz-meta-" + value: "name"}}
 	_, err := f.cluster.NewClient().Allocation(*f.bucket).PutBytes(f.ctx, "file", []byte("content"), options)
 	require.NoError(f, err)
-	get, err := s3.NewPresignClient(f.s3).PresignGetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: aws.String("file"), ResponseCacheControl: aws.String(value)})
+	get, err := s3.NewPresignClient(f.s3).PresignGetObject(f.ctx, &s3.GetObjectInput{
+		Bucket: f.bucket, Key: aws.String("file"), ResponseCacheControl: aws.String(value),
+	})
 	require.NoError(f, err)
 	_, header, body := f.sendPresigned(get, "")
 	require.Equal(f, []string{"", "content"}, []string{header.Get("Added"), body})

@@ -28,7 +28,7 @@ type checksum struct {
 func parseChecksum(r *request) (parsed checksum, err error) {
 	parsed.name = strings.ToLower(r.Header.Get("x-amz-trailer"))
 	for _, field := range r.Header {
-		if !strings.HasPrefix(field.Name, checksumPrefix) || field.Name == checksumTypeName && r.isCompletion() {
+		if !strings.HasPrefix(field.Name, checksumPrefix) || (field.Name == checksumTypeName && r.isCompletion()) {
 			continue
 		}
 		if parsed.name != "" {
@@ -37,7 +37,8 @@ func parseChecksum(r *request) (parsed checksum, err error) {
 		parsed.name, parsed.expected = field.Name, field.Value
 	}
 	if algorithm := r.Header.Get("x-amz-sdk-checksum-algorithm"); algorithm != "" && parsed.name == "" {
-		return parsed, newBadRequest("InvalidRequest", "x-amz-sdk-checksum-algorithm is %q, but the request has no checksum header or trailer", algorithm)
+		return parsed, newBadRequest("InvalidRequest", "x-amz-sdk-checksum-algorithm is %q, but the request has no checksum header or trailer",
+			algorithm)
 	}
 	if parsed.name == "" {
 		return parsed, nil

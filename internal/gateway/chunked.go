@@ -38,7 +38,9 @@ type chunkReader struct {
 }
 
 func newChunkReader(source io.Reader, identity *identity, trailerName string) *chunkReader {
-	reader := &chunkReader{source: bufio.NewReaderSize(source, 512), identity: identity, lastSignature: identity.signature, trailerName: trailerName}
+	reader := &chunkReader{
+		source: bufio.NewReaderSize(source, 512), identity: identity, lastSignature: identity.signature, trailerName: trailerName,
+	}
 	if identity.payloadHash != sigv4.UnsignedChunksAndTrailer {
 		reader.dataHash = sha256.New()
 	}
@@ -61,7 +63,8 @@ func (c *chunkReader) Read(output []byte) (int, error) {
 	if c.dataHash != nil {
 		c.dataHash.Write(output[:count])
 	}
-	if c.err = err; err == io.EOF {
+	c.err = err
+	if err == io.EOF {
 		c.err = newFramingError("the final chunk is missing")
 	}
 	return count, c.err

@@ -77,7 +77,8 @@ func isUnmodifiedSince(r *request, info *client.FileInfo, limit time.Time) bool 
 // containsETag also accepts ETags without quotation marks, as S3 does.
 func containsETag(list, etag string, allowsWeak bool) bool {
 	for item := range strings.SplitSeq(list, ",") {
-		if item = strings.TrimSpace(item); allowsWeak {
+		item = strings.TrimSpace(item)
+		if allowsWeak {
 			item = strings.TrimPrefix(item, "W/")
 		}
 		if item == "*" || strings.Trim(item, `"`) == etag {
@@ -125,7 +126,7 @@ func selectRange(r *request, info *client.FileInfo) (byteRange, error) {
 		return selectPart(r, info)
 	}
 	text, validator := getByteRangeHeader(r), r.Header.Get("if-range")
-	if text == "" || validator != "" && strings.Trim(validator, `"`) != info.ETag {
+	if text == "" || (validator != "" && strings.Trim(validator, `"`) != info.ETag) {
 		return byteRange{length: info.Size}, nil
 	}
 	return parseRange(text, info.Size)
@@ -160,7 +161,8 @@ func parseRange(text string, size int64) (byteRange, error) {
 		return byteRange{}, newBadRequest("InvalidArgument", "Range %q is not bytes=FIRST-LAST, bytes=FIRST- or bytes=-COUNT", text)
 	}
 	if first >= end {
-		return byteRange{}, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "Range %q selects none of the object's %d bytes", text, size)
+		return byteRange{}, newError(http.StatusRequestedRangeNotSatisfiable,
+			"InvalidRange", "Range %q selects none of the object's %d bytes", text, size)
 	}
 	return byteRange{int64(first), int64(end - first), true}, nil
 }

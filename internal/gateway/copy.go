@@ -148,7 +148,8 @@ func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, 
 	info := file.GetInfo()
 	offset, length := c.selected.offset, cmp.Or(c.selected.length, info.Size)
 	if offset+length > info.Size {
-		return client.PartInfo{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range ends at byte %d, but the source has %d bytes", offset+length-1, info.Size)
+		return client.PartInfo{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range ends at byte %d, but the source has %d bytes",
+			offset+length-1, info.Size)
 	}
 	checksumName := findStoredChecksum(c.upload.GetInfo().Attributes).name
 	if checksumName != "" || c.source.bucket != r.bucket {

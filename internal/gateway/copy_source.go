@@ -89,7 +89,8 @@ func (s *copySource) runOnVersion(r *request, offset, length int64, action func(
 
 func checkStreamedSize(size int64) error {
 	if size > maxStreamedCopySize {
-		return newBadRequest("InvalidRequest", "the copy would read %d bytes; the limit for one request is %d, so copy it in parts", size, int64(maxStreamedCopySize))
+		return newBadRequest("InvalidRequest", "the copy would read %d bytes; the limit for one request is %d, so copy it in parts",
+			size, int64(maxStreamedCopySize))
 	}
 	return nil
 }

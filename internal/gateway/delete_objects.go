@@ -98,7 +98,8 @@ func (l *deletionList) deleteKeys(r *request) (err error) {
 		for index := range objects {
 			object := &objects[index]
 			group.Go(func() error {
-				if object.err = object.deleteKey(r); object.err == nil || isKeyError(object.err) {
+				object.err = object.deleteKey(r)
+				if object.err == nil || isKeyError(object.err) {
 					return nil
 				}
 				return object.err

@@ -35,7 +35,9 @@ var (
 	errNoSuchKey          = &apiError{http.StatusNotFound, "NoSuchKey", "the specified key does not exist"}
 	errPreconditionFailed = &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "a precondition of the request does not hold"}
 	errAdminRequired      = &apiError{http.StatusForbidden, "AccessDenied", "this call requires an admin key"}
-	errSignatureMismatch  = &apiError{http.StatusForbidden, "SignatureDoesNotMatch", "the signature does not match; check the secret key and the signing method"}
+	errSignatureMismatch  = &apiError{
+		http.StatusForbidden, "SignatureDoesNotMatch", "the signature does not match; check the secret key and the signing method",
+	}
 )
 
 // clientErrors maps the client's errors, each specific cause before its class. An empty message selects the error's own.

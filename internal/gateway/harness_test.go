@@ -36,7 +36,9 @@ func TestS3(t *testing.T) {
 		{"bucket-pages", testBucketPages}, {"presigned-urls", testPresignedURLs}, {"virtual-hosts", testVirtualHosts},
 		{"line-breaks", testLineBreaksStayInTheirHeader},
 		{"headers-without-effect", testHeadersWithoutEffect}, {"xml-characters", testKeysThatXMLCannotExpress},
-		{"signature-variants", testSignatureVariants}, {"optional-parts", testOptionalRequestParts}, {"presigned-checksums", testPresignedChecksums},
+		{"signature-variants", testSignatureVariants}, {"optional-parts", testOptionalRequestParts}, {
+			"presigned-checksums", testPresignedChecksums,
+		},
 		{"overlapping-uploads", testOverlappingUploads}, {"modified-since-the-future", testModifiedSinceTheFuture},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -22,7 +22,8 @@ func parseListing(r *request, pageSizeName string) (l *listing, err error) {
 		return nil, err
 	}
 	encoding := r.getParameter("encoding-type")
-	if l.isURLEncoded = encoding == "url"; encoding != "" && !l.isURLEncoded {
+	l.isURLEncoded = encoding == "url"
+	if encoding != "" && !l.isURLEncoded {
 		return nil, newBadRequest("InvalidArgument", `encoding-type %q is not "url"`, encoding)
 	}
 	l.options.Prefix, l.options.Delimiter = l.getKeyParameter(r, "prefix"), l.getKeyParameter(r, "delimiter")

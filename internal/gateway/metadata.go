@@ -44,7 +44,9 @@ func parseAttributes(r *request) (attributes map[string]string, err error) {
 }
 
 func removeAWSChunked(contentEncoding string) string {
-	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool { return strings.TrimSpace(encoding) == awsChunked })
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
+		return strings.TrimSpace(encoding) == awsChunked
+	})
 	return strings.TrimSpace(strings.Join(encodings, ","))
 }
 

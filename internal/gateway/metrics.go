@@ -82,9 +82,11 @@ func (m *metrics) WriteMetrics(w monitoring.Writer) {
 	}
 	w.WriteGauge("gateway_scheduling_delay_seconds", "Mean lateness of the gateway's timers.", m.getSchedulingDelay().Seconds())
 	for index, label := range operationLabels {
-		w.WithLabel("operation", label).WriteHistogram("gateway_request_duration_seconds", "Duration of S3 requests, with the transfer of their bodies.", &m.latencies[index])
+		w.WithLabel("operation", label).WriteHistogram("gateway_request_duration_seconds",
+			"Duration of S3 requests, with the transfer of their bodies.", &m.latencies[index])
 	}
 	for _, status := range countedStatuses {
-		w.WithLabel("status", strconv.Itoa(status)).WriteCounter("gateway_errors_total", "S3 error responses, by HTTP status.", m.errorCounts[status].Load())
+		w.WithLabel("status", strconv.Itoa(status)).WriteCounter("gateway_errors_total", "S3 error responses, by HTTP status.",
+			m.errorCounts[status].Load())
 	}
 }

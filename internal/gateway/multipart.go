@@ -46,7 +46,7 @@ func (r *request) newObjectDocument(root string) *document {
 func parseUploadChecksum(r *request) (storedChecksum, error) {
 	name, err := parseChecksumAlgorithm(r)
 	checksumType := r.Header.Get("x-amz-checksum-type")
-	if err != nil || name == "" && checksumType == "" {
+	if err != nil || (name == "" && checksumType == "") {
 		return storedChecksum{}, err
 	}
 	return selectChecksumType(name, checksumType)
@@ -61,7 +61,8 @@ func selectChecksumType(name, checksumType string) (storedChecksum, error) {
 	case checksumType == compositeChecksum && name != "" && name != crc64Name:
 	case checksumType == fullObjectChecksum && checksumAlgorithms[name].polynomial != 0:
 	default:
-		return storedChecksum{}, newBadRequest("InvalidRequest", "checksum type %q cannot be used with checksum algorithm %q", checksumType, formatAlgorithm(name))
+		return storedChecksum{}, newBadRequest("InvalidRequest", "checksum type %q cannot be used with checksum algorithm %q",
+			checksumType, formatAlgorithm(name))
 	}
 	return storedChecksum{name: name, checksumType: checksumType}, nil
 }

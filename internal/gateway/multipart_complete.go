@@ -56,7 +56,8 @@ func parseCompletion(r *request) (c *completion, err error) {
 	}
 	for index := range c.Parts {
 		part := &c.Parts[index]
-		if part.ETag = strings.Trim(strings.TrimSpace(part.ETag), `"`); index > 0 && part.PartNumber <= c.Parts[index-1].PartNumber {
+		part.ETag = strings.Trim(strings.TrimSpace(part.ETag), `"`)
+		if index > 0 && part.PartNumber <= c.Parts[index-1].PartNumber {
 			return nil, client.ErrInvalidPartOrder
 		}
 	}
@@ -144,7 +145,8 @@ func (c *completion) loadParts(r *request, upload *client.Upload) ([]client.Part
 			if err := listed.checkAgainst(&part); err != nil {
 				return nil, err
 			}
-			if parts = append(parts, part); len(parts) == len(c.Parts) {
+			parts = append(parts, part)
+			if len(parts) == len(c.Parts) {
 				return parts, nil
 			}
 		}
@@ -190,15 +192,18 @@ func (c *completion) computeChecksum(r *request, selected storedChecksum, parts 
 			return storedChecksum{}, err
 		}
 	case c.checksum.name != "" && c.checksum.name != selected.name:
-		return storedChecksum{}, newBadRequest("InvalidRequest", "the request has %s, but the upload was created for %s", c.checksum.name, selected.name)
+		return storedChecksum{}, newBadRequest("InvalidRequest", "the request has %s, but the upload was created for %s",
+			c.checksum.name, selected.name)
 	case checksumType != "" && checksumType != selected.checksumType:
-		return storedChecksum{}, newBadRequest("BadDigest", "x-amz-checksum-type is %q, but the upload was created for %s", checksumType, selected.checksumType)
+		return storedChecksum{}, newBadRequest("BadDigest", "x-amz-checksum-type is %q, but the upload was created for %s",
+			checksumType, selected.checksumType)
 	}
 	if selected.value, err = combineChecksums(selected.name, selected.checksumType, parts); err != nil {
 		return storedChecksum{}, err
 	}
 	// Clients send a composite checksum with or without the part count.
-	if digest, _, _ := strings.Cut(selected.value, "-"); c.checksum.name != "" && c.checksum.expected != selected.value && c.checksum.expected != digest {
+	if digest, _, _ := strings.Cut(selected.value, "-"); c.checksum.name != "" && c.checksum.expected != selected.value &&
+		c.checksum.expected != digest {
 		return storedChecksum{}, newBadRequest("BadDigest", "%s is %q, but the parts give %q", selected.name, c.checksum.expected, selected.value)
 	}
 	return selected, nil

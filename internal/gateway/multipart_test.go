@@ -49,10 +49,14 @@ func (u *testUpload) appendPart(through *fixture, data []byte) {
 	number := int32(len(u.parts) + 1)
 	output, err := u.putPart(through, number, data)
 	require.NoError(u.f, err)
-	u.parts = append(u.parts, types.CompletedPart{PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32, ChecksumSHA256: output.ChecksumSHA256})
+	u.parts = append(u.parts, types.CompletedPart{
+		PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32, ChecksumSHA256: output.ChecksumSHA256,
+	})
 }
 
-func (u *testUpload) complete(input s3.CompleteMultipartUploadInput, parts ...types.CompletedPart) (*s3.CompleteMultipartUploadOutput, error) {
+func (u *testUpload) complete(
+	input s3.CompleteMultipartUploadInput, parts ...types.CompletedPart,
+) (*s3.CompleteMultipartUploadOutput, error) {
 	input.Bucket, input.Key, input.UploadId, input.MultipartUpload = u.f.bucket, u.key, u.id, &types.CompletedMultipartUpload{Parts: parts}
 	return u.f.s3.CompleteMultipartUpload(u.f.ctx, &input)
 }
@@ -71,7 +75,9 @@ func (f *fixture) expectError(status int, code string) func(any, error) {
 
 func testMultipart(f *fixture) {
 	first, last := makeData(partSize), makeData(100)
-	upload := f.createUpload("a +/file", s3.CreateMultipartUploadInput{ContentType: aws.String("video/mp4"), Metadata: map[string]string{"shot": "7"}})
+	upload := f.createUpload("a +/file", s3.CreateMultipartUploadInput{
+		ContentType: aws.String("video/mp4"), Metadata: map[string]string{"shot": "7"},
+	})
 	_, err := upload.putPart(f, 1, last) // replaced below
 	require.NoError(f, err)
 	upload.appendPart(f.withSecondGateway(), first)
@@ -89,25 +95,32 @@ func testMultipart(f *fixture) {
 	} {
 		f.expectError(http.StatusBadRequest, "InvalidPart")(upload.complete(none, part))
 	}
-	f.expectError(http.StatusBadRequest, "InvalidRequest")(upload.complete(s3.CompleteMultipartUploadInput{MpuObjectSize: aws.Int64(1)}, parts[0]))
-	f.expectError(http.StatusPreconditionFailed, "PreconditionFailed")(upload.complete(s3.CompleteMultipartUploadInput{IfMatch: parts[0].ETag}, parts[0]))
+	f.expectError(http.StatusBadRequest, "InvalidRequest")(
+		upload.complete(s3.CompleteMultipartUploadInput{MpuObjectSize: aws.Int64(1)}, parts[0]),
+	)
+	f.expectError(http.StatusPreconditionFailed,
+		"PreconditionFailed")(upload.complete(s3.CompleteMultipartUploadInput{IfMatch: parts[0].ETag}, parts[0]))
 	f.requireAbsent(*upload.key)
 
 	firstSum, lastSum := md5.Sum(first), md5.Sum(last)
 	for range 2 { // The second call is the retry of a client that lost the response.
-		output, err := upload.complete(s3.CompleteMultipartUploadInput{IfNoneMatch: aws.String("*"), MpuObjectSize: aws.Int64(partSize + 100)}, parts[:2]...)
+		output, err := upload.complete(s3.CompleteMultipartUploadInput{IfNoneMatch: aws.String("*"), MpuObjectSize: aws.Int64(partSize + 100)},
+			parts[:2]...)
 		require.NoError(f, err)
 		require.Equal(f, fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstSum[:], lastSum[:]...))), *output.ETag)
 	}
 	f.requireContent(*upload.key, slices.Concat(first, last))
 	data, output, err := f.get(*upload.key, s3.GetObjectInput{PartNumber: aws.Int32(2)})
 	require.NoError(f, err)
-	require.Equal(f, []any{last, int32(2), "video/mp4", map[string]string{"shot": "7"}}, []any{data, *output.PartsCount, *output.ContentType, output.Metadata})
+	require.Equal(f, []any{last, int32(2), "video/mp4", map[string]string{"shot": "7"}}, []any{
+		data, *output.PartsCount, *output.ContentType, output.Metadata,
+	})
 	_, _, err = f.get(*upload.key, s3.GetObjectInput{PartNumber: aws.Int32(3)})
 	f.requireError(err, http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber")
 
 	// s3fs sends this header when it renames a large file.
-	aborted := f.withOptions(s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-amz-metadata-directive", "REPLACE"))).createUpload(*upload.key, s3.CreateMultipartUploadInput{})
+	aborted := f.withOptions(s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-amz-metadata-directive", "REPLACE"))).createUpload(*upload.key,
+		s3.CreateMultipartUploadInput{})
 	_, err = aborted.abort()
 	require.NoError(f, err)
 	requireEnded := f.expectError(http.StatusNotFound, "NoSuchUpload")
@@ -127,16 +140,21 @@ func testMultipartChecksums(f *fixture) {
 		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	})
 
-	upload := f.createUpload("full", s3.CreateMultipartUploadInput{ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: types.ChecksumTypeFullObject})
+	upload := f.createUpload("full", s3.CreateMultipartUploadInput{
+		ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: types.ChecksumTypeFullObject,
+	})
 	upload.algorithm = types.ChecksumAlgorithmSha1
 	f.expectError(http.StatusBadRequest, "InvalidRequest")(upload.putPart(f, 1, last))
 	upload.algorithm = ""
 	upload.appendPart(f, first)
 	upload.appendPart(withoutChecksums, last)
-	for _, input := range []s3.CompleteMultipartUploadInput{{ChecksumCRC32: aws.String("AAAAAA==")}, {ChecksumType: types.ChecksumTypeComposite}} {
+	for _, input := range []s3.CompleteMultipartUploadInput{
+		{ChecksumCRC32: aws.String("AAAAAA==")}, {ChecksumType: types.ChecksumTypeComposite},
+	} {
 		f.expectError(http.StatusBadRequest, "BadDigest")(upload.complete(input, upload.parts...))
 	}
-	output, err := upload.complete(s3.CompleteMultipartUploadInput{ChecksumCRC32: &whole, ChecksumType: types.ChecksumTypeFullObject}, upload.parts...)
+	output, err := upload.complete(s3.CompleteMultipartUploadInput{ChecksumCRC32: &whole, ChecksumType: types.ChecksumTypeFullObject},
+		upload.parts...)
 	require.NoError(f, err)
 	require.Equal(f, whole, *output.ChecksumCRC32)
 
@@ -179,7 +197,9 @@ func testMultipartListings(f *fixture) {
 		upload.appendPart(f, makeData(size))
 	}
 	var parts []types.CompletedPart
-	paginator := s3.NewListPartsPaginator(f.s3, &s3.ListPartsInput{Bucket: f.bucket, Key: upload.key, UploadId: upload.id, MaxParts: aws.Int32(2)})
+	paginator := s3.NewListPartsPaginator(f.s3, &s3.ListPartsInput{
+		Bucket: f.bucket, Key: upload.key, UploadId: upload.id, MaxParts: aws.Int32(2),
+	})
 	for range 3 {
 		page, err := paginator.NextPage(f.ctx)
 		require.NoError(f, err)

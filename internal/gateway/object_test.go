@@ -101,7 +101,8 @@ func testReadConditions(f *fixture) {
 	require.NoError(f, err)
 	modified, earlier := output.LastModified, aws.Time(output.LastModified.Add(-time.Second))
 	for _, input := range []s3.GetObjectInput{
-		{IfMatch: etag, IfUnmodifiedSince: earlier}, {IfNoneMatch: otherETag, IfModifiedSince: modified}, {IfModifiedSince: earlier}, {IfUnmodifiedSince: modified},
+		{IfMatch: etag, IfUnmodifiedSince: earlier}, {IfNoneMatch: otherETag, IfModifiedSince: modified},
+		{IfModifiedSince: earlier}, {IfUnmodifiedSince: modified},
 	} {
 		_, _, err = f.get("file", input)
 		require.NoError(f, err)

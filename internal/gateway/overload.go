@@ -13,7 +13,9 @@ const (
 	maxConnections = 32 << 10
 )
 
-var errSlowDown = &apiError{http.StatusServiceUnavailable, "SlowDown", "too many requests are in progress for this bucket; repeat the request after a delay"}
+var errSlowDown = &apiError{
+	http.StatusServiceUnavailable, "SlowDown", "too many requests are in progress for this bucket; repeat the request after a delay",
+}
 
 // serveWithinLimit refuses an authorized request, before its body is read, if its bucket has used its share of the gateway.
 func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) error) error {

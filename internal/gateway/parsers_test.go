@@ -53,7 +53,9 @@ func newTargetRequest(host, path, query string) *request {
 }
 
 func TestPresignedURLIsValidOnlyForItsLifetime(t *testing.T) {
-	for age, isValid := range map[time.Duration]bool{-time.Hour: false, -time.Minute: true, time.Minute: true, time.Minute + time.Second: false} {
+	for age, isValid := range map[time.Duration]bool{
+		-time.Hour: false, -time.Minute: true, time.Minute: true, time.Minute + time.Second: false,
+	} {
 		r := newTargetRequest("", "/", presignedQuery)
 		require.NoError(t, r.parseTarget(nil))
 		_, err := parsePresignedQuery(r, presignedTime.Add(age))
@@ -104,7 +106,10 @@ func FuzzPartSizes(f *testing.F) {
 
 func FuzzRequestDocuments(f *testing.F) {
 	f.Add(`<Delete><Quiet>true</Quiet><Object><Key>a&amp;b</Key><ETag>"0"</ETag></Object></Delete>`)
-	f.Add(`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>0</ETag><ChecksumCRC32>A</ChecksumCRC32></Part></CompleteMultipartUpload>`)
+	f.Add(
+		`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>0</ETag>` +
+			`<ChecksumCRC32>A</ChecksumCRC32></Part></CompleteMultipartUpload>`,
+	)
 	f.Fuzz(func(t *testing.T, body string) {
 		if list, err := parseDeletionList(newPayloadRequest(sigv4.UnsignedPayload, body)); err == nil {
 			require.NotEmpty(t, list.Objects)

@@ -68,7 +68,8 @@ func selectPart(r *request, info *client.FileInfo) (byteRange, error) {
 	part, partCount := locatePart(info.Attributes[partSizesAttribute], info.Size, number)
 	switch {
 	case number > max(partCount, 1):
-		return byteRange{}, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "partNumber is %d, but the object has %d", number, max(partCount, 1))
+		return byteRange{}, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "partNumber is %d, but the object has %d",
+			number, max(partCount, 1))
 	case partCount == 0:
 		return byteRange{length: info.Size, isPartial: info.Size > 0}, nil
 	}

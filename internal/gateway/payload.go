@@ -113,7 +113,7 @@ func (p *payload) recordData(data []byte, isEnded bool) {
 // verify checks everything that the request declared about its body. The caller supplies the MD5, which it needs for the ETag.
 func (p *payload) verify(actualMD5 []byte) error {
 	switch {
-	case !p.isEnded || p.size >= 0 && p.readCount != p.size:
+	case !p.isEnded || (p.size >= 0 && p.readCount != p.size):
 		return newBadRequest("IncompleteBody", "the body has %d bytes, expected %d", p.readCount, p.size)
 	case p.sha256 != nil && !bytes.Equal(p.sha256.Sum(nil), p.expectedSHA256):
 		return newBadRequest("XAmzContentSHA256Mismatch", "x-amz-content-sha256 is %x, but the body has %x", p.expectedSHA256, p.sha256.Sum(nil))

@@ -37,7 +37,8 @@ func encodeSignedChunks(trailer string, chunks ...string) string {
 		}
 	}
 	if trailer != "" {
-		fmt.Fprintf(&body, "%s\r\n%s:%s\r\n", trailer, trailerSignatureName, signer.signingKey.SignTrailer(signer.timestamp, signer.signature, []byte(trailer+"\n")))
+		fmt.Fprintf(&body, "%s\r\n%s:%s\r\n", trailer, trailerSignatureName,
+			signer.signingKey.SignTrailer(signer.timestamp, signer.signature, []byte(trailer+"\n")))
 	}
 	return body.String() + "\r\n"
 }

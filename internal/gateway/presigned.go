@@ -56,13 +56,16 @@ func parsePresignedQuery(r *request, now time.Time) (sigv4.Authorization, error)
 	seconds, lifetimeError := strconv.ParseUint(r.getParameter("X-Amz-Expires"), 10, 31)
 	switch lifetime := time.Duration(seconds) * time.Second; {
 	case timeError != nil || !strings.HasPrefix(r.timestamp, authorization.Scope[:sigv4.DateLength]):
-		return authorization, newBadRequest(code, "X-Amz-Date %q does not have the form %s and the credential's date", r.timestamp, sigv4.TimestampLayout)
+		return authorization, newBadRequest(code, "X-Amz-Date %q does not have the form %s and the credential's date",
+			r.timestamp, sigv4.TimestampLayout)
 	case lifetimeError != nil || lifetime > maxPresignedLifetime:
-		return authorization, newBadRequest(code, "X-Amz-Expires %q is not between 0 and %.0f seconds", r.getParameter("X-Amz-Expires"), maxPresignedLifetime.Seconds())
+		return authorization, newBadRequest(code, "X-Amz-Expires %q is not between 0 and %.0f seconds",
+			r.getParameter("X-Amz-Expires"), maxPresignedLifetime.Seconds())
 	case signedTime.Sub(now) > maxClockSkew:
 		return authorization, newError(http.StatusForbidden, "AccessDenied", "Request is not valid yet: it was signed for %s", r.timestamp)
 	case now.Sub(signedTime) > lifetime:
-		return authorization, newError(http.StatusForbidden, "AccessDenied", "Request has expired: it was valid for %v from %s", lifetime, r.timestamp)
+		return authorization, newError(http.StatusForbidden, "AccessDenied", "Request has expired: it was valid for %v from %s",
+			lifetime, r.timestamp)
 	}
 	return authorization, nil
 }

@@ -49,7 +49,8 @@ func (r *request) beginWrite(key string) (*client.Allocation, error) {
 // parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.
 func (r *request) parseTarget(domains []string) error {
 	path := strings.TrimPrefix(r.Path, "/")
-	if r.bucket, r.key = findHostBucket(r.Host, domains), path; r.bucket == "" {
+	r.bucket, r.key = findHostBucket(r.Host, domains), path
+	if r.bucket == "" {
 		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
 	switch {

@@ -54,9 +54,12 @@ var (
 	listV2Parameters = []string{"prefix", "delimiter", "max-keys", "start-after", "continuation-token", "encoding-type", "fetch-owner"}
 
 	sourceHeaders = []string{
-		copySourceHeader, copyConditionHeaders.match, copyConditionHeaders.noneMatch, copyConditionHeaders.modifiedSince, copyConditionHeaders.unmodifiedSince,
+		copySourceHeader, copyConditionHeaders.match, copyConditionHeaders.noneMatch, copyConditionHeaders.modifiedSince,
+		copyConditionHeaders.unmodifiedSince,
 	}
-	copyHeaders       = slices.Concat(sourceHeaders, []string{"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-checksum-algorithm"})
+	copyHeaders = slices.Concat(sourceHeaders, []string{
+		"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-checksum-algorithm",
+	})
 	partCopyHeaders   = slices.Concat(sourceHeaders, []string{copySourceHeader + "-range"})
 	uploadHeaders     = []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"}
 	completionHeaders = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match", "x-amz-mp-object-size"})
@@ -86,7 +89,11 @@ var routes = []route{
 	{http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
 	{http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
 	{http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
-	{http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
+	{
+		http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{
+			"prefix", "max-buckets", "continuation-token", "bucket-region",
+		}, nil,
+	},
 }
 
 // optionHeaderPrefixes cover the request headers of the S3 API that ask for a condition, a protection or a stored property.
@@ -135,7 +142,8 @@ func findRoute(r *request) (*route, error) {
 	resource := r.getResourceKind()
 	for index := range routes {
 		candidate := &routes[index]
-		if candidate.resource == resource && candidate.method == r.Method && (candidate.subresource == "" || r.hasParameter(candidate.subresource)) {
+		if candidate.resource == resource && candidate.method == r.Method &&
+			(candidate.subresource == "" || r.hasParameter(candidate.subresource)) {
 			return candidate, candidate.checkOptions(r)
 		}
 	}
@@ -158,6 +166,6 @@ func (t *route) checkOptions(r *request) error {
 
 func (t *route) acceptsHeader(name string) bool {
 	return slices.ContainsFunc(t.headers, func(accepted string) bool {
-		return name == accepted || strings.HasSuffix(accepted, "-") && strings.HasPrefix(name, accepted)
+		return name == accepted || (strings.HasSuffix(accepted, "-") && strings.HasPrefix(name, accepted))
 	})
 }

@@ -60,7 +60,10 @@ func checkEncryption(config *Config) error {
 		return fmt.Errorf("listen for S3: %w", err)
 	}
 	if !address.IP.IsLoopback() {
-		return fmt.Errorf("listen address %q is not loopback, so files would cross the network unencrypted: set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
+		return fmt.Errorf(
+			"listen address %q is not loopback, so files would cross the network unencrypted: set --tls-cert and --tls-key, or --allow-plain-http",
+			config.ListenAddress,
+		)
 	}
 	return nil
 }
@@ -98,7 +101,9 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 			return err
 		}
 	}
-	controlConfig := api.Config{Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger}
+	controlConfig := api.Config{
+		Controllers: config.Controllers, Credentials: credentials, Latencies: measured.newSampler(), Logger: config.Logger,
+	}
 	controlClient, err := api.ConnectGateway(ctx, controlConfig, config.ForwardAdvertiseAddress)
 	if err != nil {
 		return fmt.Errorf("register with the controllers: %w", err)

@@ -25,7 +25,8 @@ func TestDashboardInChromium(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	command := exec.CommandContext(t.Context(), "node", "dashboard.test.js")
 	command.Env = c.NewCommand().Env
-	command.Env = append(command.Env, "HOME="+t.TempDir(), "CHROMIUM="+chromium, "CLUSTER_DIRECTORY="+c.Directory, "PROGRAM="+clustertest.GetBinary(t))
+	command.Env = append(command.Env, "HOME="+t.TempDir(), "CHROMIUM="+chromium, "CLUSTER_DIRECTORY="+c.Directory,
+		"PROGRAM="+clustertest.GetBinary(t))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
 }

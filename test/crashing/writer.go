@@ -55,7 +55,9 @@ func (c *Connection) NewWriter(allocation cluster.AllocationID) *Writer {
 
 // StartPut submits a put of an inline file, and returns the channel of its result.
 func (w *Writer) StartPut(path string, content []byte) <-chan error {
-	change := history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: md5.Sum(content)}}}
+	change := history.Change{
+		Kind: history.ChangePut, Path: path, Content: history.Content{Size: int64(len(content)), ETag: history.ETag{MD5: md5.Sum(content)}},
+	}
 	return w.StartChange(change, content)
 }
 

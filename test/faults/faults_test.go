@@ -57,7 +57,8 @@ func TestExistingCluster(t *testing.T) {
 	runFaultTest, cluster, directory := buildFaultTest(t), clustertest.Start(t, clustertest.Options{Gateways: 2}), t.TempDir()
 	manifest := cluster.GetManifest()
 	cluster.Kill("node-0")
-	runFaultTest("workload", "--config", manifest.Config, "--record", directory, "--endpoints", strings.Join(manifest.S3Endpoints, ","), "--rate=600", "--large-percent=5", "--duration=3s")
+	runFaultTest("workload", "--config", manifest.Config, "--record", directory,
+		"--endpoints", strings.Join(manifest.S3Endpoints, ","), "--rate=600", "--large-percent=5", "--duration=3s")
 	cluster.Start("node-0")
 	runFaultTest("converge", "--config", manifest.Config, "--record", directory)
 	cluster.Kill("node-1", "node-2", "node-3", "node-4")

@@ -10,6 +10,14 @@ var _ = registerMutants([]mutant{
 	{"straggler-answers-below-the-grant", hiddenHistoryTest, []edit{
 		{"replication/replica/read.go", " || reply.AnswerVersion < request.Query.OldestVersion", ""},
 	}},
-	{"user-recovery-waits", "internal/node/node.TestUserWritesAfterAnUndecidedPrune", []edit{{"node/node/write.go", "reply.NeedsMember", "false"}}},
-	{"user-prunes", "internal/replication/history.TestUserMayChangeOnlyFilesWithinItsGrant", []edit{{"replication/history/rights.go", " ChangePrune,", ""}}},
+	{
+		"user-recovery-waits", "internal/node/node.TestUserWritesAfterAnUndecidedPrune", []edit{
+			{"node/node/write.go", "reply.NeedsMember", "false"},
+		},
+	},
+	{
+		"user-prunes", "internal/replication/history.TestUserMayChangeOnlyFilesWithinItsGrant", []edit{
+			{"replication/history/rights.go", " ChangePrune,", ""},
+		},
+	},
 })

@@ -18,7 +18,11 @@ var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
 	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errSeventhVote", "continue"}}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
-	{"short-certificate", "TestShortCertificate", []edit{{prepareFile, "plan.base, plan.covered", "plan.base, max(plan.covered, plan.base.Version+1) - 1"}}},
+	{
+		"short-certificate", "TestShortCertificate", []edit{
+			{prepareFile, "plan.base, plan.covered", "plan.base, max(plan.covered, plan.base.Version+1) - 1"},
+		},
+	},
 	{"optional-certificate", "TestOptionalCertificateWithFragments", []edit{
 		{sendFile, "m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable,", `
 			isRequired := t.decided.Version >= t.recoveryVersion
@@ -32,7 +36,11 @@ var _ = registerMutants([]mutant{
 		{sendFile, "entries[0].batch.Version, t.head.Version, t.certifiable", "entries[0].batch.Version, t.head.Version, request.Certified"},
 	}},
 	{"missing-is-not-covered", "TestMissingIsNotCovered", []edit{{recoveryFile, "if held.withoutFragments {", "if false {"}}},
-	{"staged-blob-expires", "TestStagedBlobExpires", []edit{{"replication/history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""}}},
+	{
+		"staged-blob-expires", "TestStagedBlobExpires", []edit{
+			{"replication/history/blobs.go", "a.setBlobRecord(key, blobRecord{isStaged: true})", ""},
+		},
+	},
 	{"staged-blob-collected-with-batch", "TestStagedBlobCollectedWithBatch", []edit{{tailFile, "if !entry.withoutFragments {", `
 		for _, blob := range entry.effects.Named {
 			if len(entry.batch.InlineBlobs) == 0 {
@@ -40,14 +48,22 @@ var _ = registerMutants([]mutant{
 			}
 		}
 		if !entry.withoutFragments {`}}},
-	{"shortcut-uses-reply-state", "TestShortcutUsesReplyState", []edit{{readRuleFile, "max(r.version, r.leadership.decided.Version)", "r.version"}}},
+	{
+		"shortcut-uses-reply-state", "TestShortcutUsesReplyState", []edit{
+			{readRuleFile, "max(r.version, r.leadership.decided.Version)", "r.version"},
+		},
+	},
 	{"shortcut-before-decision", "TestShortcutBeforeDecision", []edit{{readFile, "t.isEstablished()", "t.isActive() && t.fenced == 0"}}},
 	{"metadata-only-catch-up", "TestMetadataOnlyCatchUp", []edit{
 		{voteFile, " && batch.Version <= certified", ""},
 		{sendFile, "m.refusesFragments && entry.batch.Version <= t.certifiable", "entry.batch.Version < t.head.Version"},
 	}},
 	{"joining-accepts-old-epoch", "TestJoiningAcceptsOldEpoch", []edit{{replicaFile, "r.header.Promised = floor", ""}}},
-	{"joining-is-not-silent", "TestJoiningIsNotSilent", []edit{{recoveryFile, "cluster.MemberCount - len(votes)", "cluster.MemberCount - len(votes) - joiningCount"}}},
+	{
+		"joining-is-not-silent", "TestJoiningIsNotSilent", []edit{
+			{recoveryFile, "cluster.MemberCount - len(votes)", "cluster.MemberCount - len(votes) - joiningCount"},
+		},
+	},
 	{"epoch-from-rejection", "TestEpochFromRejection", []edit{
 		{prepareFile, "group.Epoch < c.getRequiredEpoch()", "group.Epoch < c.allocation.CreationEpoch"},
 		{prepareFile, "Epoch: group.Epoch,", "Epoch: max(group.Epoch, c.getRequiredEpoch()),"},
@@ -57,34 +73,72 @@ var _ = registerMutants([]mutant{
 			counter = c.highestBallot.Counter
 		}
 		c.highestBallot = cluster.Ballot{`}}},
-	{"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"}}},
+	{
+		"accept-undoes-committed", "TestAcceptUndoesCommitted", []edit{
+			{voteFile, "batch.Version <= committed && !r.hasBatch(batch.GetHead())", "batch == nil"},
+		},
+	},
 	{"absence-proves-rollback", "TestAbsenceProvesRollback", []edit{
 		{"replication/coordinator/coordinator.go", "c.queue = slices.Collect(c.listPending)", `
 			c.queue = slices.Collect(c.listPending)
 			for _, s := range c.queue {
-				s.Operation.ID, s.exposures = c.env.IDs.NewID(), nil
+				s.Operation.ID, s.deliveries = c.env.IDs.NewID(), nil
 			}`},
 	}},
-	{"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{{"replication/coordinator/submission.go", "if s.MayBeApplied() {", "if false {"}}},
-	{"decide-without-certificate", "TestDecideWithoutCertificate", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"}}},
-	{"fast-path-nine", "TestFastPathNine", []edit{{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"}}},
-	{"delete-at-undo", "TestDeleteAtUndo", []edit{{tailFile, "undone.Blobs = append(undone.Blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"}}},
+	{
+		"absence-proves-refusal", "TestSentWriteWithoutQuorumHasUnknownOutcome", []edit{
+			{"replication/coordinator/submission.go", "if s.MayBeApplied() {", "if false {"},
+		},
+	},
+	{
+		"decide-without-certificate", "TestDecideWithoutCertificate", []edit{
+			{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 7"},
+		},
+	},
+	{
+		"fast-path-nine", "TestFastPathNine", []edit{
+			{chainFile, "t.getAcceptors(version) == cluster.AllSlots", "t.getAcceptors(version).Count() >= 9"},
+		},
+	},
+	{
+		"delete-at-undo", "TestDeleteAtUndo", []edit{
+			{tailFile, "undone.Blobs = append(undone.Blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"},
+		},
+	},
 	{"read-skips-tentative", "TestReadSkipsTentative", []edit{{readRuleFile, "r.candidates = append(r.candidates, head)", ""}}},
-	{"joining-votes-at-once", "TestJoiningVotesAtOnce", []edit{{replicaFile, "return r.header.IsVoting(r.allocation, r.joinEpoch)", "return true"}}},
+	{
+		"joining-votes-at-once", "TestJoiningVotesAtOnce", []edit{
+			{replicaFile, "return r.header.IsVoting(r.allocation, r.joinEpoch)", "return true"},
+		},
+	},
 	{"read-quorum-four", "TestReadQuorumFour", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 4"}}},
 	{"longest-history-wins", "TestLongestHistoryWins", []edit{
 		{recoveryFile, "var kept *history.SealedBatch", `
-			longest := slices.MaxFunc(votes, func(a, b *vote) int { return int(a.committed.Version-b.committed.Version) + len(a.tail) - len(b.tail) })
+			longest := slices.MaxFunc(votes, func(a, b *vote) int {
+				return int(a.committed.Version-b.committed.Version) + len(a.tail) - len(b.tail)
+			})
 			if held := longest.getBatch(parent.Version + 1); held != nil && held.batch.Parent == parent.Hash {
 				return held.batch, nil
 			}
 			var kept *history.SealedBatch`},
 		{recoveryFile, "return nil, errTooFewFragments", "plan.covered = kept.batch.Version"},
 	}},
-	{"rollback-below-seven", "TestRollbackBelowSeven", []edit{{recoveryFile, "holderCount+silentCount < cluster.DataCount", "holderCount+silentCount < 7"}}},
+	{
+		"rollback-below-seven", "TestRollbackBelowSeven", []edit{
+			{recoveryFile, "holderCount+silentCount < cluster.DataCount", "holderCount+silentCount < 7"},
+		},
+	},
 	{"no-clipping", "TestNoClipping", []edit{{tailFile, "min(r.header.Certificate.Version, version-1)", "r.header.Certificate.Version"}}},
-	{"any-certificate-keeps", "TestAnyCertificateKeeps", []edit{{recoveryFile, "highest.isCertified(held.batch)", "v.isCertified(held.batch)"}}},
-	{"copy-truncates-tail", "TestCopyTruncatesTail", []edit{{voteFile, "r.commitTail(t, batch.GetHead())", "r.undoTail(t, batch.Version+1); r.commitTail(t, batch.GetHead())"}}},
+	{
+		"any-certificate-keeps", "TestAnyCertificateKeeps", []edit{
+			{recoveryFile, "highest.isCertified(held.batch)", "v.isCertified(held.batch)"},
+		},
+	},
+	{
+		"copy-truncates-tail", "TestCopyTruncatesTail", []edit{
+			{voteFile, "r.commitTail(t, batch.GetHead())", "r.undoTail(t, batch.Version+1); r.commitTail(t, batch.GetHead())"},
+		},
+	},
 	{"decode-ignores-blob-id", "TestDecodeIgnoresBlobID", []edit{{readFile, "erasure.Verify(blob.ID, 0, slot, fragment)", "fragment != nil"}}},
 
 	// Rules that the model of the protocol leaves out.
@@ -93,8 +147,20 @@ var _ = registerMutants([]mutant{
 	{"staging-counts-replaced-members", simulatorTest, []edit{{"replication/coordinator/submission.go", "s.ConfirmedEpoch != epoch || ", ""}}},
 	{"duplicate-is-applied", simulatorTest, []edit{{"replication/history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
 	{"stale-operation-is-applied", simulatorTest, []edit{{"replication/history/applier.go", "case isStale:", "case false:"}}},
-	{"listing-ignores-tentative", simulatorTest, []edit{{"replication/history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"}}},
-	{"snapshot-drops-promise", simulatorTest, []edit{{"replication/replica/snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"}}},
+	{
+		"listing-ignores-tentative", simulatorTest, []edit{
+			{"replication/history/effects.go", "e.hasPrefix(e.keys.makeFileKey(query.Path))", "e.hasKey(e.keys.makeFileKey(query.Path))"},
+		},
+	},
+	{
+		"snapshot-drops-promise", simulatorTest, []edit{
+			{"replication/replica/snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
+		},
+	},
 	{"prune-before-replication", simulatorTest, []edit{{"node/gc/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
-	{"abort-releases-named-blob", simulatorTest, []edit{{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"}}},
+	{
+		"abort-releases-named-blob", simulatorTest, []edit{
+			{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"},
+		},
+	},
 })

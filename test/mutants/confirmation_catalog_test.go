@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		{inventoryFile, " && i.committed >= request.Decided.Version", ""},
 	}},
 	{"resubmission-keeps-confirmation", "TestStagedBlobCollectedWithBatch", []edit{
-		{"replication/coordinator/submission.go", "len(s.exposures) > 0 || s.preemptionCount > 0", "false"},
+		{"replication/coordinator/submission.go", "len(s.deliveries) > 0 || s.preemptionCount > 0", "false"},
 	}},
 	{"substitute-keeps-confirmation", "internal/engine/router.TestNextHomeGetsANewConfirmation", []edit{
 		{"engine/router/write.go", "w.Confirm == nil", "w.Confirm == nil || w.Submission.ConfirmedEpoch != 0"},

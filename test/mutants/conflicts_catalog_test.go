@@ -22,7 +22,11 @@ var _ = registerMutants([]mutant{
 	}},
 	{"yield-before-base-version", travelTimeTest, []edit{{baseTrackerFile, "t.awaitedGroup == nil ||", "true ||"}}},
 	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow == 0)", "true)"}}},
-	{"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""}}},
+	{
+		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
+			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},
+		},
+	},
 
 	// A write never conflicts with one that was acknowledged before it began.
 	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},

@@ -20,7 +20,8 @@ import (
 
 const simulatorTest = "TestSchedules"
 
-var surveyScheduleCount = flag.Int("survey-schedules", 0, "run up to this many schedules of the simulator on every mutant, and report the first violation")
+var surveyScheduleCount = flag.Int("survey-schedules", 0,
+	"run up to this many schedules of the simulator on every mutant, and report the first violation")
 
 // mutant is a defect, with the test that detects it: simulatorTest, one of package coordinator,
 // or DIRECTORY.TEST for any other package, such as "internal/node/node.TestName".
@@ -87,7 +88,9 @@ func runTest(t *testing.T, m mutant, detectedBy string, testFlags ...string) str
 		// A mutant that only leaves a branch unreached is not detected.
 		testFlags = append(testFlags, "-require-coverage=false")
 	}
-	arguments := []string{"test", "-count=1", "-vet=off", "-timeout=0", "-overlay", writeOverlay(t, root, m), testedPackage, "-run", "^" + testName + "$"}
+	arguments := []string{
+		"test", "-count=1", "-vet=off", "-timeout=0", "-overlay", writeOverlay(t, root, m), testedPackage, "-run", "^" + testName + "$",
+	}
 	command := exec.CommandContext(t.Context(), "go", append(arguments, testFlags...)...)
 	command.Dir = root
 	output, err := command.CombinedOutput()
@@ -104,7 +107,8 @@ func writeOverlay(t *testing.T, root string, m mutant) string {
 		path := filepath.Join(root, "internal", e.path)
 		source, err := os.ReadFile(cmp.Or(replacements[path], path))
 		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), e.original), "the mutant no longer applies: occurrences of %q in %s", e.original, e.path)
+		require.Equal(t, 1, strings.Count(string(source), e.original), "the mutant no longer applies: occurrences of %q in %s",
+			e.original, e.path)
 		replacements[path] = filepath.Join(directory, strconv.Itoa(i)+".go")
 		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
 	}

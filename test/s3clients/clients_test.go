@@ -28,7 +28,8 @@ func testAWSCLI(f *fixture) {
 func testBoto3(f *fixture) {
 	script, err := filepath.Abs("check_boto3.py")
 	require.NoError(f, err)
-	run := f.findProgram("python3", []string{"-c", "import boto3, awscrt"}, "AWS_CA_BUNDLE="+f.certificateFile, "SSL_CERT_FILE="+f.certificateFile)
+	run := f.findProgram("python3", []string{"-c", "import boto3, awscrt"}, "AWS_CA_BUNDLE="+f.certificateFile,
+		"SSL_CERT_FILE="+f.certificateFile)
 	run(script, f.bucket, f.secondBucket)
 }
 
@@ -102,7 +103,8 @@ func checkRcloneSharesTheTreeFormat(f *fixture, run func(arguments ...string) st
 }
 
 func testRestic(f *fixture) {
-	run := f.findProgram("restic", []string{"version"}, "RESTIC_CACERT="+f.certificateFile, "RESTIC_PASSWORD=test", "RESTIC_REPOSITORY=s3:"+f.endpoint+"/"+f.bucket)
+	run := f.findProgram("restic", []string{"version"}, "RESTIC_CACERT="+f.certificateFile,
+		"RESTIC_PASSWORD=test", "RESTIC_REPOSITORY=s3:"+f.endpoint+"/"+f.bucket)
 	f.writeTree(20 << 20)
 	run("init")
 	run("backup", "source")

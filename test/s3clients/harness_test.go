@@ -32,7 +32,10 @@ func TestClients(t *testing.T) {
 		} {
 			t.Run(name+"-"+scheme, func(t *testing.T) {
 				t.Parallel()
-				f := &fixture{T: t, cluster: cluster.ForSubtest(t), endpoint: endpoint, certificateFile: certificateFile, bucket: name + "-" + scheme, directory: t.TempDir()}
+				f := &fixture{
+					T: t, cluster: cluster.ForSubtest(t), endpoint: endpoint, certificateFile: certificateFile,
+					bucket: name + "-" + scheme, directory: t.TempDir(),
+				}
 				f.createBuckets(f.cluster.NewClient())
 				test(f)
 			})
@@ -75,7 +78,8 @@ func (f *fixture) findProgram(name string, probeArguments []string, variables ..
 		return command
 	}
 	if output, err := newCommand(probeArguments).CombinedOutput(); err != nil {
-		message := fmt.Sprintf("%s %q failed; run scripts/install-s3-clients.sh and scripts/install-browser-tools.sh: %v: %s", name, probeArguments, err, output)
+		message := fmt.Sprintf("%s %q failed; run scripts/install-s3-clients.sh and scripts/install-browser-tools.sh: %v: %s",
+			name, probeArguments, err, output)
 		require.Empty(f, os.Getenv("OSTRAKA_REQUIRE_S3_CLIENTS"), message)
 		f.Skip(message)
 	}

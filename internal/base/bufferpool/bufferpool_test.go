@@ -9,7 +9,9 @@ import (
 )
 
 func TestAcquireReturnsTheRequestedSizeAfterAnyRelease(t *testing.T) {
-	for _, size := range []int{0, 1, minSize - 1, minSize, 2 * capacityStep, 2*capacityStep + 1, maxSize, maxSize + 1, maxSize + capacityStep} {
+	for _, size := range []int{
+		0, 1, minSize - 1, minSize, 2 * capacityStep, 2*capacityStep + 1, maxSize, maxSize + 1, maxSize + capacityStep,
+	} {
 		Release(nil, make([]byte, size), Acquire(size)[:0])
 		for range 3 {
 			buffer := Acquire(size)

@@ -68,7 +68,8 @@ func Encode(value Value) []byte {
 	c := codecs.Get().(*Codec)
 	defer c.release()
 	c.buffer, c.version = c.scratch[:0], newestVersion
-	if value.Code(c); len(c.buffer) > scratchSize {
+	value.Code(c)
+	if len(c.buffer) > scratchSize {
 		return c.buffer
 	}
 	return append(make([]byte, 0, len(c.buffer)), c.buffer...)
@@ -145,7 +146,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 		return
 	}
 	value := c.consumeVarint()
-	if *field = T(value); uint64(*field) != value {
+	*field = T(value)
+	if uint64(*field) != value {
 		c.Fail("integer %d overflows its field", value)
 	}
 }
@@ -158,7 +160,8 @@ func Int[T ~int | ~int32 | ~int64](c *Codec, field *T) {
 	}
 	zigzag := c.consumeVarint()
 	value := int64(zigzag>>1) ^ -int64(zigzag&1)
-	if *field = T(value); int64(*field) != value {
+	*field = T(value)
+	if int64(*field) != value {
 		c.Fail("integer %d overflows its field", value)
 	}
 }

@@ -81,7 +81,9 @@ func GetPublicKey(privateKey ed25519.PrivateKey) ed25519.PublicKey {
 	return ed25519.PublicKey(privateKey[ed25519.SeedSize:])
 }
 
-func createCertificate(template, issuer *x509.Certificate, publicKey ed25519.PublicKey, signer ed25519.PrivateKey) (*x509.Certificate, error) {
+func createCertificate(
+	template, issuer *x509.Certificate, publicKey ed25519.PublicKey, signer ed25519.PrivateKey,
+) (*x509.Certificate, error) {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, publicKey, signer)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", template.Subject.CommonName, err)

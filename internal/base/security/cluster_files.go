@@ -99,7 +99,9 @@ func InitializeCluster(directory string, controllerAddresses []string) (*Control
 	token := JoinToken{ClusterID: computeFingerprint(authority.certificate), Secret: generateSecret()}
 	gatewayToken := JoinToken{ClusterID: token.ClusterID, Secret: generateSecret()}
 	adminKey := GenerateAccessKey()
-	file := controllerSecretsFile{formatVersion, authority.GetCertificatePEM(), encodePrivateKey(authority.privateKey), token.Secret, gatewayToken.Secret, adminKey}
+	file := controllerSecretsFile{
+		formatVersion, authority.GetCertificatePEM(), encodePrivateKey(authority.privateKey), token.Secret, gatewayToken.Secret, adminKey,
+	}
 	config := ClientConfig{controllerAddresses, adminKey.ID, adminKey.Secret, file.Authority}
 	err = errors.Join(
 		writeTOML(filepath.Join(directory, ControllerSecretsFileName), file),
@@ -128,5 +130,7 @@ func LoadControllerSecrets(path string) (*ControllerSecrets, error) {
 	if err := errors.Join(keyErr, tokenErr, gatewayTokenErr, file.AdminKey.Validate()); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	return &ControllerSecrets{Authority: &Authority{certificate, privateKey}, JoinToken: token, GatewayJoinToken: gatewayToken, AdminKey: file.AdminKey}, nil
+	return &ControllerSecrets{
+		Authority: &Authority{certificate, privateKey}, JoinToken: token, GatewayJoinToken: gatewayToken, AdminKey: file.AdminKey,
+	}, nil
 }

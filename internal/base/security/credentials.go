@@ -67,7 +67,9 @@ type credentialsFile struct {
 
 // Save writes the credentials to a private file.
 func (c *Credentials) Save(path string) error {
-	return writeTOML(path, credentialsFile{formatVersion, encodeCertificate(c.authority), encodeCertificate(c.certificate), encodePrivateKey(c.privateKey)})
+	return writeTOML(path, credentialsFile{
+		formatVersion, encodeCertificate(c.authority), encodeCertificate(c.certificate), encodePrivateKey(c.privateKey),
+	})
 }
 
 // SavePEMFiles writes the credentials in the form that etcd reads.

@@ -70,7 +70,8 @@ func readVersionedTOML(path string, value any) error {
 	case header.Version == 0:
 		return fmt.Errorf("read %s: format_version is missing, so this is the wrong file or an empty one", path)
 	case header.Version > formatVersion:
-		return fmt.Errorf("read %s: %w: format_version is %d, and this release reads version %d", path, ErrNewerFormat, header.Version, formatVersion)
+		return fmt.Errorf("read %s: %w: format_version is %d, and this release reads version %d",
+			path, ErrNewerFormat, header.Version, formatVersion)
 	case header.Version != formatVersion:
 		return fmt.Errorf("read %s: format_version is %d, expected %d", path, header.Version, formatVersion)
 	}

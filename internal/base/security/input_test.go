@@ -17,7 +17,9 @@ func TestJoinTokenMayHaveAByteOrderMarkAndCRLF(t *testing.T) {
 
 func TestControllerAddressMustBeHostAndPort(t *testing.T) {
 	require.NoError(t, ValidateControllerAddresses([]string{"10.0.0.1:7000", "host-a.example:7000", "[::1]:7000"}))
-	for _, address := range []string{"", "host", "host:", "host:port", " host:7000", "host:7000 ", "host:7000\r", "host:7000/", "https://host:7000"} {
+	for _, address := range []string{
+		"", "host", "host:", "host:port", " host:7000", "host:7000 ", "host:7000\r", "host:7000/", "https://host:7000",
+	} {
 		require.ErrorContains(t, ValidateControllerAddresses([]string{"host:7000", address}), "must be host:port", "%q", address)
 	}
 }

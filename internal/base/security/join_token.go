@@ -26,7 +26,8 @@ type JoinToken struct {
 func ParseJoinToken(text Secret) (JoinToken, error) {
 	match := joinTokenPattern.FindStringSubmatch(strings.TrimSpace(strings.TrimPrefix(text.Reveal(), "\uFEFF")))
 	if match == nil {
-		return JoinToken{}, errors.New("join token is malformed: expected the content of the " + JoinTokenFileName + " or " + GatewayJoinTokenFileName + " file that `ostraka cluster init` wrote")
+		return JoinToken{}, errors.New("join token is malformed: expected the content of the " + JoinTokenFileName +
+			" or " + GatewayJoinTokenFileName + " file that `ostraka cluster init` wrote")
 	}
 	return JoinToken{ClusterID: match[1], Secret: Secret(match[2])}, nil
 }

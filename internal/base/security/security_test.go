@@ -58,7 +58,9 @@ func TestClientAcceptsOnlyTheIntendedServer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Peer{Role: RoleGateway, ID: 3, Name: "gateway-3", PublicKey: gateway.Self.PublicKey}, peer)
 
-	for _, config := range []*tls.Config{gateway.NewNodeClientConfig(8), gateway.NewGatewayClientConfig(7), gateway.NewControllerClientConfig()} {
+	for _, config := range []*tls.Config{
+		gateway.NewNodeClientConfig(8), gateway.NewGatewayClientConfig(7), gateway.NewControllerClientConfig(),
+	} {
 		_, err := runHandshake(t, config, node.NewServerConfig())
 		require.Error(t, err, config.ServerName)
 	}

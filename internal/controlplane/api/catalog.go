@@ -90,7 +90,8 @@ func scanPages[Item any](start string, getPage func(after string) (*Page[Item], 
 					return
 				}
 			}
-			if after = page.Next; after == "" {
+			after = page.Next
+			if after == "" {
 				return
 			}
 		}

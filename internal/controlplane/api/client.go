@@ -64,7 +64,9 @@ func newClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default())}
+	c := &Client{
+		transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()),
+	}
 	c.refreshRequests, c.superseded = make(chan struct{}, 1), make(chan struct{})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})

@@ -12,7 +12,8 @@ var (
 	RemoveGatewayEndpoint = Endpoint[string, Empty]{Path: "/v1/gateways/remove", IsWrite: true}
 )
 
-// ListGateways returns the gateways that have a valid certificate, in order of ID. One that never registered has no address. It needs an admin key.
+// ListGateways returns the gateways that have a valid certificate, in order of ID.
+// One that never registered has no address. It needs an admin key.
 func (c *Client) ListGateways(ctx context.Context) ([]cluster.Gateway, error) {
 	return dereference(call(ctx, c.transport, ListGatewaysEndpoint, &Empty{}))
 }

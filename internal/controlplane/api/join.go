@@ -59,7 +59,8 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 		return nil, err
 	}
 	if loadErr == nil && credentials.GetClusterID() == token.ClusterID {
-		if loadErr = confirmCertificate(ctx, config.Controllers, credentials, logger); !errors.Is(loadErr, ErrCertificateReplaced) {
+		loadErr = confirmCertificate(ctx, config.Controllers, credentials, logger)
+		if !errors.Is(loadErr, ErrCertificateReplaced) {
 			return credentials, loadErr
 		}
 	}
@@ -67,7 +68,8 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 		return nil, fmt.Errorf("join the cluster as %s %q: %w", config.Role, config.Name, err)
 	}
 	if !errors.Is(loadErr, os.ErrNotExist) {
-		logger.Warn("replacing credentials that are damaged, are outdated, or belong to another process or cluster", "path", path, "error", loadErr)
+		logger.Warn("replacing credentials that are damaged, are outdated, or belong to another process or cluster",
+			"path", path, "error", loadErr)
 	}
 	return credentials, credentials.Save(path)
 }
@@ -82,7 +84,9 @@ func confirmCertificate(ctx context.Context, controllers []string, credentials *
 	return err
 }
 
-func requestCredentials(ctx context.Context, config JoinConfig, token security.JoinToken, logger *slog.Logger) (*security.Credentials, error) {
+func requestCredentials(
+	ctx context.Context, config JoinConfig, token security.JoinToken, logger *slog.Logger,
+) (*security.Credentials, error) {
 	transport, err := newTransport(config.Controllers, token.NewClientConfig())
 	if err != nil {
 		return nil, err

@@ -13,7 +13,9 @@ import (
 // CreateKey generates and stores a key. The result is the only one that shows
 // an admin its secret. This and the next three methods need an admin key.
 func (c *Client) CreateKey(ctx context.Context, options KeyOptions, versions GrantVersions) (*Key, error) {
-	return call(ctx, c.transport, CreateKeyEndpoint, &KeyCreation{AccessKey: security.GenerateAccessKey(), KeyOptions: options, Versions: versions})
+	return call(ctx, c.transport, CreateKeyEndpoint, &KeyCreation{
+		AccessKey: security.GenerateAccessKey(), KeyOptions: options, Versions: versions,
+	})
 }
 
 // UpdateKey sets the key's access to the named allocations, and keeps its other grants.
@@ -63,7 +65,8 @@ func (c *Client) GetKeyName(ctx context.Context, keyID string) (string, error) {
 // not a denial: call AuthorizePeer, on another goroutine, for the answer.
 func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.AllocationID, access Access) bool {
 	if peer.Role != security.RoleAccessKey {
-		return (peer.Role == security.RoleNode || peer.Role == security.RoleGateway) && !c.IsRemoved(peer) || peer.Role == security.RoleController
+		return ((peer.Role == security.RoleNode || peer.Role == security.RoleGateway) && !c.IsRemoved(peer)) ||
+			peer.Role == security.RoleController
 	}
 	key := c.keys.getCached(peer.Name)
 	return key != nil && IsKeyHolder(key, peer) && key.Allows(allocation, access)
@@ -101,7 +104,9 @@ func (c *Client) AuthorizeKey(ctx context.Context, key *Key, allocation cluster.
 	return c.authorize(ctx, key.ID, allocation, access, func(current *Key) bool { return current.Allows(allocation, access) })
 }
 
-func (c *Client) authorize(ctx context.Context, keyID string, allocation cluster.AllocationID, access Access, isAllowed func(*Key) bool) error {
+func (c *Client) authorize(
+	ctx context.Context, keyID string, allocation cluster.AllocationID, access Access, isAllowed func(*Key) bool,
+) error {
 	key, err := c.keys.fetch(ctx, keyID)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err

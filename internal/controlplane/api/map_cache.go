@@ -91,7 +91,8 @@ func (c *Client) runPolls(poll func() error) {
 		if err != nil && !wasFailing && c.lifetime.Err() == nil {
 			c.logger.Warn("cannot follow the cluster map; using the cached one", "error", err)
 		}
-		if wasFailing = err != nil; wasFailing && !isRetryable(err) {
+		wasFailing = err != nil
+		if wasFailing && !isRetryable(err) {
 			interval = refusedPollInterval
 		}
 		if remaining := interval - time.Since(start); remaining > 0 {

@@ -29,9 +29,9 @@ func (c *Client) ResolveGateway(id cluster.GatewayID) (string, *tls.Config, erro
 // IsRemoved reports whether peer is a node or a gateway that the cached map shows as removed, or with a later certificate.
 func (c *Client) IsRemoved(peer security.Peer) bool {
 	clusterMap := c.GetMap()
-	return peer.Role == security.RoleNode && clusterMap.IsRemoved(cluster.NodeID(peer.ID)) ||
-		peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID)) ||
-		peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil
+	return (peer.Role == security.RoleNode && clusterMap.IsRemoved(cluster.NodeID(peer.ID))) ||
+		(peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID))) ||
+		(peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil)
 }
 
 // ListCachedGateways returns the gateways of the cached map.

@@ -34,7 +34,8 @@ func (p *prefetchState) recordMiss() {
 	if p == nil {
 		return
 	}
-	if p.remainingMisses--; p.remainingMisses == 0 {
+	p.remainingMisses--
+	if p.remainingMisses == 0 {
 		wait.SendSignal(p.isDue)
 	}
 }

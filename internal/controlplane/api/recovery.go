@@ -117,7 +117,7 @@ type GroupVerdict struct {
 
 // PermitsErasure reports whether the verdict proves that the group does not need the node's replicas.
 func (v *GroupVerdict) PermitsErasure(node cluster.NodeID) bool {
-	return v.IsDeleted || v.Group != nil && !slices.Contains(v.Group.GetNodes(), node)
+	return v.IsDeleted || (v.Group != nil && !slices.Contains(v.Group.GetNodes(), node))
 }
 
 // AllocationAdoption replaces a provisional name.

@@ -119,7 +119,9 @@ func dereference[Reply any](reply *Reply, err error) (Reply, error) {
 }
 
 // callUntilAnswered repeats call while the controllers are unreachable.
-func callUntilAnswered[Request, Reply any](ctx context.Context, t *transport, logger *slog.Logger, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {
+func callUntilAnswered[Request, Reply any](
+	ctx context.Context, t *transport, logger *slog.Logger, endpoint Endpoint[Request, Reply], request *Request,
+) (*Reply, error) {
 	for {
 		reply, err := call(ctx, t, endpoint, request)
 		if !isRetryable(err) || ctx.Err() != nil {

@@ -29,7 +29,8 @@ var allocationNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 // refuses. Every S3 bucket name is valid.
 func ValidateAllocationName(name string) error {
 	if !allocationNamePattern.MatchString(name) {
-		return NewError(ErrInvalidArgument, "allocation name %.80q must have 1 to 63 lowercase letters, digits, '.', '_' or '-', and start with a letter or digit", name)
+		return NewError(ErrInvalidArgument,
+			"allocation name %.80q must have 1 to 63 lowercase letters, digits, '.', '_' or '-', and start with a letter or digit", name)
 	}
 	return nil
 }

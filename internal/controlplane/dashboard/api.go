@@ -22,7 +22,8 @@ func (s *Server) signIn(w http.ResponseWriter, r *http.Request) {
 	var key security.AccessKey
 	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSignInBytes)).Decode(&key) != nil {
 		// The decoder's error could quote the secret.
-		writeError(w, api.NewError(api.ErrInvalidArgument, "expected a JSON object with access_key and secret_key, of at most %d bytes", maxSignInBytes))
+		writeError(w, api.NewError(api.ErrInvalidArgument,
+			"expected a JSON object with access_key and secret_key, of at most %d bytes", maxSignInBytes))
 		return
 	}
 	opened, err := openSession(r.Context(), &s.config, key)

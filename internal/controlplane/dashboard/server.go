@@ -77,7 +77,10 @@ func listenSecurely(config *Config) (net.Listener, error) {
 		return nil, err
 	}
 	if !address.IP.IsLoopback() {
-		return nil, fmt.Errorf("%q is not a loopback address, so the admin key would cross the network: set --dashboard-tls-cert and --dashboard-tls-key", config.ListenAddress)
+		return nil, fmt.Errorf(
+			"%q is not a loopback address, so the admin key would cross the network: set --dashboard-tls-cert and --dashboard-tls-key",
+			config.ListenAddress,
+		)
 	}
 	return net.ListenTCP("tcp", address)
 }

@@ -102,7 +102,8 @@ func compareGroupLoads(a, b *node, _ []*node) int {
 }
 
 func comparePeerCounts(a, b *node, selected []*node) int {
-	return cmp.Or(compareFalseFirst(a.isFull(), b.isFull()), cmp.Compare(a.countExcessPeers(selected), b.countExcessPeers(selected)), compareGroupLoads(a, b, nil))
+	return cmp.Or(compareFalseFirst(a.isFull(), b.isFull()), cmp.Compare(a.countExcessPeers(selected), b.countExcessPeers(selected)),
+		compareGroupLoads(a, b, nil))
 }
 
 // countExcessPeers returns by how much a group with selected would take the node past peerLimit.

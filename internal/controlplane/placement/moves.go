@@ -86,15 +86,17 @@ func findBestMove(target *node, groups []*group, fairLoad float64) (best *candid
 	for _, g := range groups {
 		targetLoad := target.getLoad(g.allocationCount)
 		maySpread := targetLoad <= maxSpreadShare*fairLoad && g.maxDomainCount-g.countInDomain(target, cluster.MemberCount) >= 2
-		if !isUnderloaded && !maySpread || !g.canAdd(target) {
+		if (!isUnderloaded && !maySpread) || !g.canAdd(target) {
 			continue
 		}
 		excessPeerCount := target.countExcessPeers(g.members[:])
 		for slot := range cluster.AllSlots.All() {
 			source := g.members[slot]
-			move := candidateMove{g, slot, g.countInDomain(source, slot) - g.countInDomain(target, slot), excessPeerCount, source.getLoad(0) / fairLoad}
+			move := candidateMove{
+				g, slot, g.countInDomain(source, slot) - g.countInDomain(target, slot), excessPeerCount, source.getLoad(0) / fairLoad,
+			}
 			evensLoad := isUnderloaded && source.getLoad(-g.allocationCount) >= max(targetLoad, minShare*fairLoad)
-			if (move.spreadGain >= 0 && evensLoad || move.spreadGain > 0 && maySpread) && (best == nil || move.isBetter(best)) {
+			if ((move.spreadGain >= 0 && evensLoad) || (move.spreadGain > 0 && maySpread)) && (best == nil || move.isBetter(best)) {
 				best = &move
 			}
 		}
@@ -135,8 +137,8 @@ func (g *group) canAdd(n *node) bool {
 		return false
 	}
 	stored := g.stored
-	return stored == nil || stored.Members[stored.Incoming.Slot].Node != n.ID &&
-		!slices.ContainsFunc(stored.Former, func(holder cluster.SlotHolder) bool { return holder.Node == n.ID })
+	return stored == nil || (stored.Members[stored.Incoming.Slot].Node != n.ID &&
+		!slices.ContainsFunc(stored.Former, func(holder cluster.SlotHolder) bool { return holder.Node == n.ID }))
 }
 
 // countInDomain counts the members in the failure domain of n, apart from that of excluded, which may be no slot.

@@ -42,7 +42,9 @@ func (c *movingCluster) addNode(domain string, capacity int64) {
 }
 
 func (c *movingCluster) newPlanner() *Planner {
-	return NewPlanner(c.nodes, slices.Collect(maps.Values(c.groups)), func(id cluster.GroupID) int { return c.allocationCounts[id] }, rand.New(rand.NewPCG(1, 2)))
+	return NewPlanner(c.nodes, slices.Collect(maps.Values(c.groups)), func(id cluster.GroupID) int {
+		return c.allocationCounts[id]
+	}, rand.New(rand.NewPCG(1, 2)))
 }
 
 func (c *movingCluster) rebalance(t *testing.T) (all []Move) {

@@ -28,7 +28,9 @@ func newTestCluster(t *testing.T) *testCluster {
 func (c *testCluster) addNodes(count, nodesPerDomain int, capacityBytes int64) {
 	for range count {
 		index := len(c.nodes)
-		c.nodes = append(c.nodes, cluster.Node{ID: cluster.NodeID(index + 1), FailureDomain: fmt.Sprint(index / nodesPerDomain), CapacityBytes: capacityBytes, Up: true})
+		c.nodes = append(c.nodes, cluster.Node{
+			ID: cluster.NodeID(index + 1), FailureDomain: fmt.Sprint(index / nodesPerDomain), CapacityBytes: capacityBytes, Up: true,
+		})
 	}
 }
 

@@ -131,7 +131,8 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	}
 	var key *api.Key
 	if query.VisibleTo != "" {
-		if key = s.getKey(query.VisibleTo); key == nil {
+		key = s.getKey(query.VisibleTo)
+		if key == nil {
 			return nil, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked", query.VisibleTo)
 		}
 	}
@@ -142,7 +143,8 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 func (s *state) scanAllocations(query *api.AllocationQuery, key *api.Key) iter.Seq[api.Allocation] {
 	return func(yield func(api.Allocation) bool) {
 		visit := func(record *allocationRecord) bool {
-			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) && (query.Group == 0 || record.ID.Group == query.Group)
+			isMatch := record.Name > query.After && strings.HasPrefix(record.Name, query.Prefix) &&
+				(query.Group == 0 || record.ID.Group == query.Group)
 			return !isMatch || yield(record.Allocation)
 		}
 		var subset []*allocationRecord

@@ -27,7 +27,9 @@ func TestSecondControllerDoesNotModifyADirectoryInUse(t *testing.T) {
 
 func TestMalformedPeersAreRefused(t *testing.T) {
 	for address, name := range map[string]string{"127.0.0.1:2": " b", "127.0.0.1": "b"} {
-		config := Config{Name: "a", DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Peers: map[string]string{"a": "127.0.0.1:1", name: address}}
+		config := Config{
+			Name: "a", DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Peers: map[string]string{"a": "127.0.0.1:1", name: address},
+		}
 		require.ErrorContains(t, Run(t.Context(), config), "peers: ")
 	}
 }

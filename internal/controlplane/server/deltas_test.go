@@ -16,6 +16,7 @@ func TestClientBehindTheChangeLogClearsItsCaches(t *testing.T) {
 	}
 	gateway := caller{kind: gateways}
 	require.Equal(t, &api.MapDelta{Revision: s.revision, IsFull: true, ClearCaches: true}, s.buildDelta(gateway, &api.MapRequest{Revision: 5}))
-	require.Equal(t, &api.MapDelta{Revision: s.revision, ChangedKeys: []string{"key"}}, s.buildDelta(gateway, &api.MapRequest{Revision: s.revision - 1}))
+	require.Equal(t, &api.MapDelta{Revision: s.revision, ChangedKeys: []string{"key"}},
+		s.buildDelta(gateway, &api.MapRequest{Revision: s.revision - 1}))
 	require.True(t, s.buildDelta(caller{kind: users, key: &api.Key{}}, &api.MapRequest{Revision: s.revision - 1}).IsEmpty())
 }

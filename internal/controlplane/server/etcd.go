@@ -108,9 +108,10 @@ func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Con
 func (m *etcdMember) newLogger(logger *slog.Logger) *zap.Logger {
 	output := slog.NewLogLogger(logger.With("component", "etcd").Handler(), slog.LevelError).Writer()
 	isEnabled := zap.LevelEnablerFunc(func(level zapcore.Level) bool {
-		return level > zapcore.ErrorLevel || level == zapcore.ErrorLevel && !m.isClosing.Load()
+		return level > zapcore.ErrorLevel || (level == zapcore.ErrorLevel && !m.isClosing.Load())
 	})
-	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), zapcore.AddSync(output), isEnabled),
+	return zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}),
+		zapcore.AddSync(output), isEnabled),
 		zap.Hooks(m.interceptPanic))
 }
 
@@ -118,7 +119,7 @@ func (m *etcdMember) newLogger(logger *slog.Logger) *zap.Logger {
 // a damaged directory, or Raft's on a copy of the disk that was too recent for the positions to reveal.
 func (m *etcdMember) interceptPanic(entry zapcore.Entry) error {
 	isLogLost := strings.Contains(entry.Message, "Was the raft log corrupted, truncated, or lost?")
-	if entry.Level < zapcore.PanicLevel || m.isStarted.Load() && !isLogLost {
+	if entry.Level < zapcore.PanicLevel || (m.isStarted.Load() && !isLogLost) {
 		return nil
 	}
 	if err := m.positions.update(func(own *positions) { own.IsLost = own.IsLost || isLogLost }); err != nil {

@@ -23,12 +23,17 @@ func TestFormatOfRecords(t *testing.T) {
 	requireRoundTrip[cluster.Node](t, `{"id":1,"name":"n","address":"a","failure_domain":"d","capacity_bytes":2,"up":true,"state":"draining"}`)
 	requireRoundTrip[api.DiskPosition](t, `{"incarnation":1,"position":2}`)
 	requireRoundTrip[cluster.Gateway](t, `{"id":1,"name":"n","address":"a","up":true,"removed":true}`)
-	requireRoundTrip[cluster.Group](t, `{"id":1,"epoch":2,"members":[`+members+`],"former":[{"node":3,"slot":4}],"incoming":{"node":5,"slot":6},"joining":7}`)
+	requireRoundTrip[cluster.Group](t, `{"id":1,"epoch":2,"members":[`+members+
+		`],"former":[{"node":3,"slot":4}],"incoming":{"node":5,"slot":6},"joining":7}`)
 	requireRoundTrip[allocationRecord](t, `{"name":"n","id":`+allocation+`,`+createdAt+`,"request_id":4}`)
 	requireRoundTrip[keyRecord](t, `{"access_key":"k","secret_key":"s","public_key":"AQ==","name":"n","admin":true,
 		"grants":[{"name":"n","allocation":`+allocation+`,"access":"write"}],`+createdAt+`,"is_revoked":true}`)
-	requireRoundTrip[positions](t, `{"format_version":1,"owner":"o","position":2,"witnessed":{"c":3},"unfinished_starts":4,"is_lost":true,"is_restoring":true}`)
-	require.Equal(t, []cluster.NodeState{"", "draining", "removed"}, []cluster.NodeState{cluster.NodeActive, cluster.NodeDraining, cluster.NodeRemoved})
+	requireRoundTrip[positions](
+		t, `{"format_version":1,"owner":"o","position":2,"witnessed":{"c":3},"unfinished_starts":4,"is_lost":true,"is_restoring":true}`,
+	)
+	require.Equal(t, []cluster.NodeState{"", "draining", "removed"}, []cluster.NodeState{
+		cluster.NodeActive, cluster.NodeDraining, cluster.NodeRemoved,
+	})
 }
 
 func requireRoundTrip[Record any](t *testing.T, stored string) {

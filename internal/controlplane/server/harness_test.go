@@ -105,7 +105,8 @@ func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) (c
 
 func (c *testCluster) joinCluster(role security.Role, name, directory string) (api.Config, error) {
 	credentials, err := api.LoadOrJoin(c.t.Context(), api.JoinConfig{
-		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.GetJoinToken(role).Encode(), Logger: discardLogger,
+		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.GetJoinToken(role).Encode(),
+		Logger: discardLogger,
 	})
 	return api.Config{Controllers: c.addresses, Credentials: credentials, Logger: discardLogger}, err
 }
@@ -213,7 +214,9 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 	if err != nil {
 		return err
 	}
-	client, err := api.ConnectNode(ctx, config, api.NodeConfig{Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk})
+	client, err := api.ConnectNode(ctx, config, api.NodeConfig{
+		Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk,
+	})
 	if err != nil {
 		return err
 	}

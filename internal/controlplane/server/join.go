@@ -29,7 +29,8 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 	}
 	// A gateway may read the secret of every access key, so a node's token must not admit one.
 	if !request.Secret.Equals(c.secrets.GetJoinToken(request.Role).Secret) {
-		return nil, api.NewError(api.ErrPermission, "join token is wrong: a %s needs the %s file", request.Role, security.GetJoinTokenFileName(request.Role))
+		return nil, api.NewError(api.ErrPermission, "join token is wrong: a %s needs the %s file",
+			request.Role, security.GetJoinTokenFileName(request.Role))
 	}
 	if len(request.PublicKey) != ed25519.PublicKeySize {
 		return nil, api.NewError(api.ErrInvalidArgument, "public key has %d bytes, expected %d", len(request.PublicKey), ed25519.PublicKeySize)
@@ -91,7 +92,7 @@ func (c *controller) recordJoin(t *transaction, request *api.JoinRequest) (uint3
 // isRunning is false as soon as the process's heartbeat has lost its connection.
 func (c *controller) isRunning(t *transaction, p process) bool {
 	node, gateway := t.nodes.get(cluster.NodeID(p.id)), t.gateways.get(cluster.GatewayID(p.id))
-	wasUp := p.role == security.RoleNode && node != nil && node.Up || p.role == security.RoleGateway && gateway != nil && gateway.Up
+	wasUp := (p.role == security.RoleNode && node != nil && node.Up) || (p.role == security.RoleGateway && gateway != nil && gateway.Up)
 	return c.liveness.isUp(p, wasUp, time.Now().Add(disconnectTimeout))
 }
 
@@ -148,7 +149,8 @@ func (t *transaction) checkJoined(peer security.Peer) error {
 		return nil
 	}
 	if len(t.base.nodes) == 0 {
-		return api.NewError(api.ErrUnavailable, "the controllers have no record of %s or of any node, and wait for a node that has its data", peer)
+		return api.NewError(api.ErrUnavailable, "the controllers have no record of %s or of any node, and wait for a node that has its data",
+			peer)
 	}
 	if err := t.checkCurrent(); err != nil {
 		return err

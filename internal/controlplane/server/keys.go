@@ -30,7 +30,8 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 		return nil, api.NewError(api.ErrInvalidArgument, "%v", err)
 	}
 	if len(request.Name) > maxKeyNameLength || strings.ContainsFunc(request.Name, unicode.IsControl) {
-		return nil, api.NewError(api.ErrInvalidArgument, "key name %.80q must have at most %d bytes and no control character", request.Name, maxKeyNameLength)
+		return nil, api.NewError(api.ErrInvalidArgument, "key name %.80q must have at most %d bytes and no control character",
+			request.Name, maxKeyNameLength)
 	}
 	record := newKeyRecord(request.AccessKey, request.KeyOptions)
 	return writeWithReply(ctx, c.writer, func(t *transaction) (_ api.Key, err error) {

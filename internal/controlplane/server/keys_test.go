@@ -78,7 +78,9 @@ func TestNodeFollowsGrantsAndRevocation(t *testing.T) {
 	require.ErrorIs(t, node.AuthorizePeer(ctx, wrongSecret.Credentials.Self, film.ID, api.AccessRead), api.ErrPermission)
 	require.ErrorIs(t, getError(api.Connect(ctx, wrongSecret)), api.ErrPermission)
 
-	require.NoError(t, getError(c.admin.UpdateKey(ctx, api.GrantUpdate{KeyID: key.ID, Grants: map[string]api.Access{"film": api.AccessWrite}})))
+	require.NoError(
+		t, getError(c.admin.UpdateKey(ctx, api.GrantUpdate{KeyID: key.ID, Grants: map[string]api.Access{"film": api.AccessWrite}})),
+	)
 	require.NoError(t, node.AuthorizePeer(ctx, peer, film.ID, api.AccessWrite))
 
 	require.NoError(t, c.admin.DeleteAllocation(ctx, film))

@@ -21,7 +21,8 @@ func TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout(t *testing.T)
 	require.NoError(t, err)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Credentials.NewControllerClientConfig()}}
 	postRequest := func(path, body string) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+path, strings.NewReader(body))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+path,
+			strings.NewReader(body))
 		require.NoError(t, err)
 		api.SetBuildHeader(request.Header)
 		response, err := client.Do(request)

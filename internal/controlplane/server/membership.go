@@ -154,7 +154,9 @@ func (s *membershipStep) addEvent(message string, group *cluster.Group, holder c
 
 func (s *membershipStep) getPlanner() *placement.Planner {
 	if s.planner == nil {
-		s.planner = newPlanner(maps.Values(s.view.nodes), maps.Values(s.view.groups), func(id cluster.GroupID) int { return s.view.allocationCounts[id] })
+		s.planner = newPlanner(maps.Values(s.view.nodes), maps.Values(s.view.groups), func(id cluster.GroupID) int {
+			return s.view.allocationCounts[id]
+		})
 	}
 	return s.planner
 }

@@ -13,7 +13,10 @@ import (
 func newStep() (*membershipStep, *groupEvidence) {
 	group := &cluster.Group{ID: 1, Epoch: 1}
 	evidence := &groupEvidence{group: group, up: cluster.AllSlots}
-	view := &topology{nodes: map[cluster.NodeID]*cluster.Node{}, groups: map[cluster.GroupID]*cluster.Group{1: group}, allocationCounts: map[cluster.GroupID]int{1: 1}}
+	view := &topology{
+		nodes: map[cluster.NodeID]*cluster.Node{}, groups: map[cluster.GroupID]*cluster.Group{1: group},
+		allocationCounts: map[cluster.GroupID]int{1: 1},
+	}
 	for id := cluster.NodeID(1); id <= 15; id++ {
 		view.nodes[id] = &cluster.Node{ID: id, CapacityBytes: 1, Up: true}
 	}
@@ -21,7 +24,9 @@ func newStep() (*membershipStep, *groupEvidence) {
 		group.Members[slot] = cluster.Member{Node: cluster.NodeID(slot + 1), JoinEpoch: 1}
 		evidence.members[slot] = &api.GroupReport{Group: 1, Epoch: 1}
 	}
-	return &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, evidence: &survey{groups: map[cluster.GroupID]*groupEvidence{1: evidence}}}, evidence
+	return &membershipStep{
+		view: view, failed: map[cluster.NodeID]bool{}, evidence: &survey{groups: map[cluster.GroupID]*groupEvidence{1: evidence}},
+	}, evidence
 }
 
 func (s *membershipStep) stopMember(slot cluster.Slot, isPastTimeout bool) {
@@ -42,7 +47,8 @@ func TestReplacementNeverMakesAFifthMemberNonVoting(t *testing.T) {
 			for index := range cluster.Slot(failedCount) {
 				step.stopMember(9-index, true)
 			}
-			if step.plan(); joiningCount+failedCount > 4 {
+			step.plan()
+			if joiningCount+failedCount > 4 {
 				require.Empty(t, step.updated, "%d joining, %d failed", joiningCount, failedCount)
 				continue
 			}
@@ -53,7 +59,9 @@ func TestReplacementNeverMakesAFifthMemberNonVoting(t *testing.T) {
 }
 
 func TestFormerMembersStayUntilAllTenAreComplete(t *testing.T) {
-	for _, report := range []api.GroupReport{{}, {Digest: 1}, {MissingFragments: 1}, {Joining: 1, Lagging: 1}, {Tentative: 1}, {Unverified: true}} {
+	for _, report := range []api.GroupReport{
+		{}, {Digest: 1}, {MissingFragments: 1}, {Joining: 1, Lagging: 1}, {Tentative: 1}, {Unverified: true},
+	} {
 		step, evidence := newStep()
 		isComplete := report.Digest == 0 && !report.Unverified && !hasPendingWork(&report)
 		report.Epoch = 1

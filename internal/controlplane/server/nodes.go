@@ -12,7 +12,8 @@ import (
 )
 
 func newRemovedError(role security.Role, name string) error {
-	return api.NewError(api.ErrSuperseded, "%s %q was removed from the cluster; with an empty data directory it joins as a new %[1]s", role, name)
+	return api.NewError(api.ErrSuperseded, "%s %q was removed from the cluster; with an empty data directory it joins as a new %[1]s",
+		role, name)
 }
 
 func (t *transaction) isRemoved(id cluster.NodeID) bool {
@@ -77,7 +78,8 @@ func (c *controller) drainNode(ctx context.Context, _ caller, request *api.Drain
 			t.cancelDrainCopies(&node)
 			node.State = cluster.NodeActive
 		} else if otherCount := t.countOtherActiveNodes(node.ID); otherCount < cluster.MemberCount {
-			return api.NewError(api.ErrTooFewNodes, "draining node %q would leave %d active nodes, and a group needs %d: add a node first", node.Name, otherCount, cluster.MemberCount)
+			return api.NewError(api.ErrTooFewNodes, "draining node %q would leave %d active nodes, and a group needs %d: add a node first",
+				node.Name, otherCount, cluster.MemberCount)
 		} else {
 			node.State = cluster.NodeDraining
 		}
@@ -145,7 +147,8 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 		complete := evidence.groups[group.ID].summarize().complete &^ evidence.groups[group.ID].findIncompleteStaging()
 		if complete.Count() < cluster.DataCount && view.allocationCounts[group.ID] > 0 {
 			return api.NewError(api.ErrInvalidArgument,
-				"node %q may have the last copies of some data: group %d has fewer than %d other members that are up to date. Start its other nodes and wait for repair, or accept the loss with --force",
+				"node %q may have the last copies of some data: group %d has fewer than %d other members that are up to date. "+
+					"Start its other nodes and wait for repair, or accept the loss with --force",
 				name, group.ID, cluster.DataCount)
 		}
 	}

@@ -64,7 +64,9 @@ func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *position
 	mux.Handle("POST "+rejoinPath+"{name...}", p.requireCompatiblePeer(p.requireMember(p.serveRejoin)))
 	mux.Handle("GET "+reportPath, p.requireCompatiblePeer(p.requireMember(p.serveReport)))
 	mux.Handle("/", p.requireMember(func(member *etcdMember, w http.ResponseWriter, r *http.Request) { member.peerHandler.ServeHTTP(w, r) }))
-	p.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
+	p.server = &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
 	go p.server.Serve(listener) //nolint:errcheck // It retries temporary errors, and otherwise ends at close.
 	return p, nil
 }

@@ -15,7 +15,8 @@ func TestPeerPortAdmitsOnlyControllers(t *testing.T) {
 	c := startCluster(t, 1)
 	fetchPositions := func(credentials *security.Credentials) error {
 		client := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewControllerClientConfig(), DisableKeepAlives: true}}
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.configs[0].Peers[c.configs[0].Name]+positionsPath, nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"https://"+c.configs[0].Peers[c.configs[0].Name]+positionsPath, nil)
 		require.NoError(t, err)
 		response, err := client.Do(request)
 		if err != nil {

@@ -71,13 +71,14 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	step := &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}}
 	for id, node := range view.nodes {
 		duration := now.Sub(r.periods[id].start)
-		step.failed[id] = node.State == cluster.NodeRemoved || !node.Up && duration >= r.replaceAfter
+		step.failed[id] = node.State == cluster.NodeRemoved || (!node.Up && duration >= r.replaceAfter)
 		step.settled[id] = node.Up && duration >= min(settlePeriod, r.replaceAfter)
 	}
 	r.failedNodes.Store(&step.failed)
 	step.timedOut = r.updateHandoverPeriods(view, now)
 	groups := step.listUnsettledGroups()
-	if step.shouldRebalance = !now.Before(r.planAt); step.shouldRebalance {
+	step.shouldRebalance = !now.Before(r.planAt)
+	if step.shouldRebalance {
 		r.planAt = now.Add(min(replanInterval, r.replaceAfter))
 	} else if len(groups) == 0 {
 		return nil
@@ -88,7 +89,8 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	}
 	step.unreachable = r.findUnreachableSuccessors(ctx, view, step.evidence)
 	r.logUnreachableSuccessors(step)
-	if step.plan(); len(step.updated) == 0 {
+	step.plan()
+	if len(step.updated) == 0 {
 		return nil
 	}
 	r.planAt = now
@@ -121,7 +123,7 @@ func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error 
 func (r *reconciler) updatePeriods(view *topology, now time.Time) {
 	isMassOutage := view.isMassOutage()
 	for id, node := range view.nodes {
-		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || isMassOutage && !node.Up {
+		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || (isMassOutage && !node.Up) {
 			r.periods[id] = livenessPeriod{node.Up, now}
 		}
 	}

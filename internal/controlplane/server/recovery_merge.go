@@ -172,7 +172,7 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessS
 	for id, node := range submission.Topology.Nodes {
 		stored := t.nodes.get(id)
 		isOwnEntry := id == sender && isSenderAhead && t.header.isRecovering()
-		if stored == nil || node.State == cluster.NodeRemoved || isOwnEntry && !t.isRemoved(id) {
+		if stored == nil || node.State == cluster.NodeRemoved || (isOwnEntry && !t.isRemoved(id)) {
 			node.Up = id == sender && submission.Running != nil
 			t.putNode(node)
 		}

@@ -60,7 +60,8 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 
 func validateRegistration(request *api.NodeRegistration) error {
 	if request.CapacityBytes <= 0 || request.Proof.Incarnation == 0 {
-		return api.NewError(api.ErrInvalidArgument, "capacity %d and incarnation %d must be positive", request.CapacityBytes, request.Proof.Incarnation)
+		return api.NewError(api.ErrInvalidArgument, "capacity %d and incarnation %d must be positive",
+			request.CapacityBytes, request.Proof.Incarnation)
 	}
 	if err := validateLabel("failure domain", request.FailureDomain); err != nil {
 		return err
@@ -113,7 +114,8 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
 		slot, isMember := group.FindSlot(node.ID)
 		if isMember && !nonVoting.Has(slot) && nonVoting.Count() == maxReplacedCount && t.base.countAllocations(group.ID) > 0 {
 			return api.NewError(api.ErrUnavailable,
-				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. Check that its disk is mounted; if that is lost too, accept the loss with `ostraka nodes remove --force`",
+				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. "+
+					"Check that its disk is mounted; if that is lost too, accept the loss with `ostraka nodes remove --force`",
 				node.Name, maxReplacedCount, group.ID)
 		}
 	}
@@ -151,7 +153,8 @@ func (c *controller) recordPosition(ctx context.Context, from caller, request *a
 
 func checkIncarnation(from caller, recorded *api.DiskPosition, incarnation uint64) error {
 	if recorded == nil || recorded.Incarnation != incarnation {
-		return api.NewError(api.ErrSuperseded, "incarnation %x of %s is not the registered one: another process has registered with its name", incarnation, from.Peer)
+		return api.NewError(api.ErrSuperseded, "incarnation %x of %s is not the registered one: another process has registered with its name",
+			incarnation, from.Peer)
 	}
 	return nil
 }

@@ -88,7 +88,8 @@ type interruptedDisk struct {
 var errInterrupted = errors.New("interrupted")
 
 func (d *interruptedDisk) StoreIncarnationRecord(record []byte) error {
-	if d.storeCount++; d.storeCount > 1 {
+	d.storeCount++
+	if d.storeCount > 1 {
 		return errInterrupted
 	}
 	return d.memoryDisk.StoreIncarnationRecord(record)
@@ -101,7 +102,9 @@ func TestCrashDuringRegistrationKeepsDiskCurrent(t *testing.T) {
 	node.Close()
 	config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
 	require.NoError(t, err)
-	_, err = api.ConnectNode(t.Context(), config, api.NodeConfig{Address: "node.invalid:1", FailureDomain: "rack", CapacityBytes: 1, Disk: &interruptedDisk{memoryDisk: &node.disk}})
+	_, err = api.ConnectNode(t.Context(), config, api.NodeConfig{
+		Address: "node.invalid:1", FailureDomain: "rack", CapacityBytes: 1, Disk: &interruptedDisk{memoryDisk: &node.disk},
+	})
 	require.ErrorIs(t, err, errInterrupted)
 	require.NoError(t, c.startNode(t.Context(), node))
 	require.False(t, node.LostState)
@@ -122,7 +125,9 @@ func TestJoinChecksTokenAndStoredIdentity(t *testing.T) {
 	directory := t.TempDir()
 	first, err := c.joinCluster(security.RoleNode, "node-0", directory)
 	require.NoError(t, err)
-	config := api.JoinConfig{Controllers: c.addresses, DataDirectory: directory, Role: security.RoleNode, Name: "node-0", Logger: discardLogger}
+	config := api.JoinConfig{
+		Controllers: c.addresses, DataDirectory: directory, Role: security.RoleNode, Name: "node-0", Logger: discardLogger,
+	}
 	loaded, err := api.LoadOrJoin(t.Context(), config)
 	require.NoError(t, err)
 	require.Equal(t, first.Credentials.Self, loaded.Self)
@@ -178,7 +183,9 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 		defer cancel()
 		// The first warning is that of a refused registration, which ConnectNode would repeat.
 		config.Logger = slog.New(slog.NewTextHandler(cancelingWriter(cancel), nil))
-		client, err := api.ConnectNode(ctx, config, api.NodeConfig{Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &memoryDisk{}})
+		client, err := api.ConnectNode(ctx, config, api.NodeConfig{
+			Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &memoryDisk{},
+		})
 		if err == nil {
 			client.Close()
 		}

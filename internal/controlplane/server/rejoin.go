@@ -118,7 +118,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	}
 	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
 	// Two empty controllers must not form a new cluster while the one with the data is down.
-	if lacksMajority || (isEmpty || isSoleSurvivor) && len(allAnswers) < otherCount {
+	if lacksMajority || ((isEmpty || isSoleSurvivor) && len(allAnswers) < otherCount) {
 		return nil, errTooFewAnswers
 	}
 	if isEmpty {
@@ -200,7 +200,8 @@ func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, answers 
 		_, peerURL, _ := strings.Cut(member, "=")
 		return !slices.Contains(admission.PeerURLs, peerURL)
 	})
-	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members, ","), embed.ClusterStateFlagExisting, false
+	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members,
+		","), embed.ClusterStateFlagExisting, false
 	p.damage = nil
 	return startEtcd(&etcdConfig, p.config, p.positions)
 }

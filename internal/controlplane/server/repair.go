@@ -49,9 +49,12 @@ func (c *controller) getRepairStatus(ctx context.Context, _ caller, _ *api.Empty
 	return c.summarizeRepair(nodes, maintenance, c.reports.collectReports(ctx, requests)), nil
 }
 
-func (c *controller) summarizeRepair(nodes map[cluster.NodeID]*cluster.Node, maintenance cluster.Maintenance, answers *round) *api.RepairStatus {
+func (c *controller) summarizeRepair(
+	nodes map[cluster.NodeID]*cluster.Node, maintenance cluster.Maintenance, answers *round,
+) *api.RepairStatus {
 	status := &api.RepairStatus{
-		IsPaused: maintenance.IsRepairPaused, EstimatedSeconds: new(0.0), Nodes: []api.NodeRepair{}, UnrebuildableFiles: c.listUnrebuildableFiles(answers),
+		IsPaused: maintenance.IsRepairPaused, EstimatedSeconds: new(0.0), Nodes: []api.NodeRepair{},
+		UnrebuildableFiles: c.listUnrebuildableFiles(answers),
 	}
 	for id, node := range nodes {
 		report := answers.reports[id].NodeReport

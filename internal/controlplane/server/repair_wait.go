@@ -39,7 +39,9 @@ func hasBacklog(report *api.NodeReport) bool {
 }
 
 // makeRequests returns a request for each repairing node that is up, and whether any node is down.
-func (r *repairingNodes) makeRequests(nodes map[cluster.NodeID]*cluster.Node) (requests map[cluster.NodeID]*api.ReportRequest, isAnyDown bool) {
+func (r *repairingNodes) makeRequests(
+	nodes map[cluster.NodeID]*cluster.Node,
+) (requests map[cluster.NodeID]*api.ReportRequest, isAnyDown bool) {
 	requests = map[cluster.NodeID]*api.ReportRequest{}
 	for id, node := range nodes {
 		switch _, isRepairing := r.ids.Load(id); {
@@ -61,7 +63,7 @@ func (c *controller) waitForRepair(ctx context.Context, _ caller, _ *api.Empty) 
 	for delay := time.Duration(0); ctx.Err() == nil; delay = repairPollInterval {
 		nodes := readState(c.mirror, func(s *state) map[cluster.NodeID]*cluster.Node { return maps.Clone(s.nodes) })
 		requests, isAnyDown := c.repairing.makeRequests(nodes)
-		if len(requests) == 0 && !isAnyDown || time.Until(deadline) < delay {
+		if (len(requests) == 0 && !isAnyDown) || time.Until(deadline) < delay {
 			break
 		}
 		time.Sleep(delay)

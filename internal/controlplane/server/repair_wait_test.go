@@ -15,7 +15,9 @@ import (
 
 func TestOnlyRepairingNodesAreAwaited(t *testing.T) {
 	var repairing repairingNodes
-	nodes := map[cluster.NodeID]*cluster.Node{1: {Up: true}, 2: {Up: true}, 3: {Up: true}, 4: {Up: true}, 5: {Up: true}, 6: {State: cluster.NodeRemoved}}
+	nodes := map[cluster.NodeID]*cluster.Node{
+		1: {Up: true}, 2: {Up: true}, 3: {Up: true}, 4: {Up: true}, 5: {Up: true}, 6: {State: cluster.NodeRemoved},
+	}
 	for _, id := range []cluster.NodeID{1, 2, 3, 4, 6} {
 		repairing.addNode(id)
 	}

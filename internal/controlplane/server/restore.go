@@ -13,7 +13,7 @@ var errBackupIsAwaited = errors.New("the controllers began from a backup that no
 // The option stays harmless after the restore, so that a supervisor can restart the controller with it.
 func prepareRestore(config *Config, file *positionFile, clusterID string) (*backup, error) {
 	own, isEmpty := file.load(), !hasEtcdLog(config)
-	if config.RestoreFrom == "" || own.WasRestored && !isEmpty {
+	if config.RestoreFrom == "" || (own.WasRestored && !isEmpty) {
 		return nil, nil
 	}
 	if !isEmpty && own.PendingBackup == "" {

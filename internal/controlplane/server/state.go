@@ -197,7 +197,8 @@ func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	case groupTable:
 		return s.applyGroupRecord(name, value)
 	case allocationTable:
-		if s.removeAllocation(name); len(value) == 0 {
+		s.removeAllocation(name)
+		if len(value) == 0 {
 			return nil
 		}
 		return decodeRecord(value, s.insertAllocation)

@@ -17,7 +17,9 @@ func TestStatusNeverOverstates(t *testing.T) {
 	status := c.waitUntilHealthy()
 	require.Equal(t, []int{10, 10, 1, 1}, []int{status.NodesUp, status.NodesTotal, status.Allocations, status.MaxMembersPerDomain})
 
-	for _, report := range []api.GroupReport{{Digest: 1}, {Allocations: 1}, {Lagging: 1}, {Tentative: 1}, {MissingFragments: 5}, {Unverified: true}} {
+	for _, report := range []api.GroupReport{
+		{Digest: 1}, {Allocations: 1}, {Lagging: 1}, {Tentative: 1}, {MissingFragments: 5}, {Unverified: true},
+	} {
 		nodes[3].setReport(report)
 		status := c.getStatus()
 		require.NotEqual(t, api.HealthHealthy, status.Health, "%+v", report)

@@ -26,7 +26,9 @@ type groupEvidence struct {
 }
 
 // surveyGroups asks the nodes in requests, which it completes, about groups. journal/status.md explains the two rounds.
-func (c *controller) surveyGroups(ctx context.Context, view *topology, groups []*cluster.Group, requests map[cluster.NodeID]*api.ReportRequest) (*survey, error) {
+func (c *controller) surveyGroups(
+	ctx context.Context, view *topology, groups []*cluster.Group, requests map[cluster.NodeID]*api.ReportRequest,
+) (*survey, error) {
 	leaderChanged := c.member.etcd.Server.LeaderChangedNotify()
 	maps.DeleteFunc(requests, func(id cluster.NodeID, _ *api.ReportRequest) bool { return !view.nodes[id].Up })
 	result := &survey{first: c.reports.collectReports(ctx, requests), groups: map[cluster.GroupID]*groupEvidence{}}
@@ -152,7 +154,7 @@ func (e *groupEvidence) summarize() (summary groupSummary) {
 		report := e.members[slot]
 		isVerified := report != nil && !report.Unverified && report.Epoch == e.group.Epoch
 		summary.isUnverified = summary.isUnverified || !isVerified
-		hasJoined := !e.group.Joining.Has(slot) || isVerified && report.Joining == 0
+		hasJoined := !e.group.Joining.Has(slot) || (isVerified && report.Joining == 0)
 		mayHaveStopped := e.group.IsHandingOver() && slot == e.group.Incoming.Slot
 		if hasJoined && !mayHaveStopped {
 			summary.voting.Add(slot)

@@ -15,7 +15,9 @@ type topology struct {
 }
 
 func (s *state) copyTopology() *topology {
-	result := &topology{nodes: maps.Clone(s.nodes), groups: maps.Clone(s.groups), allocationCounts: make(map[cluster.GroupID]int, len(s.groups))}
+	result := &topology{
+		nodes: maps.Clone(s.nodes), groups: maps.Clone(s.groups), allocationCounts: make(map[cluster.GroupID]int, len(s.groups)),
+	}
 	for id := range s.groups {
 		result.allocationCounts[id] = s.countAllocations(id)
 	}

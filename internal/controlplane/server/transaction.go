@@ -149,7 +149,9 @@ func (t *transaction) getPlanner() *placement.Planner {
 	return t.planner
 }
 
-func newPlanner(nodes iter.Seq[*cluster.Node], groups iter.Seq[*cluster.Group], countAllocations func(cluster.GroupID) int) *placement.Planner {
+func newPlanner(
+	nodes iter.Seq[*cluster.Node], groups iter.Seq[*cluster.Group], countAllocations func(cluster.GroupID) int,
+) *placement.Planner {
 	var entries []cluster.Node
 	for node := range nodes {
 		entries = append(entries, *node)

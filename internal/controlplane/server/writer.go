@@ -184,7 +184,9 @@ func (w *writer) commit(ctx context.Context, t *transaction, baseRevision int64)
 }
 
 // commitWrites applies writes if the conditions hold. An empty value is a deletion.
-func (m *etcdMember) commitWrites(ctx context.Context, writes map[string]string, conditions ...clientv3.Cmp) (*clientv3.TxnResponse, error) {
+func (m *etcdMember) commitWrites(
+	ctx context.Context, writes map[string]string, conditions ...clientv3.Cmp,
+) (*clientv3.TxnResponse, error) {
 	requests := make([]clientv3.Op, 0, len(writes))
 	for key, value := range writes {
 		if value == "" {

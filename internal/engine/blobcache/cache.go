@@ -117,7 +117,8 @@ func (c *Cache) Put(key Key, blob Blob) {
 		s.usedBytes -= stored.getCost()
 	}
 	stored.blob = blob
-	if s.usedBytes += stored.getCost(); stored.getCost() > c.shardCapacity {
+	s.usedBytes += stored.getCost()
+	if stored.getCost() > c.shardCapacity {
 		s.removeEntry(stored)
 	}
 	for s.usedBytes > c.shardCapacity {

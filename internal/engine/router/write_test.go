@@ -69,8 +69,10 @@ func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
 
 func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
 	for name, first := range map[string]wire.Attempt{
-		"lost ballot": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true}, history.Result{}, wire.ErrContended),
-		"full batch":  makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{Status: history.StatusBatchFull}, nil),
+		"lost ballot": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true},
+			history.Result{}, wire.ErrContended),
+		"full batch": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}},
+			history.Result{Status: history.StatusBatchFull}, nil),
 	} {
 		b := newTestbed(t)
 		b.gateways[0].replies = []wire.WriteReply{{Attempt: first}}

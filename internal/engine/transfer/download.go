@@ -98,7 +98,8 @@ func (d *Download) advanceSegment() error {
 		return io.EOF
 	}
 	oldest := d.inFlight[0]
-	if <-oldest.isFetched; oldest.err != nil {
+	<-oldest.isFetched
+	if oldest.err != nil {
 		return oldest.err
 	}
 	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
@@ -133,7 +134,8 @@ func (d *Download) takeSegment() *segment {
 		start: int(start), end: int(start + length), isFetched: make(chan struct{}),
 	}
 	extent.Offset += length
-	if extent.Length -= length; extent.Length == 0 {
+	extent.Length -= length
+	if extent.Length == 0 {
 		d.unrequested = d.unrequested[1:]
 	}
 	return taken
@@ -154,10 +156,12 @@ func (d *Download) fetchSegment(s *segment) {
 		request.Needed = 0
 	}
 	fragments, err := wait.ForCallback(d.ctx, func(done func(*erasure.Fragments, error)) { coordinator.FetchStripe(d.env, request, done) })
-	if s.err = err; err != nil {
+	s.err = err
+	if err != nil {
 		return
 	}
-	if s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end); s.unread != nil {
+	s.unread = erasure.SliceData(fragments, stripeSize, s.start, s.end)
+	if s.unread != nil {
 		return
 	}
 	s.decoded = d.buffers.acquireBuffer()

@@ -116,7 +116,8 @@ func (g *fakeGroup) Call(id cluster.NodeID, _ wire.TrafficClass, request wire.Re
 	case *wire.CheckStripes:
 		reply.(*wire.CheckStripesReply).Held = node.listHeldStripes(cluster.Slot(id%cluster.MemberCount), request.Ranges)
 	case *wire.Stage:
-		if reply.(*wire.StatusReply).Status = node.status; node.status == wire.StatusOK && node.callError == nil {
+		reply.(*wire.StatusReply).Status = node.status
+		if node.status == wire.StatusOK && node.callError == nil {
 			node.fragments[request.Address] = bytes.Clone(request.Fragment)
 		}
 	case *wire.FetchFragments:
@@ -386,7 +387,8 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(slowReceiverTime) // The read-ahead fills recycled buffers meanwhile.
 			require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
-			if offset += len(data); offset > len(content)/2 {
+			offset += len(data)
+			if offset > len(content)/2 {
 				require.Less(t, len(download.inFlight), minReadAhead)
 			}
 		}

@@ -46,7 +46,8 @@ func (b *body) Read(output []byte) (count int, err error) {
 		return 0, b.err
 	}
 	b.connection.extendDeadline()
-	if b.err = b.sendContinue(); b.err != nil {
+	b.err = b.sendContinue()
+	if b.err != nil {
 		return 0, b.err
 	}
 	if b.chunks != nil {
@@ -59,7 +60,8 @@ func (b *body) Read(output []byte) (count int, err error) {
 
 func (b *body) readDeclared(output []byte) (int, error) {
 	count, err := b.connection.reader.Read(output[:min(int64(len(output)), b.remaining)])
-	if b.remaining -= int64(count); b.remaining == 0 {
+	b.remaining -= int64(count)
+	if b.remaining == 0 {
 		return count, io.EOF
 	}
 	return count, markTruncation(err)
@@ -94,7 +96,7 @@ func (b *body) isComplete() bool { return errors.Is(b.err, io.EOF) }
 
 // isDiscardable reports whether the next request can follow, however much of the body the handler has read.
 func (b *body) isDiscardable() bool {
-	return b.isComplete() || b.err == nil && b.chunks == nil && b.remaining <= maxDiscardedSize && !b.connection.request.expectsContinue
+	return b.isComplete() || (b.err == nil && b.chunks == nil && b.remaining <= maxDiscardedSize && !b.connection.request.expectsContinue)
 }
 
 // discardRemainder requires isDiscardable, and takes at most one StallTimeout.

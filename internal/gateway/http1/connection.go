@@ -116,7 +116,8 @@ func (c *connection) closeIfIdle() {
 func (c *connection) waitForRequest() bool {
 	err := os.ErrDeadlineExceeded
 	return c.runIdle(func() {
-		for waited := time.Duration(0); err != nil && errors.Is(err, os.ErrDeadlineExceeded) && waited < c.server.IdleTimeout; waited += c.server.StallTimeout {
+		for waited := time.Duration(0); err != nil && errors.Is(err, os.ErrDeadlineExceeded) &&
+			waited < c.server.IdleTimeout; waited += c.server.StallTimeout {
 			c.extendDeadline()
 			_, err = c.reader.Peek(1)
 		}

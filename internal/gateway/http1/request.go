@@ -50,8 +50,10 @@ func newSyntaxError(format string, arguments ...any) *requestError {
 }
 
 var (
-	errHeaderTooLarge = &requestError{http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the header exceeds %d bytes or %d fields", maxHeaderSize, maxFieldCount)}
-	errBareLineFeed   = newSyntaxError("a header line does not end with CRLF")
+	errHeaderTooLarge = &requestError{
+		http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the header exceeds %d bytes or %d fields", maxHeaderSize, maxFieldCount),
+	}
+	errBareLineFeed = newSyntaxError("a header line does not end with CRLF")
 )
 
 // requestParser holds the buffers that the requests of one connection share.
@@ -78,7 +80,8 @@ func (p *requestParser) readRequest(reader *bufio.Reader, request *Request) erro
 	// The line has its own string, so that a retained path does not retain the fields.
 	method, remainder, _ := strings.Cut(string(requestLine), " ")
 	target, version, _ := strings.Cut(remainder, " ")
-	if request.Method = method; !httpguts.ValidHeaderFieldName(method) || version != "HTTP/1.1" && version != "HTTP/1.0" {
+	request.Method = method
+	if !httpguts.ValidHeaderFieldName(method) || (version != "HTTP/1.1" && version != "HTTP/1.0") {
 		return newSyntaxError("request line %.200q is not METHOD TARGET HTTP/1.1", requestLine)
 	}
 	isLegacy := version == "HTTP/1.0"
@@ -162,7 +165,8 @@ func trimWhitespace(text string) string {
 
 func (r *Request) parseTarget(target string, isLegacy bool) (err error) {
 	host, hasHost := r.Header.Find("host")
-	if r.Host = host; !hasHost && !isLegacy || !httpguts.ValidHostHeader(host) || strings.Contains(host, ",") {
+	r.Host = host
+	if (!hasHost && !isLegacy) || !httpguts.ValidHostHeader(host) || strings.Contains(host, ",") {
 		return newSyntaxError("header host %.200q is missing, repeated or malformed", host)
 	}
 	if strings.HasPrefix(target, "/") && !strings.Contains(target, "\t") && httpguts.ValidHeaderFieldValue(target) {
@@ -192,7 +196,8 @@ func (r *Request) parseFraming(isLegacy bool) error {
 		r.ContentLength = -1
 	case hasLength:
 		length, err := strconv.ParseUint(lengthText, 10, 63)
-		if r.ContentLength = int64(length); err != nil {
+		r.ContentLength = int64(length)
+		if err != nil {
 			return newSyntaxError("content-length %.80q is not one decimal number", lengthText)
 		}
 	}

@@ -69,7 +69,9 @@ var acceptedRequests = map[string]Request{
 		Method: "PUT", Path: "/b", RawQuery: "c", Host: "a", ContentLength: -1, expectsContinue: true, isLast: true,
 		Header: Header{{"connection", "a, Close"}, {"expect", "100-Continue"}, {"host", "h"}, {"transfer-encoding", "Chunked"}},
 	},
-	"PUT / HTTP/1.0\r\nContent-Length: 07\r\n\r\n": {Method: "PUT", Path: "/", ContentLength: 7, isLast: true, Header: Header{{"content-length", "07"}}},
+	"PUT / HTTP/1.0\r\nContent-Length: 07\r\n\r\n": {
+		Method: "PUT", Path: "/", ContentLength: 7, isLast: true, Header: Header{{"content-length", "07"}},
+	},
 }
 
 func TestHeaderIsParsed(t *testing.T) {

@@ -47,7 +47,7 @@ func appendField[Text string | []byte](r *Response, name string, value Text) {
 	r.fields = append(append(append(r.fields, name...), ": "...), value...)
 	added := r.fields[len(r.fields)-len(value):]
 	for index, c := range added {
-		if c < ' ' && c != '\t' || c == 0x7f {
+		if (c < ' ' && c != '\t') || c == 0x7f {
 			added[index] = ' '
 		}
 	}

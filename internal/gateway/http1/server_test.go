@@ -247,7 +247,8 @@ func TestDateMatchesStandardLibrary(t *testing.T) {
 // BenchmarkParseRequest uses the header of the AWS SDK for Go.
 func BenchmarkParseRequest(b *testing.B) {
 	text := "GET /bucket/directory/file?x-id=GetObject HTTP/1.1\r\nHost: 127.0.0.1:9000\r\nUser-Agent: " + strings.Repeat("a", 100) +
-		"\r\nAccept-Encoding: identity\r\nAmz-Sdk-Invocation-Id: " + strings.Repeat("a", 36) + "\r\nAmz-Sdk-Request: attempt=1; max=3\r\nAuthorization: " +
+		"\r\nAccept-Encoding: identity\r\nAmz-Sdk-Invocation-Id: " + strings.Repeat("a", 36) +
+		"\r\nAmz-Sdk-Request: attempt=1; max=3\r\nAuthorization: " +
 		strings.Repeat("a", 280) + "\r\nX-Amz-Content-Sha256: " + strings.Repeat("a", 64) + "\r\nX-Amz-Date: 20270101T000000Z\r\n\r\n"
 	var source strings.Reader
 	var parser requestParser

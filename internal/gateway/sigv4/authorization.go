@@ -47,7 +47,8 @@ func (a *Authorization) Validate() error {
 		return errors.New("a signature requires Credential, SignedHeaders and Signature")
 	}
 	scope := a.Scope
-	if strings.IndexByte(scope, '/') != DateLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) || len(scope) > maxScopeLength {
+	if strings.IndexByte(scope, '/') != DateLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) ||
+		len(scope) > maxScopeLength {
 		return fmt.Errorf("credential scope %q is not DATE/REGION%s", scope, scopeSuffix)
 	}
 	return nil

@@ -64,7 +64,8 @@ func TestCanonicalFormEscapesAndSorts(t *testing.T) {
 		Method: "PUT", Path: "/b//a +%é/../", Query: []Field{{"z", "a/b"}, {"é", ""}, {"a", "2"}, {"a", "1"}},
 		Headers: []Field{{"x", " a   b  c "}}, PayloadHash: UnsignedPayload,
 	}
-	require.Equal(t, "PUT\n/b//a%20%2B%25%C3%A9/../\n%C3%A9=&a=1&a=2&z=a%2Fb\nx:a b c\n\nx\nUNSIGNED-PAYLOAD", string(request.appendCanonicalForm(nil)))
+	require.Equal(t, "PUT\n/b//a%20%2B%25%C3%A9/../\n%C3%A9=&a=1&a=2&z=a%2Fb\nx:a b c\n\nx\nUNSIGNED-PAYLOAD",
+		string(request.appendCanonicalForm(nil)))
 }
 
 func FuzzParseAuthorization(f *testing.F) {

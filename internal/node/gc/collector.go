@@ -120,7 +120,7 @@ func New(config repair.Config, options Options, replicas repair.Replicas) *Colle
 func (c *Collector) Start() {
 	snapshot := c.store.NewSnapshot()
 	defer snapshot.Close()
-	c.loadLedgers(snapshot)
+	c.loadAgeRecords(snapshot)
 	for allocation, header := range replica.ScanReplicas(snapshot, 0) {
 		if !header.State.Deleted || snapshot.Get(makeKey(allocation, tagCollected)) == nil {
 			c.ObserveReplica(allocation, header)
@@ -162,7 +162,9 @@ func (c *Collector) findMembership(id cluster.GroupID) (*cluster.Group, cluster.
 }
 
 // submitChanges commits changes as one operation, and calls done with its version.
-func (c *Collector) submitChanges(allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error)) {
+func (c *Collector) submitChanges(
+	allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error),
+) {
 	operation := history.Operation{KnownVersion: knownVersion, Author: Author, Changes: changes}
 	c.Submit(allocation, operation, func(result history.Result, err error) {
 		if err == nil && result.Status != history.StatusOK {

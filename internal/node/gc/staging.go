@@ -151,7 +151,8 @@ func (c *Collector) postponeExpiry(allocation cluster.AllocationID, blobs []clus
 	}
 }
 
-// sweepStagedBlobs drops the entries of committed and aborted blobs, schedules the next sweep, and returns the blobs that were idle for timeout.
+// sweepStagedBlobs drops the entries of committed and aborted blobs, schedules the next sweep,
+// and returns the blobs that were idle for timeout.
 func (c *Collector) sweepStagedBlobs(allocation cluster.AllocationID, timeout time.Duration) (expired []cluster.UniqueID) {
 	startedAt := c.getUptime()
 	c.mutex.Lock()

@@ -17,7 +17,7 @@ const (
 
 // tracker exists on the responsible member while an allocation has earlier versions or multipart uploads.
 type tracker struct {
-	ledger
+	ageRecord
 	// state is the replica's committed state.
 	state history.State
 	// isPruning is set from the start of a prune until all that had expired is pruned.
@@ -137,7 +137,7 @@ func (c *Collector) updateTarget(allocation cluster.AllocationID, t *tracker) bo
 	if len(t.timeline) == 0 && t.state.HasPrunableData() {
 		t.timeline = t.timeline.addObservation(observation{t.state.Head.Version, now})
 	}
-	if len(t.timeline) == 0 || !t.isPruning && now < c.getPruneDeadline(allocation, t) {
+	if len(t.timeline) == 0 || (!t.isPruning && now < c.getPruneDeadline(allocation, t)) {
 		return false
 	}
 	// The retention may have grown since the prune began.

@@ -31,7 +31,8 @@ func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(e
 		return
 	}
 	c.mutex.Lock()
-	if t.uploads = (observation{}); t.state.UploadCount > 0 {
+	t.uploads = (observation{})
+	if t.state.UploadCount > 0 {
 		t.uploads = observation{t.state.Head.Version, c.getUptime()}
 		c.uploads.Add(allocation, c.Timeouts.Upload)
 	}

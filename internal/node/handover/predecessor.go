@@ -17,7 +17,7 @@ func (a *Agent) serveListReplicas(request *wire.ListReplicas, reply func(codec.V
 	group := a.Environment.Directory.GetGroup(request.Start.Group)
 	isPredecessor := group != nil && group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == a.Node
 	switch {
-	case !isPredecessor || request.StopEpoch != 0 && request.StopEpoch != group.StopEpoch:
+	case !isPredecessor || (request.StopEpoch != 0 && request.StopEpoch != group.StopEpoch):
 		a.Environment.Directory.RequestRefresh()
 		reply(&wire.ListReplicasReply{Status: wire.StatusNotMember})
 	case a.host.IsSalvaging():

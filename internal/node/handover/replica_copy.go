@@ -155,7 +155,7 @@ func (c *replicaCopy) copyCommittedFragments(done func(error)) {
 	err := c.withReplica(func(replica *replica.Replica) error {
 		header := replica.GetHeader()
 		version = header.State.Head.Version
-		isNeeded = header.Installing || header.MissingFragments > 0 && !header.State.Deleted
+		isNeeded = header.Installing || (header.MissingFragments > 0 && !header.State.Deleted)
 		return nil
 	})
 	if err != nil || !isNeeded || c.isThrottled {

@@ -104,7 +104,7 @@ func (a *Agent) runPass(id cluster.GroupID, done func(error)) {
 // If those take longer than the background copy did, the writes are faster than repair, and waiting only adds to the backlog.
 func (a *Agent) mustWaitForRepair(group *cluster.Group, c *slotCopy) bool {
 	isGaining := a.Environment.Clock.GetElapsed()-c.firstPassAt < c.firstPassAt-c.startedAt
-	isThrottled := c.passCount == 0 || c.passCount == 1 && isGaining
+	isThrottled := c.passCount == 0 || (c.passCount == 1 && isGaining)
 	return isThrottled && !a.repairer.HasFinishedCopy(group)
 }
 

@@ -64,7 +64,9 @@ func newRequestLoad(b *testing.B) *requestLoad {
 		}
 	}})
 	require.True(b, c.Clock.AdvanceUntil(time.Minute, c.Nodes[1].Node.IsReady))
-	return &requestLoad{b: b, node: c.Nodes[1].Node, sender: process, random: rand.New(rand.NewPCG(1, 1)), slots: make(chan struct{}, benchmarkDepth)}
+	return &requestLoad{
+		b: b, node: c.Nodes[1].Node, sender: process, random: rand.New(rand.NewPCG(1, 1)), slots: make(chan struct{}, benchmarkDepth),
+	}
 }
 
 func (l *requestLoad) Reply(reply codec.Value) {
@@ -74,7 +76,8 @@ func (l *requestLoad) Reply(reply codec.Value) {
 			l.b.Errorf("the reply to Accept is %+v", reply)
 		}
 	case *wire.ReadReply:
-		if l.output = codec.Append(l.output[:0], reply); len(l.output) < minReadReplySize {
+		l.output = codec.Append(l.output[:0], reply)
+		if len(l.output) < minReadReplySize {
 			l.b.Errorf("the reply to Read is %+v", reply)
 		}
 	}
@@ -104,7 +107,9 @@ func (l *requestLoad) addSave(file int) {
 	}
 	batch := (&history.Batch{
 		Version: head.Version + 1, Parent: head.Hash, ID: id, Ballot: ballot, Time: time.Now().UnixNano(),
-		Operations: []history.Operation{{ID: id, KnownVersion: head.Version, BaseVersion: head.Version, Author: "benchmark", Changes: []history.Change{change}}},
+		Operations: []history.Operation{
+			{ID: id, KnownVersion: head.Version, BaseVersion: head.Version, Author: "benchmark", Changes: []history.Change{change}},
+		},
 	}).Seal()
 	payload := wire.BatchPayload{Encoded: batch.Encoded, Fragments: [][]byte{erasure.Encode(blob, 0, make([]byte, 4096))[0]}}
 	l.addRequest(&wire.Accept{Allocation: allocation, Ballot: ballot, Decided: *head, Batches: []wire.BatchPayload{payload}})
@@ -161,7 +166,9 @@ func BenchmarkRead(b *testing.B) {
 	zipf := rand.NewZipf(load.random, 1.01, 1, uint64(b.N-1))
 	for range b.N {
 		allocation, path := locateFile(int(zipf.Uint64()))
-		load.addRequest(&wire.Read{Allocation: allocation, Query: history.Query{Kind: history.QueryFile, Path: path}, WithAnswer: true, WithFragment: true})
+		load.addRequest(&wire.Read{
+			Allocation: allocation, Query: history.Query{Kind: history.QueryFile, Path: path}, WithAnswer: true, WithFragment: true,
+		})
 	}
 	load.measureRequests(b)
 }

@@ -92,7 +92,7 @@ func (n *Node) serveRequest(sender Sender, request wire.Request, payloadSize int
 		n.repairer.ObserveRequest()
 	}
 	status := wire.StatusNotReady
-	if n.IsReady() || sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments) {
+	if n.IsReady() || (sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments)) {
 		status = n.routeRequest(sender, request, responder, inlineAttempt)
 	}
 	if status == statusDeferred {

@@ -64,7 +64,9 @@ func makeWrites(allocation cluster.AllocationID, epoch cluster.Epoch) []wire.Req
 		&wire.Prepare{Allocation: allocation, Ballot: ballot},
 		&wire.Accept{Allocation: allocation, Ballot: ballot, Batches: []wire.BatchPayload{{Encoded: batch.Encoded}}},
 		&wire.Certify{Allocation: allocation, Ballot: ballot, Head: batch.GetHead()},
-		&wire.Stage{Allocation: allocation, Epoch: epoch, Address: wire.FragmentAddress{Blob: blob}, Fragment: erasure.Encode(blob, 0, []byte("data"))[0]},
+		&wire.Stage{
+			Allocation: allocation, Epoch: epoch, Address: wire.FragmentAddress{Blob: blob}, Fragment: erasure.Encode(blob, 0, []byte("data"))[0],
+		},
 	}
 }
 
@@ -166,7 +168,9 @@ func TestFormerMemberServesOnlyFragments(t *testing.T) {
 		require.Equal(t, wire.StatusNotMember, requestStatus(t, c, client, request), "%T", request)
 	}
 	reply := &wire.FetchFragmentsReply{}
-	require.NoError(t, client.CallNode(1, &wire.FetchFragments{Allocation: client.Allocation, Addresses: []wire.FragmentAddress{{Blob: blob.ID}}}, reply))
+	require.NoError(t, client.CallNode(1, &wire.FetchFragments{
+		Allocation: client.Allocation, Addresses: []wire.FragmentAddress{{Blob: blob.ID}},
+	}, reply))
 	require.True(t, erasure.Verify(blob.ID, 0, 0, reply.Fragments[0]))
 }
 

@@ -93,7 +93,8 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		return status
 	}
 	// A reader must not be able to commit a batch that a recovery would roll back.
-	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version && sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
+	if request.Decided != nil && request.Decided.Version > entry.replica.GetCommitted().Version &&
+		sender.HasCachedGrant(request.Allocation, wire.AccessWrite) {
 		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)

@@ -31,7 +31,9 @@ func TestMemberHidesWhatPrecedesTheGrant(t *testing.T) {
 	// For a later grant, this member is a straggler whose current file may have been deleted since.
 	user.OldestVersion++
 	var reply wire.ReadReply
-	require.NoError(t, user.CallNode(1, &wire.Read{Allocation: admin.Allocation, Query: fileQuery, WithAnswer: true, WithFragment: true}, &reply))
+	require.NoError(t, user.CallNode(1, &wire.Read{
+		Allocation: admin.Allocation, Query: fileQuery, WithAnswer: true, WithFragment: true,
+	}, &reply))
 	require.Equal(t, wire.StatusOK, reply.Status)
 	require.Empty(t, reply.Answer)
 	require.Empty(t, reply.Fragment)

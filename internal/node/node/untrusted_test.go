@@ -55,7 +55,8 @@ func (g *requestGenerator) drawChange() history.Change {
 	change := history.Change{
 		Kind: drawElement(g, history.ChangePut, history.ChangeKind(1+g.IntN(int(history.ChangePrune)))),
 		Path: g.drawPath(), Source: g.drawPath(), Version: g.drawVersion(), Upload: g.drawID(), Blob: g.drawID(),
-		WorkLimit: g.Uint32() >> g.IntN(33), PartNumber: 1, Parts: []history.CompletedPart{{Number: 1}}, Offset: drawElement[int64](g, 0, 1, math.MaxInt64), Length: drawElement[int64](g, history.ToEnd, 1, math.MaxInt64),
+		WorkLimit: g.Uint32() >> g.IntN(33), PartNumber: 1, Parts: []history.CompletedPart{{Number: 1}},
+		Offset: drawElement[int64](g, 0, 1, math.MaxInt64), Length: drawElement[int64](g, history.ToEnd, 1, math.MaxInt64),
 		Content: history.Content{Size: g.Int64N(20), Inline: g.drawID()},
 	}
 	if g.IntN(3) == 0 {
@@ -74,7 +75,9 @@ func (g *requestGenerator) drawAccept() *wire.Accept {
 	for range g.IntN(4) {
 		batch := history.Batch{Version: parent.Version + 1, Parent: parent.Hash, ID: g.drawID(), Ballot: g.ballot, Time: int64(g.Uint64())}
 		for range g.IntN(3) {
-			operation := history.Operation{ID: drawElement(g, g.drawID(), cluster.UniqueID{Origin: g.Uint64()}), KnownVersion: g.drawVersion(), BaseVersion: g.drawVersion()}
+			operation := history.Operation{
+				ID: drawElement(g, g.drawID(), cluster.UniqueID{Origin: g.Uint64()}), KnownVersion: g.drawVersion(), BaseVersion: g.drawVersion(),
+			}
 			for range 1 + g.IntN(3) {
 				operation.Changes = append(operation.Changes, g.drawChange())
 			}
@@ -101,7 +104,9 @@ func makePayload(batch *history.SealedBatch) wire.BatchPayload {
 }
 
 func (g *requestGenerator) drawRequest() wire.Request {
-	address := wire.FragmentAddress{Blob: g.drawID(), Stripe: drawElement[uint32](g, 0, 0, 1, math.MaxUint32), Slot: drawElement[cluster.Slot](g, 0, 0, 9, 255)}
+	address := wire.FragmentAddress{
+		Blob: g.drawID(), Stripe: drawElement[uint32](g, 0, 0, 1, math.MaxUint32), Slot: drawElement[cluster.Slot](g, 0, 0, 9, 255),
+	}
 	switch g.IntN(16) {
 	case 0:
 		g.ballot.Counter++
@@ -113,12 +118,18 @@ func (g *requestGenerator) drawRequest() wire.Request {
 	case 4, 5:
 		query := history.Query{
 			Kind: history.QueryKind(g.IntN(9)), Path: g.drawPath(), AtVersion: g.IntN(2) == 0, Version: g.drawVersion(), Delimiter: g.drawPath(),
-			StartAfter: g.drawPath(), Limit: g.Uint32() >> g.IntN(33), Descending: g.IntN(2) == 0, Time: int64(g.Uint64()), Upload: g.drawID(), AfterPart: g.Uint32() >> g.IntN(33),
+			StartAfter: g.drawPath(), Limit: g.Uint32() >> g.IntN(33), Descending: g.IntN(2) == 0, Time: int64(g.Uint64()),
+			Upload: g.drawID(), AfterPart: g.Uint32() >> g.IntN(33),
 		}
-		return &wire.Read{Allocation: g.allocation, Query: query, Decided: new(g.drawHead()), MinVersion: g.drawVersion(), WithAnswer: true, WithFragment: true}
+		return &wire.Read{
+			Allocation: g.allocation, Query: query, Decided: new(g.drawHead()), MinVersion: g.drawVersion(), WithAnswer: true, WithFragment: true,
+		}
 	case 6:
 		fragment := erasure.Encode(address.Blob, address.Stripe, make([]byte, g.IntN(20)))[0]
-		return &wire.Stage{Allocation: g.allocation, Epoch: drawElement[cluster.Epoch](g, 0, 1, 1, 2), Address: address, Committed: g.IntN(2) == 0, Fragment: fragment}
+		return &wire.Stage{
+			Allocation: g.allocation, Epoch: drawElement[cluster.Epoch](g, 0, 1, 1, 2), Address: address,
+			Committed: g.IntN(2) == 0, Fragment: fragment,
+		}
 	case 7:
 		return &wire.FetchFragments{Allocation: g.allocation, Addresses: []wire.FragmentAddress{address, address}}
 	case 8:
@@ -150,9 +161,13 @@ func FuzzHandle(f *testing.F) {
 		// Repair would ask for each stripe of a 5 TiB blob that nobody has staged, which takes seconds.
 		c.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
 			batch, isBatch := request.(*wire.FetchBatch)
-			return isBatch && slices.ContainsFunc(batch.Fragments, func(fetch wire.FetchFragments) bool { return fetch.Allocation == client.Allocation })
+			return isBatch && slices.ContainsFunc(batch.Fragments, func(fetch wire.FetchFragments) bool {
+				return fetch.Allocation == client.Allocation
+			})
 		}
-		g := &requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), allocation: client.Allocation, ballot: cluster.Ballot{Epoch: 1, Counter: 1 << 62}}
+		g := &requestGenerator{
+			Rand: rand.New(rand.NewPCG(seed, 0)), allocation: client.Allocation, ballot: cluster.Ballot{Epoch: 1, Counter: 1 << 62},
+		}
 		sendGeneratedRequests(c, client, g)
 		// The node must also load what the requests have left on its disk.
 		c.RestartNodes(1)
@@ -194,8 +209,11 @@ func makeAccept(client *nodetest.Client, parent history.Head, changes ...history
 	operation := history.Operation{ID: client.Environment.IDs.NewID(), BaseVersion: history.NoBaseVersion, Changes: changes}
 	operation.AssignInlineBlobs(client.Environment.IDs.NewID)
 	ballot := cluster.Ballot{Epoch: 1, Counter: 1}
-	batch := (&history.Batch{Version: parent.Version + 1, Parent: parent.Hash, Ballot: ballot, Operations: []history.Operation{operation}}).Seal()
-	return &wire.Accept{Allocation: client.Allocation, Ballot: ballot, Recovery: true, Batches: []wire.BatchPayload{makePayload(batch)}}, batch.GetHead()
+	batch := (&history.Batch{
+		Version: parent.Version + 1, Parent: parent.Hash, Ballot: ballot, Operations: []history.Operation{operation},
+	}).Seal()
+	return &wire.Accept{Allocation: client.Allocation, Ballot: ballot, Recovery: true,
+		Batches: []wire.BatchPayload{makePayload(batch)}}, batch.GetHead()
 }
 
 func TestTentativeTailIsBounded(t *testing.T) {
@@ -220,7 +238,9 @@ func TestUndoneBatchesAreBounded(t *testing.T) {
 	for _, size := range []int64{0, 1} {
 		c, client := startCluster(t)
 		for range 1000 {
-			accept, _ := makeAccept(client, history.Head{}, history.Change{Kind: history.ChangePut, Path: "file", Content: history.Content{Size: size}})
+			accept, _ := makeAccept(client, history.Head{}, history.Change{
+				Kind: history.ChangePut, Path: "file", Content: history.Content{Size: size},
+			})
 			requestStatus(t, c, client, accept)
 		}
 		c.Nodes[1].Node.WithReplica(client.Allocation, func(replica *replica.Replica) {

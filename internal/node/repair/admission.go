@@ -58,11 +58,11 @@ func (r *Repairer) runAdmission(allocation cluster.AllocationID, done func(outco
 		done(outcomeFinished)
 		return
 	}
-	if !r.windows.hasRoom(allocation.Group) {
+	if !r.windows.hasCapacity(allocation.Group) {
 		done(outcomeFailed)
 		return
 	}
-	r.throttle.charge(roleTarget, recoveryCost)
+	r.throttle.recordCost(roleTarget, recoveryCost)
 	r.admissionCatchUpCount.Add(1)
 	r.CatchUpThen(allocation, 0, false, func() {
 		r.admissionCatchUpCount.Add(-1)

@@ -31,7 +31,8 @@ type audit struct {
 
 func (r *Repairer) runAudit(allocation cluster.AllocationID, done func(outcome)) {
 	a := &audit{repairer: r, own: r.inventory.getEntry(allocation)}
-	if a.group, _ = r.findMembership(allocation.Group); a.group == nil || a.own.version == 0 {
+	a.group, _ = r.findMembership(allocation.Group)
+	if a.group == nil || a.own.version == 0 {
 		done(outcomeFinished)
 		return
 	}
@@ -62,7 +63,8 @@ func (a *audit) applyVerdict() outcome {
 		a.repairer.announceVersion(a.own.allocation, a.group, others)
 		return outcomeFinished
 	default:
-		a.repairer.Logger.Error("members have different states at one version, and no majority agrees", "allocation", a.own.allocation, "version", a.own.version)
+		a.repairer.Logger.Error("members have different states at one version, and no majority agrees",
+			"allocation", a.own.allocation, "version", a.own.version)
 		return outcomeFailed
 	}
 }
@@ -75,14 +77,16 @@ func (a *audit) discardState(majorityCount int) outcome {
 		entry := r.inventory.getEntry(allocation)
 		digest, isKnown := r.getStateDigest(&entry, a.own.version)
 		hasLaterBatch := replica.GetHead().Version > a.own.version
-		if isDiscarded = isKnown && digest == a.own.stateDigest && (!hasLaterBatch || majorityCount >= cluster.WriteQuorum); isDiscarded {
+		isDiscarded = isKnown && digest == a.own.stateDigest && (!hasLaterBatch || majorityCount >= cluster.WriteQuorum)
+		if isDiscarded {
 			replica.DiscardState()
 		}
 	})
 	if !isDiscarded {
 		return outcomeFailed
 	}
-	r.Logger.Error("the replica's state differs from that of the other members, and is replaced", "allocation", allocation, "version", a.own.version)
+	r.Logger.Error("the replica's state differs from that of the other members, and is replaced",
+		"allocation", allocation, "version", a.own.version)
 	r.requestSnapshot(allocation, snapshotRequest{isUrgent: true})
 	return outcomeFinished
 }

@@ -83,7 +83,8 @@ func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
 	c.Clock.Advance(time.Second)
 	// Member 1 cannot finish an audit, and is the only source of a snapshot.
 	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		return request.GetKind() == wire.KindFetchDigest && from == c.Nodes[1].Process || request.GetKind() == wire.KindFetchSnapshot && to != 1
+		return (request.GetKind() == wire.KindFetchDigest && from == c.Nodes[1].Process) ||
+			(request.GetKind() == wire.KindFetchSnapshot && to != 1)
 	}
 	divergeReplica(t, c, 1, client.Allocation)
 	c.RestartNodes(10)

@@ -98,7 +98,7 @@ func (r *Repairer) sendPendingBatches() {
 }
 
 func (r *Repairer) sendBatch(b *batch) {
-	r.throttle.charge(roleTarget, messageCost)
+	r.throttle.recordCost(roleTarget, messageCost)
 	reply, isInTime := &wire.FetchBatchReply{}, false
 	receive := func(err error) {
 		if err != nil {
@@ -114,7 +114,8 @@ func (r *Repairer) sendBatch(b *batch) {
 		if err == nil {
 			err = reply.CheckCounts(&b.request)
 		}
-		if receive(err); err == nil {
+		receive(err)
+		if err == nil {
 			r.deliverBatch(b, reply, isInTime)
 		}
 	})
@@ -174,6 +175,6 @@ func (r *Repairer) readBatch(request *wire.FetchBatch) *wire.FetchBatchReply {
 		reply.Fragments[i] = r.ReadFragments(&request.Fragments[i])
 		byteCount += wire.CountBytes(reply.Fragments[i].Fragments)
 	}
-	r.throttle.charge(roleSource, time.Duration(recordCount)*readCost+time.Duration(byteCount)*byteCost)
+	r.throttle.recordCost(roleSource, time.Duration(recordCount)*readCost+time.Duration(byteCount)*byteCost)
 	return reply
 }

@@ -184,10 +184,10 @@ func (c *catchUp) fetchHistory(after uint64) {
 	request.MaxBatches = uint32(r.throttle.selectLimit(0, loadedPageLength))
 	// The expected cost is charged now, so that the queue starts no more than one burst.
 	expectedCount := min(max(c.version, after+1)-after, loadedPageLength)
-	r.throttle.charge(roleTarget, time.Duration(expectedCount+1)*batchCopyCost)
+	r.throttle.recordCost(roleTarget, time.Duration(expectedCount+1)*batchCopyCost)
 	r.fetchHistoryBatched(peer, request, historyCall{done: c.handlePage, store: func(reply *wire.FetchHistoryReply) error {
 		unexpectedCount := max(len(reply.Batches)-int(expectedCount), 0)
-		r.throttle.charge(roleTarget, time.Duration(unexpectedCount)*batchCopyCost+time.Duration(wire.CountBytes(reply.Batches))*byteCost)
+		r.throttle.recordCost(roleTarget, time.Duration(unexpectedCount)*batchCopyCost+time.Duration(wire.CountBytes(reply.Batches))*byteCost)
 		return c.storePage(peer, reply)
 	}})
 }

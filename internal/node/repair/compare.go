@@ -120,6 +120,7 @@ func (r *Repairer) serveCompare(request *wire.Compare) *wire.CompareReply {
 		return &wire.CompareReply{Status: wire.StatusNotMember}
 	}
 	reply := &wire.CompareReply{}
-	reply.Versions, reply.NextBucket = r.inventory.getGroup(request.Group).listDifferences(&request.Digests, request.FirstBucket, comparisonPageSize)
+	reply.Versions, reply.NextBucket = r.inventory.getGroup(request.Group).listDifferences(&request.Digests,
+		request.FirstBucket, comparisonPageSize)
 	return reply
 }

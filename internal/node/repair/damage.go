@@ -40,7 +40,8 @@ func (r *Repairer) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragment
 			r.ObserveReadFailure(request.Allocation, err)
 			return wire.FetchFragmentsReply{Status: wire.StatusNotReady}
 		}
-		if byteCount += len(fragment); byteCount > maxFetchBytes {
+		byteCount += len(fragment)
+		if byteCount > maxFetchBytes {
 			return wire.FetchFragmentsReply{Status: wire.StatusInvalid}
 		}
 		reply.Fragments[i] = fragment
@@ -65,7 +66,8 @@ func (r *Repairer) reportDamage(allocation cluster.AllocationID, address wire.Fr
 func (r *Repairer) runDamageSearch(allocation cluster.AllocationID, done func(outcome)) {
 	r.mutex.Lock()
 	addresses := r.damageReports[allocation]
-	if r.damageReports[allocation] = nil; len(addresses) == 0 {
+	r.damageReports[allocation] = nil
+	if len(addresses) == 0 {
 		delete(r.damageReports, allocation)
 	}
 	r.mutex.Unlock()

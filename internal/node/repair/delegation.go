@@ -20,7 +20,8 @@ const (
 
 // shouldDelegate is false under load, where the throttle is the limit. byteCount is the size of the missing fragments.
 func (f *fragmentFetch) shouldDelegate(byteCount int) bool {
-	return byteCount >= len(f.stripes)*minDelegatedFragmentBytes && !f.isRetry && f.sources[0].Slot != f.slot && !f.repairer.throttle.isActive()
+	return byteCount >= len(f.stripes)*minDelegatedFragmentBytes && !f.isRetry && f.sources[0].Slot != f.slot &&
+		!f.repairer.throttle.isActive()
 }
 
 // delegateStripes divides the stripes among the sources. The usual rounds then fetch whatever those did not deliver.

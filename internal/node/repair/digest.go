@@ -51,7 +51,8 @@ func (h digestHolders) isConfirmed(digest uint64) bool {
 	return h[digest].Count() >= 2
 }
 
-// pollDigests sends a request that FetchDigestReply answers. It calls done once sufficientCount peers agree, or all have answered or timed out.
+// pollDigests sends a request that FetchDigestReply answers.
+// It calls done once sufficientCount peers agree, or all have answered or timed out.
 func (r *Repairer) pollDigests(peers []cluster.SlotHolder, request wire.Request, sufficientCount int, done func(digestHolders)) {
 	var mutex sync.Mutex
 	holders := digestHolders{}
@@ -61,7 +62,8 @@ func (r *Repairer) pollDigests(peers []cluster.SlotHolder, request wire.Request,
 		r.Environment.Transport.Call(peer.Node, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
 			mutex.Lock()
 			if pendingCount > 0 && err == nil && reply.Status == wire.StatusOK {
-				if holders[reply.Digest] |= 1 << peer.Slot; holders[reply.Digest].Count() == sufficientCount {
+				holders[reply.Digest] |= 1 << peer.Slot
+				if holders[reply.Digest].Count() == sufficientCount {
 					pendingCount = 1
 				}
 			}

@@ -62,7 +62,10 @@ func Summarize(header *replica.Header) Summary {
 	if header.Installing {
 		return Summary{IsInstalling: true}
 	}
-	summary := Summary{Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments, HasTail: len(header.TailWithoutFragments) > 0}
+	summary := Summary{
+		Committed: header.State.Head, StateDigest: header.State.Digest, MissingFragments: header.MissingFragments,
+		HasTail: len(header.TailWithoutFragments) > 0,
+	}
 	if summary.HasTail {
 		summary.Coordinator = header.Promised.Coordinator
 	}
@@ -82,7 +85,8 @@ func computeFingerprint(allocation cluster.AllocationID, summary *Summary) uint6
 		return 0
 	}
 	var input [cluster.AllocationKeyLength + 8 + len(head.Hash)]byte
-	return xxh3.Hash(append(binary.BigEndian.AppendUint64(allocation.AppendKey(input[:0]), head.Version), head.Hash[:]...)) ^ summary.StateDigest
+	return xxh3.Hash(append(binary.BigEndian.AppendUint64(allocation.AppendKey(input[:0]), head.Version),
+		head.Hash[:]...)) ^ summary.StateDigest
 }
 
 // getGroup creates the group's inventory on first use.

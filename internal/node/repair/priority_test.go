@@ -62,7 +62,9 @@ func TestRebuildOrder(t *testing.T) {
 	require.Len(t, times, len(ranks))
 
 	// The requests of one burst have one time.
-	blobs := slices.SortedFunc(maps.Keys(times), func(a, b cluster.UniqueID) int { return cmp.Or(cmp.Compare(times[a], times[b]), ranks[a]-ranks[b]) })
+	blobs := slices.SortedFunc(maps.Keys(times), func(a, b cluster.UniqueID) int {
+		return cmp.Or(cmp.Compare(times[a], times[b]), ranks[a]-ranks[b])
+	})
 	var actual []int
 	for _, blob := range blobs {
 		if times[blob] >= start {

@@ -144,7 +144,7 @@ func (q *queue[K]) hasTask(key K) bool {
 func (q *queue[K]) hasReadyTask() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.ready) > 0 || len(q.delayed) > 0 && q.delayed[0].due <= q.env.Clock.GetElapsed()
+	return len(q.ready) > 0 || (len(q.delayed) > 0 && q.delayed[0].due <= q.env.Clock.GetElapsed())
 }
 
 // listKeys returns the keys of the waiting and running tasks, in no defined order.
@@ -296,7 +296,7 @@ func (h taskHeap[K]) Less(i, j int) bool {
 	if h[i].priority != h[j].priority {
 		return h[i].priority < h[j].priority
 	}
-	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
+	return h[i].due < h[j].due || (h[i].due == h[j].due && h[i].sequence < h[j].sequence)
 }
 
 func (h taskHeap[K]) Swap(i, j int) {

@@ -161,9 +161,13 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 	return max(state.retryAt-now, 0)
 }
 
-func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func()) {
+func (r *Repairer) rebuildNextStripes(
+	allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func(),
+) {
 	pass := state.pass
-	fetch := &fragmentFetch{repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1}
+	fetch := &fragmentFetch{
+		repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1,
+	}
 	limits := stepLimits{
 		r.throttle.selectLimit(wire.MaxRebuiltStripes, loadedStepStripes),
 		r.throttle.selectLimit(maxStepFragmentBytes, loadedStepFragmentBytes),
@@ -182,7 +186,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 		snapshot.Close()
 	}
 	if len(fetch.stripes) == 0 {
-		r.throttle.charge(roleTarget, readCost)
+		r.throttle.recordCost(roleTarget, readCost)
 		done()
 		return
 	}
@@ -191,7 +195,7 @@ func (r *Repairer) rebuildNextStripes(allocation cluster.AllocationID, group *cl
 	if fetch.sources[0].Slot != slot {
 		byteCount *= cluster.DataCount
 	}
-	r.throttle.charge(roleTarget, time.Duration(len(fetch.stripes)+1)*fragmentRepairCost+time.Duration(byteCount)*byteCost)
+	r.throttle.recordCost(roleTarget, time.Duration(len(fetch.stripes)+1)*fragmentRepairCost+time.Duration(byteCount)*byteCost)
 	r.budget.usedBytes.Add(int64(byteCount))
 	fetch.done = func() {
 		position, succeeded := r.storeStripes(fetch, pass)

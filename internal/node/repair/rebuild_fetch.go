@@ -114,7 +114,8 @@ func (f *fragmentFetch) startRound() {
 			sourceCount = max(sourceCount, neededCount)
 		}
 	}
-	if sourceCount = min(sourceCount, len(f.sources)); sourceCount == 0 {
+	sourceCount = min(sourceCount, len(f.sources))
+	if sourceCount == 0 {
 		f.done()
 		return
 	}

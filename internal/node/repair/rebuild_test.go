@@ -73,7 +73,7 @@ func TestLargeFragmentsAreRebuiltByPeersOrElseByTheNode(t *testing.T) {
 		hasFetched := false
 		c.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
 			batch, isBatch := request.(*wire.FetchBatch)
-			hasFetched = hasFetched || from.ID == 10 && isBatch && len(batch.Fragments) > 0
+			hasFetched = hasFetched || (from.ID == 10 && isBatch && len(batch.Fragments) > 0)
 			return isDelegationLost && request.GetKind() == wire.KindRebuildStripes
 		}
 		c.RestartNodes(10)
@@ -124,7 +124,9 @@ func TestDamagedFragmentIsNeverServedAndIsReplaced(t *testing.T) {
 	address := wire.FragmentAddress{Blob: blob.ID, Stripe: 1, Slot: 2}
 	corruptFragment(t, c, client.Allocation, address)
 	reply := &wire.FetchFragmentsReply{}
-	require.NoError(t, client.CallNode(3, &wire.FetchFragments{Allocation: client.Allocation, Addresses: []wire.FragmentAddress{address}}, reply))
+	require.NoError(t, client.CallNode(3, &wire.FetchFragments{
+		Allocation: client.Allocation, Addresses: []wire.FragmentAddress{address},
+	}, reply))
 	require.Nil(t, reply.Fragments[0])
 	require.Equal(t, 1, c.GetStatus(3).MissingFragmentCount)
 	c.RequireConverged(time.Second)

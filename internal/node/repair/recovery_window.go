@@ -32,24 +32,25 @@ type recoveryWindow struct {
 	expiresAt time.Duration
 }
 
-func (w *recoveryWindow) hasRoom(now time.Duration) bool {
+func (w *recoveryWindow) hasCapacity(now time.Duration) bool {
 	return now >= w.expiresAt || w.runningCount < w.limit
 }
 
-func (w *recoveryWindows) hasRoom(group cluster.GroupID) (hasRoom bool) {
-	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) { hasRoom = window.hasRoom(now) })
-	return hasRoom
+func (w *recoveryWindows) hasCapacity(group cluster.GroupID) (hasCapacity bool) {
+	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) { hasCapacity = window.hasCapacity(now) })
+	return hasCapacity
 }
 
 // runTask calls run if the group's window has room, and otherwise makes the task back off.
 func (w *recoveryWindows) runTask(group cluster.GroupID, done func(outcome), run func(done func(outcome))) {
-	hasRoom := false
+	hasCapacity := false
 	w.updateWindow(group, func(window *recoveryWindow, now time.Duration) {
-		if hasRoom = window.hasRoom(now); hasRoom {
+		hasCapacity = window.hasCapacity(now)
+		if hasCapacity {
 			window.runningCount++
 		}
 	})
-	if !hasRoom {
+	if !hasCapacity {
 		done(outcomeFailed)
 		return
 	}

@@ -88,7 +88,8 @@ func TestPausedAdmissionDoesNotDelayARollback(t *testing.T) {
 	c.ReplaceMember(0, 1, memstore.New(memstore.SyncManual))
 	c.Clock.Advance(10 * time.Second)
 	repairer := getRepairer(c, 1)
-	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetBacklog().LaggingCount > 0 }), "an admission requests its catch-up")
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetBacklog().LaggingCount > 0 }),
+		"an admission requests its catch-up")
 	repairer.SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
 	c.DropRequest = nil
 

@@ -222,7 +222,8 @@ func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summ
 		r.rollbacks.add(allocation, tailTimeout-now%(tailTimeout/2))
 	}
 	// A commit may release one missing blob and name another.
-	if summary.MissingFragments > previous.missingFragments || summary.MissingFragments > 0 && summary.Committed.Version != previous.version {
+	if summary.MissingFragments > previous.missingFragments ||
+		(summary.MissingFragments > 0 && summary.Committed.Version != previous.version) {
 		r.scheduleRebuild(allocation, summary.MissingFragments > previous.missingFragments)
 	}
 }

@@ -119,7 +119,9 @@ func (r *Repairer) runRecovery(allocation cluster.AllocationID, done func(error)
 	if isRunning {
 		return
 	}
-	coordinator := coordinator.NewCoordinator(r.Environment, allocation, coordinator.Options{WaitForAllMembers: true, RecoveryPreemptionLimit: recoveryBallotLimit})
+	coordinator := coordinator.NewCoordinator(r.Environment, allocation, coordinator.Options{
+		WaitForAllMembers: true, RecoveryPreemptionLimit: recoveryBallotLimit,
+	})
 	startedAt := r.Environment.Clock.GetElapsed()
 	coordinator.Recover(func(err error) {
 		r.windows.observeRecovery(allocation.Group, startedAt, err)

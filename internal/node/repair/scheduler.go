@@ -11,7 +11,9 @@ import (
 type Scheduler[K comparable] struct{ queue *queue[K] }
 
 // NewScheduler returns a scheduler whose run must call done exactly once. An error repeats the task after a backoff.
-func NewScheduler[K comparable](env *wire.Environment, concurrency int, maxBackoff time.Duration, run func(key K, done func(error))) *Scheduler[K] {
+func NewScheduler[K comparable](
+	env *wire.Environment, concurrency int, maxBackoff time.Duration, run func(key K, done func(error)),
+) *Scheduler[K] {
 	return &Scheduler[K]{newQueue(env, concurrency, maxBackoff, func(key K, done func(outcome)) {
 		run(key, func(err error) {
 			if err != nil {

@@ -114,7 +114,7 @@ func (r *Repairer) scheduleScrub() {
 }
 
 func (r *Repairer) needsNewPass(state *scrubState, requestedSerial uint64) bool {
-	return requestedSerial > state.Serial || !state.IsRunning && state.period != r.getScrubPeriod()
+	return requestedSerial > state.Serial || (!state.IsRunning && state.period != r.getScrubPeriod())
 }
 
 // hasRepairBacklog reports whether the scrub should yield. Rebuilds that have failed do not count.

@@ -55,7 +55,7 @@ func (r *Repairer) scrubNextFragments(state *scrubState) {
 			s.incomplete = append(s.incomplete, allocation)
 		}
 	}
-	r.throttle.charge(roleTarget, step.cost)
+	r.throttle.recordCost(roleTarget, step.cost)
 }
 
 // scrubAllocation reports whether it has reached the end of the allocation.
@@ -69,7 +69,8 @@ func (s *scrubStep) scrubAllocation() bool {
 		if !bytes.Equal(reference.Key, s.cursor.key) {
 			s.cursor.key, s.cursor.extent, s.cursor.stripe = bytes.Clone(reference.Key), 0, 0
 		}
-		if s.cost += readCost / 4; s.cost >= burstCost || !s.scrubExtents(reference.Extents) {
+		s.cost += readCost / 4
+		if s.cost >= burstCost || !s.scrubExtents(reference.Extents) {
 			return false
 		}
 	}

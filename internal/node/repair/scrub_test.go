@@ -191,7 +191,9 @@ func TestTemporaryReadErrorDiscardsNothing(t *testing.T) {
 		c.Nodes[member.Node].Store.SetReadError(syscall.EMFILE)
 	}
 	for slot, member := range c.Group.Members {
-		read := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "file"}, WithAnswer: true, WithFragment: true}
+		read := &wire.Read{
+			Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "file"}, WithAnswer: true, WithFragment: true,
+		}
 		require.NoError(t, client.CallNode(member.Node, read, new(wire.ReadReply)))
 		require.Zero(t, runScrub(t, c, member.Node, 1).DamagedCount)
 		// StatusOK without a fragment would tell a rebuild that the file is lost.

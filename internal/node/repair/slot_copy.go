@@ -39,7 +39,7 @@ func (r *Repairer) HasFinishedCopy(group *cluster.Group) bool {
 
 // PaceCopy charges the throttle for copied fragments, and calls next when the throttle and any pause allow more.
 func (r *Repairer) PaceCopy(fragments [][]byte, next func()) {
-	r.throttle.charge(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(wire.CountBytes(fragments))*byteCost)
+	r.throttle.recordCost(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(wire.CountBytes(fragments))*byteCost)
 	r.waitForThrottle(next)
 }
 

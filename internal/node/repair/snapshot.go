@@ -35,7 +35,7 @@ func (r *Repairer) serveFetchSnapshot(request *wire.FetchSnapshot, reply func(co
 	}
 	r.throttle.runPaced(roleSource, messageCost, func() {
 		page := r.readSnapshotPage(request)
-		r.throttle.charge(roleSource, getPageCost(page))
+		r.throttle.recordCost(roleSource, getPageCost(page))
 		reply(page)
 	})
 }

@@ -67,7 +67,8 @@ type installation struct {
 func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
 	s := &installation{repairer: r, allocation: allocation, transfer: r.Environment.IDs.NewID(), done: done}
 	request, isPending := r.getSnapshotRequest(allocation)
-	if s.group, _ = r.findMembership(allocation.Group); s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
+	s.group, _ = r.findMembership(allocation.Group)
+	if s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
 		s.peers = r.sortByHealth(r.listPeers(s.group))
 	}
 	if index := slices.IndexFunc(s.peers, func(peer cluster.SlotHolder) bool { return peer.Node == request.peer }); index > 0 {
@@ -95,7 +96,7 @@ func (s *installation) fetchPage(request *wire.FetchSnapshot) {
 		r.Environment.Clock.AfterFunc(min(delay, timerResolution), func() { s.fetchPage(request) })
 		return
 	}
-	r.throttle.charge(roleTarget, 4*messageCost)
+	r.throttle.recordCost(roleTarget, 4*messageCost)
 	request.IsUrgent = pending.isUrgent
 	reply := &wire.FetchSnapshotReply{}
 	r.Environment.Transport.Call(s.peers[0].Node, wire.ClassRepair, request, reply, func(err error) {
@@ -144,7 +145,7 @@ func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte)
 
 func (s *installation) storePage(reply *wire.FetchSnapshotReply, isFirst bool) {
 	r, err := s.repairer, errSnapshotRefused
-	r.throttle.charge(roleTarget, getPageCost(reply))
+	r.throttle.recordCost(roleTarget, getPageCost(reply))
 	r.replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
 	switch {
 	case err != nil:

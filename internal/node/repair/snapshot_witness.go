@@ -25,6 +25,6 @@ func (r *Repairer) serveFetchPageDigest(request *wire.FetchPageDigest) *wire.Fet
 	page := r.snapshots.readPage(request.Transfer, request.After, func(snapshot *replica.Snapshot) bool {
 		return isCommitted && snapshot.AdvanceTo(request.Version, r.Store)
 	})
-	r.throttle.charge(roleSource, messageCost+getPageCost(page))
+	r.throttle.recordCost(roleSource, messageCost+getPageCost(page))
 	return &wire.FetchDigestReply{Status: page.Status, Digest: computePageDigest(page)}
 }

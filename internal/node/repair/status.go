@@ -58,7 +58,9 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	var baselines []*Baseline
 	for _, group := range r.Catalog.GetGroups() {
 		if isSelected(group.ID) {
-			baselines = append(baselines, &Baseline{Group: group.ID, epoch: group.Epoch, isUnverified: !r.isStarted(group), active: map[uint64]uint64{}})
+			baselines = append(baselines, &Baseline{
+				Group: group.ID, epoch: group.Epoch, isUnverified: !r.isStarted(group), active: map[uint64]uint64{},
+			})
 		}
 	}
 	// Work moves from the group queues to the allocation queues and then into the inventory, so this order overlooks none.
@@ -105,7 +107,9 @@ func (b *Baseline) ListActive() map[uint64]uint64 { return b.active }
 // Summarize returns the status without the allocations whose serials are in excluded.
 // With any excluded, catch-ups do not count: the digest and the versions show what they would fetch.
 func (b *Baseline) Summarize(excluded map[uint64]uint64) GroupStatus {
-	status := GroupStatus{Group: b.Group, Epoch: b.epoch, IsUnverified: b.isUnverified, JoiningCount: b.admissionCount, LaggingCount: b.admissionCount}
+	status := GroupStatus{
+		Group: b.Group, Epoch: b.epoch, IsUnverified: b.isUnverified, JoiningCount: b.admissionCount, LaggingCount: b.admissionCount,
+	}
 	if len(excluded) == 0 {
 		status.LaggingCount = max(b.admissionCount, b.catchUpCount)
 	}

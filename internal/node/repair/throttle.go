@@ -105,15 +105,18 @@ func (s *latencySignal) addSample(latency time.Duration) {
 	}
 }
 
-// takeVerdict reports whether more than percent of the samples since the last call were late.
-func (s *latencySignal) takeVerdict(percent int64) bool {
+// resetAndCheckLateness reports whether more than percent of the samples since the last call were late.
+func (s *latencySignal) resetAndCheckLateness(percent int64) bool {
 	return 100*s.lateCount.Swap(0) > percent*s.sampleCount.Swap(0)
 }
 
 // newThrottle presumes load, because clients find a node that has just started only after a while.
 func newThrottle(clock wire.Clock, fixedShare float64) *throttle {
 	now := clock.GetElapsed()
-	t := &throttle{clock: clock, fixedShare: fixedShare, share: initialShare, adjustedAt: now, resetAt: now, refilledAt: now, balances: [roleCount]time.Duration{burstCost, burstCost}}
+	t := &throttle{
+		clock: clock, fixedShare: fixedShare, share: initialShare, adjustedAt: now, resetAt: now, refilledAt: now,
+		balances: [roleCount]time.Duration{burstCost, burstCost},
+	}
 	if fixedShare > 0 {
 		t.share = fixedShare
 	}
@@ -142,7 +145,8 @@ func (t *throttle) hasClients() bool {
 	return t.clock.GetElapsed()-time.Duration(t.requestTime.Load()) < idleTimeout
 }
 
-// observePeerLoad extends the throttling to a target that clients do not use yet, because it may share a machine or a link with nodes that they do use.
+// observePeerLoad extends the throttling to a target that clients do not use yet,
+// because it may share a machine or a link with nodes that they do use.
 func (t *throttle) observePeerLoad() { t.peerLoadTime.Store(int64(t.clock.GetElapsed())) }
 
 // isActive reports whether work is limited now.
@@ -188,8 +192,8 @@ func (t *throttle) getDelay(role role) time.Duration {
 	return min(time.Duration(float64(burstCost-t.balances[role])/t.share), idleTimeout)
 }
 
-// charge accounts for work that has started.
-func (t *throttle) charge(role role, cost time.Duration) {
+// recordCost accounts for work that has started.
+func (t *throttle) recordCost(role role, cost time.Duration) {
 	if !t.isActive() {
 		return
 	}
@@ -215,7 +219,7 @@ func (t *throttle) adjustShare(now time.Duration) {
 		return
 	}
 	floor := min(max(float64(t.writes.sampleCount.Load())*float64(writeCredit)/float64(now-t.adjustedAt), minShare), maxShare)
-	areWritesLate, areWakeUpsLate := t.writes.takeVerdict(maxLateWritePercent), t.wakeUps.takeVerdict(maxLateWakeUpPercent)
+	areWritesLate, areWakeUpsLate := t.writes.resetAndCheckLateness(maxLateWritePercent), t.wakeUps.resetAndCheckLateness(maxLateWakeUpPercent)
 	switch {
 	case now-t.adjustedAt > shareLifetime:
 		t.share, t.resetAt = initialShare, now
@@ -236,7 +240,7 @@ func (t *throttle) observeWakeUp(due time.Duration) {
 // The delay is at most idleTimeout, so no request of a peer times out on it.
 func (t *throttle) runPaced(role role, cost time.Duration, work func()) {
 	delay := t.getDelay(role)
-	t.charge(role, cost)
+	t.recordCost(role, cost)
 	if delay == 0 {
 		work()
 		return

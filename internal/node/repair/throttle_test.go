@@ -16,7 +16,7 @@ func runGreedyWorker(clock *virtualtime.Clock, limiter *throttle, duration, writ
 		limiter.requestTime.Store(int64(clock.GetElapsed()))
 		limiter.writes.addSample(writeLatency)
 		for limiter.getDelay(roleTarget) == 0 {
-			limiter.charge(roleTarget, readCost)
+			limiter.recordCost(roleTarget, readCost)
 			total += readCost
 		}
 	}
@@ -31,9 +31,10 @@ func TestThrottleFollowsLatencyBetweenFloorAndCeiling(t *testing.T) {
 	require.InEpsilon(t, maxShare, runGreedyWorker(clock, limiter, time.Second, time.Millisecond), 0.1)
 
 	runGreedyWorker(clock, limiter, 800*time.Millisecond, time.Second)
-	require.InEpsilon(t, float64(writeCredit)/float64(time.Millisecond), runGreedyWorker(clock, limiter, 500*time.Millisecond, time.Second), 0.1)
+	require.InEpsilon(t, float64(writeCredit)/float64(time.Millisecond),
+		runGreedyWorker(clock, limiter, 500*time.Millisecond, time.Second), 0.1)
 
-	limiter.charge(roleTarget, time.Hour)
+	limiter.recordCost(roleTarget, time.Hour)
 	require.Positive(t, limiter.getDelay(roleTarget))
 	require.Zero(t, limiter.getDelay(roleSource))
 	clock.Advance(idleTimeout)

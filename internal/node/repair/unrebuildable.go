@@ -46,7 +46,8 @@ func (r *Repairer) GetUnrebuildableFiles() (files []UnrebuildableFile) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, allocation := range slices.SortedFunc(maps.Keys(r.stalledRebuilds), cluster.AllocationID.Compare) {
-		if files = append(files, r.stalledRebuilds[allocation].files...); len(files) >= MaxUnrebuildableFiles {
+		files = append(files, r.stalledRebuilds[allocation].files...)
+		if len(files) >= MaxUnrebuildableFiles {
 			return files[:MaxUnrebuildableFiles]
 		}
 	}

@@ -59,7 +59,7 @@ func (c *catalogCopy) readEntries(group cluster.GroupID) map[cluster.AllocationI
 	for id, header := range replica.ScanReplicas(snapshot, group) {
 		_, isStored := entries[id]
 		hasHistory := header.State.Head.Version > 0 || len(header.TailWithoutFragments) > 0
-		if header.State.Deleted || hasHistory && !isStored {
+		if header.State.Deleted || (hasHistory && !isStored) {
 			entries[id] = api.CatalogEntry{Allocation: api.Allocation{ID: id}, IsDeleted: header.State.Deleted}
 		}
 	}
@@ -141,7 +141,7 @@ func (c *catalogCopy) synchronizeGroup(ctx context.Context, client *api.NodeClie
 		own, isOwn := unknown[entry.ID]
 		isDeletionNew := own.IsDeleted && !entry.IsDeleted
 		isNameNew := entry.HasProvisionalName() && own.Name != "" && own.Name != entry.Name
-		if !isOwn || !isDeletionNew && !isNameNew {
+		if !isOwn || (!isDeletionNew && !isNameNew) {
 			delete(unknown, entry.ID)
 		}
 		if !isDeletionNew {

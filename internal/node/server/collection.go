@@ -18,7 +18,9 @@ const coordinatorCapacity = 256
 
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
 func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environment) gc.Options {
-	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
+		Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
+	})
 	context.AfterFunc(ctx, gateways.Close)
 	s.router = router.New(router.Config{
 		Environment: env, Gateways: gateways, ListGateways: s.control.ListCachedGateways,

@@ -42,7 +42,7 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		s.requestCounts[kind].Add(1)
 		// These two waits are the backpressure of bulk transfers, which have their own connections.
 		if kind == wire.KindStage {
-			s.disk.store.WaitForUploadRoom(len(payload))
+			s.disk.store.WaitForUploadCapacity(len(payload))
 		}
 		if kind == wire.KindFetchFragments && class == wire.ClassBulk {
 			handleBulkFetch(payload, responder)

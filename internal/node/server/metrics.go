@@ -34,6 +34,7 @@ func (s *server) WriteMetrics(w monitoring.Writer) {
 		w.WriteGauge("node_missing_fragments", "Fragments that this node must rebuild.", float64(backlog.MissingFragmentCount))
 		w.WriteGauge("node_repair_items_per_second", "Recent rate of finished catch-ups, admissions and fragments.", backlog.ItemRate)
 		w.WriteGauge("node_repair_throttle_ratio", "Share of one core that repair may use, or 0 without a limit.", backlog.Share)
-		w.WriteGauge("node_unrebuildable_files", "Files with fewer than 6 intact fragments, up to 100.", float64(len(s.node.GetRepairer().GetUnrebuildableFiles())))
+		w.WriteGauge("node_unrebuildable_files", "Files with fewer than 6 intact fragments, up to 100.",
+			float64(len(s.node.GetRepairer().GetUnrebuildableFiles())))
 	})
 }

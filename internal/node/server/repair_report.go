@@ -26,6 +26,8 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 	}
 	report.Findings = append(report.Findings, s.listStallFindings()...)
 	for _, file := range repairer.GetUnrebuildableFiles() {
-		report.UnrebuildableFiles = append(report.UnrebuildableFiles, api.UnrebuildableFile{AllocationID: file.Allocation, Path: file.Path, Kind: referenceKindNames[file.Kind]})
+		report.UnrebuildableFiles = append(report.UnrebuildableFiles, api.UnrebuildableFile{
+			AllocationID: file.Allocation, Path: file.Path, Kind: referenceKindNames[file.Kind],
+		})
 	}
 }

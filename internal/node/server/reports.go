@@ -90,7 +90,8 @@ func (s *server) verifyTargets(request *api.ReportRequest) (reports []api.GroupR
 	}
 	pending := slices.Clone(verifications)
 	for deadline, interval := time.Now().Add(verificationTimeout), verificationInterval; ; interval *= 2 {
-		if pending = slices.DeleteFunc(pending, (*repair.Verification).Poll); len(pending) == 0 || time.Now().After(deadline) {
+		pending = slices.DeleteFunc(pending, (*repair.Verification).Poll)
+		if len(pending) == 0 || time.Now().After(deadline) {
 			break
 		}
 		time.Sleep(interval)

@@ -163,7 +163,7 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 		}
 	}
 	// The next read of damaged bytes may yield a fragment.
-	return isIntact && !hasDamage || v.isRebuilt
+	return (isIntact && !hasDamage) || v.isRebuilt
 }
 
 // isReleased reports whether the controllers confirm that the group needs nothing from the node. Its absence from the map is no proof.

@@ -13,7 +13,8 @@ const (
 )
 
 // timerDelays has the lateness of recent timers, which is what a request that arrived at their due time would have waited.
-// One report's latency is a single sample, which can miss a process that runs only part of the time. journal/slow-node-drain.md has an example.
+// One report's latency is a single sample, which can miss a process that runs only part of the time.
+// journal/slow-node-drain.md has an example.
 type timerDelays struct {
 	mutex   sync.Mutex
 	samples [timerSampleCount]timerSample

@@ -129,7 +129,8 @@ func BenchmarkMillionFiles(b *testing.B) {
 	workload.saveFiles(fileCount, 128)
 	store, random := workload.store, rand.New(rand.NewPCG(1, 1))
 	openFile := func(file int) {
-		if _, err := store.ReadFragment(makeBenchmarkKey(kv.SpaceFragment, file)); err != nil || store.Get(makeBenchmarkKey(kv.SpaceFile, file)) == nil {
+		if _, err := store.ReadFragment(makeBenchmarkKey(kv.SpaceFragment, file)); err != nil ||
+			store.Get(makeBenchmarkKey(kv.SpaceFile, file)) == nil {
 			b.Fatalf("file %d is missing: %v", file, err)
 		}
 	}

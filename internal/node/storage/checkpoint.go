@@ -211,7 +211,8 @@ func (c *checkpointer) advanceState(changes map[segmentID]int64) {
 	defer c.stateMutex.Unlock()
 	c.state = c.frozenState
 	for id, change := range changes {
-		if c.liveBytes[id] += change; c.liveBytes[id] == 0 {
+		c.liveBytes[id] += change
+		if c.liveBytes[id] == 0 {
 			delete(c.liveBytes, id)
 		}
 	}

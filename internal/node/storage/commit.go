@@ -26,7 +26,7 @@ const (
 
 // claimCommit reports whether the caller must start a commit. It requires the mutex.
 func (l *commitLog) claimCommit() bool {
-	if l.isCommitting || l.isStopped || !l.isSyncRequested && !l.isRotationRequested {
+	if l.isCommitting || l.isStopped || (!l.isSyncRequested && !l.isRotationRequested) {
 		return false
 	}
 	l.isCommitting = true

@@ -159,7 +159,8 @@ func collectCrashImages(filesystem *crashableFS, unsyncedPercent int, syncedCoun
 	run(interceptWrites(filesystem, func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if index++; index%operationStride == 0 {
+		index++
+		if index%operationStride == 0 {
 			image := crashImage{syncedCount: syncedCount.Load(), label: fmt.Sprintf("operation %d %+v", index, operation)}
 			image.filesystem = filesystem.cutPower(unsyncedPercent, index)
 			images = append(images, image)

@@ -96,7 +96,8 @@ func (s *Store) fillFilter(filter *keyFilter, space kv.Space) (err error) {
 	count, workStart := 0, time.Now()
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		filter.addKey(iterator.Key(), hashKey(iterator.Key()))
-		if count++; count%filterScanLength == 0 {
+		count++
+		if count%filterScanLength == 0 {
 			err = s.sleep(time.Since(workStart))
 			workStart = time.Now()
 		}

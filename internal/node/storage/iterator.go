@@ -24,7 +24,8 @@ func (c *memtableCursor) loadBatch(start, upper []byte, includeStart bool) {
 	for item := range c.table.scanEntries(start, upper) {
 		if includeStart || c.size > 0 || !bytes.Equal(start, item.key) {
 			c.batch[c.size] = item
-			if c.size++; c.size == len(c.batch) {
+			c.size++
+			if c.size == len(c.batch) {
 				return
 			}
 		}
@@ -105,7 +106,8 @@ func (m *mergingIterator) skipKey() {
 		if !cursor.isValid() || !bytes.Equal(cursor.batch[cursor.index].key, m.key) {
 			continue
 		}
-		if cursor.index++; cursor.index == cursorBatchSize {
+		cursor.index++
+		if cursor.index == cursorBatchSize {
 			m.store.mutex.RLock()
 			cursor.loadBatch(cursor.batch[cursorBatchSize-1].key, m.upper, false)
 			m.store.mutex.RUnlock()

@@ -70,7 +70,7 @@ func (o *keyOrder) visitKeys(lower, upper []byte, visit func(reference) bool) {
 		}
 		keys := o.sortKeys(p)
 		for _, key := range keys[o.searchKeys(keys, lower):] {
-			if upper != nil && bytes.Compare(o.getKey(key), upper) >= 0 || !visit(key) {
+			if (upper != nil && bytes.Compare(o.getKey(key), upper) >= 0) || !visit(key) {
 				return false
 			}
 		}

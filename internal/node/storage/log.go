@@ -13,7 +13,7 @@ import (
 )
 
 // Writers wait while the pending frame exceeds a limit. The lower limit for bulk writes bounds the data that a
-// small write's sync has to carry. It leaves room for the uploads that pass WaitForUploadRoom together.
+// small write's sync has to carry. It leaves room for the uploads that pass WaitForUploadCapacity together.
 const (
 	maxPendingBytes     = 8 << 20
 	maxPendingBulkBytes = maxUploadShare + 1<<20
@@ -97,8 +97,8 @@ func (l *commitLog) getPendingRange() (start, end address) {
 	return l.pending.address, l.pending.getEnd()
 }
 
-// waitForRoom applies backpressure to a write of size bytes.
-func (l *commitLog) waitForRoom(size int) {
+// waitForCapacity applies backpressure to a write of size bytes.
+func (l *commitLog) waitForCapacity(size int) {
 	limit := maxPendingBytes
 	if size >= bulkSize {
 		limit = maxPendingBulkBytes
@@ -142,7 +142,8 @@ func (l *commitLog) syncLazily() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delay := l.lazySyncDelay - time.Since(l.pendingTime)
-	if l.isTimerArmed = delay > 0 && !l.isStopped; l.isTimerArmed {
+	l.isTimerArmed = delay > 0 && !l.isStopped
+	if l.isTimerArmed {
 		l.lazyTimer.Reset(delay)
 		return
 	}

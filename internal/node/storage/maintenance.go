@@ -55,7 +55,8 @@ func (s *Store) runCheckpointer() {
 			s.isQuiet.Store(false)
 		case <-s.maintenanceTimer.C:
 			growth := s.finishInterval(&previousEnd)
-			if age++; growth > 0 && age < maxCheckpointAge && s.GetSpaceLevel() == kv.SpaceAvailable {
+			age++
+			if growth > 0 && age < maxCheckpointAge && s.GetSpaceLevel() == kv.SpaceAvailable {
 				continue
 			}
 		}

@@ -94,7 +94,7 @@ func (t *entryTable) getFirstIndex(hash keyHash) int {
 func (t *entryTable) findSlot(key []byte, hash keyHash) *slot {
 	for index := t.getFirstIndex(hash); ; index++ {
 		s := &t.slots[index&(len(t.slots)-1)]
-		if *s == 0 || (*s^slot(hash))>>referenceBits == 0 && bytes.Equal(t.getKey(s.getKey()), key) {
+		if *s == 0 || ((*s^slot(hash))>>referenceBits == 0 && bytes.Equal(t.getKey(s.getKey()), key)) {
 			return s
 		}
 	}

@@ -29,7 +29,8 @@ func (s *Store) getValue(key []byte, mode readMode) []byte {
 	hash := hashKey(key)
 	s.mutex.RLock()
 	value, found := s.memtables.findValue(key, hash)
-	if found = found || !s.filter.Load().mayContain(key, hash); !found {
+	found = found || !s.filter.Load().mayContain(key, hash)
+	if !found {
 		value, found = s.cache.findValue(key, hash)
 	}
 	generation := s.generation

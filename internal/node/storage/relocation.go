@@ -112,7 +112,8 @@ func (r *relocation) copyIfLive(key, value []byte, source location) {
 
 // countScannedBytes flushes and pauses after each packFrameSize bytes.
 func (r *relocation) countScannedBytes(count int) error {
-	if r.scannedBytes += count; r.scannedBytes < packFrameSize {
+	r.scannedBytes += count
+	if r.scannedBytes < packFrameSize {
 		return nil
 	}
 	if err := r.flushFrame(); err != nil {
@@ -175,7 +176,8 @@ func (s *Store) installMoves(moves []move) (undecided []move) {
 func (s *Store) recheckMoves(moves []move) (current []move) {
 	for _, move := range moves {
 		var isCurrent bool
-		if move.generation, isCurrent = s.isCurrentLocation(move.key, move.source); isCurrent {
+		move.generation, isCurrent = s.isCurrentLocation(move.key, move.source)
+		if isCurrent {
 			current = append(current, move)
 		}
 	}

@@ -52,7 +52,7 @@ func (f SegmentFile) ScanFragments(visit func(key, fragment []byte)) (isIntact b
 			}
 		})
 		isFinalPadding := isPadding && end == len(content)
-		isIntact = isIntact && (isFinalPadding || isValid && err == nil)
+		isIntact = isIntact && (isFinalPadding || (isValid && err == nil))
 		start = end
 	}
 	return isIntact
@@ -68,7 +68,8 @@ func (f SegmentFile) readContent() (content []byte, isComplete bool) {
 	content, isComplete = make([]byte, f.Size), true
 	for offset := 0; offset < len(content); {
 		length, err := file.ReadAt(content[offset:], int64(offset))
-		if offset += length; err != nil {
+		offset += length
+		if err != nil {
 			offset, isComplete = (offset/directAlignment+1)*directAlignment, false
 		}
 	}

@@ -150,7 +150,8 @@ func (w *segmentWriter) zeroFillAfter(f *frame, sizeLimit int64) error {
 		return nil
 	}
 	length := w.getZeroFillLength(f, sizeLimit)
-	if w.smallFrameBytes += int64(len(f.data)); length == 0 {
+	w.smallFrameBytes += int64(len(f.data))
+	if length == 0 {
 		return nil
 	}
 	return w.writeAt(zeros[:length], f.getEnd().getOffset())

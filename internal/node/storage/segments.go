@@ -88,7 +88,7 @@ func loadSegments(d *directory) (*segmentSet, error) {
 // isPristine reports whether nothing was ever written to the log.
 func (s *segmentSet) isPristine() bool {
 	segments := s.listSegments()
-	return len(segments) == 0 || len(segments) == 1 && segments[0].id == firstLogSegment && s.totalSize.Load() == 0
+	return len(segments) == 0 || (len(segments) == 1 && segments[0].id == firstLogSegment && s.totalSize.Load() == 0)
 }
 
 func (s *segmentSet) addSegment(id segmentID) *segment {

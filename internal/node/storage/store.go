@@ -178,7 +178,7 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	for _, mutation := range mutations {
 		size += len(mutation.Key) + len(mutation.Value)
 	}
-	s.log.waitForRoom(size)
+	s.log.waitForCapacity(size)
 
 	s.lockForWrite()
 	defer s.mutex.Unlock()

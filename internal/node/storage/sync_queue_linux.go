@@ -93,7 +93,8 @@ func (q *syncQueue) submitSync(descriptor uintptr, receiver int) bool {
 func (q *syncQueue) pollSync() (isComplete bool, err error) {
 	var event aioEvent
 	var timeout unix.Timespec
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)),
+		uintptr(unsafe.Pointer(&timeout)), 0)
 	switch {
 	case errno == unix.EINTR:
 		return q.pollSync()

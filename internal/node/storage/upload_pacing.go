@@ -24,9 +24,9 @@ func (c *uploadCredit) observeWrite(size int) {
 // getShare is half the credit, so that a frame's own fragments cannot keep raising its limit.
 func (c *uploadCredit) getShare() int { return min(max(int(*c)/2, minUploadShare), maxUploadShare) }
 
-// WaitForUploadRoom delays an uploaded fragment of size bytes while the pending frame has its share of them. Unlike
+// WaitForUploadCapacity delays an uploaded fragment of size bytes while the pending frame has its share of them. Unlike
 // the wait in Write, it can precede the caller's locks, so it delays no other request for the same allocation.
-func (s *Store) WaitForUploadRoom(size int) {
+func (s *Store) WaitForUploadCapacity(size int) {
 	l := s.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

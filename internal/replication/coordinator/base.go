@@ -92,7 +92,9 @@ func (b *baseTracker) recordRequest(slot cluster.Slot) uint64 {
 	return b.lastSerial
 }
 
-func (b *baseTracker) addReport(serial uint64, epoch cluster.Epoch, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements) {
+func (b *baseTracker) addReport(
+	serial uint64, epoch cluster.Epoch, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements,
+) {
 	for _, group := range slices.Backward(b.groups) {
 		if group.serial > serial {
 			continue
@@ -124,7 +126,7 @@ func (c *Coordinator) sendProbes() {
 		slots = cluster.AllSlots &^ last.asked
 	}
 	// A stalled term learns from a probe that it is fenced, and a stalled Prepare that the holder has abandoned its batches.
-	if c.hasReached(max(c.findOldestSubmission().submittedAt, c.progressAt, c.bases.lastStallProbe) + stallProbeInterval) {
+	if c.waitUntil(max(c.findOldestSubmission().submittedAt, c.progressAt, c.bases.lastStallProbe) + stallProbeInterval) {
 		c.bases.lastStallProbe = c.now
 		c.wakeAt = min(c.wakeAt, c.now+stallProbeInterval)
 		slots |= c.getIdleMembers()
@@ -183,7 +185,7 @@ func (c *Coordinator) yieldWithBaseVersions(t *term) {
 	if t.yieldAt == 0 {
 		t.yieldAt, t.awaitedGroup = c.now+briefVoteWait, c.bases.getLastGroup()
 	}
-	if t.awaitedGroup == nil || c.isBoundFinal(t, t.awaitedGroup) || c.hasReached(t.yieldAt) {
+	if t.awaitedGroup == nil || c.isBoundFinal(t, t.awaitedGroup) || c.waitUntil(t.yieldAt) {
 		c.yieldTerm()
 	}
 }

@@ -52,6 +52,7 @@ func getGroupHealth(transport wire.Transport, group *cluster.Group) (health grou
 // advanceChain decides, extends and sends the chain of an active term.
 func (c *Coordinator) advanceChain(t *term) {
 	c.decideBatches(t)
+	t.assertOrder()
 	if len(t.chain) == 0 && len(c.queue) == 0 {
 		return
 	}
@@ -115,7 +116,8 @@ func (t *term) hasPipelineCapacity() bool {
 
 func (c *Coordinator) isBatchDue(t *term) bool {
 	undecided := t.getUndecided()
-	return len(undecided) < unpacedBatches || len(c.queue) == 0 || c.hasReached(undecided[len(undecided)-1].createdAt+t.decisionTime/pacedBatches)
+	return len(undecided) < unpacedBatches || len(c.queue) == 0 ||
+		c.waitUntil(undecided[len(undecided)-1].createdAt+t.decisionTime/pacedBatches)
 }
 
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
@@ -145,7 +147,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	}
 	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now, health.down|health.slow == 0)
 	for _, s := range writes {
-		s.exposures = append(s.exposures, entry.exposure)
+		s.deliveries = append(s.deliveries, entry.delivery)
 	}
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
@@ -158,8 +160,8 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 	takenCount, byteCount := 0, 0
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
-		if (s.isRecovery || needsSpace) && s.firstTerm > t.number || !s.isRecovery && t.needsEmptyBatch() ||
-			len(writes) == history.MaxBatchOperations || len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes {
+		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) ||
+			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break
 		}
 		takenCount++
@@ -167,8 +169,9 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 		case s.isRecovery:
 			recoveries = append(recoveries, s)
 		case needsSpace:
-			c.failSubmission(s, fmt.Errorf("%w: %d of the allocation's %d nodes have full disks, on which deleted files stay until their retention ends",
-				wire.ErrNoSpace, t.lowSpace.Count(), cluster.MemberCount))
+			c.failSubmission(s,
+				fmt.Errorf("%w: %d of the allocation's %d nodes have full disks, on which deleted files stay until their retention ends",
+					wire.ErrNoSpace, t.lowSpace.Count(), cluster.MemberCount))
 		case s.isConfirmationOutdated(t.group.Epoch):
 			if s.ConfirmedEpoch > t.group.Epoch {
 				c.env.Directory.RequestRefresh()
@@ -249,7 +252,8 @@ func (c *Coordinator) releaseDecided(t *term, health groupHealth) {
 		if lacking&^health.slow == 0 {
 			maxAge = maxSlowRetainedAge
 		}
-		if lacking != 0 && len(decided)-releasedCount <= wire.MaxRetainedBatches && byteCount <= maxRetainedBytes && !c.hasReached(entry.createdAt+maxAge) {
+		if lacking != 0 && len(decided)-releasedCount <= wire.MaxRetainedBatches && byteCount <= maxRetainedBytes &&
+			!c.waitUntil(entry.createdAt+maxAge) {
 			break
 		}
 		releasedCount++

@@ -133,7 +133,7 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.shortestTimeout = min(c.shortestTimeout, s.getTimeout())
 	c.pendingCount++
 	c.pendingBytes += s.byteCount
-	if c.pendingCount > maxPendingCount || c.pendingCount > 1 && c.pendingBytes > maxPendingBytes {
+	if c.pendingCount > maxPendingCount || (c.pendingCount > 1 && c.pendingBytes > maxPendingBytes) {
 		c.failSubmission(s, wire.ErrOverloaded)
 		return
 	}
@@ -162,7 +162,9 @@ func (c *Coordinator) isTermOutdated() bool {
 
 // Recover completes or rolls back every tentative batch, and admits joining members, under a new ballot.
 func (c *Coordinator) Recover(done func(error)) {
-	c.Submit(&Submission{isRecovery: true, PreemptionLimit: c.options.RecoveryPreemptionLimit}, func(_ history.Result, err error) { done(err) })
+	c.Submit(&Submission{isRecovery: true, PreemptionLimit: c.options.RecoveryPreemptionLimit}, func(_ history.Result, err error) {
+		done(err)
+	})
 }
 
 // Withdraw ends a submission without calling its done, after which Submission.MayBeApplied
@@ -179,7 +181,7 @@ func (c *Coordinator) Withdraw(s *Submission) bool {
 			if i := slices.Index(entry.submissions, s); i >= 0 {
 				// The batch stays in the chain, so it may still be sent even if it has not been.
 				entry.submissions[i] = nil
-				entry.exposure.acceptCount++
+				entry.delivery.acceptCount++
 			}
 		}
 	}
@@ -226,15 +228,15 @@ func (c *Coordinator) handleTimer() {
 	c.endEvent()
 }
 
-// hasReached reports whether deadline has passed, and otherwise schedules an advance for it.
-func (c *Coordinator) hasReached(deadline time.Duration) bool {
+// waitUntil schedules an advance for deadline, unless it has passed. It never blocks.
+func (c *Coordinator) waitUntil(deadline time.Duration) (hasPassed bool) {
 	if deadline > c.now {
 		c.wakeAt = min(c.wakeAt, deadline)
 	}
 	return deadline <= c.now
 }
 
-func (c *Coordinator) scheduleRetry() { c.hasReached(c.now + retryInterval) }
+func (c *Coordinator) scheduleRetry() { c.waitUntil(c.now + retryInterval) }
 
 func (c *Coordinator) advance() {
 	for {
@@ -267,7 +269,7 @@ func (c *Coordinator) isMapNewer(t *term) bool {
 // expireSubmissions ends the submissions that have seen no progress for their timeout, and with them the term.
 func (c *Coordinator) expireSubmissions() {
 	oldest := c.findOldestSubmission()
-	if oldest == nil || !c.hasReached(max(oldest.submittedAt, c.progressAt)+c.shortestTimeout) {
+	if oldest == nil || !c.waitUntil(max(oldest.submittedAt, c.progressAt)+c.shortestTimeout) {
 		return
 	}
 	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
@@ -276,7 +278,7 @@ func (c *Coordinator) expireSubmissions() {
 	for s := range c.listPending {
 		earliestExpiry, c.shortestTimeout = min(earliestExpiry, getExpiry(s)), min(c.shortestTimeout, s.getTimeout())
 	}
-	if !c.hasReached(earliestExpiry) {
+	if !c.waitUntil(earliestExpiry) {
 		return
 	}
 	cause := makeStaleMapError(c.allocation)
@@ -285,7 +287,7 @@ func (c *Coordinator) expireSubmissions() {
 		c.endTerm()
 	}
 	c.failQueued(func(s *Submission) error {
-		if c.hasReached(getExpiry(s)) {
+		if c.waitUntil(getExpiry(s)) {
 			return cause
 		}
 		return nil
@@ -335,7 +337,8 @@ func (c *Coordinator) yieldTerm() {
 	}
 	c.contentionLevel = min(c.contentionLevel+1, maxContentionLevel)
 	c.queue = slices.DeleteFunc(c.queue, func(s *Submission) bool {
-		if s.preemptionCount++; s.preemptionCount != s.PreemptionLimit {
+		s.preemptionCount++
+		if s.preemptionCount != s.PreemptionLimit {
 			return false
 		}
 		c.completeSubmission(s, history.Result{}, wire.ErrContended)

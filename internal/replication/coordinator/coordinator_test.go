@@ -57,7 +57,9 @@ func TestRecoveryRollsBackBatchWithDamagedSixthFragment(t *testing.T) {
 	s := newScenario(t)
 	s.startWrite("012345", "x", "X")
 	holder := s.getMember(0)
-	require.True(t, holder.store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{Blob: holder.loadTail(t)[0].InlineBlobs[0].ID, Slot: holder.replica.GetHeader().Slot})))
+	require.True(t, holder.store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{
+		Blob: holder.loadTail(t)[0].InlineBlobs[0].ID, Slot: holder.replica.GetHeader().Slot,
+	})))
 	s.completeWrite(allMembers)
 	requireConverged(s)
 	s.requireContent(allMembers, "x", "")
@@ -67,7 +69,9 @@ func TestRecoveryEndsWithDamagedFragmentAndThreeJoiningMembers(t *testing.T) {
 	s := newScenario(t)
 	s.startWrite("012345", "x", "X")
 	holder := s.getMember(0)
-	require.True(t, holder.store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{Blob: holder.loadTail(t)[0].InlineBlobs[0].ID, Slot: holder.replica.GetHeader().Slot})))
+	require.True(t, holder.store.CorruptFragment(replica.MakeFragmentKey(testAllocation, wire.FragmentAddress{
+		Blob: holder.loadTail(t)[0].InlineBlobs[0].ID, Slot: holder.replica.GetHeader().Slot,
+	})))
 	s.replaceMembers("789")
 	s.completeWrite(allMembers)
 	requireConverged(s)

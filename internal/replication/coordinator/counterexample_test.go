@@ -126,7 +126,9 @@ func stageBlob(s *scenario, path, content string) (*Submission, cluster.UniqueID
 		request := &wire.Stage{Epoch: s.group.Epoch, Address: wire.FragmentAddress{Blob: blob.ID, Slot: slot}, Fragment: fragments[slot]}
 		require.Equal(s.t, wire.StatusOK, s.getMember(slot).replica.Stage(request))
 	}
-	submission := makeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
+	submission := makeChange(history.Change{
+		Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}},
+	})
 	submission.ConfirmedEpoch = s.group.Epoch
 	return submission, blob.ID
 }

@@ -46,7 +46,7 @@ func (p *preparation) getAnswered() cluster.SlotSet { return p.voting | p.joinin
 
 // startTerm picks a ballot if a submission waits and the map is current.
 func (c *Coordinator) startTerm() bool {
-	if len(c.queue) == 0 || !c.hasReached(c.backoffUntil) {
+	if len(c.queue) == 0 || !c.waitUntil(c.backoffUntil) {
 		return false
 	}
 	group := c.env.Directory.GetGroup(c.allocation.Group)
@@ -93,7 +93,7 @@ func (c *Coordinator) advancePrepare(t *term) {
 // isBlockedByHeldMinority reports whether a quorum needs members that name another home, because further ones are down.
 func (c *Coordinator) isBlockedByHeldMinority(t *term) bool {
 	p := t.prepare
-	return p.held != 0 && p.plan == nil && selectHealthy(c.env.Transport, t.group, p.pending) == 0 && c.hasReached(p.retryAt)
+	return p.held != 0 && p.plan == nil && selectHealthy(c.env.Transport, t.group, p.pending) == 0 && c.waitUntil(p.retryAt)
 }
 
 // yieldToHolder ends the term, and returns the submissions that may go to holder.
@@ -129,10 +129,10 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if t.errors.getDenied().Count() > toleratedCount && selectHealthy(c.env.Transport, t.group, t.prepare.pending) == 0 {
 		c.failQueued(func(*Submission) error { return wire.ErrPermission })
 	}
-	if t.errors.getUnreachable().Count() > toleratedCount && c.hasReached(t.prepare.startedAt+refusalDelay/4) {
+	if t.errors.getUnreachable().Count() > toleratedCount && c.waitUntil(t.prepare.startedAt+refusalDelay/4) {
 		var cause error
 		c.failQueued(func(s *Submission) error {
-			if s.MayBeApplied() || !c.hasReached(s.submittedAt+refusalDelay) {
+			if s.MayBeApplied() || !c.waitUntil(s.submittedAt+refusalDelay) {
 				return nil
 			}
 			if cause == nil {
@@ -156,17 +156,17 @@ func selectHealthy(transport wire.Transport, group *cluster.Group, slots cluster
 func (c *Coordinator) shouldAwaitVotes(t *term) bool {
 	p := t.prepare
 	if c.options.WaitForAllMembers {
-		return p.pending != 0 && !c.hasReached(p.quorumAt+longVoteWait)
+		return p.pending != 0 && !c.waitUntil(p.quorumAt+longVoteWait)
 	}
 	// Further replies may show that a kept batch was not acknowledged, which makes it a conflict for the waiting writes.
 	mayChange := len(p.plan.undone) > 0 || len(p.plan.kept) > 0 || t.lowSpace != 0
-	return mayChange && selectHealthy(c.env.Transport, t.group, p.pending) != 0 && !c.hasReached(p.quorumAt+briefVoteWait)
+	return mayChange && selectHealthy(c.env.Transport, t.group, p.pending) != 0 && !c.waitUntil(p.quorumAt+briefVoteWait)
 }
 
 func (c *Coordinator) sendPrepares(t *term) {
 	p := t.prepare
 	slots := cluster.AllSlots &^ (p.getAnswered() | p.pending | t.fenced)
-	if p.plan != nil || !c.hasReached(p.retryAt) {
+	if p.plan != nil || !c.waitUntil(p.retryAt) {
 		return
 	}
 	p.retryAt = c.now + retryInterval
@@ -208,7 +208,8 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 	p := t.prepare
 	p.pending.Remove(slot)
 	p.held.Remove(slot)
-	if t.errors[slot] = wire.GetReplyError(reply.Status, err); err != nil {
+	t.errors[slot] = wire.GetReplyError(reply.Status, err)
+	if err != nil {
 		return
 	}
 	if reply.LowSpace {
@@ -218,7 +219,8 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 	switch reply.Status {
 	case wire.StatusOK:
 		v, err := parseVote(slot, reply)
-		if t.errors[slot] = err; err != nil {
+		t.errors[slot] = err
+		if err != nil {
 			return
 		}
 		p.votes = append(p.votes, v)

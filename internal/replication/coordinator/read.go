@@ -52,7 +52,8 @@ func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, mi
 	if c.env.Transport.ShouldSendSpares() {
 		r.spareCount = spareCount
 	}
-	if r.group = c.env.Directory.GetGroup(c.allocation.Group); r.hasStaleMap() {
+	r.group = c.env.Directory.GetGroup(c.allocation.Group)
+	if r.hasStaleMap() {
 		c.env.Directory.RequestRefresh()
 	} else {
 		r.rule.leadership = c.getLeadership(r.group)
@@ -178,7 +179,8 @@ func (r *quorumRead) askMembers(count int, excluded cluster.SlotSet) {
 	for _, preferred := range [...]cluster.SlotSet{cluster.AllSlots &^ (health.slow | health.down), health.slow, health.down} {
 		for slot := range (preferred &^ (excluded | r.asked)).All() {
 			r.askMember(slot)
-			if count--; count == 0 {
+			count--
+			if count == 0 {
 				return
 			}
 		}
@@ -222,7 +224,8 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 }
 
 func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err error) {
-	if r.errors[slot] = wire.GetReplyError(reply.Status, err); err != nil {
+	r.errors[slot] = wire.GetReplyError(reply.Status, err)
+	if err != nil {
 		return
 	}
 	if reply.Status == wire.StatusNotMember {
@@ -242,7 +245,8 @@ func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err e
 
 func (r *quorumRead) restartOnNewerMap() {
 	c := r.coordinator
-	if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= r.minEpoch && (r.group == nil || group.Epoch > r.group.Epoch) {
+	if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= r.minEpoch &&
+		(r.group == nil || group.Epoch > r.group.Epoch) {
 		minEpoch := r.minEpoch
 		r.conclusion = func() { c.startRead(r.options, r.startedAt, minEpoch, r.done) }
 	}
@@ -317,13 +321,14 @@ func (r *quorumRead) handleTimer() {
 }
 
 func (r *quorumRead) expireRead(elapsed time.Duration) {
-	isHopeless := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
+	isQuorumUnreachable := !r.rule.hasQuorum() && r.errors.getUnreachable().Count() > cluster.MemberCount-cluster.DataCount
 	switch {
-	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isHopeless:
+	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isQuorumUnreachable:
 	case r.hasStaleMap():
 		r.failRead(makeStaleMapError(r.coordinator.allocation))
 	case r.phase == phaseDecision:
-		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes", wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
+		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes",
+			wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
 	default:
 		r.failRead(r.errors.MakeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
 	}

@@ -62,7 +62,8 @@ func (r *quorumRead) runRecovery() {
 			finish(err)
 			return
 		}
-		c.env.Transport.Call(r.chooseRecoveringNode(), wire.ClassForeground, &wire.Recover{Allocation: c.allocation}, new(wire.StatusReply), finish)
+		c.env.Transport.Call(r.chooseRecoveringNode(), wire.ClassForeground, &wire.Recover{Allocation: c.allocation},
+			new(wire.StatusReply), finish)
 	})
 }
 

@@ -108,7 +108,7 @@ func (r *readRule) chooseAnswer(cachedBlob cluster.UniqueID) (chosen *wire.ReadR
 	chosenCount := 0
 	for slot := range r.replied.All() {
 		reply := r.replies[slot]
-		if reply.Answer == nil || reply.AnswerVersion < r.version || chosen != nil && chosen.Blob == reply.Blob {
+		if reply.Answer == nil || reply.AnswerVersion < r.version || (chosen != nil && chosen.Blob == reply.Blob) {
 			continue
 		}
 		if reply.Blob == cachedBlob && !cachedBlob.IsZero() {

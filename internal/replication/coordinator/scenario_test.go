@@ -49,7 +49,10 @@ func (m *testMember) restart(store *memstore.Store) {
 }
 
 func newScenario(t *testing.T) *scenario {
-	s := &scenario{t: t, group: &cluster.Group{ID: 1, Epoch: 1}, members: map[cluster.NodeID]*testMember{}, random: rand.New(rand.NewPCG(1, 2)), wallTime: time.Unix(1e9, 0)}
+	s := &scenario{
+		t: t, group: &cluster.Group{ID: 1, Epoch: 1}, members: map[cluster.NodeID]*testMember{},
+		random: rand.New(rand.NewPCG(1, 2)), wallTime: time.Unix(1e9, 0),
+	}
 	for slot := range parseSlots(allMembers).All() {
 		s.installMember(slot, cluster.NodeID(slot+1))
 	}
@@ -200,7 +203,9 @@ func (c *testClient) GetHealth(node cluster.NodeID) wire.Health {
 
 func (c *testClient) Call(node cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
 	slot := c.scenario.members[node].membership.Slot
-	c.messages = append(c.messages, &testMessage{node: node, slot: slot, kind: request.GetKind(), payload: codec.Encode(request), reply: reply, done: done})
+	c.messages = append(c.messages, &testMessage{
+		node: node, slot: slot, kind: request.GetKind(), payload: codec.Encode(request), reply: reply, done: done,
+	})
 }
 
 func (c *testClient) Send(node cluster.NodeID, class wire.TrafficClass, request wire.Request) {
@@ -324,7 +329,9 @@ func (c *testClient) certify(slots string) {
 func (c *testClient) run(slots string) {
 	for end := c.now + stallTimeout + time.Second; c.now < end; c.advanceClock(retryInterval) {
 		if len(c.messages) > 0 && slices.ContainsFunc(c.messages, func(m *testMessage) bool { return parseSlots(slots).Has(m.slot) }) {
-			wasAccept := slices.ContainsFunc(c.messages, func(m *testMessage) bool { return m.kind == wire.KindAccept && parseSlots(slots).Has(m.slot) })
+			wasAccept := slices.ContainsFunc(c.messages, func(m *testMessage) bool {
+				return m.kind == wire.KindAccept && parseSlots(slots).Has(m.slot)
+			})
 			c.deliver(0, slots)
 			if wasAccept {
 				c.scenario.copyCommitted(slots, slots)

@@ -29,7 +29,7 @@ func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
 			continue
 		}
 		if m.failed {
-			if m.callCount > 0 || len(t.chain) == 0 || !c.hasReached(m.retryAt) {
+			if m.callCount > 0 || len(t.chain) == 0 || !c.waitUntil(m.retryAt) {
 				continue
 			}
 			m.failed, m.sent, m.certificateSent = false, m.accepted, m.certified
@@ -54,13 +54,13 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	}
 	for i, entry := range entries {
 		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)
-		entry.exposure.acceptCount++
+		entry.delivery.acceptCount++
 	}
 	m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable, t.decided.Version
 	m.callCount++
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
 	first, last, certified := entries[0].batch.Version, t.head.Version, t.certifiable
-	lastExposure := entries[len(entries)-1].exposure
+	lastDelivery := entries[len(entries)-1].delivery
 	serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.AcceptReply)
 	c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 		c.beginEvent()
@@ -69,8 +69,8 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 			c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
 			t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 		}
-		if isRefusedForGood(reply.Status, err) {
-			lastExposure.acceptCount--
+		if isPermanentlyRejected(reply.Status, err) {
+			lastDelivery.acceptCount--
 		}
 		if !c.handleAcceptReply(t, slot, certified, reply, err) {
 			return
@@ -84,9 +84,10 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	})
 }
 
-// isRefusedForGood reports whether a member has not stored an Accept, and cannot store that message later.
-func isRefusedForGood(status wire.Status, err error) bool {
-	return errors.Is(err, wire.ErrNotSent) || errors.Is(wire.GetReplyError(status, err), wire.ErrPermission) || err == nil && status == wire.StatusPreempted
+// isPermanentlyRejected reports whether a member has not stored an Accept, and cannot store that message later.
+func isPermanentlyRejected(status wire.Status, err error) bool {
+	return errors.Is(err, wire.ErrNotSent) || errors.Is(wire.GetReplyError(status, err), wire.ErrPermission) ||
+		(err == nil && status == wire.StatusPreempted)
 }
 
 // handleAcceptReply handles a reply to Accept or Certify, and reports whether the member stored the request.
@@ -96,12 +97,13 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 	}
 	m := &t.members[slot]
 	m.callCount--
-	if t.errors[slot] = wire.GetReplyError(reply.Status, err); err == nil {
+	t.errors[slot] = wire.GetReplyError(reply.Status, err)
+	if err == nil {
 		t.lowSpace.Remove(slot)
 		if reply.LowSpace {
 			t.lowSpace.Add(slot)
 		}
-		m.refusesFragments = reply.Status == wire.StatusNoSpace || reply.Status == wire.StatusBacklogged || m.refusesFragments && reply.LowSpace
+		m.refusesFragments = reply.Status == wire.StatusNoSpace || reply.Status == wire.StatusBacklogged || (m.refusesFragments && reply.LowSpace)
 	}
 	if t.errors[slot] == nil {
 		m.certified, m.retryDelay = max(m.certified, certified), 0
@@ -127,7 +129,7 @@ func (c *Coordinator) sendCertificates(t *term, health groupHealth) {
 	oldest, failed := undecided[0], t.getFailed()
 	if (health.slow|failed|t.fenced)&^t.getAcceptors(oldest.batch.Version) == 0 {
 		delay := min(max((oldest.certifiableAt-oldest.createdAt)/2, minCertifyDelay), maxCertifyDelay)
-		if !c.hasReached(oldest.certifiableAt + delay) {
+		if !c.waitUntil(oldest.certifiableAt + delay) {
 			return
 		}
 	}

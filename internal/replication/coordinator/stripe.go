@@ -94,7 +94,7 @@ func (f *stripeFetch) addSources() {
 }
 
 func (f *stripeFetch) isComplete() bool {
-	return f.present.Count() >= cluster.DataCount || f.request.Needed != 0 && f.request.Needed&^f.present == 0
+	return f.present.Count() >= cluster.DataCount || (f.request.Needed != 0 && f.request.Needed&^f.present == 0)
 }
 
 func (f *stripeFetch) endEvent() {
@@ -102,7 +102,8 @@ func (f *stripeFetch) endEvent() {
 		f.err = wire.ErrPermission
 	}
 	mustFinish := !f.isFinished && (f.isComplete() || f.err != nil)
-	if f.isFinished = f.isFinished || mustFinish; !f.isFinished {
+	f.isFinished = f.isFinished || mustFinish
+	if !f.isFinished {
 		f.askSources()
 	}
 	err := f.err
@@ -155,7 +156,8 @@ func (f *stripeFetch) canUseNeededOnly() bool {
 func (f *stripeFetch) askSource(source *fragmentSource) {
 	source.isAsked, source.isPending = true, true
 	address := wire.FragmentAddress{Blob: f.request.Blob, Stripe: f.request.Stripe, Slot: source.Slot}
-	request, reply := &wire.FetchFragments{Allocation: f.request.Allocation, Addresses: []wire.FragmentAddress{address}}, new(wire.FetchFragmentsReply)
+	request, reply := &wire.FetchFragments{Allocation: f.request.Allocation, Addresses: []wire.FragmentAddress{address}},
+		new(wire.FetchFragmentsReply)
 	f.env.Transport.Call(source.Node, f.request.Class, request, reply, func(err error) {
 		err = wire.GetReplyError(reply.Status, err)
 		if err == nil && (len(reply.Fragments) != 1 || !erasure.Verify(address.Blob, address.Stripe, address.Slot, reply.Fragments[0])) {

@@ -50,19 +50,19 @@ type Submission struct {
 	// confirmedBase is a base version under any ballot, and termBase one under the present ballot.
 	// Each is history.NoBaseVersion until known.
 	confirmedBase, termBase uint64
-	// exposures has one element for each batch that the operation entered.
-	exposures []*exposure
-	// settledCopyCount replaces exposures, which the coordinator still changes, when the submission ends.
+	// deliveries has one element for each batch that the operation entered.
+	deliveries []*delivery
+	// settledCopyCount replaces deliveries, which the coordinator still changes, when the submission ends.
 	settledCopyCount int
 }
 
-// exposure counts the Accepts of one batch that a member may have stored.
-type exposure struct{ acceptCount int }
+// delivery counts the Accepts of one batch that a member may have stored.
+type delivery struct{ acceptCount int }
 
 // countCopies returns the number of batches with the operation that a member may hold.
 func (s *Submission) countCopies() int {
 	count := s.settledCopyCount
-	for _, e := range s.exposures {
+	for _, e := range s.deliveries {
 		if e.acceptCount > 0 {
 			count++
 		}
@@ -72,7 +72,7 @@ func (s *Submission) countCopies() int {
 
 // isConfirmationOutdated reports whether the members have changed since the confirmation, or this would be a resubmission.
 func (s *Submission) isConfirmationOutdated(epoch cluster.Epoch) bool {
-	isResubmission := len(s.exposures) > 0 || s.preemptionCount > 0
+	isResubmission := len(s.deliveries) > 0 || s.preemptionCount > 0
 	return s.ConfirmedEpoch != 0 && (s.ConfirmedEpoch != epoch || isResubmission)
 }
 
@@ -85,7 +85,7 @@ func (s *Submission) IsRepeated() bool { return s.countCopies() > 1 }
 
 // endSubmission detaches s from the coordinator's state, so that its caller owns it again.
 func (c *Coordinator) endSubmission(s *Submission) {
-	s.settledCopyCount, s.exposures, s.done = s.countCopies(), nil, nil
+	s.settledCopyCount, s.deliveries, s.done = s.countCopies(), nil, nil
 	c.bases.removeSubmission(s)
 	c.pendingCount--
 	c.pendingBytes -= s.byteCount

@@ -52,7 +52,7 @@ type chainEntry struct {
 	keptBatch
 	// submissions has one element for each operation, then those of Recover. A withdrawn one is nil.
 	submissions []*Submission
-	exposure    *exposure
+	delivery    *delivery
 	byteCount   int
 	// allowsFastPath is false if a member was down or slow when the batch was created. Only a certificate then decides it, so
 	// another coordinator can tell from the other members that it is not acknowledged yet.
@@ -127,7 +127,7 @@ func (t *term) getCertifiers(version uint64) (slots cluster.SlotSet) {
 }
 
 func (t *term) appendEntry(kept keptBatch, now time.Duration, allowsFastPath bool) *chainEntry {
-	entry := &chainEntry{keptBatch: kept, exposure: new(exposure), byteCount: wire.EstimateBatchBytes(kept.batch), createdAt: now}
+	entry := &chainEntry{keptBatch: kept, delivery: new(delivery), byteCount: wire.EstimateBatchBytes(kept.batch), createdAt: now}
 	t.chain, t.head = append(t.chain, entry), kept.batch.GetHead()
 	if allowsFastPath {
 		entry.allowsFastPath, t.fastPathLimit = true, t.head.Version
@@ -196,4 +196,11 @@ func encodeInlineBlobs(fragments []erasure.Fragments, s *Submission, ids *cluste
 		fragments = append(fragments, erasure.Encode(blob.ID, 0, s.Payloads[i]))
 	}
 	return fragments
+}
+
+// assertOrder stops a coordinator that would certify a batch that it lacks, or has decided one that it could not certify.
+func (t *term) assertOrder() {
+	if t.decided.Version > t.certifiable || t.certifiable > t.head.Version {
+		panic(fmt.Sprintf("term has decided=%d, certifiable=%d and head=%d, which must ascend", t.decided.Version, t.certifiable, t.head.Version))
+	}
 }

@@ -67,7 +67,8 @@ func (q *queryContext) readFile() Status {
 	}
 	state := pathState{path: q.query.Path, current: decode(q.reader.Get(q.keys.makeFileKey(q.query.Path)))}
 	state.resolvePast(q.reader, q.keys, version, decode)
-	if q.answer.File = state.past; state.past == nil {
+	q.answer.File = state.past
+	if state.past == nil {
 		return StatusNotFound
 	}
 	return StatusOK
@@ -92,6 +93,8 @@ func (q *queryContext) listBatches() {
 		}
 		record := mustLoadRecord(q.reader, q.keys.allocation, version)
 		page.remainingBytes -= len(record.Encoded)
-		q.answer.Log = append(q.answer.Log, LogEntry{Batch: record.decodeBatch(), Hash: record.GetHash(), Time: record.Time, Results: record.Outcome.Results})
+		q.answer.Log = append(q.answer.Log, LogEntry{
+			Batch: record.decodeBatch(), Hash: record.GetHash(), Time: record.Time, Results: record.Outcome.Results,
+		})
 	}
 }

@@ -49,7 +49,8 @@ func (a *applier) selectFiles(cursor *fileCursor, isSelected func(pathState) boo
 		if isSelected(state) {
 			selected = append(selected, state)
 		}
-		if a.work += max(size, scannedPathWork); len(selected) > MaxChangedFiles || a.checkWork() != StatusOK {
+		a.work += max(size, scannedPathWork)
+		if len(selected) > MaxChangedFiles || a.checkWork() != StatusOK {
 			return nil, StatusTooManyFiles
 		}
 	}

@@ -75,7 +75,9 @@ func (a *applier) applyPutPart(change *Change) Status {
 	if status != StatusOK {
 		return status
 	}
-	return a.replacePart(change, upload, &File{Size: change.Content.Size, ETag: change.Content.ETag, Attributes: change.Attributes, Extents: extents})
+	return a.replacePart(change, upload, &File{
+		Size: change.Content.Size, ETag: change.Content.ETag, Attributes: change.Attributes, Extents: extents,
+	})
 }
 
 func (a *applier) applyCopyPart(change *Change) Status {
@@ -119,7 +121,8 @@ func (a *applier) replacePart(change *Change, upload *uploadRecord, part *File) 
 		upload.extentCount -= len(previous.Extents)
 		a.releasePart(previous)
 	}
-	if upload.extentCount += len(part.Extents); upload.extentCount > MaxExtents {
+	upload.extentCount += len(part.Extents)
+	if upload.extentCount > MaxExtents {
 		return StatusTooLarge
 	}
 	part.Version, part.Time = a.version, a.state.Time

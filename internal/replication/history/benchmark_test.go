@@ -33,7 +33,8 @@ func BenchmarkPut(b *testing.B) {
 		firstIndex, operationCount int
 		knownVersionLag            int
 	}{
-		{"create", 1000, 1, 0}, {"overwrite", 0, 1, 0}, {"create x64", 1000, 64, 0}, {"overwrite x64", 0, 64, 0}, {"create with lag 1000", 1000, 1, 1000},
+		{"create", 1000, 1, 0}, {"overwrite", 0, 1, 0}, {"create x64", 1000, 64, 0}, {"overwrite x64", 0, 64, 0},
+		{"create with lag 1000", 1000, 1, 1000},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			r := newBenchmarkReplica(b, 1000)

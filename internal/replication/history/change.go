@@ -44,7 +44,8 @@ const (
 	ChangeAbortBlob
 	// ChangeSettings applies Settings.
 	ChangeSettings
-	// ChangePrune advances the horizon towards Version. Its work is bounded, also by WorkLimit unless that is 0: repeat it until State.IsPrunedTo(Version).
+	// ChangePrune advances the horizon towards Version.
+	// Its work is bounded, also by WorkLimit unless that is 0: repeat it until State.IsPrunedTo(Version).
 	ChangePrune
 	// ChangeDeleteAllocation is final. With OnlyIfEmpty it needs an allocation without files.
 	ChangeDeleteAllocation
@@ -80,16 +81,18 @@ var changeKinds = [...]struct {
 	isPrefix bool
 	addsData bool
 }{
-	ChangePut:              {name: "put", fields: fieldPath | fieldContent | fieldAttributes, addsData: true},
-	ChangeDelete:           {name: "delete", fields: fieldPath | fieldFlags},
-	ChangeRename:           {name: "rename", fields: fieldPath | fieldSource, addsData: true},
-	ChangeCopy:             {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags, addsData: true},
-	ChangeDeletePrefix:     {name: "delete-prefix", fields: fieldPath | fieldFlags, isPrefix: true},
-	ChangeRenamePrefix:     {name: "rename-prefix", fields: fieldPath | fieldSource, isPrefix: true, addsData: true},
-	ChangeRestore:          {name: "restore", fields: fieldPath | fieldVersion, addsData: true},
-	ChangeRestorePrefix:    {name: "restore-prefix", fields: fieldPath | fieldVersion, isPrefix: true, addsData: true},
-	ChangeCreateUpload:     {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
-	ChangePutPart:          {name: "put-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldContent | fieldAttributes, addsData: true},
+	ChangePut:           {name: "put", fields: fieldPath | fieldContent | fieldAttributes, addsData: true},
+	ChangeDelete:        {name: "delete", fields: fieldPath | fieldFlags},
+	ChangeRename:        {name: "rename", fields: fieldPath | fieldSource, addsData: true},
+	ChangeCopy:          {name: "copy", fields: fieldPath | fieldSource | fieldAttributes | fieldFlags, addsData: true},
+	ChangeDeletePrefix:  {name: "delete-prefix", fields: fieldPath | fieldFlags, isPrefix: true},
+	ChangeRenamePrefix:  {name: "rename-prefix", fields: fieldPath | fieldSource, isPrefix: true, addsData: true},
+	ChangeRestore:       {name: "restore", fields: fieldPath | fieldVersion, addsData: true},
+	ChangeRestorePrefix: {name: "restore-prefix", fields: fieldPath | fieldVersion, isPrefix: true, addsData: true},
+	ChangeCreateUpload:  {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
+	ChangePutPart: {
+		name: "put-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldContent | fieldAttributes, addsData: true,
+	},
 	ChangeCopyPart:         {name: "copy-part", fields: fieldPath | fieldUpload | fieldPartNumber | fieldSource | fieldRange, addsData: true},
 	ChangeCompleteUpload:   {name: "complete-upload", fields: fieldPath | fieldUpload | fieldParts | fieldAttributes, addsData: true},
 	ChangeAbortUpload:      {name: "abort-upload", fields: fieldPath | fieldUpload | fieldVersion},

@@ -37,7 +37,8 @@ func TestMachineMatchesModel(t *testing.T) {
 				for len(chain) > 1 && !g.drawOneIn(3) {
 					chain = chain[1:]
 					r.commitEffects(chain[0].effects)
-					if chain[0].reader = r.store; len(chain) > 1 {
+					chain[0].reader = r.store
+					if len(chain) > 1 {
 						chain[1].effects.Writes.SetBase(r.store)
 					}
 				}
@@ -51,7 +52,8 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	batch := g.replica.sealBatch(parent.state.Head, g.generateOperations(&parent.state)...)
 	effects := g.replica.machine.Apply(parent.reader, parent.state, batch)
 	child := comparedVersion{reader: effects.Writes, state: effects.State, model: parent.model.clone(), effects: effects}
-	require.Equal(t, effects.Outcome, NewMachine(testAllocation).Apply(parent.reader, parent.state, batch).Outcome, "the cache changed the outcome")
+	require.Equal(t, effects.Outcome, NewMachine(testAllocation).Apply(parent.reader, parent.state, batch).Outcome,
+		"the cache changed the outcome")
 
 	for i, expected := range child.model.applyBatch(batch) {
 		actual := effects.Outcome.Results[i]
@@ -70,7 +72,8 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	for _, query := range queries {
 		answer := runQuery(t, child.reader, &child.state, query)
 		require.Equal(t, child.model.answerQuery(query), answer, "query %+v", query)
-		if answer.Version--; !effects.Affects(&query) {
+		answer.Version--
+		if !effects.Affects(&query) {
 			require.Equal(t, parent.model.answerQuery(query), answer, "unaffected query %+v", query)
 		}
 	}

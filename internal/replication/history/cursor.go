@@ -23,7 +23,7 @@ func findSupersededValue(reader kv.Reader, keys keyBuilder, path string, version
 // A file is visible from its own version until the one that superseded it.
 // So a create needs no record: the path was absent where no file is visible.
 func (s *pathState) resolvePast(reader kv.Reader, keys keyBuilder, version uint64, decode fileDecoder) int {
-	if version == latestVersion || s.current != nil && s.current.Version <= version {
+	if version == latestVersion || (s.current != nil && s.current.Version <= version) {
 		s.past = s.current
 		return 0
 	}
@@ -81,7 +81,8 @@ func (c *fileCursor) seekPath(path string) {
 }
 
 func (c *fileCursor) setFilePosition(valid bool) {
-	if c.hasFile = valid; valid {
+	c.hasFile = valid
+	if valid {
 		c.filePath = string(c.files.Key()[kv.PrefixLength:])
 	}
 }
@@ -91,7 +92,8 @@ func (c *fileCursor) seekOldFile(path string) {
 }
 
 func (c *fileCursor) setOldFilePosition(valid bool) {
-	if c.hasOldFile = valid; valid {
+	c.hasOldFile = valid
+	if valid {
 		c.oldFilePath = parseEscapedPath(c.oldFiles.Key(), versionKeyLength)
 	}
 }
@@ -124,7 +126,8 @@ func (c *fileCursor) readPath() (state pathState, size int, found bool) {
 // readPast is resolvePast with the cursor's iterator, which is at the path's first superseded file. That is usually the only one.
 func (c *fileCursor) readPast(state *pathState) int {
 	if key := c.keys.makeOldFileKey(state.path, c.version+1); bytes.Compare(c.oldFiles.Key(), key) < 0 {
-		if c.setOldFilePosition(c.oldFiles.SeekGE(key)); !c.hasOldFile || c.oldFilePath != state.path {
+		c.setOldFilePosition(c.oldFiles.SeekGE(key))
+		if !c.hasOldFile || c.oldFilePath != state.path {
 			return 0
 		}
 	}

@@ -104,7 +104,8 @@ func (c *operationCache) appendBatch(head Head, operations []Operation) {
 		c.floor = max(c.floor, c.entries[excess-1].version)
 	}
 	evictedCount := c.findFirstAbove(c.floor)
-	if c.entries = c.entries[evictedCount:]; evictedCount > len(c.entries) {
+	c.entries = c.entries[evictedCount:]
+	if evictedCount > len(c.entries) {
 		c.entries = slices.Clone(c.entries)
 	}
 }

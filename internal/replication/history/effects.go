@@ -35,7 +35,7 @@ func (e *Effects) Affects(query *Query) bool {
 		return !e.parentDeleted
 	}
 	if query.AtVersion && (query.Kind == QueryFile || query.Kind == QueryList) {
-		return query.Version >= e.State.Head.Version || e.parentHorizon <= query.Version && query.Version < e.State.Horizon
+		return query.Version >= e.State.Head.Version || (e.parentHorizon <= query.Version && query.Version < e.State.Horizon)
 	}
 	switch query.Kind {
 	case QueryFile:

@@ -35,7 +35,8 @@ func codeBoundedSlice[T any](c *codec.Codec, field *[]T, codeElement func(*T, *c
 		if !c.IsDecoding() {
 			return
 		}
-		if totalSize += getSize(element); totalSize > MaxBatchBytes {
+		totalSize += getSize(element)
+		if totalSize > MaxBatchBytes {
 			c.Fail("size exceeds the limit of %d bytes", MaxBatchBytes)
 		}
 	})

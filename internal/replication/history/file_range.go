@@ -34,7 +34,7 @@ func (r *fileRange) Code(c *codec.Codec) {
 	for isWhole := r.keepsInlineBlob && count == 1; count > 0 && (r.length > 0 || isWhole); count-- {
 		var extent Extent
 		extent.Code(c)
-		if isWhole && extent.isInlineBlob() || extent.clipToRange(&r.offset, &r.length) {
+		if (isWhole && extent.isInlineBlob()) || extent.clipToRange(&r.offset, &r.length) {
 			r.Extents = append(r.Extents, extent)
 		}
 	}

@@ -22,7 +22,8 @@ func TestFormatOfEnumerations(t *testing.T) {
 		StatusBlobAborted, StatusVersionPruned, StatusVersionInFuture, StatusTooManyFiles, StatusTooLarge, StatusBatchFull,
 		StatusNoSuchUpload, StatusInvalidPart, StatusInvalidPartOrder, StatusPartTooSmall, StatusInvalidRange, StatusInvalidPath))
 	assert.Equal(t, []byte{1, 2, 3, 4, 5, 6, 7}, convertToBytes(
-		ConditionAbsent, ConditionPresent, ConditionVersion, ConditionETag, ConditionAllocationVersion, ConditionSourceVersion, ConditionPrefixAbsent))
+		ConditionAbsent, ConditionPresent, ConditionVersion, ConditionETag, ConditionAllocationVersion,
+		ConditionSourceVersion, ConditionPrefixAbsent))
 }
 
 func convertToBytes[T ~uint8](values ...T) (converted []byte) {
@@ -46,11 +47,14 @@ func TestFormatOfLimits(t *testing.T) {
 
 func TestFormatOfState(t *testing.T) {
 	state := State{
-		Head: Head{Version: 1, Hash: Hash{2}}, Digest: 3, Time: 4, Deleted: true, Settings: Settings{LastWriterWins: true, QuotaBytes: 5, retentionOffset: -6},
+		Head: Head{Version: 1, Hash: Hash{2}}, Digest: 3, Time: 4, Deleted: true, Settings: Settings{
+			LastWriterWins: true, QuotaBytes: 5, retentionOffset: -6,
+		},
 		Horizon: 7, HorizonTime: 8, PendingChunks: 9, PrunedVersion: 10, LastChangeVersion: 11, LastSupersedeVersion: 12, LastDeleteVersion: 13,
 		FileCount: 14, FileBytes: 15, UploadCount: 16, UploadBytes: 17,
 	}
-	assert.Equal(t, "01020000000000000000000000000000000000000000000000000000000000000003000000000000000801010a0b0710090a0b0c0d1c1e2022", fmt.Sprintf("%x", codec.Encode(&state)))
+	assert.Equal(t, "01020000000000000000000000000000000000000000000000000000000000000003000000000000000801010a0b0710090a0b0c0d1c1e2022",
+		fmt.Sprintf("%x", codec.Encode(&state)))
 }
 
 func TestFormatOfEachChangeKind(t *testing.T) {
@@ -71,16 +75,34 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 		conditions []Condition
 		changes    []Change
 	}{
-		{"d5333abaec0b2229", nil, []Change{{Kind: ChangePut, Path: "a/\x00", Content: inline, Attributes: attributes}, {Kind: ChangePut, Path: "a/staged", Content: makeStaged(1)}}},
+		{
+			"d5333abaec0b2229", nil, []Change{
+				{Kind: ChangePut, Path: "a/\x00", Content: inline, Attributes: attributes}, {Kind: ChangePut, Path: "a/staged", Content: makeStaged(1)},
+			},
+		},
 		{"fcc7ef4ad4b218a6", conditions, []Change{{Kind: ChangeCopy, Path: "a/copy", Source: "a/\x00", ReplaceAttributes: true}}},
 		{"96f18605a1b512d8", nil, []Change{{Kind: ChangeRename, Path: "a/renamed", Source: "a/\x00"}}},
 		{"e87afa80b4b18ea4", nil, []Change{{Kind: ChangeDelete, Path: "a/copy", IgnoreAbsent: true}}},
 		{"404bd65a1e8cfdba", nil, []Change{{Kind: ChangeRenamePrefix, Path: "b/", Source: "a/"}}},
 		{"f3042e3215f468d6", nil, []Change{{Kind: ChangeRestore, Path: "a/copy", Version: 2}}},
 		{"387c1ef939527547", nil, []Change{{Kind: ChangeRestorePrefix, Path: "a/", Version: 1}}},
-		{"e610fb8e286cb3b4", nil, []Change{{Kind: ChangeCreateUpload, Path: "u", Upload: upload, Attributes: attributes}, {Kind: ChangeCreateUpload, Path: "u", Upload: otherUpload}}},
-		{"b754ffe2fc5a8b93", nil, []Change{{Kind: ChangePutPart, Path: "u", Upload: upload, PartNumber: 2, Content: makeStaged(2), Attributes: attributes}}},
-		{"e7ef068cf2ccf43e", nil, []Change{{Kind: ChangeCopyPart, Path: "u", Upload: otherUpload, PartNumber: 3, Source: "a/staged", Offset: 10, Length: 20}}},
+		{
+			"e610fb8e286cb3b4", nil, []Change{
+				{Kind: ChangeCreateUpload, Path: "u", Upload: upload, Attributes: attributes}, {
+					Kind: ChangeCreateUpload, Path: "u", Upload: otherUpload,
+				},
+			},
+		},
+		{
+			"b754ffe2fc5a8b93", nil, []Change{
+				{Kind: ChangePutPart, Path: "u", Upload: upload, PartNumber: 2, Content: makeStaged(2), Attributes: attributes},
+			},
+		},
+		{
+			"e7ef068cf2ccf43e", nil, []Change{
+				{Kind: ChangeCopyPart, Path: "u", Upload: otherUpload, PartNumber: 3, Source: "a/staged", Offset: 10, Length: 20},
+			},
+		},
 		{"1a5c4e3092e8a04c", nil, []Change{{Kind: ChangeCompleteUpload, Path: "u", Upload: upload, Parts: []CompletedPart{{2, etag}}}}},
 		{"9f714aa42969e011", nil, []Change{{Kind: ChangeAbortUpload, Path: "u", Upload: otherUpload, Version: 11}}},
 		{"ebcf90f1f4aa0311", nil, []Change{{Kind: ChangeAbortBlob, Blob: cluster.UniqueID{Origin: 5, Sequence: 3}}}},
@@ -93,7 +115,8 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 		parent, kind := r.state.Head, step.changes[0].Kind
 		batch := Batch{
 			Version: parent.Version + 1, Parent: parent.Hash, ID: cluster.UniqueID{Origin: 7, Sequence: parent.Version + 1},
-			Ballot: cluster.Ballot{Epoch: 1, Counter: 2, Coordinator: 3}, Time: int64(parent.Version) * 1000, Undone: []cluster.UniqueID{{Origin: 8, Sequence: 9}},
+			Ballot: cluster.Ballot{Epoch: 1, Counter: 2, Coordinator: 3}, Time: int64(parent.Version) * 1000,
+			Undone: []cluster.UniqueID{{Origin: 8, Sequence: 9}},
 			Operations: []Operation{{
 				ID: cluster.UniqueID{Origin: 9, Sequence: parent.Version + 1}, KnownVersion: parent.Version, BaseVersion: NoBaseVersion,
 				Author: "author", Conditions: step.conditions, Changes: step.changes,

@@ -54,7 +54,8 @@ func (g *generator) generateContent(state *State) Content {
 // generateChange sets every field, so it also checks that each kind ignores the fields that it does not use.
 func (g *generator) generateChange(state *State) Change {
 	change := Change{
-		Kind: chooseElement(g, ChangePut, ChangePut, ChangePutPart, ChangeKind(1+g.random.IntN(int(ChangePrune))), ChangeKind(1+g.random.IntN(int(ChangePrune)))),
+		Kind: chooseElement(g, ChangePut, ChangePut, ChangePutPart, ChangeKind(1+g.random.IntN(int(ChangePrune))),
+			ChangeKind(1+g.random.IntN(int(ChangePrune)))),
 		Path: g.generatePath(), Source: g.generatePath(), Content: g.generateContent(state),
 		IgnoreAbsent: g.drawOneIn(2), ReplaceAttributes: g.drawOneIn(2),
 		Attributes: chooseElement(g, nil, nil, []Attribute{{"key", "value"}}),

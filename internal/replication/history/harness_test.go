@@ -27,12 +27,18 @@ type testReplica struct {
 }
 
 func newTestReplica(t testing.TB) *testReplica {
-	return &testReplica{t: t, store: memstore.New(memstore.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(func() uint64 { return 7 })}
+	return &testReplica{
+		t: t, store: memstore.New(memstore.SyncAutomatic), machine: NewMachine(testAllocation), ids: cluster.NewIDSource(func() uint64 {
+			return 7
+		}),
+	}
 }
 
 // newOperation returns an operation of a writer that has seen the current version.
 func (r *testReplica) newOperation(changes ...Change) Operation {
-	return Operation{ID: r.ids.NewID(), KnownVersion: r.state.Head.Version, BaseVersion: r.state.Head.Version, Author: "author", Changes: changes}
+	return Operation{
+		ID: r.ids.NewID(), KnownVersion: r.state.Head.Version, BaseVersion: r.state.Head.Version, Author: "author", Changes: changes,
+	}
 }
 
 // sealBatch returns the child of parent, as a member would parse it.

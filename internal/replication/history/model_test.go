@@ -173,7 +173,7 @@ func (m *model) writeFiles(writes map[string]*File) Status {
 }
 
 func matchesPath(change Change, pattern, path string) bool {
-	return path == pattern || changeKinds[change.Kind].isPrefix && strings.HasPrefix(path, pattern)
+	return path == pattern || (changeKinds[change.Kind].isPrefix && strings.HasPrefix(path, pattern))
 }
 
 func (m *model) isReferenced(id cluster.UniqueID) bool {
@@ -221,7 +221,8 @@ func (m *model) applyChange(change Change) Status {
 	case ChangeRestore, ChangeRestorePrefix:
 		return m.restoreFiles(change)
 	case ChangeAbortBlob:
-		if m.usedBlobs[change.Blob] = true; !m.isReferenced(change.Blob) {
+		m.usedBlobs[change.Blob] = true
+		if !m.isReferenced(change.Blob) {
 			m.aborted = append(m.aborted, change.Blob)
 		}
 	case ChangeSettings:
@@ -277,7 +278,7 @@ func (m *model) restoreFiles(change Change) Status {
 	}
 	maps.DeleteFunc(writes, func(path string, past *File) bool {
 		isUnchanged := past != nil && m.files[path].Version == past.Version
-		return !matchesPath(change, change.Path, path) || isUnchanged && change.Kind == ChangeRestorePrefix
+		return !matchesPath(change, change.Path, path) || (isUnchanged && change.Kind == ChangeRestorePrefix)
 	})
 	if len(writes) == 0 && change.Kind == ChangeRestore {
 		return StatusNotFound
@@ -320,7 +321,8 @@ func (m *model) setPart(change Change) Status {
 		if !found {
 			return StatusNotFound
 		}
-		if part.Size = change.Length; change.Length == ToEnd {
+		part.Size = change.Length
+		if change.Length == ToEnd {
 			part.Size = source.Size - change.Offset
 		}
 		if part.Size < 0 || change.Offset+part.Size > source.Size {
@@ -346,7 +348,8 @@ func (m *model) completeUpload(change Change, attributes []Attribute) Status {
 		if i+1 < len(change.Parts) && part.Size < MinPartSize {
 			return StatusPartTooSmall
 		}
-		file.Size, file.Extents, digests = file.Size+part.Size, slices.Concat(file.Extents, part.Extents), slices.Concat(digests, part.ETag.MD5[:])
+		file.Size, file.Extents, digests = file.Size+part.Size, slices.Concat(file.Extents,
+			part.Extents), slices.Concat(digests, part.ETag.MD5[:])
 	}
 	file.ETag = ETag{MD5: md5.Sum(digests), PartCount: uint32(len(change.Parts))}
 	return m.writeFiles(map[string]*File{change.Path: file})
@@ -356,14 +359,16 @@ func (m *model) completeUpload(change Change, attributes []Attribute) Status {
 func (m *model) answerQuery(query Query) *Answer {
 	answer, files := &Answer{Version: m.getBatchVersion() - 1}, m.files
 	if query.AtVersion {
-		if answer.Status = m.checkVersion(query.Version); answer.Status != StatusOK {
+		answer.Status = m.checkVersion(query.Version)
+		if answer.Status != StatusOK {
 			return answer
 		}
 		files = m.snapshots[query.Version]
 	}
 	if query.Kind == QueryList {
 		answer.Entries = listModelFiles(files, query)
-		if answer.Truncated = query.Limit > 0 && len(answer.Entries) > int(query.Limit); answer.Truncated {
+		answer.Truncated = query.Limit > 0 && len(answer.Entries) > int(query.Limit)
+		if answer.Truncated {
 			answer.Entries = answer.Entries[:query.Limit]
 		}
 	} else if file, found := files[query.Path]; found {

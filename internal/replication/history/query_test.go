@@ -81,7 +81,9 @@ func TestAffectsIgnoresOtherPathsAndFailedOperations(t *testing.T) {
 
 func TestGetInlineBlob(t *testing.T) {
 	r := newTestReplica(t)
-	named := r.commitChanges(makePut("inline", "A"), makePut("empty", ""), Change{Kind: ChangePut, Path: "large", Content: makeStagedContent(1, erasure.InlineLimit+1)}).Named
+	named := r.commitChanges(makePut("inline", "A"), makePut("empty", ""), Change{
+		Kind: ChangePut, Path: "large", Content: makeStagedContent(1, erasure.InlineLimit+1),
+	}).Named
 	for path, expected := range map[string]Blob{"inline": named[0], "empty": {}, "large": {}, "absent": {}} {
 		blob, found := r.runQuery(Query{Kind: QueryFile, Path: path}).GetInlineBlob()
 		require.Equal(t, expected, blob, path)

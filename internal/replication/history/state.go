@@ -112,7 +112,7 @@ func getPrunableVersion(version uint64) uint64 { return version - min(version, R
 
 // IsPrunedTo reports whether everything that only versions below horizon needed is released.
 func (s *State) IsPrunedTo(horizon uint64) bool {
-	return s.Horizon > horizon || s.Horizon == horizon && s.PendingChunks == 0
+	return s.Horizon > horizon || (s.Horizon == horizon && s.PendingChunks == 0)
 }
 
 // HasPrunableData reports whether pruning to the head would be worth a batch.

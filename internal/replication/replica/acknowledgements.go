@@ -55,7 +55,9 @@ func (r *Replica) GetStoredAcknowledgements() wire.Acknowledgements {
 		return wire.Acknowledgements{}
 	}
 	head := r.GetHead()
-	stored := wire.Acknowledgements{IsValid: true, Accepted: head.Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version)}
+	stored := wire.Acknowledgements{
+		IsValid: true, Accepted: head.Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version),
+	}
 	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
 		stored.Accepted = min(head.Version, max(limit.version, r.GetCommitted().Version))
 	}

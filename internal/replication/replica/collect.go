@@ -50,7 +50,8 @@ func (r *Replica) CollectDeleted(limit int) (isEmpty bool) {
 	}
 	t := r.beginTransaction()
 	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {
-		if r.updateMissing(t, missing, 0); len(t.mutations) >= limit {
+		r.updateMissing(t, missing, 0)
+		if len(t.mutations) >= limit {
 			break
 		}
 	}

@@ -18,7 +18,8 @@ func (r *Replica) exceedsTailLimit(batches []*history.SealedBatch, decided histo
 		if batch.GetHead() == decided {
 			break
 		}
-		if batchCount++; batchCount > 1 {
+		batchCount++
+		if batchCount > 1 {
 			byteCount += wire.EstimateBatchBytes(batch)
 		}
 	}
@@ -29,5 +30,5 @@ func (r *Replica) isBacklogged() bool { return len(r.header.undone) >= wire.MaxU
 
 // exceedsUndoneLimit reports whether the member retains too many undone batches to store the fragments of request.
 func (r *Replica) exceedsUndoneLimit(request *wire.Accept) bool {
-	return len(r.header.undone) >= 2*wire.MaxUndoneBatches || r.isBacklogged() && !request.Recovery
+	return len(r.header.undone) >= 2*wire.MaxUndoneBatches || (r.isBacklogged() && !request.Recovery)
 }

@@ -80,7 +80,8 @@ func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryRep
 			break
 		}
 		reply.Batches = append(reply.Batches, record.Encoded)
-		if byteCount += len(record.Encoded); len(reply.Batches) == int(request.MaxBatches) {
+		byteCount += len(record.Encoded)
+		if len(reply.Batches) == int(request.MaxBatches) {
 			break
 		}
 	}

@@ -19,7 +19,8 @@ type RebuiltFragment struct {
 
 // StoreRebuilt stores, in one write, the fragments of slot whose blobs are still missing.
 // It continues while space is low, because a missing fragment keeps earlier versions from being pruned.
-// isUnchanged promises that the replica has not been written since the records were read, which saves two index lookups for each small blob.
+// isUnchanged promises that the replica has not been written since the records were read,
+// which saves two index lookups for each small blob.
 func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, isUnchanged bool) wire.Status {
 	switch {
 	case slot != r.header.Slot:

@@ -78,7 +78,8 @@ func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 		}
 		for key, value := range kv.ScanRange(s.view, lower, upper) {
 			page = append(page, kv.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-			if maxBytes -= len(key) + len(value); maxBytes <= 0 {
+			maxBytes -= len(key) + len(value)
+			if maxBytes <= 0 {
 				return page
 			}
 		}

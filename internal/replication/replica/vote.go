@@ -53,7 +53,8 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 		reply.Status = wire.StatusInvalid
 		return reply
 	}
-	if reply.Status = r.raisePromise(request.Ballot); reply.Status == wire.StatusNotReady {
+	reply.Status = r.raisePromise(request.Ballot)
+	if reply.Status == wire.StatusNotReady {
 		return reply
 	}
 	t := r.beginTransaction()
@@ -87,14 +88,15 @@ func (r *Replica) parseAccept(request *wire.Accept) ([]*history.SealedBatch, boo
 	byteCount := 0
 	for i := range request.Batches {
 		if i > 0 {
-			if byteCount += wire.EstimateBatchBytes(batches[i-1]); byteCount > wire.MaxAcceptBytes {
+			byteCount += wire.EstimateBatchBytes(batches[i-1])
+			if byteCount > wire.MaxAcceptBytes {
 				return nil, false
 			}
 		}
 		payload := &request.Batches[i]
 		batch, err := history.ParseBatch(payload.Encoded)
 		if err != nil || batch.Version == 0 || request.Ballot.IsBelow(batch.Ballot) ||
-			i > 0 && batch.GetParent() != batches[i-1].GetHead() || !r.areFragmentsValid(batch, payload, request.Certified) {
+			(i > 0 && batch.GetParent() != batches[i-1].GetHead()) || !r.areFragmentsValid(batch, payload, request.Certified) {
 			return nil, false
 		}
 		batches[i] = batch
@@ -209,7 +211,8 @@ func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
 			continue
 		}
 		if batch.GetParent() != committed {
-			return fmt.Errorf("allocation %v: copied version %d does not extend committed version %d", r.allocation, batch.Version, committed.Version)
+			return fmt.Errorf("allocation %v: copied version %d does not extend committed version %d",
+				r.allocation, batch.Version, committed.Version)
 		}
 		t := r.beginTransaction()
 		r.mergeBatch(t, batch)

@@ -33,7 +33,7 @@ type statusError Status
 func (e statusError) Error() string { return Status(e).String() }
 
 func (e statusError) Is(target error) bool {
-	return Status(e) == StatusDenied && target == ErrPermission || Status(e) == StatusNoSpace && target == ErrNoSpace
+	return (Status(e) == StatusDenied && target == ErrPermission) || (Status(e) == StatusNoSpace && target == ErrNoSpace)
 }
 
 // GetReplyError returns the transport's error, else an error for a status other than StatusOK.

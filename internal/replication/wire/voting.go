@@ -15,7 +15,7 @@ type Certificate struct {
 
 // IsBelow orders certificates by ballot, then version.
 func (t Certificate) IsBelow(other Certificate) bool {
-	return t.Ballot.IsBelow(other.Ballot) || t.Ballot == other.Ballot && t.Version < other.Version
+	return t.Ballot.IsBelow(other.Ballot) || (t.Ballot == other.Ballot && t.Version < other.Version)
 }
 
 // Code implements codec.Value.

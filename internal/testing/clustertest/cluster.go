@@ -57,7 +57,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	settings.NodeCount = cmp.Or(options.Nodes, settings.NodeCount)
 	settings.GatewayCount = cmp.Or(options.Gateways, settings.GatewayCount)
 	settings.ControllerCount = cmp.Or(options.Controllers, settings.ControllerCount)
-	if settings.PortBase = options.PortBase; settings.PortBase == 0 {
+	settings.PortBase = options.PortBase
+	if settings.PortBase == 0 {
 		settings.PortBase = ReservePorts(t, settings.CountPorts())
 	}
 
@@ -67,7 +68,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	t.Cleanup(c.destroy)
 	c.MustRun("dev", "up", "--detach", "--dir", c.Directory, fmt.Sprint("--port-base=", settings.PortBase),
-		fmt.Sprint("--nodes=", settings.NodeCount), fmt.Sprint("--gateways=", settings.GatewayCount), fmt.Sprint("--controllers=", settings.ControllerCount))
+		fmt.Sprint("--nodes=", settings.NodeCount), fmt.Sprint("--gateways=", settings.GatewayCount),
+		fmt.Sprint("--controllers=", settings.ControllerCount))
 	c.configPath = c.GetManifest().Config
 	return c
 }

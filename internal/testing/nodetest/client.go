@@ -36,7 +36,8 @@ func (c *Client) waitFor(start func(done func(error))) (err error) {
 	c.cluster.t.Helper()
 	isDone := false
 	start(func(result error) { isDone, err = true, result })
-	require.True(c.cluster.t, c.cluster.Clock.AdvanceUntil(operationTimeout, func() bool { return isDone }), "no result within %v", operationTimeout)
+	require.True(c.cluster.t, c.cluster.Clock.AdvanceUntil(operationTimeout, func() bool { return isDone }),
+		"no result within %v", operationTimeout)
 	return err
 }
 
@@ -87,7 +88,9 @@ func (c *Client) StageBlob(content []byte, slots cluster.SlotSet) history.Blob {
 		fragments := erasure.Encode(blob.ID, stripe, content[int(stripe)*erasure.StripeSize:][:erasure.GetStripeSize(blob.Size, stripe)])
 		for slot := range slots.All() {
 			address, reply := wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot}, &wire.StatusReply{}
-			err := c.CallNode(group.Members[slot].Node, &wire.Stage{Allocation: c.Allocation, Epoch: group.Epoch, Address: address, Fragment: fragments[slot]}, reply)
+			err := c.CallNode(group.Members[slot].Node, &wire.Stage{
+				Allocation: c.Allocation, Epoch: group.Epoch, Address: address, Fragment: fragments[slot],
+			}, reply)
 			require.NoError(t, wire.GetReplyError(reply.Status, err))
 		}
 	}
@@ -97,7 +100,9 @@ func (c *Client) StageBlob(content []byte, slots cluster.SlotSet) history.Blob {
 // PutStaged saves a file whose stripes are staged on slots, and returns its blob.
 func (c *Client) PutStaged(path string, content []byte, slots cluster.SlotSet) history.Blob {
 	blob := c.StageBlob(content, slots)
-	submission := c.MakeChange(history.Change{Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}}})
+	submission := c.MakeChange(history.Change{
+		Kind: history.ChangePut, Path: path, Content: history.Content{Size: blob.Size, Staged: []history.Blob{blob}},
+	})
 	submission.ConfirmedEpoch = c.cluster.Group.Epoch
 	c.RequireApplied(submission)
 	return blob

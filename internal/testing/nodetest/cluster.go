@@ -80,8 +80,12 @@ func (c *Cluster) StartNode(id cluster.NodeID, store *memstore.Store) {
 	process := c.newProcess(id)
 	store.Crash()
 	store.SetWriteHook(func() { process.AfterFunc(syncDelay, store.Sync) })
-	config := repair.Config{Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default(), Options: c.RepairOptions}
-	c.Nodes[id] = &Node{Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity, Collection: c.Collection})}
+	config := repair.Config{
+		Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default(), Options: c.RepairOptions,
+	}
+	c.Nodes[id] = &Node{
+		Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity, Collection: c.Collection}),
+	}
 }
 
 // KillNodes stops nodes, which lose their unsynced writes.

@@ -115,7 +115,7 @@ func (p *Process) deliver(to cluster.NodeID, request wire.Request, call *call) {
 // GetHealth implements wire.Transport. A paused node seems up, which is the worst case.
 func (p *Process) GetHealth(to cluster.NodeID) wire.Health {
 	c := p.cluster
-	if c.Nodes[to].isKilled || c.IsDisconnected != nil && c.IsDisconnected(p, to) {
+	if c.Nodes[to].isKilled || (c.IsDisconnected != nil && c.IsDisconnected(p, to)) {
 		return wire.HealthDown
 	}
 	return wire.HealthUp

@@ -33,7 +33,8 @@ func (c *client) submitWrite(o *operation, done func(history.Result, error)) (ca
 	o.unresolvedCount++
 	c.pendingCount++
 	if c.sim.trace != nil {
-		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind, submission.Operation.Changes[0].Path)
+		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind,
+			submission.Operation.Changes[0].Path)
 	}
 	a := c.beginAttempt(o)
 	c.coordinator.Submit(&submission, func(result history.Result, err error) {

@@ -99,7 +99,7 @@ func isVotingReply(reply codec.Value) bool {
 	switch m := reply.(type) {
 	case *wire.PrepareReply:
 		isRejection := m.Status == wire.StatusPreempted || m.Status == wire.StatusHeld
-		return m.Status == wire.StatusOK || isRejection && m.Acknowledged.IsValid
+		return m.Status == wire.StatusOK || (isRejection && m.Acknowledged.IsValid)
 	case *wire.AcceptReply:
 		return m.Acknowledged.IsValid
 	case *wire.ReadReply:
@@ -145,7 +145,7 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 func (a *attempt) findLostUpdate(batch *history.SealedBatch, base uint64) error {
 	// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
 	isOwnBatch := base > 0 && base < batch.Version && a.model.findBallot(batch, base) == a.ballot && a.ballot == batch.Ballot
-	if base >= batch.Version || isOwnBatch && base > a.knownVersion {
+	if base >= batch.Version || (isOwnBatch && base > a.knownVersion) {
 		return errors.New("which its coordinator had not decided when it arrived")
 	}
 	hasProof := func(other *attempt) bool {

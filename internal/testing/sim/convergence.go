@@ -61,11 +61,13 @@ func (s *simulation) compareReplica(model *allocationModel, m *machine) error {
 	header, expected := m.disk.getHeader(model), model.getLatest().state
 	switch {
 	case !m.process.node.IsReady() || header.Installing || m.disk.CountUnsyncedWrites() > 0:
-		return fmt.Errorf("ready %t, installing %t, %d unsynced writes", m.process.node.IsReady(), header.Installing, m.disk.CountUnsyncedWrites())
+		return fmt.Errorf("ready %t, installing %t, %d unsynced writes",
+			m.process.node.IsReady(), header.Installing, m.disk.CountUnsyncedWrites())
 	case !header.IsVoting(model.id, s.getGroup().Members[m.slot].JoinEpoch):
 		return fmt.Errorf("member was admitted at epoch %d, and is joining", header.AdmittedEpoch)
 	case header.State != expected || len(header.TailWithoutFragments) > 0:
-		return fmt.Errorf("version %d with %d tentative batches, expected version %d", header.State.Head.Version, len(header.TailWithoutFragments), expected.Head.Version)
+		return fmt.Errorf("version %d with %d tentative batches, expected version %d",
+			header.State.Head.Version, len(header.TailWithoutFragments), expected.Head.Version)
 	case !expected.Deleted && hashReplicatedKeys(m.disk, model.id) != hashReplicatedKeys(model.store, model.id):
 		return fmt.Errorf("keys at version %d differ from the decided ones", expected.Head.Version)
 	}

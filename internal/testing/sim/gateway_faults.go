@@ -101,7 +101,7 @@ func (s *simulation) pauseOriginDuringLongHistory() {
 		batchCount, awaitsDecision := len(c.model.batches), s.drawChance(3)
 		s.clock.AdvanceUntil(20*time.Millisecond, func() bool {
 			isSent := len(c.model.batches) > batchCount
-			return o.result != nil || isSent && !awaitsDecision
+			return o.result != nil || (isSent && !awaitsDecision)
 		})
 	})
 	c.suspendProcess()

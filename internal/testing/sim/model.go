@@ -234,13 +234,15 @@ func (m *allocationModel) checkHeader(p *process, previous, header *replica.Head
 	if len(header.TailWithoutFragments) > maxTailLength {
 		s.failf("%s has %d tentative batches", p.name, len(header.TailWithoutFragments))
 	}
-	if !p.isCurrentMember(header.Slot) || header.Slot != previous.Slot && previous.Promised.Epoch > 0 {
+	if !p.isCurrentMember(header.Slot) || (header.Slot != previous.Slot && previous.Promised.Epoch > 0) {
 		return
 	}
 	if header.Promised.IsBelow(previous.Promised) || head.Version < previous.State.Head.Version {
-		s.failf("%s goes back from ballot %v and version %d to %v and %d", p.name, previous.Promised, previous.State.Head.Version, header.Promised, head.Version)
+		s.failf("%s goes back from ballot %v and version %d to %v and %d",
+			p.name, previous.Promised, previous.State.Head.Version, header.Promised, head.Version)
 	}
-	s.markIf(header.AdmittedEpoch == 0 && header.Promised.Counter > 0 && m.id.CreationEpoch > 1 && p.group.Members[p.machine.slot].JoinEpoch == m.id.CreationEpoch, markLateAllocation)
+	s.markIf(header.AdmittedEpoch == 0 && header.Promised.Counter > 0 && m.id.CreationEpoch > 1 &&
+		p.group.Members[p.machine.slot].JoinEpoch == m.id.CreationEpoch, markLateAllocation)
 	s.markIf(previous.Installing && !header.Installing, markSnapshotInstalled)
 	s.markIf(header.AdmittedEpoch > max(previous.AdmittedEpoch, m.id.CreationEpoch), markMemberAdmitted)
 	s.markIf(header.MissingFragments < previous.MissingFragments && head == previous.State.Head, markFragmentRebuilt)

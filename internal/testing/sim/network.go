@@ -56,7 +56,8 @@ func (p *process) callMachine(target *machine, request wire.Request, reply codec
 		c.forwarded = p.observeForwarding(write, target)
 	}
 	if p.sendsUntilCrash > 0 {
-		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
+		p.sendsUntilCrash--
+		if p.sendsUntilCrash == 0 {
 			p.crashProcess()
 		}
 	}
@@ -114,7 +115,7 @@ func (p *process) GetHedgeDelay() time.Duration { return hedgeDelay }
 func (p *process) ShouldSendSpares() bool { return p.sim.random.Uint64()%2 == 0 }
 
 func (p *process) isCutOff(target *machine) bool {
-	isIsolated := target.isIsolated || p.machine != nil && p.machine.isIsolated
+	isIsolated := target.isIsolated || (p.machine != nil && p.machine.isIsolated)
 	if target.gateway != 0 {
 		return isIsolated || slices.Contains(p.unreachableGateways, target)
 	}
@@ -160,7 +161,8 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 	s := c.sender.sim
 	s.clock.AfterFunc(delay, func() {
 		server := c.target.process
-		if c.server = server; server.isDead {
+		c.server = server
+		if server.isDead {
 			c.failAfterLoss()
 			return
 		}
@@ -202,7 +204,7 @@ func (c *call) Reply(reply codec.Value) {
 		return
 	}
 	delay, isDelivered := s.drawTransit(!isForwardedKind(c.kind) || !s.drawChance(s.profile.forwardingDisruptionRate))
-	if !isDelivered || c.sender.machine != nil && c.server.isCutOff(c.sender.machine) || s.drawChance(s.profile.replyLossRate) {
+	if !isDelivered || (c.sender.machine != nil && c.server.isCutOff(c.sender.machine)) || s.drawChance(s.profile.replyLossRate) {
 		c.failAfterLoss()
 		return
 	}
@@ -267,7 +269,8 @@ func describeMessage(message codec.Value, payload []byte) string {
 	case *wire.PrepareReply:
 		details = fmt.Sprintf("%v, committed %d, tail %d, certificate %v", m.Status, m.Committed.Version, len(m.Tail), m.Certificate)
 	case *wire.Accept:
-		details = fmt.Sprintf("%v ballot %v, decided %d, certified %d, batches %s", m.Allocation, m.Ballot, m.Decided.Version, m.Certified, describeBatches(m.Batches))
+		details = fmt.Sprintf("%v ballot %v, decided %d, certified %d, batches %s",
+			m.Allocation, m.Ballot, m.Decided.Version, m.Certified, describeBatches(m.Batches))
 	case *wire.AcceptReply:
 		details = m.Status.String()
 	case *wire.Certify:

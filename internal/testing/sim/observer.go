@@ -84,7 +84,8 @@ func (m *allocationModel) observeAccept(p *process, accept *wire.Accept) pending
 	m.declareDecided(p, accept.Decided)
 	s.markIf(batch.Ballot != accept.Ballot, markKeptChainFirst)
 	// This finds a wrong verdict even if its ballot never reaches a decision.
-	if decided := m.getLatest().state.Head; m.decidingBallot.IsBelow(accept.Ballot) && m.findAncestor(batch.GetHead(), decided.Version) != decided {
+	if decided := m.getLatest().state.Head; m.decidingBallot.IsBelow(accept.Ballot) &&
+		m.findAncestor(batch.GetHead(), decided.Version) != decided {
 		s.failf("agreement: ballot %v rolls back version %d, which ballot %v has decided", accept.Ballot, decided.Version, m.decidingBallot)
 	}
 	downCount := 0
@@ -133,7 +134,8 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 			s.failf("%s, which has no write grant, raised the promise of %s", c.sender.name, c.server.name)
 		}
 		s.markIf(m.Status == wire.StatusOK && !s.isMember(c.target), markReplacedMemberReply)
-		s.markIf(m.Status == wire.StatusNotReady && c.server.node.IsReady() && c.server.group.Epoch < c.sender.group.Epoch, markUnknownEpochRefused)
+		s.markIf(m.Status == wire.StatusNotReady && c.server.node.IsReady() && c.server.group.Epoch < c.sender.group.Epoch,
+			markUnknownEpochRefused)
 		s.markIf(m.Status == wire.StatusJoining, markJoiningReply)
 		s.markIf(m.Status == wire.StatusPreempted, markPreemption)
 	case *wire.AcceptReply:
@@ -185,7 +187,8 @@ func describeBatches(payloads []wire.BatchPayload) string {
 	var descriptions []string
 	for _, payload := range payloads {
 		if batch, err := history.ParseBatch(payload.Encoded); err == nil {
-			descriptions = append(descriptions, fmt.Sprintf("%d:%.8s(%d/%d fragments)", batch.Version, batch.Hash, len(payload.Fragments), len(batch.InlineBlobs)))
+			descriptions = append(descriptions, fmt.Sprintf("%d:%.8s(%d/%d fragments)",
+				batch.Version, batch.Hash, len(payload.Fragments), len(batch.InlineBlobs)))
 		}
 	}
 	return strings.Join(descriptions, " ")

@@ -74,7 +74,8 @@ func (p *process) runEvent(event func()) {
 	case p.isPaused:
 		p.backlog = append(p.backlog, event)
 	default:
-		if p.sim.eventCount++; p.sim.eventCount > maxEventCount {
+		p.sim.eventCount++
+		if p.sim.eventCount > maxEventCount {
 			p.sim.failf("more than %d events", maxEventCount)
 		}
 		event()
@@ -142,7 +143,8 @@ func (p *process) refreshMap() {
 	if p.isMapFrozen || p.group == p.sim.getGroup() {
 		return
 	}
-	if p.group = p.sim.getGroup(); p.node != nil {
+	p.group = p.sim.getGroup()
+	if p.node != nil {
 		p.node.HandleMapChange()
 		p.eraseIfLeft()
 	}

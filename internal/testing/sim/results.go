@@ -89,7 +89,7 @@ func (m *allocationModel) checkCollection(decided *history.Operation, result *hi
 	}
 	for _, path := range paths {
 		pruned, successor := m.getFile(path, oldHorizon), m.getFile(path, horizon)
-		if pruned == nil || successor != nil && successor.Version == pruned.Version {
+		if pruned == nil || (successor != nil && successor.Version == pruned.Version) {
 			continue
 		}
 		s.mark(markFileExpired)
@@ -123,7 +123,8 @@ func (m *allocationModel) hasStoredExtents(slot cluster.Slot, extents []history.
 }
 
 func (m *allocationModel) getFile(path string, version uint64) *history.File {
-	return history.AnswerQuery(m.versions[version].view, m.id, &m.versions[version].state, &history.Query{Kind: history.QueryFile, Path: path}).File
+	return history.AnswerQuery(m.versions[version].view, m.id, &m.versions[version].state,
+		&history.Query{Kind: history.QueryFile, Path: path}).File
 }
 
 // checkConflict requires an earlier write of the same path that was not acknowledged before o began.
@@ -143,7 +144,8 @@ func (m *allocationModel) checkConflict(o *operation, baseVersion uint64) {
 
 // recordRefusal handles an attempt that is reported as certainly not applied.
 func (m *allocationModel) recordRefusal(o *operation) {
-	if o.unresolvedCount--; o.unresolvedCount == 0 && o.result != nil {
+	o.unresolvedCount--
+	if o.unresolvedCount == 0 && o.result != nil {
 		m.sim.failf("operation %v is reported as not applied, but was decided at version %d", o.submission.Operation.ID, o.result.Version)
 	}
 }
@@ -204,7 +206,8 @@ func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minV
 	expected := history.AnswerQuery(version.view, m.id, &version.state, query)
 	expected.Version = answer.Version
 	if !bytes.Equal(codec.Encode(&answer), codec.Encode(expected)) {
-		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d", *query, answer.Version, version.state.Head.Version)
+		s.failf("stale read: answer to %+v at version %d is not the decided one at version %d",
+			*query, answer.Version, version.state.Head.Version)
 	}
 	if _, hasData := answer.GetInlineBlob(); hasData && md5.Sum(result.Data) != getContentDigest(answer.File) {
 		s.failf("read of %q at version %d returns wrong bytes", query.Path, answer.Version)

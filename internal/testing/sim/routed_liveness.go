@@ -22,7 +22,7 @@ func (s *simulation) checkRoutedAvailability() {
 	s.writeAmongFaultyHomes(func(o *operation, duration time.Duration, err error) {
 		// An origin with an outdated version cannot learn whether a home that it has bypassed has applied the write.
 		isResultPruned := o.hasStaleCopy && errors.Is(err, wire.ErrOutcomeUnknown)
-		if err != nil && !isResultPruned || duration > refusalTimeout {
+		if (err != nil && !isResultPruned) || duration > refusalTimeout {
 			s.failf("liveness: write %v, whose origin has a quorum, returns %v after %v", o.submission.Operation.ID, err, duration)
 		}
 		s.markIf(duration > silenceDelay, markWriteAmongFaultyHomes)

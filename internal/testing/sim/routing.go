@@ -50,7 +50,7 @@ func (p *process) isRouted(request wire.Request, slot cluster.Slot) bool {
 	kind, broadcast := classifyRequest(request)
 	// Focused schedules lose most repair traffic, and would complete no handover.
 	isToPredecessor := p.IsNode() && p.group.Incoming == cluster.SlotHolder{Node: p.machine.id, Slot: slot}
-	if s.profile.partialRates[kind] == 0 || s.profile.isFocused && isToPredecessor {
+	if s.profile.partialRates[kind] == 0 || (s.profile.isFocused && isToPredecessor) {
 		return true
 	}
 	r, now := &p.routes[kind], s.clock.GetElapsed()
@@ -94,7 +94,7 @@ func classifyRequest(request wire.Request) (kind routeKind, broadcast uint64) {
 func (s *simulation) drawSlots(sizes ...int) cluster.SlotSet {
 	size, property, noise := drawElement(s, sizes...), s.random.IntN(11), s.random.Uint64()
 	sign := 1
-	if s.drawChance(4) || size <= cluster.MemberCount-cluster.DataCount && s.drawChance(4) {
+	if s.drawChance(4) || (size <= cluster.MemberCount-cluster.DataCount && s.drawChance(4)) {
 		sign = -1
 	}
 	var keys [cluster.MemberCount]int

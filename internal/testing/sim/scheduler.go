@@ -58,7 +58,8 @@ func (s *simulation) drawProfile() profile {
 	if s.isRouted {
 		p.forwardingDisruptionRate = drawElement(s, 0, 20, 4, 2)
 	}
-	if p.isFocused = s.drawChance(2); p.isFocused {
+	p.isFocused = s.drawChance(2)
+	if p.isFocused {
 		p.partialRates = [routeCount]int{1, 1, 1, 1, 1, 1, 1}
 		p.disruptionRate, p.replyLossRate, p.jitter, p.syncDelay = 0, 0, baseLatency, healthyProfile.syncDelay
 		p.lateDeliveryRate, p.listingDelay = drawElement(s, 0, 0, 4), 2*time.Second
@@ -138,7 +139,8 @@ func (s *simulation) runFaultPhase() {
 		case s.drawChance(longGapRate):
 			s.clock.Advance(s.drawDuration(400*time.Millisecond, 5*time.Second))
 		default:
-			s.clock.Advance(s.drawDuration(0, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond))
+			s.clock.Advance(s.drawDuration(0, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond,
+				25*time.Millisecond, 25*time.Millisecond))
 		}
 	}
 }
@@ -246,7 +248,8 @@ func (s *simulation) writeLongHistory() {
 	c, remainingCount := s.newClient(s.models[0]), history.RetainedRecords+3
 	var submitNext func(history.Result, error)
 	submitNext = func(_ history.Result, err error) {
-		if remainingCount--; remainingCount > 0 && err == nil {
+		remainingCount--
+		if remainingCount > 0 && err == nil {
 			c.submitWrite(c.newOperation(history.Change{Kind: history.ChangePrune, Version: c.model.declared}), submitNext)
 		}
 	}

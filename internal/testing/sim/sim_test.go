@@ -29,8 +29,9 @@ var (
 	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first schedule")
 	scheduleCount    = flag.Uint64("schedules", quickScheduleCount, "number of schedules, with consecutive seeds")
 	failureLimit     = flag.Int("failures", 1, "number of failed schedules after which the run stops")
-	requiresCoverage = flag.Bool("require-coverage", true, "fail if a run of at least the default length leaves a branch of interest unreached")
-	isTracing        = flag.Bool("trace-schedule", false, "print the trace of the schedule of -first-seed, and run no other")
+	requiresCoverage = flag.Bool("require-coverage", true,
+		"fail if a run of at least the default length leaves a branch of interest unreached")
+	isTracing = flag.Bool("trace-schedule", false, "print the trace of the schedule of -first-seed, and run no other")
 )
 
 // runSchedules runs the schedules on all cores.
@@ -51,7 +52,8 @@ func runSchedules() (coverage Coverage, failures []error) {
 				mutex.Lock()
 				coverage.AddCounts(&reached)
 				if err != nil {
-					if failures = append(failures, err); len(failures) >= *failureLimit {
+					failures = append(failures, err)
+					if len(failures) >= *failureLimit {
 						startedCount.Store(*scheduleCount)
 					}
 				}
@@ -73,7 +75,8 @@ func TestSchedules(t *testing.T) {
 	if len(failures) > 0 {
 		t.Fatalf("%v\nreplay: go test ./internal/testing/sim -run TestSchedules -trace-schedule -first-seed SEED", errors.Join(failures...))
 	}
-	t.Logf("%d schedules from seed %d passed in %v on %d cores:\n%v", *scheduleCount, *firstSeed, time.Since(startedAt), runtime.GOMAXPROCS(0), &coverage)
+	t.Logf("%d schedules from seed %d passed in %v on %d cores:\n%v",
+		*scheduleCount, *firstSeed, time.Since(startedAt), runtime.GOMAXPROCS(0), &coverage)
 	if *requiresCoverage && *scheduleCount >= quickScheduleCount {
 		require.Empty(t, coverage.ListUnreached())
 	}

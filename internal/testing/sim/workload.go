@@ -34,7 +34,7 @@ func (o *operation) addChange(change history.Change) {
 		return
 	}
 	for i, path := range paths {
-		if strings.HasPrefix(path, change.Path) || change.Source != "" && strings.HasPrefix(path, change.Source) {
+		if strings.HasPrefix(path, change.Path) || (change.Source != "" && strings.HasPrefix(path, change.Source)) {
 			o.writtenPaths |= 1 << i
 		}
 		if strings.HasPrefix(path, change.Path) {
@@ -128,7 +128,9 @@ func (c *client) drawQuery() history.Query {
 	case 1, 2:
 		return history.Query{Kind: history.QueryList, Path: drawElement(s, prefixes...)}
 	case 3:
-		return history.Query{Kind: history.QueryFile, Path: s.drawPath(), AtVersion: true, Version: uint64(s.random.IntN(len(c.model.versions) + 1))}
+		return history.Query{
+			Kind: history.QueryFile, Path: s.drawPath(), AtVersion: true, Version: uint64(s.random.IntN(len(c.model.versions) + 1)),
+		}
 	default:
 		return history.Query{Kind: history.QueryFile, Path: s.drawPath()}
 	}

@@ -86,7 +86,7 @@ type timerHeap []*timer
 func (h timerHeap) Len() int { return len(h) }
 
 func (h timerHeap) Less(i, j int) bool {
-	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
+	return h[i].due < h[j].due || (h[i].due == h[j].due && h[i].sequence < h[j].sequence)
 }
 
 func (h timerHeap) Swap(i, j int) {

@@ -22,7 +22,9 @@ type clusterBackend struct {
 }
 
 func openBackend(ctx context.Context, config *Config) (b *clusterBackend, err error) {
-	b = &clusterBackend{config: config, credentials: make([]*credential, 1+config.KeyCount), clients: make([]*client.Client, 1+config.KeyCount)}
+	b = &clusterBackend{
+		config: config, credentials: make([]*credential, 1+config.KeyCount), clients: make([]*client.Client, 1+config.KeyCount),
+	}
 	for _, text := range config.Endpoints {
 		parsed, err := parseEndpoint(text)
 		if err != nil {

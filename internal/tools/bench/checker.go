@@ -97,7 +97,7 @@ func (c *checker) endWrite(path uint32, ended *write, etag string, result error)
 	if result == nil {
 		state.lastAcknowledged = now
 		state.markApplied(ended, 0, now)
-		if !ended.isDelete && (etag == "" || ended.etag != "" && etag != ended.etag) {
+		if !ended.isDelete && (etag == "" || (ended.etag != "" && etag != ended.etag)) {
 			return newViolation(wrongMetadata, "write %d was acknowledged with ETag %q, expected %q", ended.sequence, etag, ended.etag)
 		}
 		ended.etag = etag

@@ -106,9 +106,12 @@ func (c *Config) Validate() error {
 	check(c.WarmUp >= 0, "warm-up %v is negative", c.WarmUp)
 	check(min(c.Duration, c.Window, c.Timeout) > 0, "duration %v, window %v and timeout %v must be positive", c.Duration, c.Window, c.Timeout)
 	check(strings.Trim(c.RunID, runIDAlphabet) == "", "run ID %q has characters other than letters, digits and '-'", c.RunID)
-	check(c.GeneratorIndex >= 0 && c.GeneratorIndex < c.GeneratorCount, "generator index %d is not in 0..%d", c.GeneratorIndex, c.GeneratorCount-1)
-	check(c.GeneratorCount <= c.AllocationCount+c.PathCount-1, "generator count %d is not below the sum of allocation count and path count", c.GeneratorCount)
-	check(c.GeneratorCount <= 1 || (c.RunID != "" && !c.StartTime.IsZero()), "%d generators require a common run ID and start time", c.GeneratorCount)
+	check(c.GeneratorIndex >= 0 && c.GeneratorIndex < c.GeneratorCount, "generator index %d is not in 0..%d",
+		c.GeneratorIndex, c.GeneratorCount-1)
+	check(c.GeneratorCount <= c.AllocationCount+c.PathCount-1,
+		"generator count %d is not below the sum of allocation count and path count", c.GeneratorCount)
+	check(c.GeneratorCount <= 1 || (c.RunID != "" && !c.StartTime.IsZero()),
+		"%d generators require a common run ID and start time", c.GeneratorCount)
 	return errors.Join(failures...)
 }
 

@@ -165,7 +165,8 @@ func (s *fakeStore) listFiles(_ context.Context, target request, output []fileEn
 		if !found || !strings.HasPrefix(path, target.path) || s.files[name] == nil || s.triggers(omitsListingEntry) {
 			continue
 		}
-		if output = append(output, describeFile(path, s.files[name])); s.triggers(repeatsListing) {
+		output = append(output, describeFile(path, s.files[name]))
+		if s.triggers(repeatsListing) {
 			output = append(output, output[len(output)-1])
 		}
 	}

@@ -83,9 +83,13 @@ func (i *Interval) add(name string, other *Statistics, rateWeight float64) {
 }
 
 func newReport(config *Config) *Report {
-	report := &Report{Format: reportFormat, Total: Interval{DurationSeconds: config.Duration.Seconds()}, WrongAnswersByKind: map[string]int64{}}
+	report := &Report{
+		Format: reportFormat, Total: Interval{DurationSeconds: config.Duration.Seconds()}, WrongAnswersByKind: map[string]int64{},
+	}
 	for start := time.Duration(0); start < config.Duration; start += config.Window {
-		report.Windows = append(report.Windows, Interval{StartSeconds: start.Seconds(), DurationSeconds: min(config.Window, config.Duration-start).Seconds()})
+		report.Windows = append(report.Windows, Interval{
+			StartSeconds: start.Seconds(), DurationSeconds: min(config.Window, config.Duration-start).Seconds(),
+		})
 	}
 	return report
 }
@@ -139,7 +143,8 @@ func validateReports(reports []*Report) error {
 			if config.Window <= 0 || len(report.Windows) != int((config.Duration+config.Window-1)/config.Window) {
 				return fmt.Errorf("report %d has %d windows of %v in %v", index+1, len(report.Windows), config.Window, config.Duration)
 			}
-			if !config.StartTime.Add(config.WarmUp).Equal(first.StartTime.Add(first.WarmUp)) || config.Duration != first.Duration || config.Window != first.Window {
+			if !config.StartTime.Add(config.WarmUp).Equal(first.StartTime.Add(first.WarmUp)) || config.Duration != first.Duration ||
+				config.Window != first.Window {
 				return fmt.Errorf("report %d differs from report 1 in start time, duration or window", index+1)
 			}
 			name := fmt.Sprintf("generator %d of run %q", config.GeneratorIndex, config.RunID)

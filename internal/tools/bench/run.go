@@ -148,7 +148,8 @@ func (g *generator) preloadFiles(ctx context.Context) error {
 			return nil
 		}
 		result := w.performOperation(ctx, Put, target, time.Now())
-		if _, isViolation := errors.AsType[*violation](result.err); result.err != nil && !isViolation && !errors.Is(result.err, client.ErrConflict) {
+		if _, isViolation := errors.AsType[*violation](result.err); result.err != nil && !isViolation &&
+			!errors.Is(result.err, client.ErrConflict) {
 			return fmt.Errorf("preload: %w", result.err)
 		}
 		g.recorder.recordUntimed(result)

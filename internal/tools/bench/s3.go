@@ -93,7 +93,8 @@ func (s *s3Store) listFiles(ctx context.Context, target request, output []fileEn
 		if _, err := s.executeCall(ctx, &call); err != nil {
 			return output, err
 		}
-		if output, query[2].Value = parseListing(s.responseBody.String(), output); query[2].Value == "" {
+		output, query[2].Value = parseListing(s.responseBody.String(), output)
+		if query[2].Value == "" {
 			return output, nil
 		}
 	}
@@ -178,7 +179,8 @@ func (s *s3Store) appendHeader(output []byte, call *s3Call) []byte {
 		output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), size, 10)
 	}
 	key := s.credentials[call.keyIndex]
-	output = key.getSigningKey(s.timestamp, s.config.Region).AppendAuthorization(append(output, "\r\nAuthorization: "...), key.accessKey, &signed)
+	output = key.getSigningKey(s.timestamp, s.config.Region).AppendAuthorization(append(output, "\r\nAuthorization: "...),
+		key.accessKey, &signed)
 	return append(output, "\r\n\r\n"...)
 }
 

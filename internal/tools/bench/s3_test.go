@@ -32,8 +32,9 @@ func TestS3StoreReadsChunkedAndPagedListing(t *testing.T) {
 			fmt.Fprint(response, `<IsTruncated>false</IsTruncated><Contents><Size>2</Size><ETag>"f"</ETag><Key>a/2</Key></Contents>`)
 			return
 		}
-		fmt.Fprint(response, `<MaxKeys>1</MaxKeys><KeyCount>1</KeyCount><Contents><Key>a/1</Key><ETag>&#34;e&#34;</ETag><Size>1</Size></Contents>`+
-			`<IsTruncated>true</IsTruncated><NextContinuationToken>x&amp;y</NextContinuationToken>`)
+		fmt.Fprint(response,
+			`<MaxKeys>1</MaxKeys><KeyCount>1</KeyCount><Contents><Key>a/1</Key><ETag>&#34;e&#34;</ETag><Size>1</Size></Contents>`+
+				`<IsTruncated>true</IsTruncated><NextContinuationToken>x&amp;y</NextContinuationToken>`)
 	})
 	files, err := s3.listFiles(t.Context(), call, nil)
 	require.NoError(t, err)

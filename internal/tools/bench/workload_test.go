@@ -52,7 +52,8 @@ func TestContentIsUniqueIncompressibleAndVerifiable(t *testing.T) {
 	for sequence := range uint32(2) {
 		described := descriptor{sequence: sequence, size: 3*blockSize + 5}
 		var body verifier
-		_, err := io.Copy(io.MultiWriter(&data, &body), iotest.HalfReader((&content{header: described.encode(), size: described.size}).newReader()))
+		_, err := io.Copy(io.MultiWriter(&data, &body),
+			iotest.HalfReader((&content{header: described.encode(), size: described.size}).newReader()))
 		require.NoError(t, err)
 		received, isIntact := body.getDescriptor()
 		require.True(t, isIntact)

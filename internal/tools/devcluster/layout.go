@@ -76,10 +76,14 @@ func (c *Cluster) makeManifest(settings Settings) *Manifest {
 	return manifest
 }
 
-// makeArguments returns the command line of process. It names the advertised addresses too, so that no inherited OSTRAKA_* variable can set them.
+// makeArguments returns the command line of process.
+// It names the advertised addresses too, so that no inherited OSTRAKA_* variable can set them.
 func (c *Cluster) makeArguments(settings Settings, process *Process) []string {
 	addresses := settings.getAddresses(process.Role, process.Index)
-	arguments := []string{string(process.Role), "--name", process.Name, "--data-dir", process.DataDirectory, "--listen", addresses[mainPort], "--metrics-listen", addresses[metricsPort]}
+	arguments := []string{
+		string(process.Role), "--name", process.Name, "--data-dir", process.DataDirectory, "--listen", addresses[mainPort],
+		"--metrics-listen", addresses[metricsPort],
+	}
 	if process.Role == RoleController {
 		var peers []string
 		for index := range settings.ControllerCount {

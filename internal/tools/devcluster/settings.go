@@ -29,7 +29,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--gateways %d is negative", s.GatewayCount)
 	case s.ControllerCount < 1:
 		return fmt.Errorf("--controllers %d is below 1", s.ControllerCount)
-	case s.PortBase < 1 || max(s.NodeCount, s.GatewayCount, s.ControllerCount, s.PortBase) > math.MaxUint16 || s.PortBase+s.CountPorts()-1 > math.MaxUint16:
+	case s.PortBase < 1 || max(s.NodeCount, s.GatewayCount, s.ControllerCount, s.PortBase) > math.MaxUint16 ||
+		s.PortBase+s.CountPorts()-1 > math.MaxUint16:
 		return fmt.Errorf("the %d ports from --port-base %d are not all in 1..%d", s.CountPorts(), s.PortBase, math.MaxUint16)
 	}
 	return nil
@@ -45,7 +46,8 @@ func (s Settings) checkResumable(previous Settings) error {
 	permitted := previous
 	permitted.NodeCount = max(previous.NodeCount, s.NodeCount)
 	if s != permitted {
-		return fmt.Errorf("the cluster has --nodes %d --gateways %d --controllers %d --port-base %d, and only --nodes can be raised: omit the flags, or use another --dir",
+		return fmt.Errorf("the cluster has --nodes %d --gateways %d --controllers %d --port-base %d, "+
+			"and only --nodes can be raised: omit the flags, or use another --dir",
 			previous.NodeCount, previous.GatewayCount, previous.ControllerCount, previous.PortBase)
 	}
 	return nil

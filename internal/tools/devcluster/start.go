@@ -73,7 +73,8 @@ func checkPortsFree(settings Settings, process *Process) error {
 	for _, address := range settings.getAddresses(process.Role, process.Index) {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
-			return fmt.Errorf("%s cannot use its port: %w; stop the program that has it, or create the cluster with another --port-base", process.Name, err)
+			return fmt.Errorf("%s cannot use its port: %w; stop the program that has it, or create the cluster with another --port-base",
+				process.Name, err)
 		}
 		listener.Close()
 	}

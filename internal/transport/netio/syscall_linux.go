@@ -24,7 +24,8 @@ func writeDescriptor(descriptor uintptr, prefix, data []byte) (int, syscall.Errn
 	}
 	vectors := [...]syscall.Iovec{{Base: &prefix[0], Len: uint64(len(prefix))}, {Base: &data[0], Len: uint64(min(len(data), maxTransferSize))}}
 	message := syscall.Msghdr{Iov: &vectors[0], Iovlen: uint64(len(vectors))}
-	count, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), syscall.MSG_NOSIGNAL|syscall.MSG_DONTWAIT)
+	count, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)),
+		syscall.MSG_NOSIGNAL|syscall.MSG_DONTWAIT)
 	return int(count), errno
 }
 

@@ -77,7 +77,9 @@ func BenchmarkIdleConnection(b *testing.B) {
 			f, result := startFixture(b, serveEcho), make(chan error)
 			before := getLiveBytes()
 			for index := 0; b.Loop(); index++ {
-				f.pool.Call(fmt.Sprint(index), wire.ClassRepair, &testMessage{data: make([]byte, size)}, &testMessage{}, func(err error) { result <- err })
+				f.pool.Call(fmt.Sprint(index), wire.ClassRepair, &testMessage{data: make([]byte, size)}, &testMessage{}, func(err error) {
+					result <- err
+				})
 				require.NoError(b, <-result)
 			}
 			b.ReportMetric((getLiveBytes()-before)/float64(b.N), "B/connection")

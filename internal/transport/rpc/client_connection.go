@@ -85,7 +85,7 @@ func (c *clientConnection) sendRequest(request wire.Request, call pendingCall) e
 	// The caller writes a lone call itself, which wakes no thread. Nobody waits for a request that has no reply.
 	isAlone := false
 	if call.done != nil && c.class == wire.ClassForeground {
-		isAlone = len(c.pending) == 0 || !c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval
+		isAlone = len(c.pending) == 0 || (!c.queue.hasWriter && call.startedAt-c.lastCallAt > sharingInterval)
 		c.peer.pool.latency.addOccupancy(isAlone)
 	}
 	err := c.queueRequest(h, request, call)
@@ -103,7 +103,8 @@ func (c *clientConnection) queueRequest(h header, request wire.Request, call pen
 		return errRetired
 	}
 	if c.queue.byteCount >= c.peer.pool.maxQueuedBytes || len(c.pending) >= maxPendingCalls {
-		return markNotSent(c.peer.wrapError(fmt.Errorf("%w: %d bytes queued, %d calls pending", ErrOverloaded, c.queue.byteCount, len(c.pending))))
+		return markNotSent(c.peer.wrapError(fmt.Errorf("%w: %d bytes queued, %d calls pending",
+			ErrOverloaded, c.queue.byteCount, len(c.pending))))
 	}
 	if call.done != nil {
 		h.callID = c.lastCallID + 1
@@ -145,7 +146,8 @@ func (c *clientConnection) startWriter() {
 	}
 }
 
-// writeAndUnlock writes without waiting for the peer, and passes on the responsibility for what remains. It requires c.mutex, which it releases.
+// writeAndUnlock writes without waiting for the peer, and passes on the responsibility for what remains.
+// It requires c.mutex, which it releases.
 func (c *clientConnection) writeAndUnlock() {
 	var err error
 	if !c.queue.needsOwnWriter() {

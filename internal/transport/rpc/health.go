@@ -78,7 +78,7 @@ func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool
 	}
 	h.silence += interval
 	h.silentIntervalCount++
-	if h.silentIntervalCount >= dialStallIntervalCount || h.silentIntervalCount >= stallIntervalCount && !isDialing {
+	if h.silentIntervalCount >= dialStallIntervalCount || (h.silentIntervalCount >= stallIntervalCount && !isDialing) {
 		h.isStalled.Store(true)
 		h.isSilent.Store(h.silence >= minSilence)
 		h.stallExpiry.Store(int64(getElapsed() + stallLifetime))

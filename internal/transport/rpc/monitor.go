@@ -64,7 +64,7 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 	defer c.mutex.Unlock()
 	c.expireCalls(now)
 	isDialing := c.stream == nil
-	if c.closed || !isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0 {
+	if c.closed || (!isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0) {
 		c.monitored = false
 		return false
 	}

@@ -70,7 +70,8 @@ func (p *peer) send(class wire.TrafficClass, request wire.Request, call pendingC
 func (p *peer) getConnection(slot *atomic.Pointer[clientConnection], class wire.TrafficClass) (*clientConnection, error) {
 	connection, failure := slot.Load(), p.failure.Load()
 	if connection == nil && (failure == nil || getElapsed() >= failure.occurredAt+failure.redialDelay) {
-		if connection = p.startDial(slot, class, failure); connection == nil {
+		connection = p.startDial(slot, class, failure)
+		if connection == nil {
 			return nil, markNotSent(ErrClosed)
 		}
 	}

@@ -147,7 +147,8 @@ func (c *serverConnection) waitForCapacity() error {
 	if c.queue.byteCount >= chunkSize {
 		c.startWriter()
 	}
-	for !c.closed && (c.activeCount >= maxActiveRequests || c.activeBytes >= maxActiveRequestBytes || c.queue.byteCount >= replyBackpressureSize) {
+	for !c.closed && (c.activeCount >= maxActiveRequests || c.activeBytes >= maxActiveRequestBytes ||
+		c.queue.byteCount >= replyBackpressureSize) {
 		c.startWriter()
 		c.hasCapacity.Wait()
 	}

@@ -55,7 +55,8 @@ func (s *socket) Read(output []byte) (int, error) {
 		s.readBuffer, s.unread, s.expectsInput = buffer, buffer[:count], count == len(buffer)
 	}
 	count := copy(output, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+	s.unread = s.unread[count:]
+	if len(s.unread) == 0 {
 		socketBuffers.Put(s.readBuffer)
 		s.readBuffer, s.unread = nil, nil
 	}

@@ -50,7 +50,7 @@ func adaptTLSConfig(config *tls.Config, protocols []string) *tls.Config {
 // writeChunks writes and releases chunks, with one system call for each socketBufferSize bytes.
 // Unless it may wait for the peer, it can leave a backlog, which the next call writes first.
 func (s *stream) writeChunks(chunks []*chunk, mayWait bool) (hasBacklog bool, err error) {
-	s.socket.beginWrite(len(chunks) > 1 || len(chunks) == 1 && len(chunks[0].data) > maxRecordSize, mayWait)
+	s.socket.beginWrite(len(chunks) > 1 || (len(chunks) == 1 && len(chunks[0].data) > maxRecordSize), mayWait)
 	for index := 0; index < len(chunks) && err == nil; index++ {
 		_, err = s.tls.Write(chunks[index].data)
 		chunks[index].release()

@@ -44,7 +44,8 @@ func (p *writerPool) takeConnection() *clientConnection {
 		return nil
 	}
 	connection := p.ready[p.head]
-	if p.head++; 2*p.head >= len(p.ready) {
+	p.head++
+	if 2*p.head >= len(p.ready) {
 		count := copy(p.ready, p.ready[p.head:])
 		clear(p.ready[count:])
 		p.ready, p.head = p.ready[:count], 0

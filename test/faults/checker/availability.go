@@ -97,7 +97,8 @@ func (c *availabilityChecker) checkProgress(operation *record.Operation) {
 	case isServed:
 		c.report.BareQuorumWriteCount++
 	default:
-		c.report.addViolation(rule, operation, "no answer after %v, with at most %d nodes impaired", time.Duration(period.end-period.start), impairedCount)
+		c.report.addViolation(rule, operation, "no answer after %v, with at most %d nodes impaired",
+			time.Duration(period.end-period.start), impairedCount)
 	}
 }
 

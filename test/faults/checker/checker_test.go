@@ -27,13 +27,19 @@ func TestHistories(t *testing.T) {
 		expected Rule
 		calls    []call
 	}{
-		"sequential":                     {"", []call{makeGet(1, 2, 0), makePut(3, 4, 1), makeGet(5, 6, 1), makeDelete(7, 8), makeGet(9, 10, 0)}},
-		"either order of overlapping":    {"", []call{makePut(1, 4, 1), makePut(2, 5, 2), makeGet(6, 7, 1)}},
-		"unknown write never applied":    {"", []call{makePut(1, 2, 1), makePut(3, 4, 2).withOutcome(unknown), makeGet(5, 6, 1)}},
-		"unknown write applied late":     {"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2), makeGet(5, 6, 2), makeGet(7, 8, 1)}},
-		"write of a killed client":       {"", []call{makePut(1, record.Never, 1), makeGet(5, 6, 0), makeGet(7, 8, 1)}},
-		"unknown delete applied late":    {"", []call{makeDelete(1, 2).withOutcome(unknown), makePut(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 0)}},
-		"unknown write fails a guard":    {"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2).withCondition(record.IfAbsent, 0, 0).withOutcome(conditionFailed)}},
+		"sequential":                  {"", []call{makeGet(1, 2, 0), makePut(3, 4, 1), makeGet(5, 6, 1), makeDelete(7, 8), makeGet(9, 10, 0)}},
+		"either order of overlapping": {"", []call{makePut(1, 4, 1), makePut(2, 5, 2), makeGet(6, 7, 1)}},
+		"unknown write never applied": {"", []call{makePut(1, 2, 1), makePut(3, 4, 2).withOutcome(unknown), makeGet(5, 6, 1)}},
+		"unknown write applied late": {
+			"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2), makeGet(5, 6, 2), makeGet(7, 8, 1)},
+		},
+		"write of a killed client": {"", []call{makePut(1, record.Never, 1), makeGet(5, 6, 0), makeGet(7, 8, 1)}},
+		"unknown delete applied late": {
+			"", []call{makeDelete(1, 2).withOutcome(unknown), makePut(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 0)},
+		},
+		"unknown write fails a guard": {
+			"", []call{makePut(1, 2, 1).withOutcome(unknown), makePut(3, 4, 2).withCondition(record.IfAbsent, 0, 0).withOutcome(conditionFailed)},
+		},
 		"rename":                         {"", []call{makePut(1, 2, 1), makeWrite(3, 4, rename), makeList(5, 6, 0, 1)}},
 		"copy":                           {"", []call{makePut(1, 2, 1), makeWrite(3, 4, copyChange), makeList(5, 6, 1, 1)}},
 		"conflict with an overlap":       {"", []call{makePut(1, 3, 1), makePut(2, 4, 2).withOutcome(conflict)}},
@@ -48,18 +54,28 @@ func TestHistories(t *testing.T) {
 		"conflict applied":      {RuleRefusedApplied, []call{makePut(1, 4, 1), makePut(2, 3, 2).withOutcome(conflict), makeGet(2, 6, 2)}},
 		"value never written":   {RuleMixedBytes, []call{makeGet(1, 2, 9)}},
 		"value of a later put":  {RuleMixedBytes, []call{makeGet(1, 2, 1), makePut(3, 4, 1)}},
-		"bytes of another put":  {RuleMixedBytes, []call{makePut(1, 4, 1), makePut(2, 3, 2), makeGet(5, 6, 1).withChange(func(c *call) { c.Response.Files[0].Seed = 2 })}},
-		"corrupt bytes":         {RuleMixedBytes, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withChange(func(c *call) { c.Response.Corruption = "mixed" })}},
-		"unexpected error":      {RuleUnexpectedError, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withOutcome(record.OutcomeUnexpected)}},
+		"bytes of another put": {
+			RuleMixedBytes, []call{makePut(1, 4, 1), makePut(2, 3, 2), makeGet(5, 6, 1).withChange(func(c *call) { c.Response.Files[0].Seed = 2 })},
+		},
+		"corrupt bytes": {
+			RuleMixedBytes, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withChange(func(c *call) { c.Response.Corruption = "mixed" })},
+		},
+		"unexpected error": {RuleUnexpectedError, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withOutcome(record.OutcomeUnexpected)}},
 
-		"read goes back":              {RuleLinearizability, []call{makePut(1, 2, 1), makePut(3, 10, 2), makeGet(4, 5, 2), makeGet(6, 7, 1)}},
-		"read write is rolled back":   {RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makeGet(5, 6, 0)}},
-		"unknown write applied twice": {RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 1)}},
-		"torn batch":                  {RuleLinearizability, []call{makeWrite(1, 4, makePutChange(0, 1), makePutChange(1, 2)), makeList(2, 3, 1, 0)}},
-		"copy of a replaced file":     {RuleLinearizability, []call{makePut(1, 2, 1), makePut(3, 4, 2), makeWrite(5, 6, copyChange), makeList(7, 8, 2, 1)}},
-		"torn rename":                 {RuleLinearizability, []call{makePut(1, 2, 1), makeWrite(3, 6, rename), makeList(4, 5, 1, 1)}},
-		"rename of an absent file":    {RuleLinearizability, []call{makeWrite(1, 2, rename)}},
-		"delete misses the file":      {RuleLinearizability, []call{makePut(1, 2, 1), makeDelete(3, 4).withOutcome(record.OutcomeNotFound)}},
+		"read goes back":            {RuleLinearizability, []call{makePut(1, 2, 1), makePut(3, 10, 2), makeGet(4, 5, 2), makeGet(6, 7, 1)}},
+		"read write is rolled back": {RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makeGet(5, 6, 0)}},
+		"unknown write applied twice": {
+			RuleLinearizability, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(3, 4, 1), makePut(5, 6, 2), makeGet(7, 8, 1)},
+		},
+		"torn batch": {
+			RuleLinearizability, []call{makeWrite(1, 4, makePutChange(0, 1), makePutChange(1, 2)), makeList(2, 3, 1, 0)},
+		},
+		"copy of a replaced file": {
+			RuleLinearizability, []call{makePut(1, 2, 1), makePut(3, 4, 2), makeWrite(5, 6, copyChange), makeList(7, 8, 2, 1)},
+		},
+		"torn rename":              {RuleLinearizability, []call{makePut(1, 2, 1), makeWrite(3, 6, rename), makeList(4, 5, 1, 1)}},
+		"rename of an absent file": {RuleLinearizability, []call{makeWrite(1, 2, rename)}},
+		"delete misses the file":   {RuleLinearizability, []call{makePut(1, 2, 1), makeDelete(3, 4).withOutcome(record.OutcomeNotFound)}},
 		"two creators win": {RuleLinearizability, []call{
 			makePut(1, 3, 1).withCondition(record.IfAbsent, 0, 0), makePut(2, 4, 2).withCondition(record.IfAbsent, 0, 0),
 		}},
@@ -69,15 +85,25 @@ func TestHistories(t *testing.T) {
 		"true condition fails": {RuleLinearizability, []call{
 			makePut(1, 2, 1).withVersion(7), makePut(3, 4, 2).withCondition(record.IfVersion, 1, 7).withOutcome(conditionFailed),
 		}},
-		"file changes its version": {RuleLinearizability, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withVersion(7), makeGet(5, 6, 1).withVersion(8)}},
+		"file changes its version": {
+			RuleLinearizability, []call{makePut(1, 2, 1), makeGet(3, 4, 1).withVersion(7), makeGet(5, 6, 1).withVersion(8)},
+		},
 
-		"write version decreases": {RuleVersionOrder, []call{makePut(1, 2, 1).withVersion(7), makeWrite(3, 4, makePutChange(1, 2)).withVersion(6)}},
-		"page version decreases":  {RuleVersionOrder, []call{getVersion.withVersion(7), makeList(7, 8).withVersion(6)}},
-		"read version decreases":  {RuleVersionOrder, []call{makePut(1, 9, 1).withVersion(7), makeGet(2, 3, 1).withVersion(7), getVersion.withVersion(6)}},
+		"write version decreases": {
+			RuleVersionOrder, []call{makePut(1, 2, 1).withVersion(7), makeWrite(3, 4, makePutChange(1, 2)).withVersion(6)},
+		},
+		"page version decreases": {RuleVersionOrder, []call{getVersion.withVersion(7), makeList(7, 8).withVersion(6)}},
+		"read version decreases": {
+			RuleVersionOrder, []call{makePut(1, 9, 1).withVersion(7), makeGet(2, 3, 1).withVersion(7), getVersion.withVersion(6)},
+		},
 
 		"conflict after an acknowledgement": {RuleSpuriousConflict, []call{makePut(1, 2, 1), makePut(3, 4, 2).withOutcome(conflict)}},
-		"conflict with another path":        {RuleSpuriousConflict, []call{makeWrite(1, 4, makePutChange(1, 1)), makePut(2, 3, 2).withOutcome(conflict)}},
-		"conflict with a refused write":     {RuleSpuriousConflict, []call{makePut(1, 4, 1).withOutcome(unavailable), makePut(2, 3, 2).withOutcome(conflict)}},
+		"conflict with another path": {
+			RuleSpuriousConflict, []call{makeWrite(1, 4, makePutChange(1, 1)), makePut(2, 3, 2).withOutcome(conflict)},
+		},
+		"conflict with a refused write": {
+			RuleSpuriousConflict, []call{makePut(1, 4, 1).withOutcome(unavailable), makePut(2, 3, 2).withOutcome(conflict)},
+		},
 		"conflict on a path with a condition": {RuleSpuriousConflict, []call{
 			makePut(1, 4, 1), makePut(2, 3, 2).withCondition(record.IfAbsent, 0, 0).withOutcome(conflict),
 		}},
@@ -138,11 +164,13 @@ func TestFinalVerification(t *testing.T) {
 		"no final read":          {RuleIncomplete, []call{put}, nil},
 		"write after inspection": {RuleIncomplete, []call{put, makePut(15, 16, 2).withOutcome(unknown), finalGet}, nil},
 		"unreadable file":        {RuleUnreadable, []call{put, finalGet.withOutcome(unavailable)}, nil},
-		"hash differs":           {RuleDivergence, []call{put, finalGet}, func(index int, m *record.Member) { m.HistoryHash = fmt.Sprint(index / 9) }},
-		"member is behind":       {RuleDivergence, []call{put, finalGet}, func(index int, m *record.Member) { m.Version += uint64(index / 9) }},
-		"tail remains":           {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.TentativeBatches = 1 }},
-		"fragment is missing":    {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.MissingFragments = 1 }},
-		"all members went back":  {RuleLostWrite, []call{put, finalGet}, func(_ int, m *record.Member) { m.Version = 6 }},
+		"hash differs": {
+			RuleDivergence, []call{put, finalGet}, func(index int, m *record.Member) { m.HistoryHash = fmt.Sprint(index / 9) },
+		},
+		"member is behind":      {RuleDivergence, []call{put, finalGet}, func(index int, m *record.Member) { m.Version += uint64(index / 9) }},
+		"tail remains":          {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.TentativeBatches = 1 }},
+		"fragment is missing":   {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.MissingFragments = 1 }},
+		"all members went back": {RuleLostWrite, []call{put, finalGet}, func(_ int, m *record.Member) { m.Version = 6 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			members := slices.Repeat([]record.Member{{State: record.StateVoting, Version: 7, HistoryHash: "hash"}}, record.MemberCount)
@@ -151,7 +179,9 @@ func TestFinalVerification(t *testing.T) {
 					test.changeMember(index, &members[index])
 				}
 			}
-			inspection := record.Event{Time: convertMilliseconds(10), Inspection: &record.Inspection{Allocation: testDirectory.Allocation, Members: members}}
+			inspection := record.Event{
+				Time: convertMilliseconds(10), Inspection: &record.Inspection{Allocation: testDirectory.Allocation, Members: members},
+			}
 			requireViolation(t, writeRecord(t, test.calls, inspection), Options{}, test.expected)
 		})
 	}
@@ -161,7 +191,9 @@ func TestFinalVerification(t *testing.T) {
 func makeOutages(kind record.OutageKind, nodeCount int, peers ...string) (outages []*record.Outage) {
 	for index := range nodeCount {
 		start, end := int64(10*time.Second), int64(30*time.Second)
-		outages = append(outages, &record.Outage{Kind: kind, Process: fmt.Sprint("node-", index), Peers: peers, Begun: start, Injected: start, Healing: end, Recovered: end})
+		outages = append(outages, &record.Outage{
+			Kind: kind, Process: fmt.Sprint("node-", index), Peers: peers, Begun: start, Injected: start, Healing: end, Recovered: end,
+		})
 	}
 	return outages
 }

@@ -70,7 +70,8 @@ func (c *directoryChecker) addViolation(rule Rule, operation *record.Operation, 
 }
 
 func mayBeApplied(operation *record.Operation) bool {
-	return operation.Request.IsWrite() && (operation.Response.Outcome == record.OutcomeOK || operation.Response.Outcome == record.OutcomeUnknown)
+	return operation.Request.IsWrite() && (operation.Response.Outcome == record.OutcomeOK ||
+		operation.Response.Outcome == record.OutcomeUnknown)
 }
 
 // getLatestEffectTime returns the time by which a write that may be applied has taken effect.
@@ -126,14 +127,16 @@ func (c *directoryChecker) checkValues(operation *record.Operation) {
 	for _, file := range operation.Response.Files {
 		var isWritten, isApplied bool
 		for _, candidate := range c.puts[file.ID] {
-			if candidate.operation.Invoked <= operation.Returned && candidate.value.Size == file.Size && (file.Seed == 0 || file.Seed == candidate.value.Seed) {
+			if candidate.operation.Invoked <= operation.Returned && candidate.value.Size == file.Size &&
+				(file.Seed == 0 || file.Seed == candidate.value.Seed) {
 				isWritten, isApplied = true, isApplied || mayBeApplied(candidate.operation)
 			}
 		}
 		if !isWritten {
 			c.addViolation(RuleMixedBytes, operation, "no earlier put has the ETag, size and bytes of path %d", file.Path)
 		} else if !isApplied {
-			c.addViolation(RuleRefusedApplied, operation, "path %d has the value of the refused write\n      %s", file.Path, formatOperation(c.puts[file.ID][0].operation))
+			c.addViolation(RuleRefusedApplied, operation, "path %d has the value of the refused write\n      %s",
+				file.Path, formatOperation(c.puts[file.ID][0].operation))
 		}
 	}
 }

@@ -57,7 +57,8 @@ func makeList(start, end int64, valueIDs ...uint64) call {
 
 func makeGet(start, end int64, valueID uint64) call {
 	get := makeList(start, end, valueID)
-	if get.Request.Kind = record.KindGet; valueID == 0 {
+	get.Request.Kind = record.KindGet
+	if valueID == 0 {
 		get.Response.Outcome = record.OutcomeNotFound
 	}
 	return get

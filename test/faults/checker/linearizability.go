@@ -29,9 +29,10 @@ func (s *modelState) applyOperation(operation *record.Operation) bool {
 		return slices.ContainsFunc(request.Conditions, s.mayFail)
 	case record.OutcomeNotFound:
 		// S3 answers 404 to If-Match on an absent key.
-		return slices.ContainsFunc(request.Changes, s.lacksSource) || slices.ContainsFunc(request.Conditions, func(condition record.Condition) bool {
-			return condition.Kind != record.IfAbsent && s.files[condition.Path].valueID == 0
-		})
+		return slices.ContainsFunc(request.Changes, s.lacksSource) ||
+			slices.ContainsFunc(request.Conditions, func(condition record.Condition) bool {
+				return condition.Kind != record.IfAbsent && s.files[condition.Path].valueID == 0
+			})
 	default:
 		return s.applyWrite(operation)
 	}
@@ -71,12 +72,12 @@ func (s *modelState) mayHold(condition record.Condition) bool {
 }
 
 func (s *modelState) mayFail(condition record.Condition) bool {
-	return !s.mayHold(condition) || condition.Kind == record.IfVersion && s.files[condition.Path].version == 0
+	return !s.mayHold(condition) || (condition.Kind == record.IfVersion && s.files[condition.Path].version == 0)
 }
 
 func (s *modelState) lacksSource(change record.Change) bool {
-	return change.HasSource() && s.files[change.Source].valueID == 0 ||
-		change.Kind == record.KindDelete && !change.IgnoreMissing && s.files[change.Path].valueID == 0
+	return (change.HasSource() && s.files[change.Source].valueID == 0) ||
+		(change.Kind == record.KindDelete && !change.IgnoreMissing && s.files[change.Path].valueID == 0)
 }
 
 func (s *modelState) applyWrite(operation *record.Operation) bool {
@@ -159,7 +160,8 @@ func (c *directoryChecker) makeHistory() (history []timedOperation) {
 
 const noOrderMessage = "no order of the directory's operations explains this response"
 
-// checkLinearizability takes Porcupine's verdict. Only if there is none after porcupineTimeout does the fallback search run, for up to searchTimeout.
+// checkLinearizability takes Porcupine's verdict.
+// Only if there is none after porcupineTimeout does the fallback search run, for up to searchTimeout.
 func (c *directoryChecker) checkLinearizability(searchTimeout time.Duration) {
 	history := c.makeHistory()
 	operations := makePorcupineHistory(history)
@@ -203,7 +205,8 @@ func verifyOrder(history []timedOperation, order []*record.Operation) error {
 		case !found:
 			return fmt.Errorf("order[%d] is a duplicate or not in the history: %s", index, formatOperation(operation))
 		case latestTime < latestInvocation:
-			return fmt.Errorf("order[%d] took effect by %d, but follows an invocation at %d: %s", index, latestTime, latestInvocation, formatOperation(operation))
+			return fmt.Errorf("order[%d] took effect by %d, but follows an invocation at %d: %s",
+				index, latestTime, latestInvocation, formatOperation(operation))
 		case !state.applyOperation(operation):
 			return fmt.Errorf("order[%d] is illegal in the model: %s", index, formatOperation(operation))
 		}

@@ -26,7 +26,8 @@ var porcupineModel = porcupine.Model{
 	Init: func() any { return porcupineState{} },
 	Step: func(previous, input, _ any) (bool, any) {
 		state, operation := previous.(porcupineState), input.(*record.Operation)
-		if state.isEnded = state.isEnded || operation == nil; state.isEnded {
+		state.isEnded = state.isEnded || operation == nil
+		if state.isEnded {
 			return true, state
 		}
 		isLegal := state.applyOperation(operation)

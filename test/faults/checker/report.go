@@ -120,7 +120,8 @@ func (r *Report) CountViolations() (total int) {
 func (r *Report) addViolation(rule Rule, operation *record.Operation, format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.ViolationCounts[rule]++; r.ViolationCounts[rule] > maxExamples {
+	r.ViolationCounts[rule]++
+	if r.ViolationCounts[rule] > maxExamples {
 		return
 	}
 	text := fmt.Sprintf(format, arguments...)
@@ -214,7 +215,8 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, downCount := range slices.Sorted(maps.Keys(r.ReadBackDownCounts)) {
 		fmt.Fprintf(output, "read back with %d members down: %d allocations\n", downCount, r.ReadBackDownCounts[downCount])
 	}
-	fmt.Fprintf(output, "directories that needed the fallback search, without a verdict from Porcupine after %v: %d\n", porcupineTimeout, r.FallbackSearchCount)
+	fmt.Fprintf(output, "directories that needed the fallback search, without a verdict from Porcupine after %v: %d\n",
+		porcupineTimeout, r.FallbackSearchCount)
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
 		fmt.Fprintf(output, "VIOLATION %s: %d\n", rule, r.ViolationCounts[rule])
 		for _, example := range r.Examples[rule] {

@@ -56,7 +56,8 @@ type prefixKey struct {
 
 // search enumerates the legal prefixes of a history (the algorithm of Wing, Gong and Lowe).
 // Each step is checked against the model and the real-time order, so it accepts only a linearizable history.
-// Each of its four reductions explains why it discards no verdict: see markVisited, extendByRequired, extendByOptional and mergeUnobservedValues.
+// Each of its four reductions explains why it discards no verdict: see markVisited, extendByRequired,
+// extendByOptional and mergeUnobservedValues.
 type search struct {
 	// required and optional are sorted by invocation time.
 	required []timedOperation
@@ -78,7 +79,8 @@ func findOrder(history []timedOperation, timeout time.Duration) (order []*record
 				return nil, nil, false
 			}
 			current := stack[len(stack)-1]
-			if stack = stack[:len(stack)-1]; !s.markVisited(current) {
+			stack = stack[:len(stack)-1]
+			if !s.markVisited(current) {
 				continue
 			}
 			candidates, earliest := s.findCandidates(current)
@@ -89,7 +91,8 @@ func findOrder(history []timedOperation, timeout time.Duration) (order []*record
 				furthest = earliest
 			}
 			successors, isExclusive := s.extendByRequired(current, candidates)
-			if stack = append(stack, successors...); !isExclusive {
+			stack = append(stack, successors...)
+			if !isExclusive {
 				nextStack = append(nextStack, s.extendByOptional(current, earliest.latestTime)...)
 			}
 		}
@@ -160,7 +163,8 @@ func (s *search) markVisited(p prefix) bool {
 	return true
 }
 
-// findCandidates returns the indexes of the required operations that the real-time order allows after p, and the one with the least latestTime.
+// findCandidates returns the indexes of the required operations that the real-time order allows after p,
+// and the one with the least latestTime.
 func (s *search) findCandidates(p prefix) (candidates []int, earliest timedOperation) {
 	earliest.latestTime = record.Never
 	for index := p.firstIndex; index < len(s.required) && s.required[index].Invoked <= earliest.latestTime; index++ {
@@ -196,7 +200,8 @@ func (s *search) extendByRequired(p prefix, candidates []int) (successors []pref
 
 // extendByOptional returns p extended by each legal optional write that was invoked by latestTime.
 //
-// Equivalent writes are applied in the order of invocation: the earlier one is allowed wherever the later one is, so any legal order can be permuted to that.
+// Equivalent writes are applied in the order of invocation: the earlier one is allowed wherever the later one is,
+// so any legal order can be permuted to that.
 func (s *search) extendByOptional(p prefix, latestTime int64) (successors []prefix) {
 	for index := range s.optional {
 		write, state := &s.optional[index], p.state
@@ -206,7 +211,9 @@ func (s *search) extendByOptional(p prefix, latestTime int64) (successors []pref
 		isNext := p.applied.Bit(index) == 0 && (write.equivalentIndex < 0 || p.applied.Bit(write.equivalentIndex) == 1)
 		// markVisited would discard a successor with an unchanged state.
 		if isNext && state.applyOperation(&write.Operation) && state != p.state {
-			successors = append(successors, prefix{state, p.ordered, new(big.Int).SetBit(p.applied, index, 1), p.firstIndex, &orderStep{write.original, p.lastStep}})
+			successors = append(successors, prefix{
+				state, p.ordered, new(big.Int).SetBit(p.applied, index, 1), p.firstIndex, &orderStep{write.original, p.lastStep},
+			})
 		}
 	}
 	return successors

@@ -127,8 +127,10 @@ func (c *cluster) setClientArguments(config Config) error {
 	startTime := record.GetTime()
 	for index, child := range c.clients {
 		child.arguments = []string{
-			executable, "workload", "--config", c.clientConfig, "--record", config.GetRecordDirectory(), "--endpoints", joinTexts(c.gateways, getEndpoint),
-			fmt.Sprint("--client=", index), fmt.Sprint("--rate=", config.Rate), fmt.Sprint("--seed=", config.Seed), fmt.Sprint("--start-time=", startTime),
+			executable, "workload", "--config", c.clientConfig, "--record", config.GetRecordDirectory(),
+			"--endpoints", joinTexts(c.gateways, getEndpoint),
+			fmt.Sprint("--client=", index), fmt.Sprint("--rate=", config.Rate), fmt.Sprint("--seed=", config.Seed),
+			fmt.Sprint("--start-time=", startTime),
 			fmt.Sprint("--large-percent=", config.LargePercent),
 		}
 	}

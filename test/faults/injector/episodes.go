@@ -140,7 +140,8 @@ func (i *injector) disableControllers() {
 
 // splitNetwork separates some processes of every role from most others. The rest reach both sides.
 func (i *injector) splitNetwork() {
-	side := slices.Concat(i.drawProcesses(i.nodes, 1, 5), i.drawProcesses(i.controllers, 0, 1), i.drawProcesses(i.gateways, 0, 2), i.drawProcesses(i.clients, 1, 2))
+	side := slices.Concat(i.drawProcesses(i.nodes, 1, 5), i.drawProcesses(i.controllers, 0, 1),
+		i.drawProcesses(i.gateways, 0, 2), i.drawProcesses(i.clients, 1, 2))
 	others := excludeProcesses(i.getProcesses(), side...)
 	i.partitionNetwork(side, i.drawProcesses(others, len(others)-4, len(others)), i.drawDirection())
 	i.sleepBetween(time.Second, 4*time.Second)

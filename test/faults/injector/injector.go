@@ -86,7 +86,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer io.Closer(log).Close()
-	i := &injector{cluster: created, config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), log: log, recordOffsets: map[string]int64{}}
+	i := &injector{
+		cluster: created, config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), log: log, recordOffsets: map[string]int64{},
+	}
 	i.uploadRandom, i.timeline.Actions = rand.New(rand.NewPCG(config.Seed, 1)), map[string]int{}
 	probeContext, stopProbe := context.WithCancel(ctx)
 	defer stopProbe()
@@ -110,7 +112,7 @@ func (i *injector) startObservers(context.Context) (err error) {
 
 func (i *injector) runEpisodes() {
 	selected := slices.DeleteFunc(slices.Clone(episodes), func(candidate episode) bool {
-		return !slices.Contains(i.config.Episodes, candidate.name) || candidate.needsPartitions && i.network == nil
+		return !slices.Contains(i.config.Episodes, candidate.name) || (candidate.needsPartitions && i.network == nil)
 	})
 	if len(selected) == 0 {
 		i.err = errors.New("every selected episode needs partitions")
@@ -120,10 +122,11 @@ func (i *injector) runEpisodes() {
 	for round := 0; i.err == nil; round++ {
 		for _, next := range shuffleElements(i.random, selected) {
 			isComplete := time.Since(start) >= i.config.Duration && i.faultCount >= i.config.FaultCount && i.answerCount >= i.config.OperationCount
-			if i.err != nil || round > 0 && isComplete {
+			if i.err != nil || (round > 0 && isComplete) {
 				return
 			}
-			fmt.Fprintf(i.config.Progress, "%6.0fs %5d faults %9d answers  %s\n", time.Since(start).Seconds(), i.faultCount, i.answerCount, next.name)
+			fmt.Fprintf(i.config.Progress, "%6.0fs %5d faults %9d answers  %s\n",
+				time.Since(start).Seconds(), i.faultCount, i.answerCount, next.name)
 			i.runEpisode(next)
 		}
 	}
@@ -170,7 +173,8 @@ func (i *injector) countAnswers() error {
 // waitForAnswer returns just after the clients have recorded a new answer, or after a second without one.
 func (i *injector) waitForAnswer(ctx context.Context) error {
 	err := i.countAnswers()
-	for previous, start := i.answerCount, time.Now(); err == nil && i.answerCount == previous && time.Since(start) < time.Second; err = i.countAnswers() {
+	for previous, start := i.answerCount, time.Now(); err == nil && i.answerCount == previous &&
+		time.Since(start) < time.Second; err = i.countAnswers() {
 		workload.Sleep(ctx, time.Millisecond)
 	}
 	return err
@@ -208,7 +212,8 @@ func (i *injector) finishRun() error {
 	for _, child := range i.clients {
 		if child.command != nil {
 			i.timeline.Outages = append(i.timeline.Outages, &record.Outage{
-				Fault: i.faultCount, Kind: record.OutageKill, Process: child.name, Begun: now, Injected: now, Healing: record.Never / 2, Recovered: record.Never / 2,
+				Fault: i.faultCount, Kind: record.OutageKill, Process: child.name, Begun: now, Injected: now,
+				Healing: record.Never / 2, Recovered: record.Never / 2,
 			})
 		}
 	}

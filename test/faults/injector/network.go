@@ -76,8 +76,10 @@ func (n *network) addHost() (*host, error) {
 	pid, link, subnet := strconv.Itoa(holder.Process.Pid), fmt.Sprint("host", n.hostCount), fmt.Sprint("198.18.", n.hostCount)
 	added := &host{address: subnet + ".2", commandPrefix: []string{"nsenter", "--net=/proc/" + pid + "/ns/net"}, holderInput: input}
 	return added, errors.Join(
-		runIPCommands(nil, "link add "+link+" type veth peer name uplink netns "+pid, "address add "+subnet+".1/24 dev "+link, "link set "+link+" up"),
-		runIPCommands(added.commandPrefix, "link set lo up", "address add "+subnet+".2/24 dev uplink", "link set uplink up", "route add default via "+subnet+".1"))
+		runIPCommands(nil, "link add "+link+" type veth peer name uplink netns "+pid, "address add "+subnet+".1/24 dev "+link,
+			"link set "+link+" up"),
+		runIPCommands(added.commandPrefix, "link set lo up", "address add "+subnet+".2/24 dev uplink",
+			"link set uplink up", "route add default via "+subnet+".1"))
 }
 
 // maxRulePriority is below that of the main routing table.
@@ -91,7 +93,8 @@ type link struct{ from, to *process }
 func changeRules(action string, priority int, links []link) error {
 	var commands []string
 	for _, cut := range links {
-		commands = append(commands, fmt.Sprintf("rule %s priority %d from %s to %s blackhole", action, priority, cut.from.host.address, cut.to.host.address))
+		commands = append(commands, fmt.Sprintf("rule %s priority %d from %s to %s blackhole",
+			action, priority, cut.from.host.address, cut.to.host.address))
 	}
 	return runIPCommands(nil, commands...)
 }

@@ -145,7 +145,8 @@ func (m *merger) visitEvent(file *source, event *Event) error {
 	case event.Header != nil:
 		file.client, m.clockID = event.Header.Client, cmp.Or(m.clockID, event.Header.ClockID)
 		if event.Header.ClockID != m.clockID {
-			return fmt.Errorf("clock %q differs from clock %q of other files; a record must come from one machine and boot", event.Header.ClockID, m.clockID)
+			return fmt.Errorf("clock %q differs from clock %q of other files; a record must come from one machine and boot",
+				event.Header.ClockID, m.clockID)
 		}
 	case event.Request != nil:
 		operation := &Operation{Client: file.client, Invoked: event.Time, Request: *event.Request}

@@ -95,8 +95,9 @@ func makeAttributes(prefix string, value record.Value) map[string]string {
 func addAttributes(response record.Response, prefix string, attributes map[string]string) record.Response {
 	file, text := &response.Files[0], attributes[prefix+seedAttribute]
 	seed, _ := strconv.ParseUint(text, 16, 64) // A malformed seed is 0, which only an empty file may have.
-	if response.Corruption == "" && ((seed == 0) != (file.Size == 0) || file.Seed != 0 && file.Seed != seed) {
-		response.Corruption = fmt.Sprintf("attribute %s is %q, but the content has size %d and seed %x", seedAttribute, text, file.Size, file.Seed)
+	if response.Corruption == "" && ((seed == 0) != (file.Size == 0) || (file.Seed != 0 && file.Seed != seed)) {
+		response.Corruption = fmt.Sprintf("attribute %s is %q, but the content has size %d and seed %x",
+			seedAttribute, text, file.Size, file.Seed)
 	}
 	file.Seed = seed
 	return response
@@ -105,7 +106,7 @@ func addAttributes(response record.Response, prefix string, attributes map[strin
 // isRangeOfOneValue reports whether data, which starts at offset, comes from one seed, or is too short to tell.
 func isRangeOfOneValue(data []byte, offset int64) bool {
 	seed := recoverSeed(data, offset)
-	return len(data) < 2*wordSize || seed != 0 && bytes.Equal(data, makeContent(seed, offset, int64(len(data))))
+	return len(data) < 2*wordSize || (seed != 0 && bytes.Equal(data, makeContent(seed, offset, int64(len(data)))))
 }
 
 // makePutResponse returns the response of a successful put, and verifies its ETag.

@@ -24,7 +24,9 @@ const (
 
 var (
 	// sharedAllocations after the first are used in turn, so each is idle most of the time.
-	sharedAllocations      = []string{"faults-hot", "faults-1", "faults-2", "faults-3", "faults-4", "faults-5", "faults-6", "faults-7" + record.LastWriterWinsSuffix}
+	sharedAllocations = []string{
+		"faults-hot", "faults-1", "faults-2", "faults-3", "faults-4", "faults-5", "faults-6", "faults-7" + record.LastWriterWinsSuffix,
+	}
 	singleWriterAllocation = "faults-single-writer"
 	// machineTag keeps apart the directories of several machines that load one cluster.
 	machineTag = crc32.ChecksumIEEE([]byte(record.GetClockID()))

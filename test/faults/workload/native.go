@@ -89,7 +89,9 @@ func makePutOptions(value record.Value, condition client.Condition) client.PutOp
 }
 
 // putValue uses Put or PutBytes. It then erases the content, which corrupts the file if the client has retained it.
-func putValue(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
+func putValue(
+	ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition,
+) (client.WriteResult, error) {
 	content := makeContent(value.Seed, 0, value.Size)
 	defer clear(content)
 	if gate := getStallGate(ctx); gate != nil {
@@ -109,7 +111,9 @@ func splitParts(value record.Value) [][]byte {
 	return slices.Collect(slices.Chunk(makeContent(value.Seed, 0, value.Size), partSize))
 }
 
-func uploadParts(ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition) (client.WriteResult, error) {
+func uploadParts(
+	ctx context.Context, allocation *client.Allocation, path string, value record.Value, condition client.Condition,
+) (client.WriteResult, error) {
 	upload, err := allocation.CreateUpload(ctx, path, makeAttributes(metadataPrefix, value))
 	if err != nil {
 		return client.WriteResult{}, err

@@ -66,7 +66,9 @@ func (f s3Frontend) executeRequest(ctx context.Context, request *record.Request)
 	case record.KindList:
 		return f.listObjects(ctx, request)
 	case record.KindStat:
-		output, err := f.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path))})
+		output, err := f.client.HeadObject(ctx, &s3.HeadObjectInput{
+			Bucket: &request.Allocation, Key: new(formatPath(request.Directory, request.Path)),
+		})
 		if err != nil {
 			return record.Response{}, err
 		}
@@ -95,10 +97,14 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 		return record.Response{Outcome: record.OutcomeOK}, err
 	case record.KindCopy:
 		source := request.Allocation + "/" + formatPath(request.Directory, change.Source)
-		_, err := f.client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &request.Allocation, Key: key, CopySource: &source, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
+		_, err := f.client.CopyObject(ctx, &s3.CopyObjectInput{
+			Bucket: &request.Allocation, Key: key, CopySource: &source, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+		})
 		return record.Response{Outcome: record.OutcomeOK}, err
 	case record.KindMultipart:
-		return f.uploadParts(ctx, change.Value, &s3.CompleteMultipartUploadInput{Bucket: &request.Allocation, Key: key, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
+		return f.uploadParts(ctx, change.Value, &s3.CompleteMultipartUploadInput{
+			Bucket: &request.Allocation, Key: key, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+		})
 	}
 	output, err := f.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &request.Allocation, Key: key, Body: newContentReader(change.Value), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
@@ -111,16 +117,22 @@ func (f s3Frontend) executeWrite(ctx context.Context, request *record.Request) (
 }
 
 // uploadParts adds the upload's ID and parts to completion, and sends it.
-func (f s3Frontend) uploadParts(ctx context.Context, value record.Value, completion *s3.CompleteMultipartUploadInput) (record.Response, error) {
+func (f s3Frontend) uploadParts(
+	ctx context.Context, value record.Value, completion *s3.CompleteMultipartUploadInput,
+) (record.Response, error) {
 	bucket, key := completion.Bucket, completion.Key
-	upload, err := f.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key, Metadata: makeAttributes("", value)})
+	upload, err := f.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: bucket, Key: key, Metadata: makeAttributes("", value),
+	})
 	if err != nil {
 		return record.Response{}, err
 	}
 	completion.UploadId, completion.MultipartUpload = upload.UploadId, new(types.CompletedMultipartUpload)
 	for index, content := range splitParts(value) {
 		number := new(int32(index + 1))
-		part, err := f.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
+		part, err := f.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content),
+		})
 		if err != nil {
 			return record.Response{}, err
 		}
@@ -132,7 +144,9 @@ func (f s3Frontend) uploadParts(ctx context.Context, value record.Value, complet
 		return makePutResponse(value, aws.ToString(output.ETag), 0), nil
 	}
 	if f.classifyError(err).IsAnswer() {
-		_, _ = f.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId}) // It only frees space.
+		_, _ = f.client.AbortMultipartUpload(
+			ctx, &s3.AbortMultipartUploadInput{Bucket: bucket, Key: key, UploadId: upload.UploadId},
+		) // It only frees space.
 	}
 	return record.Response{}, err
 }

@@ -111,7 +111,9 @@ func WaitForGateway(ctx context.Context, clientConfig, endpoint string) error {
 func resolveAllocations(ctx context.Context, target frontend) error {
 	for _, name := range ListAllocations() {
 		err := RetryUntilSuccess(ctx, func() error {
-			_, err := target.executeRequest(ctx, &record.Request{Kind: record.KindList, Directory: record.Directory{Allocation: name, Name: "absent"}})
+			_, err := target.executeRequest(ctx, &record.Request{
+				Kind: record.KindList, Directory: record.Directory{Allocation: name, Name: "absent"},
+			})
 			return err
 		})
 		if err != nil {
@@ -195,7 +197,7 @@ func (c *workloadClient) runWorker(ctx context.Context, workerIndex int) error {
 
 func (c *workloadClient) drawRequest(requests *generator, lane int) *record.Request {
 	period := getPeriod(record.GetTime())
-	mayWrite := lane != singleWriterLane || !requests.isS3 && period/periodsPerWriter%ClientCount == int64(c.index)
+	mayWrite := lane != singleWriterLane || (!requests.isS3 && period/periodsPerWriter%ClientCount == int64(c.index))
 	// Revisiting old directories finds files that a fault lost, or brought back.
 	if requests.drawChance(0.04) {
 		period -= requests.random.Int64N(max(0, period-getPeriod(c.StartTime)) + 1)

@@ -61,7 +61,8 @@ func (m *Monitor) NewHandler(role, version string) http.Handler {
 	// A process that is never scraped does not pay for the registry.
 	getMetricsHandler := sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{m, role, version})
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+			collector{m, role, version})
 		// A gzip writer needs about 1 MiB, and the response has about 15 KiB.
 		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount, DisableCompression: true})
 	})

@@ -49,7 +49,8 @@ func (w Writer) WriteHistogram(name, help string, histogram *latency.Histogram) 
 	var total uint64
 	buckets := map[float64]uint64{}
 	for index, count := range histogram.GetCounts() {
-		if total += count; index < len(latency.Bounds) {
+		total += count
+		if index < len(latency.Bounds) {
 			buckets[latency.Bounds[index].Seconds()] = total
 		}
 	}

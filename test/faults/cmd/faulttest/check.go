@@ -15,7 +15,9 @@ import (
 func newConvergeCommand() *cobra.Command {
 	var clientConfig, directory string
 	var timeout time.Duration
-	command := &cobra.Command{Use: "converge", Short: "After the workload: wait until all members agree, and record their hashes", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "converge", Short: "After the workload: wait until all members agree, and record their hashes", Args: cobra.NoArgs,
+	}
 	addConfigFlag(command, &clientConfig)
 	addRecordFlag(command, &directory)
 	command.Flags().DurationVar(&timeout, "timeout", defaultRecoveryTimeout, "limit on the wait")
@@ -49,7 +51,8 @@ func newCheckCommand() *cobra.Command {
 	var options checker.Options
 	command := &cobra.Command{Use: "check", Short: "Check a record against the promises; it needs no cluster", Args: cobra.NoArgs}
 	addRecordFlag(command, &directory)
-	command.Flags().DurationVar(&options.SearchTimeout, "search-timeout", checker.DefaultSearchTimeout, "timeout of the fallback search of one directory on which Porcupine has no verdict")
+	command.Flags().DurationVar(&options.SearchTimeout, "search-timeout", checker.DefaultSearchTimeout,
+		"timeout of the fallback search of one directory on which Porcupine has no verdict")
 	command.Flags().BoolVar(&options.SkipFinal, "skip-final", false, "accept a record without converge and read-back")
 	command.RunE = func(command *cobra.Command, _ []string) error { return checkRecord(command, directory, options) }
 	return command

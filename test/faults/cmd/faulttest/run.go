@@ -21,13 +21,16 @@ func newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a local cluster, load it, inject faults and check the record", Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.StringVar(&config.Binary, "binary", "", "`path` of ostraka (default: build it from the current module)")
-	flags.StringVar(&config.Directory, "dir", "", "new `directory` for the record, logs and data (default: a temporary one, kept only after a failure)")
-	flags.IntVar(&config.PortBase, "port-base", 19000, fmt.Sprintf("first of %d ports, which are the machine's own only without partitions", injector.PortCount))
+	flags.StringVar(&config.Directory, "dir", "",
+		"new `directory` for the record, logs and data (default: a temporary one, kept only after a failure)")
+	flags.IntVar(&config.PortBase, "port-base", 19000,
+		fmt.Sprintf("first of %d ports, which are the machine's own only without partitions", injector.PortCount))
 	flags.StringSliceVar(&config.Episodes, "episodes", injector.ListEpisodes(), "`names` of the fault sequences; each runs at least once")
 	flags.DurationVar(&config.Duration, "duration", 0, "minimum time of the fault phase")
 	flags.IntVar(&config.FaultCount, "faults", 0, "minimum number of faults")
 	flags.IntVar(&config.OperationCount, "operations", 0, "minimum number of answered operations")
-	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", defaultRecoveryTimeout, "limit on each wait for a restart, repair or convergence")
+	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", defaultRecoveryTimeout,
+		"limit on each wait for a restart, repair or convergence")
 	flags.StringVar(&partitions, "partitions", "auto", "on, off, or auto: on where network namespaces are available")
 	addLoadFlags(command, &config.Rate, &config.Seed, &config.LargePercent)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -43,7 +46,8 @@ func newRunCommand() *cobra.Command {
 			if partitions == "on" || !errors.Is(err, injector.ErrNoNamespaces) {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "WARNING: no partitions are injected; they need Linux, iproute2, nsenter, and root or user namespaces: %v\n", err)
+			fmt.Fprintf(command.OutOrStdout(),
+				"WARNING: no partitions are injected; they need Linux, iproute2, nsenter, and root or user namespaces: %v\n", err)
 		}
 		return runFaultTest(command, config)
 	}
@@ -71,7 +75,8 @@ func runFaultTest(command *cobra.Command, config injector.Config) (err error) {
 	}
 	if config.Binary == "" {
 		config.Binary = filepath.Join(config.Directory, "ostraka")
-		if output, err := exec.Command("go", "build", "-o", config.Binary, "github.com/picoleta/ostraka/cmd/ostraka").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-o", config.Binary,
+			"github.com/picoleta/ostraka/cmd/ostraka").CombinedOutput(); err != nil {
 			return fmt.Errorf("build ostraka: %w\n%s", err, output)
 		}
 	}

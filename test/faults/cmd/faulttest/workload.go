@@ -20,7 +20,8 @@ const (
 )
 
 func addLoadFlags(command *cobra.Command, rate *int, seed *uint64, largePercent *uint) {
-	command.Flags().UintVar(largePercent, "large-percent", 0, "share of puts of 64 KiB to 16 MiB; unless it is 0, a fifth of the large uploads and downloads are cancelled")
+	command.Flags().UintVar(largePercent, "large-percent", 0,
+		"share of puts of 64 KiB to 16 MiB; unless it is 0, a fifth of the large uploads and downloads are cancelled")
 	command.Flags().IntVar(rate, "rate", 5000, "limit on the operations per second of all clients")
 	command.Flags().Uint64Var(seed, "seed", 1, "seed of the requests and the faults")
 }
@@ -43,7 +44,8 @@ func newWorkloadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "comma-separated `URLs` of the S3 gateways")
 	flags.DurationVar(&duration, "duration", 0, "time to run (default: until SIGINT or SIGTERM)")
-	flags.IntVar(&clientIndex, "client", -1, fmt.Sprintf("run only the client with this `index`, below %d, on allocations that exist", workload.ClientCount))
+	flags.IntVar(&clientIndex, "client", -1, fmt.Sprintf("run only the client with this `index`, below %d, on allocations that exist",
+		workload.ClientCount))
 	flags.Int64Var(&config.StartTime, "start-time", record.GetTime(), "monotonic time of the start of the record, for a restarted client")
 	cobra.CheckErr(flags.MarkHidden("start-time"))
 	command.RunE = func(command *cobra.Command, _ []string) error {

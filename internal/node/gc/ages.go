@@ -11,16 +11,16 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
-// A crash loses at most these intervals of ledgers and of uptime, which only delays collection.
+// A crash loses at most these intervals of age records and of uptime, which only delays collection.
 const (
-	ledgerFlushDelay = time.Minute
+	ageFlushDelay    = time.Minute
 	uptimeFlushDelay = 10 * time.Minute
 )
 
 // The last byte of a key in kv.SpaceCollection.
 const (
 	tagCollected = 'c' // a deleted allocation needs no further work
-	tagLedger    = 'l'
+	tagAges      = 'l'
 )
 
 var uptimeKey = append([]byte{byte(kv.SpaceNode)}, "uptime"...)
@@ -29,8 +29,8 @@ func makeKey(allocation cluster.AllocationID, tag byte) []byte {
 	return append(kv.MakeKey(kv.SpaceCollection, allocation, 1), tag)
 }
 
-// ledger is the stored part of a tracker. An observation with version 0 is unset.
-type ledger struct {
+// ageRecord is the stored part of a tracker. An observation with version 0 is unset.
+type ageRecord struct {
 	timeline timeline
 	// uploads is the start of the present period of Timeouts.Upload.
 	uploads observation
@@ -39,7 +39,7 @@ type ledger struct {
 }
 
 // Code implements codec.Value.
-func (l *ledger) Code(c *codec.Codec) {
+func (l *ageRecord) Code(c *codec.Codec) {
 	codec.Slice(c, (*[]observation)(&l.timeline), (*observation).Code)
 	l.uploads.Code(c)
 	l.lostFile.Code(c)
@@ -56,14 +56,14 @@ func loadUptime(reader kv.Reader) time.Duration {
 	return stored.uptime
 }
 
-func (c *Collector) loadLedgers(reader kv.Reader) {
+func (c *Collector) loadAgeRecords(reader kv.Reader) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key, value := range kv.ScanPrefix(reader, []byte{byte(kv.SpaceCollection)}) {
-		if t := new(tracker); key[kv.PrefixLength] == tagLedger && codec.Decode(bytes.Clone(value), &t.ledger) == nil {
+		if t := new(tracker); key[kv.PrefixLength] == tagAges && codec.Decode(bytes.Clone(value), &t.ageRecord) == nil {
 			allocation := cluster.ParseAllocationKey(key[1:])
 			c.trackers[allocation] = t
-			// The task removes a ledger whose replica is gone.
+			// The task removes a age record whose replica is gone.
 			c.prunes.Add(allocation, 0)
 			c.flushes.Add(struct{}{}, uptimeFlushDelay)
 		}
@@ -73,7 +73,7 @@ func (c *Collector) loadLedgers(reader kv.Reader) {
 // scheduleFlush requires the mutex.
 func (c *Collector) scheduleFlush(allocation cluster.AllocationID) {
 	if len(c.unflushed) == 0 {
-		c.flushes.Add(struct{}{}, ledgerFlushDelay)
+		c.flushes.Add(struct{}{}, ageFlushDelay)
 	}
 	c.unflushed[allocation] = true
 }
@@ -83,14 +83,14 @@ func (c *Collector) runFlush(_ struct{}, done func(error)) {
 	done(nil)
 }
 
-// Flush stores the ledgers that have changed, with the uptime. The node calls it before it closes the store.
+// Flush stores the age records that have changed, with the uptime. The node calls it before it closes the store.
 func (c *Collector) Flush() {
 	c.mutex.Lock()
 	var mutations []kv.Mutation
 	for _, allocation := range slices.SortedFunc(maps.Keys(c.unflushed), cluster.AllocationID.Compare) {
-		mutation := kv.Mutation{Key: makeKey(allocation, tagLedger)}
+		mutation := kv.Mutation{Key: makeKey(allocation, tagAges)}
 		if t := c.trackers[allocation]; t != nil {
-			mutation.Value = codec.Encode(&t.ledger)
+			mutation.Value = codec.Encode(&t.ageRecord)
 		}
 		mutations = append(mutations, mutation)
 	}
