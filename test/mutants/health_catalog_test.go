@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 	{"loss-without-catch-up", "internal/node/repair.TestReleasedFileIsNotNamedByAMemberThatLags", []edit{
 		{lossProofFile, " || header.State.Head.Version < p.requiredVersion", ""},
 	}},
-	{"exit-between-heartbeats-unnoticed", "internal/controlplane/server.TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout", []edit{
+	{"exit-between-polls-unnoticed", "internal/controlplane/server.TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout", []edit{
 		{"controlplane/server/liveness.go", "state == http.StateClosed", "false"},
 	}},
 	{"loss-proven-by-non-members", "internal/node/repair.TestNodesThatLeftTheGroupProveNoLoss", []edit{
