@@ -78,3 +78,8 @@ The product is only 10 statements shorter: callbacks cost nearly what the channe
 - A delayed first attempt of a copy that was confirmed without lookups has no condition. If a rename replaces the source after the second attempt's lookup, and the first then applies, the acknowledgement rests on the first confirmation.
 - A simulated upload has one part, because any part but the last needs 5 MiB. A simulated write with content has one change. Listings of several pages are in `shared_content_test.go`.
 - No simulated node lags by 48 fragments, so only the tests of `transfer` cover the skipping of a backlogged node.
+
+## An unknown outcome that broke P6
+
+A repeated copy whose source had changed returned an unknown outcome if an earlier attempt had applied. The fault test met that once in 560,546 operations, with 8 members up.
+Such a copy now looks up its target at the version of its result, confirms that content, and is acknowledged. The simulator counts those answers, which are newer than any attempt's.

@@ -37,9 +37,9 @@ type edit struct{ path, original, replacement string }
 var mutants []mutant
 
 // registerMutants has a result so that a catalog file can call it in a declaration.
-func registerMutants(catalog []mutant) struct{} {
+func registerMutants(catalog []mutant) []mutant { //nolint:unparam // A declaration needs a value.
 	mutants = append(mutants, catalog...)
-	return struct{}{}
+	return mutants
 }
 
 // locateTest returns the package and the function that a value of mutant.detectedBy names.

@@ -42,7 +42,7 @@ var _ = registerMutants([]mutant{
 		{sharedContentFile, "c.operation.Conditions = append(c.operation.Conditions, condition)", ""},
 	}},
 	{"repeated-copy-confirms-the-new-source",
-		"internal/engine/staging.TestEarlierAttemptOfACopyIsAcknowledgedOnlyWithAnUnchangedSource", []edit{
+		"internal/engine/staging.TestEarlierAttemptOfACopyWithAChangedSourceNeedsItsOwnConfirmation", []edit{
 			{stagedCommitFile, " && w.hasNewSource:", " && false:"},
 		}},
 	{"repeated-completion-confirms-any-file", "internal/engine/staging.TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile", []edit{

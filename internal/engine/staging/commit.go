@@ -18,7 +18,7 @@ const maxSourceChanges = 64
 
 var (
 	errSourceChanged   = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
-	errCopyUnconfirmed = fmt.Errorf("%w: an earlier attempt copied a source that has changed, so its content was not confirmed",
+	errCopyUnconfirmed = fmt.Errorf("%w: an earlier attempt copied a source that has changed, and its content could not be confirmed",
 		wire.ErrOutcomeUnknown)
 )
 
@@ -114,12 +114,12 @@ func (w *confirmedWrite) commitOperation() {
 }
 
 // handleResult repeats an operation that failed a condition of its confirmation. That one is decided and had no effect.
-// The recorded result of an earlier attempt is acknowledged only if the last confirmation has covered what that attempt copied.
+// The recorded result of an earlier attempt is acknowledged only once a confirmation has covered what that attempt copied.
 func (w *confirmedWrite) handleResult(result history.Result, err error) {
 	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
 	switch {
 	case result.Duplicate && result.Status == history.StatusOK && w.hasNewSource:
-		w.endWrite(history.Result{}, errCopyUnconfirmed)
+		w.confirmAppliedCopy(result)
 	case !isSourceChanged:
 		w.endWrite(result, err)
 	case w.cancelCause != nil, w.operationCount == maxSourceChanges:
@@ -129,6 +129,25 @@ func (w *confirmedWrite) handleResult(result history.Result, err error) {
 		w.Deadline = 0
 		w.commitOperation()
 	}
+}
+
+// confirmAppliedCopy confirms the targets of an operation that is decided. Their content no longer depends on any source.
+func (w *confirmedWrite) confirmAppliedCopy(result history.Result) {
+	c := w.newConfirmation(new(coordinator.Submission), router.RefusalTimeout/2, func(err error) {
+		w.events.Run(func() {
+			if err != nil {
+				w.endWrite(history.Result{}, fmt.Errorf("%w: %s", errCopyUnconfirmed, err.Error()))
+			} else {
+				w.endWrite(result, nil)
+			}
+		})
+	})
+	c.request.Decided = nil
+	w.cancelOperation = func(error) { c.cancelConfirmation() }
+	c.events.Run(func() {
+		c.resolveTargets(result.Version)
+		c.advanceLookups()
+	})
 }
 
 func (w *confirmedWrite) cancelWrite(cause error) {

@@ -47,20 +47,27 @@ type lookup struct {
 	handle func(*history.Answer)
 }
 
-// startConfirmation is a router.Confirmer.
-func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
+func (w *confirmedWrite) newConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) *confirmation {
 	c := &confirmation{
-		write: w, submission: submission, operation: w.Submission.Operation, done: done,
+		write: w, submission: submission, operation: w.Submission.Operation, done: done, cancelCheck: func() {},
 		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
 	}
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
+	return c
+}
+
+// startConfirmation is a router.Confirmer.
+func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
+	c := w.newConfirmation(submission, timeout, done)
 	c.events.Run(c.checkContent)
-	return func() {
-		c.events.Run(func() {
-			c.cancelCheck()
-			c.endConfirmation(0, context.Canceled)
-		})
-	}
+	return c.cancelConfirmation
+}
+
+func (c *confirmation) cancelConfirmation() {
+	c.events.Run(func() {
+		c.cancelCheck()
+		c.endConfirmation(0, context.Canceled)
+	})
 }
 
 func (c *confirmation) checkContent() {

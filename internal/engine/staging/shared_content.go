@@ -25,6 +25,23 @@ func (c *confirmation) resolveSharedContent() {
 	}
 }
 
+// resolveTargets adds the lookups of the extents that the operation's copies made current at version.
+// The confirmation before the last attempt has covered its other changes.
+func (c *confirmation) resolveTargets(version uint64) {
+	c.request.Staged = nil
+	for _, change := range c.operation.Changes {
+		switch change.Kind {
+		case history.ChangeCopy, history.ChangeRename:
+			// A later change of the operation may have renamed the copy.
+			c.addLookup(makePastQuery(change.Path, version), c.addFile)
+		case history.ChangeCopyPart:
+			change.Parts = []history.CompletedPart{{Number: change.PartNumber}}
+			c.resolveParts(&change, change.PartNumber-1)
+		default:
+		}
+	}
+}
+
 // addFile adds the extents of a file that may be absent.
 func (c *confirmation) addFile(answer *history.Answer) {
 	if answer.Status == history.StatusOK {

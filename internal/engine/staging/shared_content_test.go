@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
 
 // The simulator has too few files and parts for a second page, so these tests answer the lookups themselves.
@@ -127,7 +129,27 @@ func TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile(t *testing.T) {
 	require.Equal(t, []uint64{7}, actual)
 }
 
-func TestEarlierAttemptOfACopyIsAcknowledgedOnlyWithAnUnchangedSource(t *testing.T) {
+// unavailableRouter fails each read after the coordinator's timeout, because it knows no group.
+type unavailableRouter struct {
+	Router
+	env *wire.Environment
+}
+
+func (r unavailableRouter) GetCoordinator(allocation cluster.AllocationID) *coordinator.Coordinator {
+	return coordinator.NewCoordinator(r.env, allocation, coordinator.Options{})
+}
+
+type emptyDirectory struct{}
+
+func (emptyDirectory) GetGroup(cluster.GroupID) *cluster.Group { return nil }
+func (emptyDirectory) RequestRefresh()                         {}
+
+type idleTransport struct{ wire.Transport }
+
+func (idleTransport) GetHedgeDelay() time.Duration { return time.Millisecond }
+func (idleTransport) ShouldSendSpares() bool       { return false }
+
+func TestEarlierAttemptOfACopyWithAChangedSourceNeedsItsOwnConfirmation(t *testing.T) {
 	const decidedVersion = 5
 	for _, test := range []struct {
 		source      history.Answer
@@ -139,13 +161,27 @@ func TestEarlierAttemptOfACopyIsAcknowledgedOnlyWithAnUnchangedSource(t *testing
 		{history.Answer{File: new(makeFile(decidedVersion + 1))}, true, wire.ErrOutcomeUnknown},
 		{history.Answer{Status: history.StatusNotFound}, true, wire.ErrOutcomeUnknown},
 	} {
-		actual := errors.New("the write has not ended")
-		w := &confirmedWrite{decided: &history.Head{Version: decidedVersion}, done: func(_ history.Result, err error) { actual = err }}
-		c := &confirmation{write: w, submission: &coordinator.Submission{}, done: func(error) {}}
+		actual, clock := errors.New("the write has not ended"), virtualtime.NewClock()
+		env := &wire.Environment{Clock: clock, Directory: emptyDirectory{}, Transport: idleTransport{}, Random: func() uint64 { return 1 }}
+		w := &confirmedWrite{env: env, router: unavailableRouter{env: env}, decided: &history.Head{Version: decidedVersion}}
+		w.done = func(_ history.Result, err error) { actual = err }
+		w.Submission.Operation.Changes = []history.Change{{Kind: history.ChangeCopy, Source: "source", Path: "target"}}
+		c := w.newConfirmation(&coordinator.Submission{}, 0, func(error) {})
 		c.resolveSource(history.Query{Kind: history.QueryFile, Path: "source"})
 		c.lookups[0].handle(&test.source)
 		c.endConfirmation(1, nil)
 		w.handleResult(history.Result{Duplicate: test.isDuplicate}, nil)
+		clock.Advance(time.Minute)
 		require.ErrorIs(t, actual, test.expected, "%+v", test)
 	}
+}
+
+func TestAppliedCopyConfirmsItsTargetAtItsVersion(t *testing.T) {
+	c := &confirmation{operation: history.Operation{Changes: []history.Change{{Kind: history.ChangeCopy, Source: "source", Path: "target"}}}}
+	c.resolveTargets(9)
+	require.Len(t, c.lookups, 1)
+	require.Equal(t, makePastQuery("target", 9), c.lookups[0].query)
+	file := makeFile(3)
+	c.lookups[0].handle(&history.Answer{File: &file})
+	require.Equal(t, file.Extents, c.request.Shared)
 }

@@ -55,12 +55,7 @@ func (m *allocationModel) observeCopy(p *process, copied *history.Operation) {
 		return
 	}
 	e := o.evidence
-	e.checks = nil
-	for _, check := range p.stripeChecks[e.nextCheck:] {
-		if check.reply != nil && check.request.Allocation == m.id {
-			e.checks = append(e.checks, *check)
-		}
-	}
+	e.checks = m.listAnsweredChecks(e)
 	e.discardChecks()
 	e.attemptCount++
 }
@@ -124,11 +119,34 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 	for _, epoch := range e.epochs {
 		holderCount = max(holderCount, m.countFewestHolders(e.checks, epoch, extents))
 	}
+	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart)
+	if isRepeatedCopy && holderCount < cluster.WriteQuorum {
+		holderCount = m.countHoldersAfterLastAttempt(e, extents)
+	}
 	if holderCount < cluster.WriteQuorum {
 		s.failf("durability: %v of operation %v is acknowledged, but only %d members of epochs %v confirmed a stripe of %+v in attempt %d",
 			kind, o.submission.Operation.ID, holderCount, e.epochs, extents, e.attemptCount)
 	}
 	s.markConfirmation(kind, e)
+}
+
+// countHoldersAfterLastAttempt counts answers that are newer than those of any attempt, within one epoch.
+func (m *allocationModel) countHoldersAfterLastAttempt(e *contentEvidence, extents []history.Extent) (holderCount int) {
+	checks := m.listAnsweredChecks(e)
+	for _, check := range checks {
+		holderCount = max(holderCount, m.countFewestHolders(checks, check.request.Epoch, extents))
+	}
+	return holderCount
+}
+
+// listAnsweredChecks returns those that the origin has sent since the last attempt.
+func (m *allocationModel) listAnsweredChecks(e *contentEvidence) (checks []stripeCheck) {
+	for _, check := range e.origin.stripeChecks[e.nextCheck:] {
+		if check.reply != nil && check.request.Allocation == m.id {
+			checks = append(checks, *check)
+		}
+	}
+	return checks
 }
 
 // isConfirmedByOverlap reports whether a write that overlaps o has made the blob current before o did. It has its own confirmation.
