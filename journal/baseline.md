@@ -1,5 +1,7 @@
 # The baseline
 
+Status: record
+
 Commit `14adb3b2b2b748b88b05030a5866b3aaf42da6e6`: the first version that saves and opens files on a 6+4 cluster, with repair and rollback.
 Later versions are measured against it. All figures are from a 32-core AMD EPYC VM that ran nothing else (its host had other tenants), with fsync and TLS on.
 

@@ -1,5 +1,7 @@
 # Benchmark method
 
+Status: current
+
 A figure is worth something only if the answers were right, the generator was not the bottleneck, and the peers got the same load.
 
 ## Load

@@ -1,5 +1,7 @@
 # Continuous integration
 
+Status: current
+
 All figures are single runs on a 32-core machine that other work shared, at load averages from 25 to 280.
 
 ## Failures and their causes

@@ -1,5 +1,7 @@
 # Collection
 
+Status: current
+
 All figures are from a 32-core VM that other work shared (load average 60 to 150). Sizes are unaffected by that; times are upper bounds.
 Options without a figure were rejected by reasoning.
 

@@ -1,5 +1,7 @@
 # The commit rule
 
+Status: current
+
 ## Problem
 
 The requirements say: acknowledge at 7 of 10, roll back what fewer than 6 hold, and keep

@@ -1,5 +1,7 @@
 # Control plane
 
+Status: superseded in part by [controller-recovery.md](controller-recovery.md), for controllers that have lost state
+
 ## Problem
 
 Three controllers must create 5,000 allocations a second, know each of 600 nodes' log position within a second, revoke a key within

@@ -1,5 +1,7 @@
 # Design review
 
+Status: record
+
 A reader who wrote none of the code read the Go files of `cmd/ostraka`, `client`, `test` (without `test/faults`), and of these packages: `controller`, `control`, `security`,
 `placement`, `cluster`, `codec`, `dashboard`, `devcluster`, `monitoring`, `latency`, `admission`, `nodeserver`, `forward`, `sim` and `virtualtime`.
 `deadcode`, staticcheck and a search for repeated lines covered more. Nothing here is a measurement.

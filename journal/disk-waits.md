@@ -85,6 +85,15 @@ A download of 400 MiB through the CLI, after the segments were dropped from the 
 Cached requests (`BenchmarkRead` and `BenchmarkCreate` of `node/node`, three alternating runs, CPU for each operation): a read took 9.6 to 11.0 µs before and 8.2 to 11.4 after,
 and a save 33.7 to 40.9 and 37.4 to 38.8. The difference is within that noise, and neither allocates more often.
 
+On an otherwise idle 32-core VM, alternating d24f430 with cd7ae8b, three runs each. The figures are the p99 beside cold opens over the p99 alone, and no call failed after the change:
+
+| Rate | Call | Before | After | p99 beside opens after, ms |
+|---|---|---|---|---|
+| 420 op/s | stat | 85, 99, 116 | 0.88, 0.95, 0.99 | 2.2, 2.2, 2.2 |
+| 420 op/s | save | 63, 64, 92 | 0.90, 1.02, 0.86 | 4.3, 4.7, 4.2 |
+| 2,100 op/s | stat | over 94% time out | 0.97, 0.89, 0.97 | 2.9, 2.5, 2.6 |
+| 2,100 op/s | save | over 95% time out | 0.99, 1.03, 0.97 | 5.7, 5.3, 5.0 |
+
 ## Seams
 
 `node.DiskQueue` receives each task that may wait, with its priority; `node/server` has one pool for each. An emulated disk is a `vfs.FS` whose files implement `storage.CachingFile`, as `testing/colddisk` does.

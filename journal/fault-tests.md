@@ -1,5 +1,7 @@
 # Fault tests on real processes
 
+Status: current
+
 `test/faults` checks what clients see against P1 to P7. It was written by a model that did not write the system, from the promises and the documented API.
 `checker` and `record` import no code of the system. [docs/guarantees.md](../docs/guarantees.md) is the manual. All figures here are from a shared 32-core machine at a load of 40 to 100.
 

@@ -1,5 +1,7 @@
 # Search for flaky tests before the release
 
+Status: record
+
 Small selections of tests ran with `-race`, 10 to 30 processes at once, on 32 cores that other work shared (load average up to 150).
 One pass was not pinned. In the other, each cluster test had 2 cores, and three processes of unit tests shared 2 cores.
 [ci.md](ci.md) has the failures that CI itself found.

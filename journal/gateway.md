@@ -1,5 +1,7 @@
 # The S3 gateway
 
+Status: current
+
 A purpose-written handler, first on net/http and now on our own server (`http-server.md`), because the storage semantics, conditions and checksum verification would be our code under any S3 framework.
 
 - **Refusal by default.** A route lists the parameters and option headers that it implements. With a list of unsupported features instead, each new S3 feature would be

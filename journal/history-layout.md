@@ -1,5 +1,7 @@
 # Layout of the replicated state
 
+Status: current
+
 ## Problem
 
 Every put is evaluated on 10 nodes, and each index key costs microseconds there. The disk target of 10,240 bytes for a 4 KiB file leaves

@@ -1,5 +1,7 @@
 # The gateway's HTTP server
 
+Status: current
+
 On GET 4 KiB, net/http took 16% of the gateway's CPU time outside the handler, and more inside it. Its 4 KiB buffer and its disconnect probe had each needed a workaround below it.
 `internal/http1` replaces it. Figures are from the 32-core VM of `throughput.md`, in alternating runs of 2 s; CPU time is in µs for each operation.
 

@@ -1,5 +1,7 @@
 # Large files
 
+Status: superseded in part by [staging.md](staging.md), for the sending of stripes
+
 GET of 64 MiB files ran at half the speed of MinIO and SeaweedFS, and PUT at half of what the disk can take. The figures are from a 32-core VM with one virtio disk: 10 nodes and
 one gateway with 10 threads, through S3, with fsync and internal TLS on, and 16 connections (32 below 64 MiB). **A cell is one run of 1 or 2 s unless it lists several**, and the hypervisor withheld
 at most 4% unless a row says so. Differences below 15% are noise. CPU is in ms for each MiB of the file.

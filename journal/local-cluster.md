@@ -1,5 +1,7 @@
 # The local cluster and the end-to-end tests
 
+Status: current
+
 ## No supervisor
 
 `ostraka dev` has no daemon. Its state is `cluster.json`, guarded by `flock` on the directory, so that `dev start` and `dev down`

@@ -1,5 +1,7 @@
 # Following the docs as a first-time user
 
+Status: record
+
 The problem: the docs were written by those who wrote the code, and the tests start processes with correct arguments. So a model that had not read
 the source followed the docs with an empty `HOME`, made about 200 calls, many of them deliberate mistakes, and judged whether each message names the cause.
 

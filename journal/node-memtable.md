@@ -1,5 +1,7 @@
 # The cost of a save on a node
 
+Status: current
+
 Figures are from the shared 32-core VM, one run for each cell. `BenchmarkCreate` in `internal/node` sends Accept and Commit for new 4 KiB files in 1,000 allocations to a node on a real store
 (`GOMAXPROCS=3 go test ./internal/node -run '^$' -bench Create -benchtime 150000x`). CPU time is that of the whole process.
 

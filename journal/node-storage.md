@@ -1,5 +1,7 @@
 # Node storage
 
+Status: superseded in part by [nothing-destroyed-on-suspicion.md](nothing-destroyed-on-suspicion.md), for read errors and lost state
+
 All figures are from a shared 32-core VM (AMD EPYC, ext4 without a journal, `GOMAXPROCS=3`) while other builds and tests ran on it.
 They are one or two runs each, closed loop, and show only orders of magnitude. The format is in `docs/formats.md`.
 

@@ -1,5 +1,7 @@
 # Wake-ups on a node
 
+Status: current
+
 Figures are from the shared 32-core VM (Linux 7.3, ext4 without a journal, `GOMAXPROCS=3`), one run of 2 or 3 s for each cell. CPU time is from `schedstat`.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Metrics, shutdown and the dashboard
 
+Status: superseded in part by [health-model.md](health-model.md), for metrics and alerts
+
 All figures are from a shared 32-core VM with a load average of 50 to 160.
 
 ## Metrics and health

@@ -1,5 +1,7 @@
 # The cost of a paused node, and of new connections
 
+Status: current
+
 One 32-core VM, 10 nodes and one gateway, through S3 in an open loop. Latencies are those of PUT, in ms. The hypervisor withheld between 0.1 and 5% of the CPU time, which moves a p99 more than most designs do.
 
 ## The healthy p99 at 200 op/s

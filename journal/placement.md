@@ -1,5 +1,7 @@
 # Placement
 
+Status: current
+
 ## Problem
 
 Each allocation needs 10 nodes. The choice decides how many connections a node keeps, how many peers share its rebuild, and how

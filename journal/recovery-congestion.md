@@ -1,5 +1,7 @@
 # Competing recoveries on slow members
 
+Status: current
+
 A cluster under the race detector on 2 saturated cores was still unhealthy 45 s after the extra load had ended ([review.md](review.md#two-unreadable-files)).
 The suspect was that recoveries preempt each other. It was reproduced in virtual time, not on those processes: `nodetest` can now add latency to each request,
 and make each node serve one request at a time. There were two separate causes.

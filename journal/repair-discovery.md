@@ -1,5 +1,7 @@
 # Repair: discovery, scheduling and rollback
 
+Status: current
+
 ## Problem
 
 A member misses batches when it is down, paused, or unreachable from one client, and a client may die in mid-write. No client and no

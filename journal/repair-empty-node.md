@@ -1,5 +1,7 @@
 # Repair: an empty node's speed, and a review of discarding state
 
+Status: current
+
 ## Problem
 
 An empty node missed both rebuild targets, and the shared machine got the blame. No run below had a quiet machine either: a simulation at low priority

@@ -1,5 +1,7 @@
 # Repair: foreground p99 while 6 of 600 nodes return
 
+Status: current
+
 ## Problem
 
 With about 8,000 allocations behind and 1,500 op/s on one 32-core VM, p99 rose 1.4 to 3.5 times during a repair of 3 s. The target is 1.5 times, or 5 ms more.

@@ -1,5 +1,7 @@
 # Repair: throttle, order and batching
 
+Status: current
+
 ## Problem
 
 Repair ran as fast as 128 catch-ups and 256 rebuild steps allowed, in order of arrival, with one request for each allocation and peer.

@@ -1,5 +1,7 @@
 # Review of the code around the protocol
 
+Status: record
+
 One reader who wrote none of the code compared it with the protocol's rules and with each caveat in `docs/`. Every finding came from reading.
 The machine was overloaded, so nothing here is a measurement. "Failed first" means that the test was run against the unfixed code.
 

@@ -1,5 +1,7 @@
 # Roofline on one machine
 
+Status: record
+
 10 nodes, one gateway and the load generator on a 32-core AMD EPYC VM with one virtio disk. Measured figures are single runs unless `throughput.md` says otherwise.
 
 ## Unit costs

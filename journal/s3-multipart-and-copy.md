@@ -1,5 +1,7 @@
 # Multipart uploads and copies through S3
 
+Status: superseded in part by [conflicts.md](conflicts.md), for overlapping uploads, and by [durability-at-commit.md](durability-at-commit.md) for copies
+
 All figures are from a 32-core machine that other work kept at a load average of 40 to 110, with 10 nodes on one disk. Compare them only with each other.
 
 ## Where an upload's state lives

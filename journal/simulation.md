@@ -1,5 +1,7 @@
 # Simulating the production code
 
+Status: current
+
 The protocol's model checks its rules, not this code, and leaves out snapshots, pruning, conditions,
 duplicates, corruption and timers. [docs/simulation.md](../docs/simulation.md) lists what the simulator
 injects and checks. All figures here come from a 32-core machine that eight other jobs shared.

@@ -1,5 +1,7 @@
 # Naming and draining a slow node
 
+Status: superseded in part by [handover.md](handover.md), for the end of a drain
+
 `TestSlowNodeIsNamedAndRetired` stops one of 11 nodes for 360 ms in each 400, writes to two allocations without a pause, waits until `status` names the node, and drains it.
 With `-race` it sometimes never ended. A loaded machine hid the fault, because it slowed the writers: four runs at a load average of 300 drained in 7 to 12 s. An idle machine showed it.
 

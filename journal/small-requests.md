@@ -1,5 +1,7 @@
 # Small requests above the coordinator
 
+Status: current
+
 With `http1` (`http-server.md`), the profile of the gateway's own layers on GET 4 KiB is flat: the socket write 15% of the process, waiting and reading 5%, authentication 5%, parsing 3%, admission 2%, the blob cache 1.4%.
 Most of each item seems to be cache misses, since the first access to a structure gets the samples. Whole-cluster runs could not resolve changes of this size, so each has a count or a microbenchmark, three alternating runs each.
 

@@ -1,5 +1,7 @@
 # Status under continuous writes
 
+Status: superseded in part by [health-model.md](health-model.md), for what counts as healthy
+
 ## Problem
 
 The first status compared one digest for each group and member. Members report at different instants, so the digests of a group that is being

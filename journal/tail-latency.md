@@ -1,5 +1,7 @@
 # Tail latency on many machines
 
+Status: record
+
 All figures are from rented VMs whose network runs through user-space tunnels and
 whose hosts are shared. They are in ms, as p50 / p99, through S3, in an open loop.
 

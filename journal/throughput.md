@@ -1,5 +1,7 @@
 # Throughput on one machine
 
+Status: record
+
 `roofline.md` has the limits and the profiles. Figures are from a 32-core VM that ran nothing else, with `scripts/bench-ostraka.sh`, as op/s with the whole machine's CPU µs per operation in
 parentheses. **Its host had other tenants**: throughput varied by 10% between quiet runs, and fell to a half or less when the hypervisor withheld CPU time. One whole series was discarded for that, and the script now
 prints the withheld share. CPU time per operation is steadier. The tables of single changes have one run of 3 or 4 s for each cell, so only large differences count.

@@ -1,5 +1,7 @@
 # Transport, wire format and fragment layout
 
+Status: superseded in part by [versions.md](versions.md), for the negotiation of versions
+
 A save sends 10 messages and an open 6, and an unbatched round trip costs 70 to 130 µs of CPU, against 2 µs for coding
 4 KiB. So `internal/rpc` is built to share system calls and wake-ups among calls, and to notice a hung node early.
 

@@ -1,5 +1,7 @@
 # Trees, history and admin-only changes
 
+Status: superseded in part by [working-copies.md](working-copies.md), for `get -r` and `put -r`, and by [access.md](access.md) for admin-only changes
+
 All times are from a 32-core VM that other work kept at a load average of 100 to 290, so they are upper bounds, and a difference below 2x is noise.
 
 ## The stored form of a tree

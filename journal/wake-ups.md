@@ -1,5 +1,7 @@
 # Wake-ups in an idle process
 
+Status: current
+
 ## The problem
 
 On 600 nodes an operation cost 5.5 ms of CPU, against 0.6 ms on 10 busy ones. A node there receives a message every few milliseconds, so nothing is batched, and each message finds the process asleep.
