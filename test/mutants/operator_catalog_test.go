@@ -24,6 +24,9 @@ var _ = registerMutants([]mutant{
 	{"empty-disks-verify", "internal/controlplane/server.TestEmptyDisksAloneDoNotVerifyAState", []edit{
 		{historyFile, "maxEmptyVerifiers = 2", "maxEmptyVerifiers = 6"},
 	}},
+	{"foreign-controller-directory", "internal/controlplane/server.TestControllerRefusesTheDirectoryOfAnother", []edit{
+		{"controlplane/server/positions.go", "hasOtherOwner && stored.hasGeneration()", "hasOtherOwner && false"},
+	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},

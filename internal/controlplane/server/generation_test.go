@@ -1,10 +1,12 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -109,4 +111,23 @@ func TestLoneEmptyControllerDoesNotBecomeASecondCluster(t *testing.T) {
 	registered, err := admin.ListNodes(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, registered)
+}
+
+func TestControllerRefusesTheDirectoryOfAnother(t *testing.T) {
+	t.Parallel()
+	c, foreign := startCluster(t, 3), startCluster(t, 1)
+	key := c.createKey(api.KeyOptions{Admin: true})
+	c.waitUntilPositionsReach(1)
+	c.stopAllControllers()
+	exchanged, withOtherSecrets := c.configs[0], c.configs[2]
+	exchanged.DataDirectory, withOtherSecrets.SecretsPath = c.configs[1].DataDirectory, foreign.configs[0].SecretsPath
+	for _, config := range []Config{exchanged, withOtherSecrets} {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		require.ErrorContains(t, Run(ctx, config), "and is unchanged")
+		cancel()
+	}
+
+	c.startAllControllers()
+	t.Cleanup(c.stopAllControllers)
+	c.connectKey(key, c.addresses...)
 }

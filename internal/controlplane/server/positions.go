@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -46,14 +47,19 @@ type positionFile struct {
 	durable []byte
 }
 
-// openPositionFile treats an unreadable file as position 0, and another controller's as lost state.
+// openPositionFile treats an unreadable file as position 0, and refuses another controller's.
 // It raises the directory's format version before etcd starts, and so before any record of that version is written.
 func openPositionFile(directory, owner string) (*positionFile, error) {
 	file := &positionFile{path: filepath.Join(directory, positionsFileName)}
 	file.durable, _ = os.ReadFile(file.path) // The write below reports a directory that is unusable.
+	stored := file.load()
+	if hasOtherOwner := stored.Owner != "" && stored.Owner != owner; hasOtherOwner && stored.hasGeneration() {
+		return nil, fmt.Errorf("%s has the state of controller %s, expected %s, and is unchanged; check --name, --data-dir and "+
+			"--secrets-file, or empty the directory", directory, stored.Owner, owner)
+	}
 	return file, file.update(func(stored *positions) {
 		if stored.Owner != owner {
-			*stored = positions{Owner: owner, Witnessed: map[string]uint64{}, IsLost: stored.Owner != ""}
+			*stored = positions{Owner: owner, Witnessed: map[string]uint64{}}
 		}
 		stored.FormatVersion = formatVersion
 	})

@@ -148,7 +148,7 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty, hasPeerWithState bool) error {
 	switch {
 	case own.IsLost:
-		return errors.New("data directory is old, or belongs to another controller")
+		return errors.New("data directory is old")
 	case isEmpty && max(witnessed, own.Position) > 0:
 		return errors.New("data directory is empty")
 	case own.IsRestoring && hasPeerWithState:
