@@ -4,6 +4,8 @@ Status: current
 
 It supersedes "A survivor that was behind", and the limit on backups, in [control-plane.md](control-plane.md).
 
+[independent-test-losses.md](independent-test-losses.md) narrows who counts as heard and as a verifier.
+
 ## Problem
 
 - Controllers that returned with old disks were trusted after 9 s: their own liveness writes raised the counter that the guard compared. Nodes erased later groups, and 10 of 200 new allocations returned another's file.
