@@ -65,7 +65,7 @@ The S3 body stalls below the SDK, which reads all of it first for the signature.
 | A running client's put to a known allocation failed with "controllers are recovering", once in 5 episodes of `sole-survivor` | By reading: the first map of restored controllers clears the client's cache of names, and the recovery outlasted the lookup's 5 s | Fixed in two steps, see below |
 | `healthy` for 3.6 s after a gateway was killed | Only a cancelled heartbeat shortened the 8 s timeout. A process pauses for up to 50 ms between polls that return at once, as they do while allocations are deleted. The record fits that, and a test reproduces it | Fixed: the close of the connection counts too |
 | A forced deletion took 5.5 s to fail without a quorum. The code of release 0.1.0 has the same steps | After the refusal, the check for a lost allocation waited 2 s for paused members | Fixed: it first consults the map |
-| A copy had an unknown outcome with 8 nodes up, once in 560,546 operations | A repeated copy whose source has changed cannot confirm what its first attempt copied ([staging.md](staging.md)) | **Open.** It could confirm the destination at the recorded version instead. The checker still reports it |
+| A copy had an unknown outcome with 8 nodes up, once in 560,546 operations | A repeated copy whose source has changed cannot confirm what its first attempt copied ([staging.md](staging.md)) | Fixed in 9ceaa8e: it confirms its target at the recorded version. No run below has that commit |
 
 **The cache of names.** The first fix only moved the clearing to the end of the recovery. With 11 episodes of `sole-survivor` in a row, 15 operations still failed: a client had not used
 a cold allocation between one recovery's end and the next outage. Looking all names up again at once would cost a gateway 80,000 requests, and still leave a window. So the names expire instead:
@@ -76,7 +76,7 @@ Keys get no such fallback, because one may be revoked.
 
 ## Runs after the fixes
 
-One at a time, with partitions, at 600 operations a second and load averages of 30 to 90. No violation was a wrong answer, and none was due to the machine's load.
+One at a time, with partitions, at 600 operations a second and load averages of 30 to 180. No violation was a wrong answer, and none was due to the machine's load.
 
 | Commit | Episodes | Seed | Operations | Faults | Violations |
 |---|---|---|---|---|---|
@@ -89,6 +89,8 @@ One at a time, with partitions, at 600 operations a second and load averages of 
 | d7740a6 | All | 107 | 150,374 | 127 | 0 |
 | 213e02e | `go test ./test/faults`, with `bridge` | 1 | 124,089 | 107 | 0 |
 | 33622a1 | All, at 1,500 a second, with 3% large files | 108 | 560,546 | 121 | 1: the repeated copy |
+| ce6067e | Nine | 109 | 37,376 | 43 | 0 |
+| ce6067e | All | 110 | 170,945 | 130 | 0 |
 
 ## Wrong guesses and false alarms
 

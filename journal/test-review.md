@@ -26,6 +26,7 @@ The mechanical moves after ae87f94 were compared by their assertions only. Where
 | `checkDrain` became `stopPredecessor` and `finishHandover` | Stricter. The copy must become ready, the successor's state and fragments are compared, and 4 members may fail meanwhile. |
 | Deleting a fragment that fails its reads | Stricter: it was allowed. |
 | Focused schedules do not drop a successor's requests to its predecessor | Accepted. The other schedules do. |
+| A repeated copy may be confirmed after its last attempt (9ceaa8e) | Right. It still needs 7 holders of one epoch before the acknowledgement, and the answers are newer. |
 | A completion's conflict counts from the creation | Follows the new rule. |
 | A base version must be right for one of a home's attempts at the operation | Accepted. Only a home has several, and the proofs of earlier attempts now count too. |
 
