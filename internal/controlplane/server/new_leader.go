@@ -23,7 +23,10 @@ func (c *controller) waitForFailover(ctx context.Context) error {
 	deadline := c.liveness.getLeadershipStart(time.Now()).Add(failoverPeriod)
 	for ctx.Err() == nil && time.Now().Before(deadline) && readState(c.mirror, c.hasUnheardProcesses) {
 		if time.Until(deadline) > maxFailoverWait {
-			return api.NewError(api.ErrUnavailable, "the new leader has yet to hear from some nodes or gateways")
+			refusal := api.NewError(api.ErrUnavailable, "the new leader has yet to hear from some nodes or gateways")
+			// The caller must not fail over, because the next controller may be the one that hangs.
+			refusal.Leader = c.peers.config.AdvertiseAddress
+			return refusal
 		}
 		time.Sleep(failoverPollInterval)
 	}
