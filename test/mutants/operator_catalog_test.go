@@ -27,6 +27,9 @@ var _ = registerMutants([]mutant{
 	{"foreign-controller-directory", "internal/controlplane/server.TestControllerRefusesTheDirectoryOfAnother", []edit{
 		{"controlplane/server/positions.go", "hasOtherOwner && stored.hasGeneration()", "hasOtherOwner && false"},
 	}},
+	{"forced-record-prevails", "internal/controlplane/server.TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord", []edit{
+		{controllerRecoveryFile, "(group)) < cluster.MemberCount {", "(group)) <= cluster.MemberCount {"},
+	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},

@@ -133,3 +133,24 @@ func TestEmptyDisksAloneDoNotVerifyAState(t *testing.T) {
 	joining.Wait()
 	require.False(t, c.isCurrent())
 }
+
+func TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	film, backupPath := c.createAllocation("film"), c.writeBackup()
+	c.restartWithLostState(nodes[0])
+	expected := c.fetchGroup(film.ID.Group).Members
+	for _, node := range nodes {
+		require.NoError(t, node.Refresh(t.Context()))
+		node.Close()
+	}
+	c.wipeAllControllers()
+	c.configs[0].RestoreFrom = backupPath
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+
+	c.restartNodes(nodes[1:]...)()
+	require.Equal(t, expected, nodes[1].GetGroup(film.ID.Group).Members)
+}

@@ -175,9 +175,12 @@ func (t *transaction) advanceRecovery(isForced bool) {
 			continue
 		}
 		// Members that were not heard may have promised a lost epoch that decided nothing.
+		// Without any heard member the epoch stays, so that a later record prevails when its node returns.
 		confirmed := *group
-		confirmed.CancelHandover()
-		confirmed.Epoch += restoredEpochGap
+		if group != t.base.groups[group.ID] || len(t.base.listUnheardMembers(group)) < cluster.MemberCount {
+			confirmed.CancelHandover()
+			confirmed.Epoch += restoredEpochGap
+		}
 		t.putGroup(confirmed)
 	}
 	t.restoreOriginalNames()
