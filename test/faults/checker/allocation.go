@@ -20,6 +20,9 @@ type allocationState struct {
 	highestVersion uint64
 	// inspection is the latest one, or nil if a write was invoked after it.
 	inspection *record.Inspection
+	// requiredVersion is the least that inspection may show: every version returned before it, and that of every write and file.
+	// It omits the allocation's version in a later read, because garbage collection commits versions without a client's write.
+	requiredVersion uint64
 }
 
 func newAllocationChecker(report *Report) *allocationChecker {
@@ -57,14 +60,19 @@ func (c *allocationChecker) checkVersion(operation *record.Operation) {
 	}
 	state := c.getState(request.Allocation)
 	state.highestVersion = max(state.highestVersion, response.Version)
+	if request.IsWrite() {
+		state.requiredVersion = max(state.requiredVersion, response.Version)
+	}
 	for _, file := range response.Files {
 		state.highestVersion = max(state.highestVersion, file.Version)
+		state.requiredVersion = max(state.requiredVersion, file.Version)
 	}
 }
 
 func (c *allocationChecker) noteInspection(inspection *record.Inspection) {
 	if !inspection.IsReadBack {
-		c.getState(inspection.Allocation).inspection = inspection
+		state := c.getState(inspection.Allocation)
+		state.inspection, state.requiredVersion = inspection, state.highestVersion
 		return
 	}
 	downCount := 0
@@ -85,9 +93,9 @@ func (c *allocationChecker) checkConvergence(mustExist func(allocation string) b
 			c.report.addViolation(RuleIncomplete, nil, "allocation %s has no inspection after its last write", name)
 		case !state.inspection.IsConverged():
 			c.report.addViolation(RuleDivergence, nil, "allocation %s: %+v", name, state.inspection.Members)
-		case state.inspection.Members[0].Version < state.highestVersion:
+		case state.inspection.Members[0].Version < state.requiredVersion:
 			c.report.addViolation(RuleLostWrite, nil, "allocation %s ended at version %d, but a client saw version %d",
-				name, state.inspection.Members[0].Version, state.highestVersion)
+				name, state.inspection.Members[0].Version, state.requiredVersion)
 		}
 	}
 }

@@ -155,6 +155,10 @@ func TestRandomHistories(t *testing.T) {
 
 func TestFinalVerification(t *testing.T) {
 	put, finalGet := makePut(1, 2, 1).withVersion(7), makeGet(20, 21, 1).markFinal()
+	makeVersionRead := func(start int64, version uint64) call {
+		return newCall(start, start+1, record.Request{Kind: record.KindGetVersion}, record.Response{Outcome: record.OutcomeOK, Version: version})
+	}
+	// The inspection is at 10 ms, and shows version 7.
 	for name, test := range map[string]struct {
 		expected     Rule
 		calls        []call
@@ -171,6 +175,14 @@ func TestFinalVerification(t *testing.T) {
 		"tail remains":          {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.TentativeBatches = 1 }},
 		"fragment is missing":   {RuleDivergence, []call{put, finalGet}, func(_ int, m *record.Member) { m.MissingFragments = 1 }},
 		"all members went back": {RuleLostWrite, []call{put, finalGet}, func(_ int, m *record.Member) { m.Version = 6 }},
+
+		"collection after inspection":    {"", []call{put, makeVersionRead(15, 9), finalGet}, nil},
+		"higher read before inspection":  {RuleLostWrite, []call{put, makeVersionRead(5, 9), finalGet}, nil},
+		"higher write across inspection": {RuleLostWrite, []call{makePut(1, 15, 1).withVersion(9), finalGet}, nil},
+		"higher file after inspection": {
+			RuleLostWrite, []call{makePut(1, 2, 1).withOutcome(unknown), makeGet(20, 21, 1).withVersion(9).markFinal()}, nil,
+		},
+		"collection is rolled back": {RuleVersionOrder, []call{put, makeVersionRead(15, 9), makeVersionRead(17, 7), finalGet}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			members := slices.Repeat([]record.Member{{State: record.StateVoting, Version: 7, HistoryHash: "hash"}}, record.MemberCount)
