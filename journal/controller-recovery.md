@@ -24,7 +24,7 @@ It supersedes "A survivor that was behind", and the limit on backups, in [contro
 | Order of records within one epoch | Each has the change serial of its write. |
 | Member that left or lost its state in an epoch that the 6 never saw | Its own record shows that, and it is demoted to joining. |
 | Verdict on a node's disk | Against the latest position that the node or any peer has witnessed, once its groups are confirmed |
-| Erasure | Only on a confirmed record without the node, or a group's tombstone. The node keeps that record. |
+| Erasure | Only on a confirmed record without the node and without a conflict, or a group's tombstone. The node keeps that record. |
 | Catalog | Matched by ID. Tombstones win, absence deletes nothing, and a name that is taken stays with its holder. |
 | Revocations, removals, replaced certificates | Witnessed, and only ever added. Users and gateways wait until 6 nodes are heard. The last admin key stays, with a finding. |
 | A client's map and caches | Each request has the client's position. It keeps its names and later epochs until the recovery ends. |
@@ -62,6 +62,22 @@ Buckets created per second through 3 gateways: `scripts/bench-ostraka.sh create-
 - "Clearing the clients' caches at the start of a recovery costs only a moment." When the survivor was restarted during its recovery, that took 9 s, and running clients failed 28 requests.
 - A rule that let a disk of a later registration vote was redundant: its mutant survived, because the node's own witness already has that registration.
 - Counting a removed member as heard looked harmless. If 6 members were drained since the backup, it would confirm the old record above the true one.
+
+## Nodes that a recovery did not hear
+
+The independent test found two faults by reading. `unheard_nodes_test.go` reproduces both.
+
+- A forced confirmation raised an outdated record above the real one, and the real members erased the group. The record now keeps the epoch and serial at which it was forced.
+  A record between the two is one that it did not know. That record's other slot holders are listed as conflicting, and no verdict permits an erasure until an admin discards their data.
+  A verdict is not the only way to lose that data: a map with another slot erases a replica, and a removal is final. So the group is withheld from those nodes, its slots do not move, and their removal needs `--force`.
+  Both fields are in the group's record, so nodes witness them, and the order of submissions does not matter.
+- `nodes remove` accepted a node that had no group in the recovered state. A node that has neither submitted records nor registered since the recovery now needs `--force`, and has a finding.
+
+Two options for a way back were considered, and not built. If a forced confirmation kept the epoch, the later record would prevail, but the forced history would issue epochs twice.
+Adopting the later record above the forced epoch discards what the forced members have accepted since, and needs a model check.
+
+Still open: no command reinstates the later record, and the forced members serve the group if enough of them vote, possibly without later writes.
+A node that nobody has mentioned has no finding. A node that ran through a recovery without contact, and saw no lost change, counts as unheard until it restarts.
 
 ## Limits
 

@@ -131,7 +131,8 @@ func newNodesRemoveCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().BoolVar(&isForced, "force", false, "remove at once, even if a node has the last copy of some data")
+	command.Flags().BoolVar(&isForced, "force", false,
+		"remove at once, even if a node has the last copy of some data, or is unheard since a recovery")
 	return command
 }
 

@@ -17,8 +17,9 @@ func newRecoveryCommands() []*cobra.Command {
 			Args: cobra.ExactArgs(1), RunE: backUpControllers,
 		},
 		newForcedCommand("finish-recovery", "End a recovery of the controllers without the nodes that it waits for",
-			"a group can lose data if one of those nodes knows of later members", cobra.NoArgs, finishRecovery),
-		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown",
+			"a group can lose writes if one of those nodes knows of later members, and groups that only they know stay absent",
+			cobra.NoArgs, finishRecovery),
+		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown, or its conflicting copies",
 			"the data cannot be recovered afterwards", cobra.ExactArgs(1), discardGroup),
 	}
 }

@@ -30,6 +30,15 @@ var _ = registerMutants([]mutant{
 	{"forced-record-prevails", "internal/controlplane/server.TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord", []edit{
 		{controllerRecoveryFile, "(group)) < cluster.MemberCount {", "(group)) <= cluster.MemberCount {"},
 	}},
+	{"forced-record-erases", "internal/controlplane/server.TestMemberThatAForcedRecoveryDidNotHearKeepsItsDataUntilDiscarded", []edit{
+		{controllerRecoveryFile, "if !hasQuorum {", "if false {"},
+	}},
+	{"forced-record-reassigns-slot", "internal/controlplane/server.TestConflictingNodeGetsNoOtherSlot", []edit{
+		{"controlplane/server/group_records.go", " || slices.Contains(group.ConflictingNodes, from.Name)", ""},
+	}},
+	{"unheard-node-is-removed", "internal/controlplane/server.TestNodeThatIsUnheardSinceARecoveryIsReportedAndNotRemoved", []edit{
+		{"controlplane/server/nodes.go", "if isUnheard {", "if isUnheard && false {"},
+	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},
 	}},

@@ -79,6 +79,17 @@ type Group struct {
 	Joining SlotSet `json:"joining,omitempty"`
 	// Serial is the controllers' change serial at which they wrote this record.
 	Serial uint64 `json:"serial,omitempty"`
+	// Forced is zero unless a recovery of the controllers has confirmed the group with fewer than DataCount members.
+	Forced ForcedConfirmation `json:"forced,omitzero"`
+	// ConflictingNodes names the nodes that hold a slot only by a record that this recovery did not know.
+	// While there are any, no node erases the group, and no slot is moved.
+	ConflictingNodes []string `json:"conflicting_nodes,omitempty"`
+}
+
+// ForcedConfirmation identifies the records that a forced recovery did not know: those above Epoch and below Serial.
+type ForcedConfirmation struct {
+	Epoch  Epoch  `json:"epoch"`
+	Serial uint64 `json:"serial"`
 }
 
 // IsNewerThan orders two records of one group.

@@ -58,6 +58,10 @@ func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.Grou
 	if err := cmp.Or(s.checkPosition(from, query.Position), s.checkVerified(), s.checkGroupIsConfirmed(query.Group)); err != nil {
 		return nil, err
 	}
+	// The group's record is no evidence for an erasure, and must not replace the node's own.
+	if group := s.groups[query.Group]; group != nil && len(group.ConflictingNodes) > 0 {
+		return &api.GroupVerdict{}, nil
+	}
 	verdict := &api.GroupVerdict{IsDeleted: s.deletedGroups[query.Group] != nil, Group: s.groups[query.Group]}
 	if verdict.Group != nil {
 		for _, id := range verdict.Group.GetNodes() {
@@ -68,12 +72,20 @@ func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.Grou
 }
 
 // discardGroup is an admin's decision on data that nodes store, and that the controllers know nothing about.
+// Of a group with ConflictingNodes, it discards only the data outside the current members.
 func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.GroupID) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
 		if err := t.checkCurrent(); err != nil {
 			return err
 		}
-		if t.groups.get(*id) != nil {
+		group := t.groups.get(*id)
+		if group != nil && len(group.ConflictingNodes) > 0 {
+			resolved := *group
+			resolved.ConflictingNodes = nil
+			t.putGroup(resolved)
+			return nil
+		}
+		if group != nil {
 			return api.NewError(api.ErrInvalidArgument, "group %d is in use; only one that is unknown can be discarded", *id)
 		}
 		if *id == 0 || *id > t.header.LastGroupID {
@@ -99,7 +111,11 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	}
 	id := cluster.NodeID(from.ID)
 	// A node that has forgotten a group must not vote on an outdated record, or offer it to the next recovery as its own.
-	isWithheld := func(group *cluster.Group) bool { return !s.header.isConfirmed(group) && !s.isHeardOn(id, group) }
+	// A conflicting node would erase its replicas if the record gave it another slot.
+	isWithheld := func(group *cluster.Group) bool {
+		isForgotten := !s.header.isConfirmed(group) && !s.isHeardOn(id, group)
+		return isForgotten || slices.Contains(group.ConflictingNodes, from.Name)
+	}
 	delta.Groups = slices.DeleteFunc(delta.Groups, isWithheld)
 	extra := &api.NodeDelta{
 		Origin: s.header.Origin, Counters: s.header.getCounters(),
@@ -138,7 +154,10 @@ func (s *membershipStep) storeConfirmed(t *transaction) error {
 	if err := t.base.checkVerified(); err != nil {
 		return err
 	}
-	maps.DeleteFunc(s.updated, func(id cluster.GroupID, _ *cluster.Group) bool { return !t.header.isConfirmed(s.view.groups[id]) })
+	maps.DeleteFunc(s.updated, func(id cluster.GroupID, _ *cluster.Group) bool {
+		// A slot that moved to a conflicting node would replace the data that the node keeps.
+		return !t.header.isConfirmed(s.view.groups[id]) || len(s.view.groups[id].ConflictingNodes) > 0
+	})
 	s.events = slices.DeleteFunc(s.events, func(event membershipEvent) bool { return s.updated[event.group] == nil })
 	return s.store(t)
 }

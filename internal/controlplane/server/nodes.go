@@ -132,9 +132,19 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	c.mirror.mutex.RLock()
 	node, err := newTransaction(c.mirror.state, nil).findNode(name)
 	view, groups := c.mirror.state.copyTopology(), slices.Collect(maps.Values(c.mirror.state.groupsByNode[node.ID]))
+	isUnheard, hasConflict := c.mirror.state.isUnheardSinceRecovery(node.ID), c.mirror.state.hasConflict(name)
 	c.mirror.mutex.RUnlock()
 	if err != nil || node.State == cluster.NodeRemoved {
 		return err
+	}
+	if hasConflict {
+		return api.NewError(api.ErrInvalidArgument,
+			"node %q keeps data that a forced recovery did not know; see `ostraka status`, or accept the loss with --force", name)
+	}
+	if isUnheard {
+		return api.NewError(api.ErrInvalidArgument,
+			"node %q has not been heard since the controllers' recovery, and may have allocations that they do not know. "+
+				"Start or restart it, or accept the loss with --force", name)
 	}
 	evidence, err := c.surveySubset(ctx, view, groups)
 	if err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -177,6 +178,10 @@ func (t *transaction) advanceRecovery(isForced bool) {
 		// Members that were not heard may have promised a lost epoch that decided nothing.
 		// Without any heard member the epoch stays, so that a later record prevails when its node returns.
 		confirmed := *group
+		if !hasQuorum {
+			// An earlier forced confirmation keeps its epoch, because its unheard nodes may still be down.
+			confirmed.Forced = cluster.ForcedConfirmation{Epoch: cmp.Or(group.Forced.Epoch, group.Epoch), Serial: t.getChangeSerial()}
+		}
 		if group != t.base.groups[group.ID] || len(t.base.listUnheardMembers(group)) < cluster.MemberCount {
 			confirmed.CancelHandover()
 			confirmed.Epoch += restoredEpochGap
@@ -257,7 +262,9 @@ func (p *recoveryProgress) describeKeys() string {
 }
 
 func (s *state) listRecoveryFindings() []api.Finding {
-	findings := append(s.listProvisionalNameFindings(), s.listWithdrawnGrantFindings()...)
+	findings := slices.Concat(
+		s.listProvisionalNameFindings(), s.listWithdrawnGrantFindings(), s.listUnheardNodeFindings(), s.listConflictingGroupFindings(),
+	)
 	if id := s.header.RevivedAdminKey; s.getKey(id) != nil {
 		findings = append(findings, api.Finding{
 			Kind: findingRevivedKey, Severity: api.HealthDegraded, Subject: "access key " + id,

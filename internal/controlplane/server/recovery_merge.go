@@ -233,6 +233,11 @@ func (t *transaction) mergeGroups(topology *api.Topology) {
 			t.header.LastGroupID = max(t.header.LastGroupID, id)
 			t.header.Recovery.IsActive, t.planner = true, nil
 		}
+		if stored != nil && isNewer {
+			t.recordConflict(stored)
+		} else if stored != nil {
+			t.recordConflict(group)
+		}
 	}
 }
 
