@@ -95,8 +95,9 @@ With one starved gateway and 0.2 ms it is better, at 42 against 55 ms.
 
 ## Limits
 
-- A forwarded write has no timeout of its own while its home answers probes. If only the connection for writes is lost, the write waits for the transport's 10 s.
-  A timeout at the origin was rejected, because it cannot tell that from a long queue that advances. The checks of liveness therefore report a lost call within 1 s.
+- A forwarded write has no timeout of its own while its home answers probes, because that cannot tell a loss from a long queue that
+  advances. It leaves a [silent connection](router.md#a-cost-of-the-separate-connection), which only the checks of liveness simulate.
+  They report every other lost call within 1 s, in place of TCP's retransmission.
 - An origin whose known version is older than the pruned records gets an unknown outcome if it bypasses its first home, because nobody can rule out the first copy. The check of availability allows that one error.
 
 ## Cost

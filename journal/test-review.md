@@ -70,3 +70,53 @@ The mechanical moves after ae87f94 were compared by their assertions only. Where
 
 A member whose fragment has a wrong checksum still counts as joining. By the same counterexample, four members that return wrong bytes for a while, beside one undetected old disk, can roll back an acknowledged write.
 That is five faulty disks, and beyond P2.
+
+## Later changes
+
+A second model, which wrote none of them, reviewed the first one's own changes and those from 83ba449 to 759d177. It skipped the commits
+that only wrap lines, and compared the tests of the API and the layers by their assertions only. No third one has reviewed its two changes.
+
+### A false report of a lost write
+
+The fault test reported that an allocation "ended at version 529, but a client saw version 531". Nothing was lost. All 10 members agreed on
+529, which is the version of the last write. Then 0.6 s later the 6 running members agreed on 531, and only the final listings returned it.
+No file had a version above 529, and every directory was linearizable. The record does not name the author of 530 and 531. No client was
+writing, and the retention of 20 s makes garbage collection commit.
+
+The checker compared the inspection with the highest version at the end of the record. Now the inspection must cover every version returned
+before it, and the version of every write and file, whenever returned. Only the allocation's version in a later read may be higher.
+`TestFinalVerification` has both sides. The record of 31,348 operations has 1 violation under the old rule, and none under the new one.
+
+### Lost calls in the simulator's checks of liveness
+
+**Too weak; tightened.** Every lost call failed within 1 s, and no connection to a gateway was ever silent. So the checks hid the wait that
+they had found, and never ran the router's rule against it. A lost write to a gateway now leaves a silent connection for up to 10 s.
+
+| Variant | Failed schedules |
+|---|---|
+| No call is reported quickly, and no connection is silent | 43 of 6,000 |
+| Only calls to homes are reported quickly | 2 of 28,000, in which members gave no reply |
+| **A write to a gateway leaves a silent connection, and other calls are reported quickly** | 0 of 16,000 |
+
+The mutant `silent-connection-keeps-write` is detected. The limit of 1 s stays for calls to nodes. It assumes that TCP retransmits that soon
+after a partition, which its backoff does not guarantee after a long one. The checks of safety still have no silent connection to a gateway.
+
+### Verdicts by reading
+
+- **Copies, restores and hangs in the fault test (3ad090c).** Stricter. The rule for a get is unchanged, and both sides have unit tests.
+- **The episodes `sole-survivor` and `bridge` in CI.** Additions. None was removed, but later episodes start from another state.
+- **`TestRollingUpgradeFailsNoRequest`.** As strict on requests: the same load, signal, log line and waits, for each of the 15 processes.
+  One loss is accepted: the files are compared only after further restarts and a recovery of the controllers.
+- **The fragments of an undetected old disk count.** Right: the member holds and confirms them. Only those on its disk count.
+- **A batch's other operations hide only their target paths.** Stricter: more extents need a confirmation. A few more count as confirmed
+  by an overlapping write, which is checked itself.
+- **The simulator's model by stripe.** As strict for one stripe, and each further one has the same checks. No coverage mark was removed.
+- **The pause of an origin starts at its batch or decision.** A change of the schedule only. Its mutant is still detected.
+- **`TestOnlyTheLastAttemptWaitsForSilentMembers`.** Right. The old assertion required the wait that was the fault. The wait is now required
+  of the local attempt.
+- **`TestHolderThatMembersHearIsDisplacedOnlyAfterALastingSuspicion`.** As strict: the same times, and the same holder is displaced. Its
+  testbed has no member, so only the simulator shows that a member becomes the home.
+- **`TestStatusNamesNodesWithDeadAddresses`.** Right, with unchanged assertions. On its old port a node was reachable by an older map.
+  That mixed state has no test here.
+- **`TestNodeIsNotRemovedOnAStateThatMayLackItsGroups`.** Moved without a change.
+- **The tests of transfers, shared content and controllers, and the mutants' texts.** They follow new names and rules. No limit rose.

@@ -40,6 +40,9 @@ var _ = registerMutants([]mutant{
 	{"silent-home-keeps-write", simulatorTest, []edit{
 		{routerRemoteFile, "case isSilent || a.peer.isSuspected():", "case isSilent && false:"},
 	}},
+	{"silent-connection-keeps-write", simulatorTest, []edit{
+		{routerRemoteFile, "r.getHealth(a.home) == wire.HealthSilent:", "false:"},
+	}},
 	{"origin-never-tries-itself", simulatorTest, []edit{
 		{routerChoiceFile, "isSearchTooLong || isLastAttempt", "isSearchTooLong || isLastAttempt && false"},
 	}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -18,10 +19,23 @@ func (g gatewayCaller) Call(to cluster.GatewayID, _ wire.TrafficClass, request w
 	g.sender.callMachine(g.sender.sim.gateways[to-1], request, reply, done)
 }
 
-// startGateways starts gateways with the IDs 1 to count.
-// GetHealth is HealthUp, because simulated messages have no connections.
-func (gatewayCaller) GetHealth(cluster.GatewayID) wire.Health { return wire.HealthUp }
+// silentConnection is a connection for writes that has lost a message. The transport closes it at closesAt.
+type silentConnection struct {
+	gateway  cluster.GatewayID
+	closesAt time.Duration
+}
 
+// GetHealth is HealthSilent while the sender has a silentConnection to the gateway.
+func (g gatewayCaller) GetHealth(to cluster.GatewayID) wire.Health {
+	for _, connection := range g.sender.silentConnections {
+		if connection.gateway == to && g.sender.GetElapsed() < connection.closesAt {
+			return wire.HealthSilent
+		}
+	}
+	return wire.HealthUp
+}
+
+// startGateways starts gateways with the IDs 1 to count.
 func (s *simulation) startGateways(count int) {
 	for index := range count {
 		s.gateways = append(s.gateways, &machine{gateway: cluster.GatewayID(index + 1)})

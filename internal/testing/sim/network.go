@@ -239,13 +239,20 @@ func (c *call) finishAfter(delay time.Duration, err error) {
 
 // failAfterLoss reports a lost request or reply to the sender, as a reset or as a timeout.
 func (c *call) failAfterLoss() {
-	if c.done != nil {
-		s, timeout := c.sender.sim, callTimeout
-		if s.profile.reportsLossQuickly {
-			timeout = time.Second
-		}
-		c.finishAfter(s.drawDuration(s.profile.resetDelay, time.Second, timeout), errConnectionLost)
+	if c.done == nil {
+		return
 	}
+	p, s, timeout := c.sender, c.sender.sim, callTimeout
+	_, isForwardedWrite := c.reply.(*wire.WriteReply)
+	silencesConnection := s.profile.reportsLossQuickly && isForwardedWrite && c.target.gateway != 0
+	if s.profile.reportsLossQuickly && !silencesConnection {
+		timeout = time.Second
+	}
+	delay := s.drawDuration(s.profile.resetDelay, time.Second, timeout)
+	if silencesConnection {
+		p.silentConnections = append(p.silentConnections, silentConnection{c.target.gateway, p.GetElapsed() + delay})
+	}
+	c.finishAfter(delay, errConnectionLost)
 }
 
 // drawTransit decides the fate of one message. One outside its sender's route is lost or late.

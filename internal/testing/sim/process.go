@@ -58,6 +58,8 @@ type process struct {
 	servedCalls []*call
 	// attempts are the writes that the process coordinates now.
 	attempts []*attempt
+
+	silentConnections []silentConnection
 }
 
 func (s *simulation) newProcess(name string) *process {

@@ -15,7 +15,8 @@ type profile struct {
 	// forwardingDisruptionRate applies to the messages between origins and homes.
 	forwardingDisruptionRate int
 	// reportsLossQuickly fails a lost call within a second, which stands for TCP's retransmission once a partition has ended.
-	// Otherwise the call may hang until its timeout while its target answers all others.
+	// A lost write to a gateway leaves a silentConnection instead, which the router must abandon.
+	// Without it, a call may hang until its timeout while its target answers all others.
 	reportsLossQuickly bool
 	// byteTime is how long each byte of a request occupies its sender's link.
 	byteTime, extraLatency time.Duration
