@@ -53,11 +53,26 @@ Old (ae87f94) and new alternate, three runs each. The host's other tenants slowe
 | One busy allocation | 19,472, 25,832, 31,270 | 19,264, 28,997, 30,155 |
 
 The two are equal within the noise when paused or starved. The new rule halves the stall of a cut-off home. It is worse for a killed one: members hold its ballot for 30 ms after its death,
-although the origin already has a reset connection; such a home is now displaced at once. The p99 of the cut-off case depends on whether the faulty gateway is the home of the busiest allocation, which differs between runs.
+although the origin already has a reset connection; such a home is now displaced at once. The p99 of the cut-off case probably depends on whether the faulty gateway is the home of the busiest allocation; that was not checked.
 
 The new rule stays, because it is as fast with half of the constants, and can be simulated. `experiments/declining-homes` says how to build the old one.
 
 [router-simulation.md](router-simulation.md) shows which rule prevents the duel and the cascade, and why gateways that cannot reach each other use a member.
+
+### After the other changes of the restructuring
+
+The same script. The last column is a separate, later series; one series between them was discarded because the host stole CPU time.
+
+| Scenario | 0.1.0 | 1910aef | 70b5b64 | 759d177 |
+|---|---|---|---|---|
+| Paused, p99 in ms | 18, 14, 7.9, 8.5 | 16, 9.2, 8.3, 8.3 | 15, 8.5, 7.9 | 8.1, 7.9, 8.4 |
+| Studio mix, op/s | 28,922, 41,051, 42,393, 43,242 | 31,268, 39,381, 41,596, 42,723 | 35,813, 42,880, 41,484 | 41,087, 41,280, 41,853 |
+| One busy allocation, op/s | 22,260, 29,517, 29,689, 30,714 | 24,626, 28,803, 29,741, 30,911 | 28,079, 31,239, 32,166 | 29,883, 30,781, 29,414 |
+
+The last median of the busy allocation is 4% below that of 70b5b64, and within its range.
+
+The restructuring was meant to shorten the product, and did not. In statements, the router lost 60, the wire table 64, the engine 19, the staging 10 and removed duplicates 117,
+but the rolling upgrade added about 300 and the deferred reads about 420.
 
 ## A cost of the separate connection
 

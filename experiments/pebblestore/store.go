@@ -6,7 +6,6 @@ package pebblestore
 import (
 	"bytes"
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,11 +21,7 @@ import (
 var ErrLostState = storage.ErrLostState
 
 // Options is ignored.
-type Options struct {
-	Capacity int64
-	OnFatal  func(error)
-	Logger   *slog.Logger
-}
+type Options = storage.Options
 
 // Store applies writes without a sync, and syncs the write-ahead log once for all that wait.
 type Store struct {
@@ -130,6 +125,18 @@ func (*Store) GetSpaceLevel() kv.SpaceLevel { return kv.SpaceAvailable }
 
 // WaitForUploadCapacity does nothing, because Pebble has its own write stalls.
 func (*Store) WaitForUploadCapacity(int) {}
+
+// GetCachedView implements kv.Store. Unlike the contract, its reads wait for the disk.
+func (s *Store) GetCachedView() kv.Store { return s }
+
+// ProbeDevice, like CheckFiles and GetCompactionError, reports no error: the comparison runs on intact disks.
+func (*Store) ProbeDevice() error { return nil }
+
+// CheckFiles reports no error.
+func (*Store) CheckFiles() error { return nil }
+
+// GetCompactionError reports no error.
+func (*Store) GetCompactionError() error { return nil }
 
 // GetUsage reports an empty disk.
 func (*Store) GetUsage() storage.Usage { return storage.Usage{Capacity: 1 << 40, Available: 1 << 40} }
