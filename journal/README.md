@@ -83,6 +83,8 @@ An entry is *current*, *superseded* by a later one, or a *record* of release 0.1
 | [ci](ci.md) | The stages of continuous integration | Current |
 | [flaky-tests](flaky-tests.md) | The search for flaky tests | Record |
 | [test-review](test-review.md) | A review of the tests that changed since 0.1.0 | Current |
+| [independent-test-losses](independent-test-losses.md) | An attempt to lose acknowledged data | Current |
+| [independent-test-health](independent-test-health.md) | An attempt to make the status wrong | Current |
 | [review](review.md) | A review of the code around the protocol | Record |
 | [design-review](design-review.md) | A review of the design before 0.1.0 | Record |
 | [newcomer](newcomer.md) | Following the docs as a first-time user | Record |
