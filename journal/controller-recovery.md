@@ -77,6 +77,7 @@ Two options for a way back were considered, and not built. If a forced confirmat
 Adopting the later record above the forced epoch discards what the forced members have accepted since, and needs a model check.
 
 Still open: no command reinstates the later record, and the forced members serve the group if enough of them vote, possibly without later writes.
+Deleting the last allocation of a group without a quorum deletes the group, unless it has a conflict. A conflicting node that returns only after that erases its data.
 A node that nobody has mentioned has no finding. A node that ran through a recovery without contact, and saw no lost change, counts as unheard until it restarts.
 
 ## Limits

@@ -83,6 +83,7 @@ func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.Gro
 			resolved := *group
 			resolved.ConflictingNodes = nil
 			t.putGroup(resolved)
+			t.replaceGroupIfLost(*id)
 			return nil
 		}
 		if group != nil {

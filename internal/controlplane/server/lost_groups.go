@@ -38,6 +38,10 @@ func (t *transaction) replaceGroupIfLost(id cluster.GroupID) {
 	if t.getNonVotingSlots(lost).Count() <= maxReplacedCount || t.hasAllocations(id) {
 		return
 	}
+	// Those nodes may have allocations that the controllers do not know.
+	if len(lost.ConflictingNodes) > 0 {
+		return
+	}
 	successor := cluster.Group{ID: t.header.LastGroupID + 1, Epoch: 1}
 	for group := range t.groups.scan(t.base.groups) {
 		successor.ID = max(successor.ID, group.ID+1)

@@ -88,3 +88,20 @@ func TestReplacedGroupLeavesEveryMap(t *testing.T) {
 		}
 	}
 }
+
+// The conflicting nodes may have allocations that the controllers do not know, and a tombstone would erase them.
+func TestLostGroupWithConflictingNodesIsNotReplaced(t *testing.T) {
+	s := newStateWithRemovedMember(t, 4)
+	applyTransaction(t, s, func(pending *transaction) {
+		group := *pending.groups.get(1)
+		group.ConflictingNodes = []string{"spare"}
+		pending.putGroup(group)
+		for id := range s.allocationsByGroup[1] {
+			pending.removeAllocation(id)
+		}
+		require.False(t, pending.hasAllocations(1))
+		pending.replaceGroupIfLost(1)
+	})
+	require.NotNil(t, s.groups[1])
+	require.Empty(t, s.deletedGroups)
+}
