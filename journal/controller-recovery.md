@@ -76,7 +76,15 @@ The independent test found two faults by reading. `unheard_nodes_test.go` reprod
 Two options for a way back were considered, and not built. If a forced confirmation kept the epoch, the later record would prevail, but the forced history would issue epochs twice.
 Adopting the later record above the forced epoch discards what the forced members have accepted since, and needs a model check.
 
-Still open: no command reinstates the later record, and the forced members serve the group if enough of them vote, possibly without later writes.
+A review by reading found that the merge of a third, newer record dropped the list of conflicting nodes. That is fixed. These of its findings erase nothing, and are open:
+
+- A second forced confirmation keeps the first epoch and takes the second serial, so legitimate records between the two count as conflicts.
+- `discard-group` keeps `Forced`, so a node that submits the real record later brings the conflict back.
+- Conflicts are stored by name: a removed node stays listed, and a new node with its name inherits the conflict.
+- A conflict also blocks the clearing of `Joining` and the end of a handover, and the planner still places allocations in the group.
+- A released member without a conflict reports the group as `unknown_group`.
+
+Also open: no command reinstates the later record, and the forced members serve the group if enough of them vote, possibly without later writes.
 Deleting the last allocation of a group without a quorum deletes the group, unless it has a conflict. A conflicting node that returns only after that erases its data.
 A node that nobody has mentioned has no finding. A node that ran through a recovery without contact, and saw no lost change, counts as unheard until it restarts.
 
@@ -84,5 +92,8 @@ A node that nobody has mentioned has no finding. A node that ran through a recov
 
 - A node can forge a witness, and so revoke keys and remove nodes. It could already read and write all data.
 - A change that none of the first 6 nodes had seen is not noticed at the start. A later node that shows it still starts a recovery.
+- A creation does not end a heartbeat's wait of 3 s. If the old state is less than that older than the lost one, no recovery may start, and the nodes' catalog copies return the names.
+  Until they have, about 0.1 s after the verification in the one run seen, a lookup can answer "not found". That window is read from the code and the logs, and is open.
+  `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` demanded a recovery, and failed on an idle machine, where its lost history lasted about 2.4 s. It now runs with and without a forced later map.
 - The gaps between IDs and epochs are fixed. Two recoveries that hear disjoint sets of nodes could leap to the same value.
 - The simulator and the model do not run any of this. Recovery with 600 nodes is not measured.

@@ -230,9 +230,19 @@ func TestNodesKeepDataAfterControllersReturnWithOldDisks(t *testing.T) {
 	}
 }
 
-// The later allocations are in groups that the old state has too.
+// A creation does not end a heartbeat's wait, so the nodes may have seen no map since the image, and then start no recovery.
 func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T) {
 	t.Parallel()
+	for _, forcesLaterMap := range []bool{false, true} {
+		t.Run(fmt.Sprint("forcesLaterMap=", forcesLaterMap), func(t *testing.T) {
+			t.Parallel()
+			checkAllocationsAfterOldDisks(t, forcesLaterMap)
+		})
+	}
+}
+
+// checkAllocationsAfterOldDisks creates the later allocations in groups that the old state has too.
+func checkAllocationsAfterOldDisks(t *testing.T, forcesLaterMap bool) {
 	const allocationCount = 200
 	c := clustertest.Start(t, clustertest.Options{})
 	createAllocations := func(connection *client.Client, prefix string, count int) (names []string) {
@@ -250,6 +260,13 @@ func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T)
 		contents[name] = map[string][]byte{"contract.pdf": []byte("content of " + name)}
 		putFile(t, connection.Allocation(name), "contract.pdf", contents[name]["contract.pdf"])
 	}
+	if forcesLaterMap {
+		// A node that registers receives a map.
+		c.Kill("node-0")
+		c.Start("node-0")
+		waitUntilTrue(t, "node-0 serves again", func() bool { return countLogMatches(t, c, "node-0", "node is serving") == 2 })
+		c.WaitHealthy()
+	}
 	c.Kill(slices.Concat(controllerNames, listNodeNames(10))...)
 	for _, name := range controllerNames {
 		restoreDataDirectory(t, c, name, images[name])
@@ -262,7 +279,9 @@ func TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks(t *testing.T)
 	require.Error(t, err, "no node runs, so nothing can tell the controllers that they are old")
 
 	c.Start(listNodeNames(10)...)
-	waitUntilRecovered(t, c)
+	if forcesLaterMap {
+		waitUntilRecovered(t, c)
+	}
 	c.WaitHealthy()
 	connection = c.NewClient()
 	for _, name := range createAllocations(connection, "tenant-b-", allocationCount) {

@@ -154,3 +154,12 @@ func TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord(t *testin
 	c.restartNodes(nodes[1:]...)()
 	require.Equal(t, expected, nodes[1].GetGroup(film.ID.Group).Members)
 }
+
+// The creation of an allocation raises only the revision.
+func TestPositionWithOnlyALaterRevisionIsNotIncluded(t *testing.T) {
+	s := newState()
+	position := s.getPosition()
+	require.True(t, s.includesPosition(position))
+	position.Revision++
+	require.False(t, s.includesPosition(position))
+}

@@ -229,7 +229,13 @@ func (t *transaction) mergeGroups(topology *api.Topology) {
 		stored := t.groups.get(id)
 		isNewer := stored == nil || group.IsNewerThan(stored)
 		if isNewer && t.deletedGroups.get(id) == nil {
-			t.groups.putUnchanged(id, *group)
+			adopted := *group
+			if stored != nil {
+				// The newer record may predate the conflict, whose nodes do not submit their records again.
+				names := slices.Concat(group.ConflictingNodes, stored.ConflictingNodes)
+				adopted.ConflictingNodes = slices.Compact(slices.Sorted(slices.Values(names)))
+			}
+			t.groups.putUnchanged(id, adopted)
 			t.header.LastGroupID = max(t.header.LastGroupID, id)
 			t.header.Recovery.IsActive, t.planner = true, nil
 		}

@@ -125,3 +125,16 @@ func TestNodeThatIsUnheardSinceARecoveryIsReportedAndNotRemoved(t *testing.T) {
 	require.False(t, c.hasFinding(findingUnheardNode))
 	require.NoError(t, c.admin.RemoveNode(t.Context(), removal))
 }
+
+func TestConflictOutlastsTheMergeOfANewerRecord(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	conflicting, newer := *s.groups[1], *s.groups[1]
+	conflicting.ConflictingNodes = []string{"spare"}
+	newer.Epoch, newer.Serial = newer.Epoch+1, newer.Serial+1
+	applyTransaction(t, s, func(pending *transaction) {
+		pending.groups.putUnchanged(1, conflicting)
+		pending.mergeGroups(&api.Topology{Groups: map[cluster.GroupID]*cluster.Group{1: &newer}})
+	})
+	require.Equal(t, newer.Epoch, s.groups[1].Epoch)
+	require.Equal(t, []string{"spare"}, s.groups[1].ConflictingNodes)
+}
