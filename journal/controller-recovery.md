@@ -70,18 +70,19 @@ The independent test found two faults by reading. `unheard_nodes_test.go` reprod
 - A forced confirmation raised an outdated record above the real one, and the real members erased the group. The record now keeps the epoch and serial at which it was forced.
   A record between the two is one that it did not know. That record's other slot holders are listed as conflicting, and no verdict permits an erasure until an admin discards their data.
   A verdict is not the only way to lose that data: a map with another slot erases a replica, and a removal is final. So the group is withheld from those nodes, its slots do not move, and their removal needs `--force`.
-  Both fields are in the group's record, so nodes witness them, and the order of submissions does not matter.
+  Both fields are in the group's record, so nodes witness them, and the order of the two records does not matter.
 - `nodes remove` accepted a node that had no group in the recovered state. A node that has neither submitted records nor registered since the recovery now needs `--force`, and has a finding.
 
 Two options for a way back were considered, and not built. If a forced confirmation kept the epoch, the later record would prevail, but the forced history would issue epochs twice.
 Adopting the later record above the forced epoch discards what the forced members have accepted since, and needs a model check.
 
-A review by reading found that the merge of a third, newer record dropped the list of conflicting nodes. That is fixed. These of its findings erase nothing, and are open:
+A review by reading found that the merge of a third, newer record dropped the list of conflicting nodes. That is fixed. These findings of two reviews are open:
 
 - A second forced confirmation keeps the first epoch and takes the second serial, so legitimate records between the two count as conflicts.
 - `discard-group` keeps `Forced`, so a node that submits the real record later brings the conflict back.
 - Conflicts are stored by name: a removed node stays listed, and a new node with its name inherits the conflict.
 - A conflict also blocks the clearing of `Joining` and the end of a handover, and the planner still places allocations in the group.
+- The merge keeps the stored list, so it undoes a `discard-group` that only the newer record has. It ignores the list of an older record, so the order of three submissions still matters.
 - A released member without a conflict reports the group as `unknown_group`.
 
 Also open: no command reinstates the later record, and the forced members serve the group if enough of them vote, possibly without later writes.
@@ -95,5 +96,7 @@ A node that nobody has mentioned has no finding. A node that ran through a recov
 - A creation does not end a heartbeat's wait of 3 s. If the old state is less than that older than the lost one, no recovery may start, and the nodes' catalog copies return the names.
   Until they have, about 0.1 s after the verification in the one run seen, a lookup can answer "not found". That window is read from the code and the logs, and is open.
   `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` demanded a recovery, and failed on an idle machine, where its lost history lasted about 2.4 s. It now runs with and without a forced later map.
+  With 30 allocations, three runs started no recovery, and kept every ID and file. The unforced case takes that path only on a fast machine, and its reads merely happen to follow the window.
+  A creation in the window could also take a name. The proposed fix is to count a node as a verifier only after its catalog comparison, with a deterministic test.
 - The gaps between IDs and epochs are fixed. Two recoveries that hear disjoint sets of nodes could leap to the same value.
 - The simulator and the model do not run any of this. Recovery with 600 nodes is not measured.
