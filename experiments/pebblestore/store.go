@@ -129,7 +129,7 @@ func (*Store) WaitForUploadCapacity(int) {}
 // GetCachedView implements kv.Store. Unlike the contract, its reads wait for the disk.
 func (s *Store) GetCachedView() kv.Store { return s }
 
-// ProbeDevice, like CheckFiles and GetCompactionError, reports no error: the comparison runs on intact disks.
+// ProbeDevice reports no error, because the comparison runs on intact disks.
 func (*Store) ProbeDevice() error { return nil }
 
 // CheckFiles reports no error.
