@@ -27,7 +27,10 @@ var _ = registerMutants([]mutant{
 		{"node/storage/cached_view.go", "setReportsMisses(true)", "setReportsMisses(mode == readCachedOnly)"},
 	}},
 	{"blocking-read-returns-a-stale-miss", "internal/node/storage.TestBlockingScanSkipsDeletedKeysAcrossColdTables", []edit{
-		{"node/storage/cached_view.go", "count < maxMissCount &&", "false &&"},
+		{"node/storage/iterator.go", "if i.hasMissed {\n\t\tclone", "if false {\n\t\tclone"},
+	}},
+	{"scan-ends-at-a-miss-of-a-value", "internal/node/storage.TestSnapshotScanContinuesAfterMissOfValueBlock", []edit{
+		{"node/storage/iterator.go", "if i.hasMissed {\n\t\tclone", "if false {\n\t\tclone"},
 	}},
 	{"deferred-writes-have-no-limit", "internal/node/node.TestWritesBeyondTheLimitOfAReplicaAreRefused", []edit{
 		{deferralFile, "len(entry.deferredWrites) >= maxDeferredWrites", "false"},

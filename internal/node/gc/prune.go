@@ -161,7 +161,7 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	var horizon uint64
 	c.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
 		header := replica.GetHeader()
-		if header.Installing || header.State.Deleted {
+		if header.Installing || header.State.Deleted || replica.IsTruncated() {
 			return
 		}
 		reply.Committed, horizon = header.State.Head.Version, header.State.Horizon

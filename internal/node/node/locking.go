@@ -122,6 +122,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		}
 		entry.replica = replica.LoadReplica(n.store, entry.allocation, membership)
 	}
+	entry.replica.SetTruncated(n.repairer.IsTruncated(entry.allocation))
 	// A parked read must not be answered from a replica that the new membership has erased.
 	for _, read := range entry.parkedReads {
 		n.finishParkedRead(entry, read)

@@ -23,6 +23,9 @@ func (r *Repairer) getStateDigest(entry *inventoryEntry, version uint64) (digest
 // serveFetchDigest refuses while the member is joining, because it cannot replace the vote of one that discards its state.
 // A deleted allocation needs no vote, and nobody is admitted to it, so its members would all come to refuse.
 func (r *Repairer) serveFetchDigest(request *wire.FetchDigest) *wire.FetchDigestReply {
+	if !r.requireCompleteness(request.Allocation) {
+		return &wire.FetchDigestReply{Status: wire.StatusNotReady}
+	}
 	mayAnswer := false
 	r.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
 		mayAnswer = replica.IsVoting() || replica.GetHeader().State.Deleted

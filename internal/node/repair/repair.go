@@ -89,6 +89,7 @@ type Repairer struct {
 	// admissionCatchUpCount is the number of admissions that wait for their catch-up.
 	admissionCatchUpCount atomic.Int64
 	readFailures          readFailures
+	truncations           truncationSet
 
 	comparisons    *queue[cluster.GroupID]
 	announcements  *queue[cluster.NodeID]
@@ -103,7 +104,8 @@ type Repairer struct {
 	damageSearches *queue[cluster.AllocationID]
 	// hintedComparisons do not make a group unverified. An announcement may arrive maxBackoff after the
 	// node has caught up, and if the node does lag, its digest shows that.
-	hintedComparisons *queue[cluster.GroupID]
+	hintedComparisons  *queue[cluster.GroupID]
+	completenessChecks *queue[cluster.AllocationID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex            sync.Mutex
@@ -148,6 +150,7 @@ func New(config Config, replicas Replicas) *Repairer {
 	r.admissions = newQueue(env, admissionConcurrency, maxBackoff, r.runAdmission)
 	r.audits = newQueue(env, auditConcurrency, maxBackoff, r.runAudit)
 	r.damageSearches = newQueue(env, 1, maxBackoff, r.runDamageSearch)
+	r.completenessChecks = newQueue(env, 1, maxBackoff, r.runCompletenessCheck)
 	r.scrubber.tasks = newQueue(env, 1, maxBackoff, r.runScrub)
 	r.installGates()
 	r.progress.latest.time = env.Clock.GetElapsed()
@@ -156,6 +159,7 @@ func New(config Config, replicas Replicas) *Repairer {
 		summary := Summarize(header)
 		r.inventory.updateEntry(allocation, &summary, env.Clock.GetElapsed())
 	}
+	r.loadUncheckedReplicas()
 	return r
 }
 
@@ -166,6 +170,16 @@ func (r *Repairer) Start() {
 	r.HandleMapChange()
 	r.CompareAll()
 	r.scheduleTick()
+}
+
+// StoreInitialState writes what a new store must remember across a restart: that it needs no check, and when its first scrub is due.
+func (r *Repairer) StoreInitialState() {
+	r.storeInitialScrubState()
+	r.truncations.mutex.Lock()
+	defer r.truncations.mutex.Unlock()
+	if r.Store.Get(completenessKey) == nil {
+		r.storeCompletenessMarker()
+	}
 }
 
 // Close releases the open snapshots. No timer or callback of the environment may run any more.
@@ -202,6 +216,9 @@ func (r *Repairer) isStarted(group *cluster.Group) bool {
 }
 
 func (r *Repairer) resumeWork(entry *inventoryEntry) {
+	if _, isListed := r.truncations.findEntry(entry.allocation); isListed {
+		r.completenessChecks.add(entry.allocation, 0)
+	}
 	if entry.isInstalling {
 		r.installations.add(entry.allocation, 0)
 	}
@@ -217,6 +234,10 @@ func (r *Repairer) resumeWork(entry *inventoryEntry) {
 func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summary) {
 	now := r.Environment.Clock.GetElapsed()
 	previous := r.inventory.updateEntry(allocation, summary, now)
+	if summary.Committed.Version == 0 && previous.version > 0 {
+		// The replica is erased, or installs a snapshot, which FinishSnapshot checks.
+		r.recordCompleteness(allocation, true)
+	}
 	if summary.HasTail && !previous.hasTail {
 		// Nearly every write gets here, so the first checks share a timer expiry. An early check only computes the deadline.
 		r.rollbacks.add(allocation, tailTimeout-now%(tailTimeout/2))

@@ -81,6 +81,13 @@ func (r *Repairer) loadScrubState() {
 	}
 }
 
+// storeInitialScrubState keeps a later start from taking its own period for scrubbed.
+func (r *Repairer) storeInitialScrubState() {
+	if state, _ := r.scrubber.getState(); r.Store.Get(scrubKey) == nil {
+		r.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}})
+	}
+}
+
 // getScrubPeriod numbers the intervals of wall time. Each node has its own phase, so that the passes of a cluster do not coincide.
 func (r *Repairer) getScrubPeriod() int64 {
 	interval := int64(cmp.Or(r.Options.ScrubInterval, DefaultScrubInterval))
@@ -176,5 +183,6 @@ func (r *Repairer) isScrubAwaitingRepair() bool {
 		return !r.rebuilds.hasTask(allocation) || r.isStalled(allocation)
 	})
 	// Work moves through these queues in this order.
-	return r.comparisons.countProgressingTasks()+r.audits.countProgressingTasks()+r.installations.countProgressingTasks()+len(s.incomplete) > 0
+	return r.comparisons.countProgressingTasks()+r.audits.countProgressingTasks()+r.completenessChecks.countProgressingTasks()+
+		r.installations.countProgressingTasks()+len(s.incomplete) > 0
 }

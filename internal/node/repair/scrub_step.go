@@ -65,6 +65,9 @@ func (s *scrubStep) scrubAllocation() bool {
 		return true
 	}
 	s.slot, s.cost = slot, s.cost+messageCost
+	if s.cursor.key == nil {
+		s.repairer.checkCompleteness(s.cursor.allocation)
+	}
 	for reference := range history.ScanReferences(s.view, s.cursor.allocation, s.cursor.key) {
 		if !bytes.Equal(reference.Key, s.cursor.key) {
 			s.cursor.key, s.cursor.extent, s.cursor.stripe = bytes.Clone(reference.Key), 0, 0

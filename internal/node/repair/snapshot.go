@@ -50,6 +50,9 @@ func (r *Repairer) readSnapshotPage(request *wire.FetchSnapshot) *wire.FetchSnap
 }
 
 func (r *Repairer) openSnapshot(allocation cluster.AllocationID, id cluster.UniqueID) {
+	if !r.requireCompleteness(allocation) {
+		return
+	}
 	var snapshot *replica.Snapshot
 	r.replicas.WithReplica(allocation, func(replica *replica.Replica) { snapshot = replica.OpenSnapshot() })
 	if snapshot != nil {

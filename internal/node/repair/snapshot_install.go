@@ -176,7 +176,7 @@ func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, isFir
 	}
 	err := replica.InstallSnapshotPage(reply.Page)
 	if err == nil && isLastPage(reply) {
-		replica.FinishSnapshot()
+		return replica.FinishSnapshot()
 	}
 	return err
 }

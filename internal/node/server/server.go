@@ -172,6 +172,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 		Options:     s.config.Repair,
 		Maintenance: s.control.GetMap().Maintenance,
 	}})
+	s.node.GetRepairer().StoreInitialState()
 }
 
 func (s *server) resolvePeer(id cluster.NodeID) (string, *tls.Config, error) {

@@ -103,12 +103,7 @@ func readIndex(mode readMode, read func() error) error {
 			break
 		}
 	}
-	// No new miss occurs from here on. But a table's iterator keeps its error, which Pebble returns once more when a seek leaves the table.
-	err := read()
-	for count := 0; count < maxMissCount && getCacheMiss(err) != nil; count++ {
-		err = read()
-	}
-	return err
+	return read()
 }
 
 // setReportsMisses says whether the index's files return a cacheMiss to the calling goroutine, and returns the previous value.

@@ -130,6 +130,8 @@ type indexIterator struct {
 	key, value []byte
 	// target is where a move that has missed the cache is repeated. The miss invalidates source's position and buffers.
 	target []byte
+	// hasMissed means that the last move of source has ended with a cache miss.
+	hasMissed bool
 }
 
 func (i *indexIterator) seekKey(key []byte) error {
@@ -137,19 +139,34 @@ func (i *indexIterator) seekKey(key []byte) error {
 		i.target = append(i.target[:0], key...)
 		key = i.target
 	}
-	return readIndex(i.mode, func() error { return i.loadEntry(i.source.SeekGE(key)) })
+	return readIndex(i.mode, func() error { return i.seekSource(key) })
+}
+
+// seekSource never reuses an iterator that has failed. After a failed read of a value, Pebble answers
+// the next seek as exhausted, without an error. A clone has the same view of the index, and no position.
+func (i *indexIterator) seekSource(key []byte) error {
+	if i.hasMissed {
+		clone, err := i.source.Clone(pebble.CloneOptions{})
+		if err != nil {
+			return err
+		}
+		err = i.close()
+		i.source = clone
+		if err != nil {
+			return err
+		}
+	}
+	return i.loadEntry(i.source.SeekGE(key))
 }
 
 func (i *indexIterator) advance() error {
 	if i.mode == readBlocking {
 		i.target = append(append(i.target[:0], i.key...), 0)
 	}
-	isRepeated := false
 	return readIndex(i.mode, func() error {
-		if isRepeated {
-			return i.loadEntry(i.source.SeekGE(i.target))
+		if i.hasMissed {
+			return i.seekSource(i.target)
 		}
-		isRepeated = true
 		return i.loadEntry(i.source.Next())
 	})
 }
@@ -159,7 +176,9 @@ func (i *indexIterator) loadEntry(isValid bool) error {
 	if isValid {
 		i.key, i.value = i.source.Key(), i.source.Value()
 	}
-	return i.source.Error()
+	err := i.source.Error()
+	i.hasMissed = getCacheMiss(err) != nil
+	return err
 }
 
 // close ignores a cache miss, which the move has already reported.

@@ -376,7 +376,7 @@ func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
 	for page := snapshot.ReadPage(nil, 1); len(page) > 0; page = snapshot.ReadPage(page[len(page)-1].Key, 1) {
 		require.NoError(t, target.replica.InstallSnapshotPage(page))
 	}
-	target.replica.FinishSnapshot()
+	require.NoError(t, target.replica.FinishSnapshot())
 
 	require.Equal(t, promised, target.replica.GetHeader().Promised)
 	require.Equal(t, uint64(1), target.replica.Inspect().MissingFragments)

@@ -44,7 +44,11 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
 		return nil
 	}
-	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, &request.Query)
+	answer := r.answerQuery(&request.Query)
+	if answer == nil {
+		reply.Status = wire.StatusNotReady
+		return nil
+	}
 	reply.Answer = codec.Encode(answer)
 	blob, inline := answer.GetInlineBlob()
 	if !inline || !request.WithFragment {
@@ -65,6 +69,18 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 		}
 	}
 	return err
+}
+
+// answerQuery returns nil if the replica is truncated, unless it has the current file that query names.
+func (r *Replica) answerQuery(query *history.Query) *history.Answer {
+	if r.isTruncated && (query.Kind != history.QueryFile || query.AtVersion) {
+		return nil
+	}
+	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, query)
+	if r.isTruncated && answer.Status != history.StatusOK {
+		return nil
+	}
+	return answer
 }
 
 // FetchHistory returns a page of committed batches. A joining member answers too, because they are decided.
@@ -90,7 +106,7 @@ func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryRep
 
 // Inspect summarizes the replica.
 func (r *Replica) Inspect() *wire.InspectReply {
-	if r.header.Installing {
+	if r.header.Installing || r.isTruncated {
 		return &wire.InspectReply{Status: wire.StatusNotReady}
 	}
 	return &wire.InspectReply{

@@ -72,6 +72,8 @@ type Replica struct {
 	tail         []tailEntry
 	syncPosition kv.Position
 	replies      replyTracker
+	// isTruncated is not stored. See SetTruncated.
+	isTruncated bool
 	// savepoint is set within TryCached.
 	savepoint *savepoint
 }

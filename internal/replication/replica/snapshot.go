@@ -28,7 +28,7 @@ type Snapshot struct {
 
 // OpenSnapshot returns a snapshot that the caller must close, or nil if the replica itself is incomplete.
 func (r *Replica) OpenSnapshot() *Snapshot {
-	if r.header.Installing {
+	if r.header.Installing || r.isTruncated {
 		return nil
 	}
 	base := r.store.NewSnapshot()
@@ -87,6 +87,18 @@ func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 	return page
 }
 
+// CheckCompleteness is history.CheckCompleteness for the snapshot.
+func (s *Snapshot) CheckCompleteness() error {
+	return history.CheckCompleteness(s.view, s.allocation, &s.State)
+}
+
+// SetTruncated records whether the replica lacks replicated keys. Until a snapshot replaces them, it then still
+// votes, but gives no answer that an absent key could falsify, and neither supplies nor confirms a snapshot.
+func (r *Replica) SetTruncated(isTruncated bool) { r.isTruncated = isTruncated && !r.header.Installing }
+
+// IsTruncated returns the value of SetTruncated, until an installation begins.
+func (r *Replica) IsTruncated() bool { return r.isTruncated }
+
 // Close releases the snapshot.
 func (s *Snapshot) Close() { s.base.Close() }
 
@@ -99,10 +111,10 @@ func (r *Replica) BeginSnapshot(state history.State) bool {
 		if state.Head.Version < r.GetCommitted().Version {
 			return false
 		}
-	} else if r.Commit(state.Head) {
+	} else if r.Commit(state.Head) && (!r.isTruncated || r.GetHead() != state.Head) {
 		return false
 	}
-	// The tail lacks the snapshot's last batch, so no part of it extends the snapshot.
+	// The tail is empty or lacks the snapshot's last batch, so no part of it extends the snapshot.
 	r.beginInstallation(state)
 	return true
 }
@@ -111,7 +123,7 @@ func (r *Replica) beginInstallation(state history.State) {
 	t := r.beginTransaction()
 	r.undoTail(t, r.GetCommitted().Version+1)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
-	r.machine = history.NewMachine(r.allocation)
+	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 	r.writeTransaction(t)
 	for _, space := range append([]kv.Space{kv.SpaceMissing}, kv.ReplicatedSpaces...) {
 		r.deleteKeys(space, func([]byte) bool { return true })
@@ -143,7 +155,11 @@ func (r *Replica) InstallSnapshotPage(page []kv.Mutation) error {
 
 // FinishSnapshot records the missing fragments, deletes those that the skipped
 // history released, and lets the replica answer again. The promise is unchanged.
-func (r *Replica) FinishSnapshot() {
+// If the pages lacked keys, it changes nothing and returns an error.
+func (r *Replica) FinishSnapshot() error {
+	if err := history.CheckCompleteness(r.store, r.allocation, &r.header.State); err != nil {
+		return fmt.Errorf("allocation %v: snapshot is incomplete: %w", r.allocation, err)
+	}
 	var named []history.Blob
 	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}
 	for blob, isCurrent := range history.ScanBlobs(r.store, r.allocation) {
@@ -181,6 +197,7 @@ func (r *Replica) FinishSnapshot() {
 	}
 	r.header.Installing = false
 	r.writeTransaction(r.beginTransaction())
+	return nil
 }
 
 // Erase deletes the replica, promise included. It is for a node that has left the slot.
@@ -192,7 +209,7 @@ func (r *Replica) Erase() {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
 	r.header = Header{Slot: r.header.Slot, Promised: cluster.Ballot{Epoch: r.joinEpoch}}
-	r.machine = history.NewMachine(r.allocation)
+	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 }
 
 // deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.

@@ -31,7 +31,7 @@ func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 	}
 	return &StripeInventory{
 		snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
-		isComplete: r.header.MissingFragments == 0, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
+		isComplete: r.header.MissingFragments == 0 && !r.isTruncated, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
 	}
 }
 

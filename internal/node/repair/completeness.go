@@ -1,0 +1,139 @@
+package repair
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// A replica is truncated if it lacks replicated keys although its state digest is correct. Earlier releases could
+// install such snapshots. So a node checks each replica once after the upgrade, and again in each pass of the scrub.
+
+// completenessKey exists while every stored replica has passed history.CheckCompleteness.
+var completenessKey = append([]byte{byte(kv.SpaceNode)}, "complete"...)
+
+// truncationSet has the replicas that are not known to be complete.
+type truncationSet struct {
+	// mutex also orders the writes of completenessKey. It is taken after a replica's lock.
+	mutex sync.Mutex
+	// isTruncated is false for a replica that awaits its first check.
+	isTruncated map[cluster.AllocationID]bool
+}
+
+func (s *truncationSet) findEntry(allocation cluster.AllocationID) (isTruncated, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isTruncated, isFound = s.isTruncated[allocation]
+	return isTruncated, isFound
+}
+
+// IsTruncated reports whether a check has found that the replica lacks keys. It may be called with the replica locked.
+func (r *Repairer) IsTruncated(allocation cluster.AllocationID) bool {
+	isTruncated, _ := r.truncations.findEntry(allocation)
+	return isTruncated
+}
+
+// loadUncheckedReplicas precedes all other use of the Repairer.
+func (r *Repairer) loadUncheckedReplicas() {
+	r.truncations.isTruncated = map[cluster.AllocationID]bool{}
+	if r.Store.Get(completenessKey) != nil {
+		return
+	}
+	for allocation, header := range replica.ScanReplicas(r.Store, 0) {
+		if Summarize(header).Committed.Version > 0 {
+			r.truncations.isTruncated[allocation] = false
+		}
+	}
+}
+
+// storeCompletenessMarker requires the mutex of truncations.
+func (r *Repairer) storeCompletenessMarker() {
+	if len(r.truncations.isTruncated) == 0 {
+		r.Store.Write([]kv.Mutation{{Key: completenessKey, Value: []byte{1}}})
+	}
+}
+
+// recordCompleteness requires the replica's lock.
+func (r *Repairer) recordCompleteness(allocation cluster.AllocationID, isComplete bool) {
+	s := &r.truncations
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isListed := s.isTruncated[allocation]; !isComplete {
+		s.isTruncated[allocation] = true
+		r.Store.Write([]kv.Mutation{{Key: completenessKey}})
+	} else if isListed {
+		delete(s.isTruncated, allocation)
+		r.storeCompletenessMarker()
+	}
+}
+
+// checkCompleteness reads all keys of the replica without its lock, and schedules the replacement of a truncated one.
+func (r *Repairer) checkCompleteness(allocation cluster.AllocationID) {
+	var snapshot *replica.Snapshot
+	r.replicas.WithReplica(allocation, func(locked *replica.Replica) { snapshot = locked.OpenSnapshot() })
+	if snapshot == nil {
+		return
+	}
+	err := snapshot.CheckCompleteness()
+	snapshot.Close()
+	r.replicas.WithReplica(allocation, func(locked *replica.Replica) {
+		locked.SetTruncated(err != nil)
+		r.recordCompleteness(allocation, !locked.IsTruncated())
+	})
+	if err != nil {
+		r.Logger.Error("the replica lacks keys, and is replaced by a snapshot", "allocation", allocation, "error", err)
+		r.completenessChecks.add(allocation, 0)
+	}
+}
+
+// runCompletenessCheck ends once the replica is known to be complete.
+func (r *Repairer) runCompletenessCheck(allocation cluster.AllocationID, done func(outcome)) {
+	group, _ := r.findMembership(allocation.Group)
+	isTruncated, isListed := r.truncations.findEntry(allocation)
+	switch {
+	case group == nil || !isListed:
+		done(outcomeFinished)
+	case !isTruncated:
+		r.checkCompleteness(allocation)
+		done(outcomeFinished)
+	default:
+		// The keys stay until a snapshot is confirmed, because the other members may be truncated too.
+		r.requestSnapshot(allocation, snapshotRequest{isUrgent: true, waiters: []func(bool){func(isInstalled bool) {
+			if isInstalled {
+				done(outcomeFinished)
+			} else {
+				r.discardTruncatedState(allocation, group, func() { done(outcomeFailed) })
+			}
+		}}})
+	}
+}
+
+// discardTruncatedState is for a busy allocation, in which the replica is ahead of each snapshot when that arrives.
+// It needs a write quorum of other members. Truncated ones do not answer, so at most three discard their states.
+func (r *Repairer) discardTruncatedState(allocation cluster.AllocationID, group *cluster.Group, done func()) {
+	entry := r.inventory.getEntry(allocation)
+	request := &wire.FetchDigest{Allocation: allocation, Version: entry.version}
+	r.pollDigests(r.listPeers(group), request, cluster.WriteQuorum, func(holders digestHolders) {
+		if holders[entry.stateDigest].Count() >= cluster.WriteQuorum {
+			r.replicas.RewriteReplica(allocation, func(locked *replica.Replica) {
+				if locked.IsTruncated() {
+					locked.DiscardState()
+				}
+			})
+			r.requestSnapshot(allocation, snapshotRequest{isUrgent: true})
+		}
+		done()
+	})
+}
+
+// requireCompleteness reports whether the replica may supply or confirm a copy. If it awaits its check, that runs next.
+func (r *Repairer) requireCompleteness(allocation cluster.AllocationID) bool {
+	isTruncated, isListed := r.truncations.findEntry(allocation)
+	if isListed && !isTruncated {
+		r.completenessChecks.add(allocation, urgent)
+	}
+	return !isListed
+}

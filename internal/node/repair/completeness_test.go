@@ -1,0 +1,98 @@
+package repair_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+// writeEveryKeyKind leaves current, superseded and shared files, a staged blob and an upload with a part.
+func writeEveryKeyKind(c *nodetest.Cluster, client *nodetest.Client) {
+	client.Put("a", "old")
+	client.Put("a", "new")
+	client.PutStaged("b", []byte("staged"), cluster.AllSlots)
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCopy, Path: "c", Source: "a"}))
+	upload := client.Environment.IDs.NewID()
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCreateUpload, Path: "u", Upload: upload}))
+	part := client.MakePut("u", "part")
+	change := &part.Operation.Changes[0]
+	change.Kind, change.Upload, change.PartNumber = history.ChangePutPart, upload, 1
+	client.RequireApplied(part)
+	client.Put("z", "last")
+	c.RequireConverged(time.Second)
+}
+
+// truncateSpace deletes the last key of space on each node, as an incomplete snapshot does.
+func truncateSpace(c *nodetest.Cluster, space kv.Space, ids ...cluster.NodeID) {
+	for _, id := range ids {
+		var lastKey []byte
+		for key := range kv.ScanPrefix(c.Nodes[id].Store, []byte{byte(space)}) {
+			lastKey = bytes.Clone(key)
+		}
+		c.Nodes[id].Store.Write([]kv.Mutation{{Key: lastKey}})
+	}
+}
+
+// upgradeNodes restarts nodes on stores that no release has checked yet.
+func upgradeNodes(c *nodetest.Cluster, ids ...cluster.NodeID) {
+	for _, id := range ids {
+		c.Nodes[id].Store.Write([]kv.Mutation{{Key: append([]byte{byte(kv.SpaceNode)}, "complete"...)}})
+		c.Nodes[id].Store.Sync()
+	}
+	c.RestartNodes(ids...)
+}
+
+func TestTruncatedReplicasAreReplacedAfterUpgrade(t *testing.T) {
+	for _, space := range kv.ReplicatedSpaces {
+		t.Run(string(space), func(t *testing.T) {
+			c, client := startCluster(t)
+			writeEveryKeyKind(c, client)
+			expected := readReplicatedKeys(c, 10)
+			// These would outvote the complete members as witnesses.
+			truncated := []cluster.NodeID{1, 2, 3, 4, 5, 6, 7}
+			truncateSpace(c, space, truncated...)
+			upgradeNodes(c, truncated...)
+			c.RequireConverged(time.Minute)
+			for id := range c.Nodes {
+				require.Equal(t, expected, readReplicatedKeys(c, id), "node ID %d", id)
+			}
+		})
+	}
+}
+
+func TestTruncatedReplicaDeniesNoFile(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	dropKinds(c, wire.KindFetchSnapshot, wire.KindFetchDigest)
+	truncateSpace(c, kv.SpaceFile, 1, 2, 3)
+	upgradeNodes(c, 1, 2, 3)
+	c.Clock.Advance(2 * time.Second)
+	require.Equal(t, "last", client.Get("z"))
+	require.Len(t, client.Read(history.Query{Kind: history.QueryList}).Answer.Entries, 4)
+	require.Equal(t, 1, c.GetStatus(1).LaggingCount)
+}
+
+func TestConfirmedSnapshotWithoutAllFilesIsRefused(t *testing.T) {
+	c, client := startCluster(t)
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
+	truncateSpace(c, kv.SpaceFile, 1, 2, 3, 4, 5, 6, 7)
+	c.RestartNodes(10)
+	c.Clock.Advance(2 * time.Second)
+	require.Equal(t, wire.StatusNotReady, c.Inspect(10, client.Allocation).Status)
+
+	for id := cluster.NodeID(1); id <= 7; id++ {
+		c.Nodes[id].Node.GetRepairer().SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+	}
+	c.RequireConverged(time.Minute)
+	require.Equal(t, readReplicatedKeys(c, 9), readReplicatedKeys(c, 10))
+	require.Equal(t, readReplicatedKeys(c, 9), readReplicatedKeys(c, 1))
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// CheckCompleteness returns an error if reader lacks replicated keys that the committed state implies. It reads all keys
+// of the allocation. Only abort records and time steps are implied by nothing, so their absence is not detected.
+func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state *State) error {
+	if state.Deleted {
+		return nil
+	}
+	keys := keyBuilder{allocation}
+	references, records := countReferences(reader, allocation), countRecords(reader, keys, state)
+	stagedCount, sharedCount := countBlobRecords(reader, allocation)
+	var uploadCount int64
+	for range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
+		uploadCount++
+	}
+	return cmp.Or(
+		checkCount("current files", references.fileCounts[ReferenceCurrent], state.FileCount),
+		checkCount("batch records", records.recordCount, int64(state.Head.Version-state.PrunedVersion)),
+		checkCount("path chunks", records.chunkCount, records.expectedChunkCount),
+		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount),
+		checkCount("uploads", uploadCount, state.UploadCount),
+		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
+		checkCount("records of staged blobs", stagedCount, references.stagedCount),
+		checkCount("recorded references to shared blobs", sharedCount, references.sharedCount),
+	)
+}
+
+func checkCount(subject string, storedCount, expectedCount int64) error {
+	if storedCount < expectedCount {
+		return fmt.Errorf("replica stores %d %s, expected %d", storedCount, subject, expectedCount)
+	}
+	return nil
+}
+
+type referenceCounts struct {
+	fileCounts [ReferenceSuperseded + 1]int64
+	partBytes  int64
+	// stagedCount counts distinct staged blobs. sharedCount counts the references to each blob after its first.
+	stagedCount, sharedCount int64
+}
+
+func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts referenceCounts) {
+	var blobs []cluster.UniqueID
+	for reference := range ScanReferences(reader, allocation, nil) {
+		counts.fileCounts[reference.Kind]++
+		for _, extent := range reference.Extents {
+			blobs = append(blobs, extent.Blob.ID)
+			if reference.Kind == ReferencePart {
+				counts.partBytes += extent.Length
+			}
+		}
+	}
+	slices.SortFunc(blobs, cluster.UniqueID.Compare)
+	for index, blob := range blobs {
+		if index > 0 && blob == blobs[index-1] {
+			counts.sharedCount++
+		} else if !blob.IsInline() {
+			counts.stagedCount++
+		}
+	}
+	return counts
+}
+
+// countBlobRecords returns the stagedCount and sharedCount of referenceCounts, as the blob records state them.
+func countBlobRecords(reader kv.Reader, allocation cluster.AllocationID) (stagedCount, sharedCount int64) {
+	for _, value := range kv.ScanPrefix(reader, kv.MakeKey(kv.SpaceBlob, allocation, 0)) {
+		var record blobRecord
+		decodeStored(value, &record)
+		if record.referenceCount == 0 {
+			continue
+		}
+		sharedCount += int64(record.referenceCount - 1)
+		if record.isStaged {
+			stagedCount++
+		}
+	}
+	return stagedCount, sharedCount
+}
+
+type recordCounts struct {
+	recordCount, chunkCount, expectedChunkCount int64
+	// pathCount counts the superseded paths that are not pruned.
+	pathCount int64
+}
+
+func countRecords(reader kv.Reader, keys keyBuilder, state *State) recordCounts {
+	counts := recordCounts{expectedChunkCount: int64(state.PendingChunks)}
+	lower, upper := MakeRecordKey(keys.allocation, state.PrunedVersion+1), MakeRecordKey(keys.allocation, state.Head.Version+1)
+	for key, value := range kv.ScanRange(reader, lower, upper) {
+		counts.recordCount++
+		if binary.BigEndian.Uint64(key[kv.PrefixLength:]) > state.Horizon {
+			var record Record
+			decodeStored(value, &record)
+			counts.expectedChunkCount += int64(record.extraChunkCount)
+			counts.pathCount += countChunkPaths(record.firstChunk)
+		}
+	}
+	for _, value := range kv.ScanPrefix(reader, append(kv.MakeKey(kv.SpaceOld, keys.allocation, 1), tagChunk)) {
+		counts.chunkCount++
+		counts.pathCount += countChunkPaths(value)
+	}
+	return counts
+}
+
+func countChunkPaths(encoded []byte) int64 {
+	var chunk pathChunk
+	if len(encoded) > 0 {
+		decodeStored(encoded, &chunk)
+	}
+	return int64(len(chunk))
+}
