@@ -76,9 +76,13 @@ func New(config Config) *Engine {
 	control, logger := config.Control, cmp.Or(config.Logger, slog.Default())
 	e := &Engine{
 		control: control, ownsControl: config.OwnsControl, credentials: config.Credentials, logger: logger,
-		nodes:    rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: control.ResolveNode, MaxQueuedBytes: maxQueuedBytes, Logger: logger}),
-		gateways: rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{Resolve: control.ResolveGateway, MaxQueuedBytes: maxQueuedBytes, Logger: logger}),
-		cache:    blobcache.New(config.CacheBytes),
+		nodes: rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
+			Resolve: control.ResolveNode, Directory: control, MaxQueuedBytes: maxQueuedBytes, Logger: logger,
+		}),
+		gateways: rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
+			Resolve: control.ResolveGateway, Directory: control, MaxQueuedBytes: maxQueuedBytes, Logger: logger,
+		}),
+		cache: blobcache.New(config.CacheBytes),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.env = clock.NewEnvironment(e.nodes, control)

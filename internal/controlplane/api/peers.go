@@ -1,7 +1,9 @@
 package api
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -33,6 +35,15 @@ func (c *Client) IsRemoved(peer security.Peer) bool {
 		(peer.Role == security.RoleGateway && clusterMap.IsGatewayRemoved(cluster.GatewayID(peer.ID))) ||
 		(peer.Role != security.RoleAccessKey && clusterMap.ReplacedKeys[string(peer.PublicKey[:])] != nil)
 }
+
+// IsCertificateReplaced implements rpc.PeerDirectory.
+func (c *Client) IsCertificateReplaced(certificate *x509.Certificate) bool {
+	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey)
+	return c.GetMap().ReplacedKeys[string(publicKey)] != nil
+}
+
+// WatchPeers implements rpc.PeerDirectory.
+func (c *Client) WatchPeers() <-chan struct{} { return c.view.Load().replaced }
 
 // ListCachedGateways returns the gateways of the cached map.
 func (c *Client) ListCachedGateways() []cluster.Gateway { return c.GetMap().Gateways }

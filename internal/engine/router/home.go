@@ -1,6 +1,8 @@
 package router
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -32,6 +34,9 @@ const (
 	// MinCongestedStagingBytes is the size from which staging is worth its further round trips and its ten unbatched messages.
 	MinCongestedStagingBytes = 24 << 10
 )
+
+// errHomeDenied makes the origin try another home. Members check the home's certificate, not the user's grant.
+var errHomeDenied = fmt.Errorf("%w: its nodes refuse the certificate of the home coordinator", wire.ErrUnavailable)
 
 // IsHomeCongested reports whether content from MinCongestedStagingBytes should be staged instead of forwarded.
 func (r *Router) IsHomeCongested(allocation cluster.AllocationID) bool {
@@ -77,6 +82,9 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 	}
 	r.submitToCoordinator(target, submission, func(ended wire.Attempt) {
 		r.backlog.Release(allocation, cost)
+		if errors.Is(ended.Err, wire.ErrPermission) {
+			ended.Err = errHomeDenied
+		}
 		sendReply(ended)
 	})
 }

@@ -19,7 +19,7 @@ const coordinatorCapacity = 256
 // makeCollectionOptions sends the collector's operations to each allocation's home gateway, whose ballot they then share.
 func (s *server) makeCollectionOptions(ctx context.Context, env *wire.Environment) gc.Options {
 	gateways := rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
-		Resolve: s.control.ResolveGateway, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
+		Resolve: s.control.ResolveGateway, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
 	})
 	context.AfterFunc(ctx, gateways.Close)
 	s.router = router.New(router.Config{

@@ -93,13 +93,13 @@ func (b *baseTracker) recordRequest(slot cluster.Slot) uint64 {
 }
 
 func (b *baseTracker) addReport(
-	serial uint64, epoch cluster.Epoch, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements,
+	serial uint64, members *cluster.Group, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements,
 ) {
 	for _, group := range slices.Backward(b.groups) {
 		if group.serial > serial {
 			continue
 		}
-		isNew := group.addReport(epoch, slot, promised, report)
+		isNew := group.addReport(members, slot, promised, report)
 		if !isNew {
 			// The earlier groups already have this report, or a lower one.
 			return
@@ -172,7 +172,7 @@ func (c *Coordinator) sendProbe(group *cluster.Group, slot cluster.Slot) {
 		if wire.GetReplyError(reply.Status, err) != nil {
 			return
 		}
-		c.bases.addReport(serial, group.Epoch, slot, reply.Promised, reply.Acknowledged)
+		c.bases.addReport(serial, group, slot, reply.Promised, reply.Acknowledged)
 		if t := c.term; t != nil && t.isActive() && t.ballot.Epoch == group.Epoch && t.ballot.IsBelow(reply.Promised) {
 			c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
 		}

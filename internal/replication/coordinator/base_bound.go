@@ -21,8 +21,18 @@ type baseBound struct {
 	reports   [cluster.MemberCount]wire.Acknowledgements
 }
 
-// addReport takes the reply of a member of epoch, and reports whether it was new information.
-func (b *baseBound) addReport(epoch cluster.Epoch, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements) bool {
+// isEarlierMembership reports whether promised comes from a superseded process, or from a node that lacks the map
+// which gave it slot. Either may lack acknowledged writes. The reply to a successful Accept has no promise.
+func isEarlierMembership(group *cluster.Group, slot cluster.Slot, promised cluster.Ballot) bool {
+	return promised.Epoch != 0 && promised.Epoch < group.Members[slot].GetStartEpoch()
+}
+
+// addReport takes the reply of a member of group, and reports whether it was new information.
+func (b *baseBound) addReport(group *cluster.Group, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements) bool {
+	epoch := group.Epoch
+	if isEarlierMembership(group, slot, promised) {
+		return false
+	}
 	if !report.IsValid || promised.Epoch > epoch || epoch < b.epoch {
 		return false
 	}

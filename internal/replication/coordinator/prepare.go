@@ -185,7 +185,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 			c.beginEvent()
 			defer c.endEvent()
 			if err == nil {
-				c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
+				c.bases.addReport(serial, t.group, slot, reply.Promised, reply.Acknowledged)
 				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 			}
 			if c.term == t && !t.isActive() {

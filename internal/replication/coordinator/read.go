@@ -224,6 +224,10 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 }
 
 func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err error) {
+	// A Read has no epoch, so the node cannot tell that its map is old.
+	if err == nil && reply.Status == wire.StatusOK && isEarlierMembership(r.group, slot, reply.Promised) {
+		reply.Status = wire.StatusNotReady
+	}
 	r.errors[slot] = wire.GetReplyError(reply.Status, err)
 	if err != nil {
 		return
@@ -239,7 +243,7 @@ func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err e
 	}
 	if reply.Status == wire.StatusOK {
 		r.rule.addReply(slot, reply)
-		r.base.addReport(r.group.Epoch, slot, reply.Promised, reply.Acknowledged)
+		r.base.addReport(r.group, slot, reply.Promised, reply.Acknowledged)
 	}
 }
 

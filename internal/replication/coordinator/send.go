@@ -66,7 +66,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		c.beginEvent()
 		defer c.endEvent()
 		if err == nil {
-			c.bases.addReport(serial, t.ballot.Epoch, slot, reply.Promised, reply.Acknowledged)
+			c.bases.addReport(serial, t.group, slot, reply.Promised, reply.Acknowledged)
 			t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 		}
 		if isPermanentlyRejected(reply.Status, err) {

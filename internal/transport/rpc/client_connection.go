@@ -195,7 +195,7 @@ func (c *clientConnection) run() {
 	c.mutex.Unlock()
 	s, err := c.peer.dial(c.ctx, c.class)
 	if err == nil {
-		c.adoptStream(s)
+		err = c.adoptStream(s)
 	}
 	for err == nil {
 		err = c.receiveFrame(s)
@@ -203,11 +203,11 @@ func (c *clientConnection) run() {
 	c.fail(err)
 }
 
-func (c *clientConnection) adoptStream(s *stream) {
+func (c *clientConnection) adoptStream(s *stream) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed {
-		return
+	if err := c.peer.checkProcess(s); err != nil || c.closed {
+		return err
 	}
 	c.stream = s
 	c.queue.selectVersion(s.version)
@@ -217,6 +217,7 @@ func (c *clientConnection) adoptStream(s *stream) {
 	c.isProbe.Store(false)
 	c.peer.markUp()
 	c.startWriter()
+	return nil
 }
 
 func (c *clientConnection) receiveFrame(s *stream) error {

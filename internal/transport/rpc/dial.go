@@ -33,7 +33,7 @@ func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, erro
 	if class == wire.ClassRepair {
 		s.initialSize = initialRepairReplySize
 	}
-	s.isPooled = class == wire.ClassBulk
+	s.isPooled, s.dialedAddress = class == wire.ClassBulk, address
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, p.pool.build))

@@ -32,6 +32,8 @@ type PoolConfig[K comparable] struct {
 	// Resolve returns the TCP address of a peer and the TLS configuration that authenticates
 	// it. It is called for each dial, on a separate goroutine, and may block.
 	Resolve func(peer K) (address string, config *tls.Config, err error)
+	// Directory, if set, restricts the pool to the current process of each peer. Resolve must then not block.
+	Directory PeerDirectory
 	// CallTimeout limits a foreground call, and a third of any other call. A connection
 	// that has calls outstanding and receives nothing for half of their timeout is closed.
 	CallTimeout time.Duration
@@ -64,6 +66,8 @@ type poolState struct {
 	maxQueuedBytes int
 	logger         *slog.Logger
 	closed         atomic.Bool
+	closing        chan struct{}
+	directory      PeerDirectory
 	latency        latencyStatistics
 	writers        writerPool
 	// monitors has one for each class. Those that detect stalls run far more often.
@@ -83,6 +87,10 @@ func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
 	p.monitors[wire.ClassBulk].getInterval = func() time.Duration { return p.callTimeout / 10 }
 	p.monitors[wire.ClassProbe].getInterval = p.monitors[wire.ClassBulk].getInterval
 	p.peers.Store(&map[K]*peer{})
+	p.directory, p.closing = config.Directory, make(chan struct{})
+	if p.directory != nil {
+		go p.followDirectory(p.directory.WatchPeers())
+	}
 	return p
 }
 
@@ -131,7 +139,9 @@ func (p *Pool[K]) Connect(key K) { _, _ = p.getPeer(key).getForegroundConnection
 // so that a short-lived client delivers its last Commit. The remaining calls fail with ErrClosed.
 func (p *Pool[K]) Close() {
 	p.mutex.Lock()
-	p.closed.Store(true)
+	if !p.closed.Swap(true) {
+		close(p.closing)
+	}
 	peers := *p.peers.Load()
 	p.mutex.Unlock()
 

@@ -22,6 +22,8 @@ type stream struct {
 	tls    *tls.Conn
 	// version is set at the end of the handshake.
 	version wire.Version
+	// dialedAddress is empty in a server.
+	dialedAddress string
 }
 
 // newStream wraps connection with tls.Client or tls.Server.
