@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"testing"
 )
 
@@ -55,14 +56,23 @@ func lockPorts(portBase, portCount int) (locks []net.PacketConn, ok bool) {
 			}
 			locks = append(locks, lock)
 		}
-		if !isPortFree(address) {
+		if !isPortFree(port) {
 			return locks, false
 		}
 	}
 	return locks, true
 }
 
-func isPortFree(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
+// isPortFree binds without listening. A concurrently forked child holds the socket until its exec,
+// and with SO_REUSEADDR only a listening socket would block the port meanwhile.
+func isPortFree(port int) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = syscall.Close(descriptor) }()
+	return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(descriptor, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}) == nil
 }
