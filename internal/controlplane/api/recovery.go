@@ -113,6 +113,10 @@ type GroupVerdict struct {
 	Group     *cluster.Group `json:"group,omitempty"`
 	// Nodes has the entries of the group's nodes.
 	Nodes []*cluster.Node `json:"nodes,omitempty"`
+	// IsDiscarded means that an admin has given up the data of a deleted group, or the data outside the present epoch of Group.
+	IsDiscarded bool `json:"discarded,omitempty"`
+	// DeletedAllocations has the group's tombstones.
+	DeletedAllocations []cluster.AllocationID `json:"deleted_allocations,omitempty"`
 }
 
 // PermitsErasure reports whether the verdict proves that the group does not need the node's replicas.

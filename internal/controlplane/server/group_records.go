@@ -63,6 +63,9 @@ func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.Grou
 		return &api.GroupVerdict{}, nil
 	}
 	verdict := &api.GroupVerdict{IsDeleted: s.deletedGroups[query.Group] != nil, Group: s.groups[query.Group]}
+	discardedEpoch, isDiscarded := s.header.DiscardedEpochs[query.Group]
+	verdict.IsDiscarded = isDiscarded && discardedEpoch == getEpoch(verdict.Group)
+	verdict.DeletedAllocations = slices.Collect(maps.Keys(s.tombstones[query.Group]))
 	if verdict.Group != nil {
 		for _, id := range verdict.Group.GetNodes() {
 			verdict.Nodes = append(verdict.Nodes, s.nodes[id])
@@ -71,30 +74,37 @@ func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.Grou
 	return verdict, nil
 }
 
+// getEpoch returns 0 for an absent group.
+func getEpoch(group *cluster.Group) cluster.Epoch { return cmp.Or(group, &cluster.Group{}).Epoch }
+
 // discardGroup is an admin's decision on data that nodes store, and that the controllers know nothing about.
-// Of a group with ConflictingNodes, it discards only the data outside the current members.
+// Of a group that is in use, it discards only the data outside the current members.
 func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.GroupID) (*api.Empty, error) {
-	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		if err := t.checkCurrent(); err != nil {
-			return err
-		}
-		group := t.groups.get(*id)
-		if group != nil && len(group.ConflictingNodes) > 0 {
-			resolved := *group
-			resolved.ConflictingNodes = nil
-			t.putGroup(resolved)
-			t.replaceGroupIfLost(*id)
-			return nil
-		}
-		if group != nil {
-			return api.NewError(api.ErrInvalidArgument, "group %d is in use; only one that is unknown can be discarded", *id)
-		}
-		if *id == 0 || *id > t.header.LastGroupID {
-			return api.NewError(api.ErrNotFound, "group %d; the highest is %d", *id, t.header.LastGroupID)
-		}
-		t.deleteGroup(*id)
-		return nil
-	})
+	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error { return t.discardGroup(*id) })
+}
+
+func (t *transaction) discardGroup(id cluster.GroupID) error {
+	if err := t.checkCurrent(); err != nil {
+		return err
+	}
+	switch group := t.groups.get(id); {
+	case id == 0 || id > t.header.LastGroupID:
+		return api.NewError(api.ErrNotFound, "group %d; the highest is %d", id, t.header.LastGroupID)
+	case group == nil:
+		t.deleteGroup(id)
+	case len(group.ConflictingNodes) > 0:
+		resolved := *group
+		// Without Forced, a late node cannot bring the conflict back.
+		resolved.ConflictingNodes, resolved.Forced = nil, cluster.ForcedConfirmation{}
+		t.putGroup(resolved)
+		t.replaceGroupIfLost(id)
+	}
+	epochs := map[cluster.GroupID]cluster.Epoch{}
+	maps.Copy(epochs, t.header.DiscardedEpochs)
+	epochs[id] = getEpoch(t.groups.get(id))
+	t.header.DiscardedEpochs = epochs
+	t.putHeader()
+	return nil
 }
 
 // checkCurrent is state.checkCurrent, after the earlier operations of the batch.

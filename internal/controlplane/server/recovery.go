@@ -159,6 +159,16 @@ func (t *transaction) checkDiskCanBeJudged(id cluster.NodeID) error {
 	return nil
 }
 
+// checkGroupsAreConfirmed must precede a change of the epochs of the node's groups.
+func (t *transaction) checkGroupsAreConfirmed(id cluster.NodeID) error {
+	for group := range t.groups.scan(t.base.groupsByNode[id]) {
+		if slices.Contains(group.GetNodes(), id) && !t.header.isConfirmed(group) {
+			return errRecovering
+		}
+	}
+	return nil
+}
+
 // advanceRecovery confirms the groups that it may, or all if isForced, and ends the recovery if none is left.
 func (t *transaction) advanceRecovery(isForced bool) {
 	// The witnesses in the base say nothing about a merge that is pending in this batch.

@@ -245,9 +245,27 @@ func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
 	require.False(t, permitsErasure(unknown))
 	require.Greater(t, c.createAllocation("later").ID.Group, unknown)
 
-	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), own), api.ErrInvalidArgument)
+	require.NoError(t, c.admin.DiscardGroup(t.Context(), own))
+	require.False(t, permitsErasure(own), "a member keeps the data of a group that is in use")
 	require.NoError(t, c.admin.DiscardGroup(t.Context(), unknown))
 	require.True(t, permitsErasure(unknown))
+}
+
+func TestDiscardOfAGroupInUseEndsWithItsEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	id := c.createAllocation("film").ID.Group
+	isDiscarded := func() bool {
+		verdict, err := nodes[0].LookUpGroup(t.Context(), id)
+		require.NoError(t, err)
+		return verdict.IsDiscarded
+	}
+	require.False(t, isDiscarded())
+	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
+	require.True(t, isDiscarded())
+	c.restartWithLostState(nodes[1])
+	require.False(t, isDiscarded())
 }
 
 func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {

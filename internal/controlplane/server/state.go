@@ -49,6 +49,8 @@ type header struct {
 	Recovery     recoveryProgress `json:"recovery,omitzero"`
 	// RevivedAdminKey is a revoked key that a recovery has left valid, because it was the last admin key.
 	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
+	// DiscardedEpochs has the epoch in which an admin discarded each group's outside data, or 0 for a deleted group. It is immutable.
+	DiscardedEpochs map[cluster.GroupID]cluster.Epoch `json:"discarded_epochs,omitempty"`
 }
 
 type allocationRecord struct {
