@@ -129,6 +129,8 @@ func divergeReplica(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, alloca
 	require.NoError(t, codec.Decode(store.Get(key), header))
 	header.State.Digest++
 	store.Write([]kv.Mutation{{Key: key, Value: codec.Encode(header)}, {Key: append(kv.MakeKey(kv.SpaceFile, allocation, 0), "file"...)}})
+	// The restart must not check the replica, so that only the audit can find it.
+	c.Nodes[id].Node.GetRepairer().StoreInitialState()
 	store.Sync()
 	c.RestartNodes(id)
 }
