@@ -35,6 +35,14 @@ func (Secret) GoString() string { return redactedText }
 // LogValue implements slog.LogValuer.
 func (Secret) LogValue() slog.Value { return slog.StringValue(redactedText) }
 
+// RedactSecret returns a placeholder for a copy of a struct that is logged. An empty secret stays empty.
+func RedactSecret(secret Secret) Secret {
+	if secret == "" {
+		return ""
+	}
+	return redactedText
+}
+
 // generateSecret returns 240 random bits in 40 characters, the length of an AWS secret key.
 func generateSecret() Secret {
 	var random [30]byte

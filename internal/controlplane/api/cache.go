@@ -27,6 +27,8 @@ type cache[Value any] struct {
 	// values and expiredValues map a name to a *Value, and are written under mutex.
 	// An expired value may have missed its invalidation, so it is used only while no lookup succeeds.
 	values, expiredValues sync.Map
+	// outdated is nil unless the cache reloads the values that it drops.
+	outdated *outdatedValues[Value]
 
 	mutex  sync.Mutex
 	queues map[string]*fetchQueue[Value]
@@ -175,8 +177,12 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 	case result.err == nil && !queue.isInvalidated:
 		c.values.Store(name, result.value)
 		c.prefetch.recordMiss()
+	case result.err == nil:
+		c.outdated.storeValue(name, result.value)
+		c.values.Delete(name)
 	case !isRetryable(result.err):
 		c.values.Delete(name)
+		c.outdated.deleteValue(name)
 	default:
 		return
 	}
@@ -187,6 +193,7 @@ func (c *cache[Value]) invalidate(names ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, name := range names {
+		c.outdated.storeValue(name, c.getCached(name))
 		c.values.Delete(name)
 		c.expiredValues.Delete(name)
 		c.prefetch.recordInvalidation(name)
@@ -215,6 +222,9 @@ func (c *cache[Value]) clear() {
 
 // dropValues requires mutex.
 func (c *cache[Value]) dropValues() {
+	for name, value := range c.values.Range {
+		c.outdated.storeValue(name.(string), value.(*Value))
+	}
 	c.values.Clear()
 	c.prefetch.recordClear()
 	for _, queue := range c.queues {

@@ -72,6 +72,8 @@ func newClient(config Config) (*Client, error) {
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
 	c.keys = newCache(c.lifetime, c.fetchKey)
+	c.keys.outdated = newOutdatedValues[Key]()
+	c.workers.Go(c.keys.runReloads)
 	return c, nil
 }
 

@@ -73,12 +73,12 @@ func (c *Client) HasCachedGrant(peer security.Peer, allocation cluster.Allocatio
 }
 
 // GetCachedRights returns the limits of a grant that HasCachedGrant or AuthorizePeer has confirmed.
-// If the key has left the cache since then, the result reaches no version, and the peer's next request loads the key again.
+// If the key has left the cache since then, the result is that of the key's last known version.
 func (c *Client) GetCachedRights(peer security.Peer, allocation cluster.AllocationID) history.Rights {
 	if peer.Role != security.RoleAccessKey {
 		return history.Rights{}
 	}
-	key := c.keys.getCached(peer.Name)
+	key := c.keys.getLastKnown(peer.Name)
 	if key == nil {
 		return noRights
 	}
@@ -97,11 +97,34 @@ func (c *Client) AuthorizePeer(ctx context.Context, peer security.Peer, allocati
 }
 
 // AuthorizeKey is AuthorizePeer for a key that the caller has authenticated by its signature.
+// It checks the key's current version, because the request may have outlasted a revocation.
 func (c *Client) AuthorizeKey(ctx context.Context, key *Key, allocation cluster.AllocationID, access Access) error {
-	if key.Allows(allocation, access) {
+	if current := c.keys.getCached(key.ID); current != nil && current.Allows(allocation, access) {
 		return nil
 	}
 	return c.authorize(ctx, key.ID, allocation, access, func(current *Key) bool { return current.Allows(allocation, access) })
+}
+
+// ResolveGrantedAllocation is ResolveAllocation and AuthorizeKey for a key without admin rights. It looks up only a name that
+// the key has a grant for, so neither ErrPermission nor its delay tells whether another allocation exists.
+func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name string, access Access) (Allocation, error) {
+	if cached := c.allocations.getCached(name); cached != nil && key.Allows(cached.ID, access) {
+		return *cached, nil
+	}
+	if !HasGrantOnName(key, name) {
+		current, err := c.keys.fetch(ctx, key.ID)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return Allocation{}, err
+		}
+		if err != nil || !HasGrantOnName(current, name) {
+			return Allocation{}, NewError(ErrPermission, "access key %s has no grant on allocation %.80q", key.ID, name)
+		}
+	}
+	allocation, err := c.ResolveAllocation(ctx, name)
+	if err != nil {
+		return Allocation{}, err
+	}
+	return allocation, c.AuthorizeKey(ctx, key, allocation.ID, access)
 }
 
 func (c *Client) authorize(

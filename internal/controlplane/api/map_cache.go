@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
@@ -18,6 +19,8 @@ const (
 	minPollInterval = 50 * time.Millisecond
 	// refusedPollInterval paces a client that the controllers refuse, such as one with a revoked key.
 	refusedPollInterval = 10 * time.Second
+	// fallbackRefreshInterval paces the refreshes of a process whose heartbeat is overdue.
+	fallbackRefreshInterval = time.Second
 )
 
 type mapView struct {
@@ -68,7 +71,11 @@ func (c *Client) pollMap(ctx context.Context, endpoint Endpoint[MapRequest, MapD
 
 // startWatching repeats poll, and serves RequestRefresh, until Close.
 func (c *Client) startWatching(poll func() error) {
-	c.workers.Go(func() { c.runPolls(poll) })
+	polled := make(chan struct{}, 1)
+	c.workers.Go(func() { c.runPolls(poll, polled) })
+	if c.credentials.Self.Role != security.RoleAccessKey {
+		c.workers.Go(func() { c.refreshWithoutHeartbeats(polled) })
+	}
 	c.workers.Go(func() {
 		for wait.ReceiveSignal(c.lifetime, c.refreshRequests) {
 			if err := c.Refresh(c.lifetime); err != nil {
@@ -79,7 +86,25 @@ func (c *Client) startWatching(poll func() error) {
 	})
 }
 
-func (c *Client) runPolls(poll func() error) {
+// refreshWithoutHeartbeats requests refreshes while polled is silent. Only the leader serves
+// heartbeats, and a process that reaches only followers must still learn of revocations.
+func (c *Client) refreshWithoutHeartbeats(polled <-chan struct{}) {
+	heartbeatTimeout := HeartbeatEndpoint.Wait + fallbackRefreshInterval
+	for timeout := heartbeatTimeout; ; {
+		select {
+		case <-polled:
+			timeout = heartbeatTimeout
+		case <-time.After(timeout):
+			c.RequestRefresh()
+			timeout = fallbackRefreshInterval
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
+// runPolls signals polled after each successful poll.
+func (c *Client) runPolls(poll func() error, polled chan struct{}) {
 	for wasFailing := false; c.lifetime.Err() == nil; {
 		start, interval := time.Now(), minPollInterval
 		err := poll()
@@ -90,6 +115,9 @@ func (c *Client) runPolls(poll func() error) {
 		}
 		if err != nil && !wasFailing && c.lifetime.Err() == nil {
 			c.logger.Warn("cannot follow the cluster map; using the cached one", "error", err)
+		}
+		if err == nil {
+			wait.SendSignal(polled)
 		}
 		wasFailing = err != nil
 		if wasFailing && !isRetryable(err) {

@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"log/slog"
 	"math"
 	"regexp"
 	"slices"
@@ -78,6 +79,18 @@ type Key struct {
 	// Grants is sorted by allocation ID.
 	Grants    []Grant   `json:"grants"`
 	CreatedAt time.Time `json:"created_at"`
+}
+
+// LogValue implements slog.LogValuer. Without it, slog's JSON handler would encode the secret.
+func (k Key) LogValue() slog.Value {
+	type keyFields Key
+	k.Secret = security.RedactSecret(k.Secret)
+	return slog.AnyValue(keyFields(k))
+}
+
+// HasGrantOnName reports whether one of the key's grants has this name. That grant may be on a deleted allocation.
+func HasGrantOnName(k *Key, name string) bool {
+	return slices.ContainsFunc(k.Grants, func(grant Grant) bool { return grant.Name == name })
 }
 
 // Allows reports whether the key has at least this access to the allocation.

@@ -19,6 +19,9 @@ func (c *controller) beginAudit(path, address string, from caller, request any) 
 	} else if from.kind != anonymous {
 		attributes = append(attributes, "caller", from.String())
 	}
+	if id, isText := request.(*string); isText && path == api.RevokeKeyEndpoint.Path {
+		request = new(describeKeyID(*id))
+	}
 	attributes = append(attributes, c.describeRequest(request)...)
 	return func(err error) {
 		if err != nil {
@@ -38,9 +41,9 @@ func (c *controller) describeRequest(request any) []any {
 		return []any{"access_key", request.ID, "name", request.Name, "admin", request.Admin, "history", request.History, "grants", request.Grants}
 	case *api.GrantUpdate:
 		if request.History != nil {
-			return []any{"access_key", request.KeyID, "grants", request.Grants, "history", *request.History}
+			return []any{"access_key", describeKeyID(request.KeyID), "grants", request.Grants, "history", *request.History}
 		}
-		return []any{"access_key", request.KeyID, "grants", request.Grants}
+		return []any{"access_key", describeKeyID(request.KeyID), "grants", request.Grants}
 	case *api.AllocationCreation:
 		return []any{"allocation", request.Name}
 	case *cluster.AllocationID:

@@ -51,6 +51,8 @@ func TestAdministrativeActionsAreLogged(t *testing.T) {
 	c.startNodes(10)
 	allocation := c.createAllocation("film")
 	key := c.createKey(api.KeyOptions{Name: "second admin", Admin: true})
+	require.ErrorIs(t, c.admin.RevokeKey(t.Context(), key.Secret.Reveal()), api.ErrNotFound)
+	require.ErrorIs(t, getError(c.admin.UpdateKey(t.Context(), api.GrantUpdate{KeyID: key.Secret.Reveal()})), api.ErrNotFound)
 	require.NoError(t, c.admin.RevokeKey(t.Context(), key.ID))
 	require.NoError(t, c.admin.DeleteAllocation(t.Context(), allocation))
 	require.Error(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: "absent", Force: true}))
@@ -65,7 +67,7 @@ func TestAdministrativeActionsAreLogged(t *testing.T) {
 	} {
 		waitUntil(t, func() bool { return len(log.findLines(append(expected, api.AuditMessage)...)) > 0 })
 	}
-	assert.Empty(t, log.findLines(key.Secret.Reveal()))
+	assert.Empty(t, log.findLines(key.Secret.Reveal()[:16]))
 	assert.Empty(t, log.findLines(c.secrets.GetJoinToken(security.RoleNode).Secret.Reveal()))
 	assert.Empty(t, log.findLines("/v1/nodes/position"), "routine reports must not flood the log")
 }

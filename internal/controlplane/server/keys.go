@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
@@ -49,19 +50,23 @@ func (c *controller) createKey(ctx context.Context, _ caller, request *api.KeyCr
 	})
 }
 
-// mergeGrants applies updates to grants, and drops the grants on deleted allocations. A changed grant keeps its oldest version.
+// listLiveGrants omits the grants on deleted allocations, and gives the others their allocations' current names.
+func (t *transaction) listLiveGrants(key api.Key) []api.Grant {
+	return slices.DeleteFunc(t.base.updateGrantNames(key).Grants, func(grant api.Grant) bool {
+		// The allocation may have been created earlier in this transaction.
+		named := t.allocations.get(grant.Name)
+		isAbsent := t.base.getAllocationByID(grant.Allocation) == nil && (named == nil || named.ID != grant.Allocation)
+		// A recovery may still find an allocation of an unconfirmed group.
+		return isAbsent && t.base.checkGroupIsConfirmed(grant.Allocation.Group) == nil
+	})
+}
+
+// mergeGrants applies updates to grants. A changed grant keeps its oldest version.
 func (t *transaction) mergeGrants(grants []api.Grant, updates map[string]api.Access, versions api.GrantVersions,
 ) ([]api.Grant, error) {
-	merged, oldestVersions := []api.Grant{}, api.GrantVersions{}
-	maps.Copy(oldestVersions, versions)
+	grantsByID := map[cluster.AllocationID]api.Grant{}
 	for _, grant := range grants {
-		if allocation := t.allocations.get(grant.Name); allocation == nil || allocation.ID != grant.Allocation {
-			continue
-		}
-		oldestVersions[grant.Name] = grant.OldestVersion
-		if updates[grant.Name] == "" {
-			merged = append(merged, grant)
-		}
+		grantsByID[grant.Allocation] = grant
 	}
 	for name, access := range updates {
 		switch allocation := t.allocations.get(name); {
@@ -70,10 +75,17 @@ func (t *transaction) mergeGrants(grants []api.Grant, updates map[string]api.Acc
 		case allocation == nil:
 			// This also holds for a removal, because a mistyped name would leave the intended grant in force.
 			return nil, api.NewError(api.ErrNotFound, "allocation %.80q", name)
-		case access != api.AccessNone:
-			merged = append(merged, api.Grant{Name: name, Allocation: allocation.ID, Access: access, OldestVersion: oldestVersions[name]})
+		case access == api.AccessNone:
+			delete(grantsByID, allocation.ID)
+		default:
+			grant := api.Grant{Name: name, Allocation: allocation.ID, Access: access, OldestVersion: versions[name]}
+			if previous, isFound := grantsByID[allocation.ID]; isFound {
+				grant.OldestVersion = previous.OldestVersion
+			}
+			grantsByID[allocation.ID] = grant
 		}
 	}
+	merged := slices.AppendSeq(make([]api.Grant, 0, len(grantsByID)), maps.Values(grantsByID))
 	if len(merged) > api.MaxGrantCount {
 		return nil, api.NewError(api.ErrInvalidArgument, "key would have %d grants, and the limit is %d", len(merged), api.MaxGrantCount)
 	}
@@ -82,25 +94,29 @@ func (t *transaction) mergeGrants(grants []api.Grant, updates map[string]api.Acc
 }
 
 func (c *controller) updateGrants(ctx context.Context, _ caller, request *api.GrantUpdate) (*api.Key, error) {
-	return writeWithReply(ctx, c.writer, func(t *transaction) (_ api.Key, err error) {
-		stored := t.keys.get(request.KeyID)
-		if stored == nil || stored.IsRevoked {
-			return api.Key{}, newKeyNotFoundError(request.KeyID)
-		}
-		updated := *stored
-		if updated.Grants, err = t.mergeGrants(stored.Grants, request.Grants, request.Versions); err != nil {
-			return api.Key{}, err
-		}
-		if request.History != nil {
-			updated.History = *request.History
-		}
-		if isAccessReduced(&stored.Key, &updated.Key) {
-			updated.ReductionCount++
-		}
-		updated.WithdrawnGrants = nil
-		t.keys.put(updated.ID, updated)
-		return removeSecret(updated.Key), nil
-	})
+	return writeWithReply(ctx, c.writer, func(t *transaction) (api.Key, error) { return t.updateGrants(request) })
+}
+
+func (t *transaction) updateGrants(request *api.GrantUpdate) (_ api.Key, err error) {
+	stored := t.keys.get(request.KeyID)
+	if stored == nil || stored.IsRevoked {
+		return api.Key{}, newKeyNotFoundError(request.KeyID)
+	}
+	// Dropping a grant on a deleted allocation is no reduction.
+	previous, updated := stored.Key, *stored
+	previous.Grants = t.listLiveGrants(previous)
+	if updated.Grants, err = t.mergeGrants(previous.Grants, request.Grants, request.Versions); err != nil {
+		return api.Key{}, err
+	}
+	if request.History != nil {
+		updated.History = *request.History
+	}
+	if isAccessReduced(&previous, &updated.Key) {
+		updated.ReductionCount++
+	}
+	updated.WithdrawnGrants = nil
+	t.keys.put(updated.ID, updated)
+	return removeSecret(updated.Key), nil
 }
 
 func (c *controller) revokeKey(ctx context.Context, _ caller, id *string) (*api.Empty, error) {
@@ -134,7 +150,13 @@ func (c *controller) getKey(_ context.Context, from caller, id *string) (*api.Ke
 	if from.kind == users && *id != from.Name {
 		return nil, api.NewError(api.ErrPermission, "access key %s may read only itself", from.Name)
 	}
-	key := readState(c.mirror, func(s *state) *api.Key { return s.getKey(*id) })
+	key := readState(c.mirror, func(s *state) *api.Key {
+		stored := s.getKey(*id)
+		if stored == nil {
+			return nil
+		}
+		return new(s.updateGrantNames(*stored))
+	})
 	if key == nil {
 		return nil, newKeyNotFoundError(*id)
 	}
@@ -168,12 +190,31 @@ func (c *controller) listKeys(_ context.Context, from caller, query *api.KeyQuer
 
 // removeDeadGrants leaves out the grants on deleted allocations. They stay stored until the key changes, and permit nothing.
 func (s *state) removeDeadGrants(key api.Key) api.Key {
-	key.Grants = slices.DeleteFunc(slices.Clone(key.Grants), func(grant api.Grant) bool {
+	key.Grants = slices.DeleteFunc(s.updateGrantNames(key).Grants, func(grant api.Grant) bool {
 		return s.getAllocationByID(grant.Allocation) == nil
 	})
 	return key
 }
 
+// updateGrantNames returns key with a copy of its grants. A stored grant keeps its former name after an adoption.
+func (s *state) updateGrantNames(key api.Key) api.Key {
+	key.Grants = slices.Clone(key.Grants)
+	for index, grant := range key.Grants {
+		if allocation := s.getAllocationByID(grant.Allocation); allocation != nil {
+			key.Grants[index].Name = allocation.Name
+		}
+	}
+	return key
+}
+
 func newKeyNotFoundError(id string) error {
-	return api.NewError(api.ErrNotFound, "access key %.20q is unknown or revoked", id)
+	return api.NewError(api.ErrNotFound, "access key %q is unknown or revoked", describeKeyID(id))
+}
+
+// describeKeyID omits text that is no key ID, because it may be a secret that was pasted in place of one.
+func describeKeyID(id string) string {
+	if !security.IsAccessKeyID(id) {
+		return "[malformed ID]"
+	}
+	return id
 }

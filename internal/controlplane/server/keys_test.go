@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
@@ -103,4 +104,19 @@ func TestFirstAdminKeyStaysRevokedAfterRestart(t *testing.T) {
 	c.startAllControllers()
 	c.connectKey(successor, c.addresses...)
 	require.ErrorIs(t, getError(c.admin.GetStatus(t.Context())), api.ErrPermission)
+}
+
+func TestGrantUpdateFollowsDeletedAndRenamedAllocations(t *testing.T) {
+	s := newState()
+	adopted := api.Allocation{Name: "adopted", ID: cluster.AllocationID{Group: 1}}
+	s.allocationsByGroup[1] = map[cluster.AllocationID]*allocationRecord{adopted.ID: {Allocation: adopted}}
+	s.applyKey(&keyRecord{Key: api.Key{ID: "editor", Grants: []api.Grant{
+		{Name: api.MakeProvisionalName(adopted.ID), Allocation: adopted.ID, Access: api.AccessRead},
+		{Name: "deleted", Allocation: cluster.AllocationID{Group: 2}, Access: api.AccessWrite},
+	}}})
+	change := newTransaction(s, nil)
+	key, err := change.updateGrants(&api.GrantUpdate{KeyID: "editor"})
+	require.NoError(t, err)
+	require.Equal(t, []api.Grant{{Name: adopted.Name, Allocation: adopted.ID, Access: api.AccessRead}}, key.Grants)
+	require.Zero(t, change.keys.get("editor").ReductionCount)
 }

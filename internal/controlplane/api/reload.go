@@ -1,0 +1,72 @@
+package api
+
+import (
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+)
+
+// outdatedValues has the last value of each name that a cache has dropped. None of them may authorize a request.
+// Its methods do nothing on nil, and require the cache's mutex.
+type outdatedValues[Value any] struct {
+	// values maps a name to a *Value, until a lookup shows that the name is gone. It is read without the mutex.
+	values sync.Map
+	// pendingNames wait for runReloads.
+	pendingNames map[string]bool
+	hasPending   chan struct{}
+}
+
+func newOutdatedValues[Value any]() *outdatedValues[Value] {
+	return &outdatedValues[Value]{pendingNames: map[string]bool{}, hasPending: make(chan struct{}, 1)}
+}
+
+// storeValue ignores a nil value.
+func (o *outdatedValues[Value]) storeValue(name string, value *Value) {
+	if o == nil || value == nil {
+		return
+	}
+	o.values.Store(name, value)
+	o.pendingNames[name] = true
+	wait.SendSignal(o.hasPending)
+}
+
+func (o *outdatedValues[Value]) deleteValue(name string) {
+	if o != nil {
+		o.values.Delete(name)
+		delete(o.pendingNames, name)
+	}
+}
+
+// getLastKnown is getCached with a fallback to the outdated value.
+func (c *cache[Value]) getLastKnown(name string) *Value {
+	if value := c.getCached(name); value != nil {
+		return value
+	}
+	stored, _ := c.outdated.values.Load(name)
+	value, _ := stored.(*Value)
+	return value
+}
+
+// runReloads looks up each dropped name again, so that it is cached before a further outage of the controllers.
+// All processes drop their values at once, so it sends one lookup in each minFetchInterval. Many lookups start a prefetch.
+func (c *cache[Value]) runReloads() {
+	for wait.ReceiveSignal(c.lifetime, c.outdated.hasPending) {
+		c.mutex.Lock()
+		names := c.outdated.pendingNames
+		c.outdated.pendingNames = map[string]bool{}
+		c.mutex.Unlock()
+		for name := range names {
+			c.reloadValue(name)
+		}
+	}
+}
+
+func (c *cache[Value]) reloadValue(name string) {
+	for c.lifetime.Err() == nil && c.getCached(name) == nil {
+		_, err := c.fetch(c.lifetime, name)
+		wait.Sleep(c.lifetime, minFetchInterval)
+		if !isRetryable(err) {
+			return
+		}
+	}
+}
