@@ -46,6 +46,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"handover-accepts-old-epoch", simulatorTest, []edit{
 		{replicaFile, "max(membership.JoinEpoch, membership.HandoverEpoch)", "membership.JoinEpoch"},
+		{"node/node/locking.go", "entry.replica.RaisePromiseToEpoch(group.Epoch)", ""},
 	}},
 	{"handover-installs-after-epoch", "internal/node/handover.TestLateCopyDoesNotReplaceAcceptedBatches", []edit{
 		{hostFile, "present.Incoming == group.Incoming && present.StopEpoch == group.StopEpoch", "true"},

@@ -133,6 +133,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 	} else {
 		entry.runRewrite(func() { entry.replica.SetMembership(membership) })
 	}
+	entry.replica.RaisePromiseToEpoch(group.Epoch)
 	// A change of slot erases the replica, also while it loads.
 	entry.group, entry.summary = group, repair.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
