@@ -118,7 +118,9 @@ func (s *server) connect(ctx context.Context) (err error) {
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{Resolve: s.resolvePeer, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger})
+	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
+		Resolve: s.resolvePeer, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
+	})
 	s.peers = pool
 	s.startNode(ctx, pool)
 	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
