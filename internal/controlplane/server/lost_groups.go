@@ -30,9 +30,6 @@ func (t *transaction) hasAllocations(id cluster.GroupID) bool {
 
 // replaceGroupIfLost deletes a group that has lost its quorum and has no allocation left. Such a group could
 // not commit its allocations' final batches, so its nodes free their data only by leaving it.
-//
-// A new group takes over the members, and has the highest ID. So no ID is issued twice, and a
-// node that was down does not mistake a later group for the one whose replicas it has.
 func (t *transaction) replaceGroupIfLost(id cluster.GroupID) {
 	lost := t.groups.get(id)
 	if t.getNonVotingSlots(lost).Count() <= maxReplacedCount || t.hasAllocations(id) {
@@ -42,6 +39,12 @@ func (t *transaction) replaceGroupIfLost(id cluster.GroupID) {
 	if len(lost.ConflictingNodes) > 0 {
 		return
 	}
+	t.recreateGroup(lost)
+}
+
+// recreateGroup deletes lost, and gives its members a new group with the highest ID. So no ID is issued twice, and a
+// node that was down does not mistake a later group for the one whose replicas it has.
+func (t *transaction) recreateGroup(lost *cluster.Group) {
 	successor := cluster.Group{ID: t.header.LastGroupID + 1, Epoch: 1}
 	for group := range t.groups.scan(t.base.groups) {
 		successor.ID = max(successor.ID, group.ID+1)
@@ -49,6 +52,6 @@ func (t *transaction) replaceGroupIfLost(id cluster.GroupID) {
 	for slot, member := range lost.Members {
 		successor.Members[slot] = cluster.Member{Node: member.Node, JoinEpoch: successor.Epoch}
 	}
-	t.deleteGroup(id)
+	t.deleteGroup(lost.ID)
 	t.putGroup(successor)
 }
