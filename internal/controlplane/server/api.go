@@ -100,7 +100,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 			return
 		}
 		var request Request
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, bodyLimit)).Decode(&request); err != nil {
+		if err := decodeRequest(w, r, from, bodyLimit, &request); err != nil {
 			writeError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
 			return
 		}
@@ -120,7 +120,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 			writeError(w, err)
 			return
 		}
-		writeBody(w, http.StatusOK, body)
+		writeReply(w, from, body)
 	})
 }
 
