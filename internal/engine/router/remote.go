@@ -89,12 +89,16 @@ func (a *remoteAttempt) checkHome() {
 	now := r.getElapsed()
 	// A node writes so rarely that its connections to gateways are usually closed.
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(now, r.config.Self.Node != 0)
+	if progressAt := r.getProgressTime(a.home, a.sentAt+checkInterval); progressAt != 0 && now-progressAt < maxProbeLatency {
+		// The home is receiving the write over a slow link, which also delays the probes.
+		isSilent = false
+	}
 	switch {
 	case isSilent || a.peer.isSuspected():
 		a.peer.markSuspected(now + maxProbeLatency)
 		a.endAttempt(wire.Attempt{Err: errBypassed, HasUnresolvedCopy: true})
-	case now-a.sentAt >= idlePeriod && r.getHealth(a.home) == wire.HealthSilent:
-		// A shorter silence may be that of a home which reads a burst.
+	case now-a.sentAt >= min(idlePeriod, a.write.Submission.Timeout) && r.getHealth(a.home) == wire.HealthSilent:
+		// A shorter silence may be that of a home which reads a burst. But a late attempt must end within its own timeout.
 		a.endAttempt(wire.Attempt{Err: errConnectionSilent, HasUnresolvedCopy: true})
 	default:
 		a.timer.Reset(checkInterval)

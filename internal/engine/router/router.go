@@ -32,6 +32,7 @@ const idlePeriod = time.Second
 type GatewayCaller interface {
 	Call(gateway cluster.GatewayID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error))
 	GetHealth(gateway cluster.GatewayID) wire.Health
+	GetProgressTime(gateway cluster.GatewayID, sentAt time.Duration) time.Duration
 }
 
 // Config configures a Router.
@@ -93,4 +94,11 @@ func (r *Router) getHealth(home wire.Home) wire.Health {
 		return r.env.Transport.GetHealth(home.Node)
 	}
 	return r.config.Gateways.GetHealth(home.Gateway)
+}
+
+func (r *Router) getProgressTime(home wire.Home, sentAt time.Duration) time.Duration {
+	if home.Node != 0 {
+		return r.env.Transport.GetProgressTime(home.Node, sentAt)
+	}
+	return r.config.Gateways.GetProgressTime(home.Gateway, sentAt)
 }

@@ -150,3 +150,5 @@ func (b *testbed) requireRequestCounts(expected ...int) {
 		require.Len(b.t, b.gateways[rank].requests, expected[rank], "gateway of rank %d", rank)
 	}
 }
+
+func (*testbed) GetProgressTime(cluster.GatewayID, time.Duration) time.Duration { return 0 }

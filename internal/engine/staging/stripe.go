@@ -49,6 +49,8 @@ type stripeRound struct {
 	group                 *cluster.Group
 	acknowledged, pending cluster.SlotSet
 	failures              coordinator.SlotErrors
+	// lastSentAt follows the start of the last call that repeated no failed one.
+	lastSentAt time.Duration
 }
 
 // Send calls done once, after which the caller may reuse the memory of fragments: the transport has copied those that are
@@ -141,6 +143,9 @@ func (s *Stripe) sendFragment(r *stripeRound, slot cluster.Slot) {
 		}
 		s.events.Run(func() { s.recordReply(r, slot, err) })
 	})
+	if r.failures[slot] == nil {
+		r.lastSentAt = env.Clock.GetElapsed()
+	}
 }
 
 func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
@@ -156,12 +161,13 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 }
 
 // checkProgress returns an error if the stripe cannot reach its quorum. On a
-// slow link it may wait beyond expiresAt, while earlier fragments are acknowledged.
+// slow link it may wait beyond expiresAt, while its fragments or earlier ones are transferred.
 func (s *Stripe) checkProgress(r *stripeRound) error {
 	now, progressing := s.stager.env.Clock.GetElapsed(), r.acknowledged
 	for slot := range (cluster.AllSlots &^ r.failures.FindFailed(nil)).All() {
-		acknowledgedAt := time.Duration(s.stager.getNodeLoad(r.group.Members[slot].Node).acknowledgedAt.Load())
-		if now-acknowledgedAt < deadline.Timeout {
+		node := r.group.Members[slot].Node
+		acknowledgedAt := time.Duration(s.stager.getNodeLoad(node).acknowledgedAt.Load())
+		if now-max(acknowledgedAt, s.stager.env.Transport.GetProgressTime(node, r.lastSentAt)) < deadline.Timeout {
 			progressing.Add(slot)
 		}
 	}

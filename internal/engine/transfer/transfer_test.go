@@ -394,3 +394,5 @@ func TestSlowReceiverHoldsFewStripesAndKeepsItsBytes(t *testing.T) {
 		}
 	})
 }
+
+func (*fakeGroup) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }

@@ -272,6 +272,9 @@ func (c *Coordinator) expireSubmissions() {
 	if oldest == nil || !c.waitUntil(max(oldest.submittedAt, c.progressAt)+c.shortestTimeout) {
 		return
 	}
+	if c.term != nil {
+		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport))
+	}
 	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
 	earliestExpiry := never
 	c.shortestTimeout = stallTimeout
@@ -285,6 +288,8 @@ func (c *Coordinator) expireSubmissions() {
 	if c.term != nil {
 		cause = c.term.describeStall()
 		c.endTerm()
+	} else if group := c.env.Directory.GetGroup(c.allocation.Group); group != nil && group.Epoch >= c.getRequiredEpoch() {
+		cause = errNoBallot
 	}
 	c.failQueued(func(s *Submission) error {
 		if c.waitUntil(getExpiry(s)) {

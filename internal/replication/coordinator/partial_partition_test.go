@@ -56,3 +56,19 @@ func TestSubmissionExpiresAtItsOwnTimeout(t *testing.T) {
 	client.advanceClock(time.Millisecond)
 	require.ErrorIs(t, long.err, wire.ErrUnavailable)
 }
+
+func TestMovableWriteReturnsAfterHalfOfItsTimeoutIfPreparesAreLost(t *testing.T) {
+	client := newScenario(t).newClient()
+	submission := makePut("x", "X")
+	submission.ReturnsIfCutOff = true
+	movable, last := client.submit(submission), client.put("y", "Y")
+	client.deliver(wire.KindPrepare, "012345")
+	client.advanceClock(stallTimeout/2 - time.Millisecond)
+	require.False(t, movable.isDone)
+	client.advanceClock(time.Millisecond)
+	require.ErrorIs(t, movable.err, wire.ErrUnavailable)
+	require.False(t, submission.MayBeApplied())
+
+	client.run(allMembers)
+	last.requireApplied()
+}

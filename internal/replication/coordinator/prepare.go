@@ -112,7 +112,7 @@ func (c *Coordinator) yieldToHolder(holder wire.Home) {
 // getPrepareProgress returns progressAt after W members have answered. They may never have
 // been reachable at one time, so it dates from the first Prepare, but leaves time to write.
 func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
-	return max(c.progressAt, p.startedAt, c.now+minWriteTime-stallTimeout)
+	return max(c.progressAt, c.term.findProgress(c.env.Transport), p.startedAt, c.now+minWriteTime-stallTimeout)
 }
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
@@ -121,6 +121,17 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 		c.failQueued(func(s *Submission) error {
 			if s.ReturnsIfCutOff {
 				return errCutOff
+			}
+			return nil
+		})
+	}
+	// Requests to members that seem healthy may be lost. A write needs a further round after Prepare,
+	// so the second half of its timeout is of more use at another coordinator.
+	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
+		progressAt := t.findProgress(c.env.Transport)
+		c.failQueued(func(s *Submission) error {
+			if s.ReturnsIfCutOff && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
+				return t.describeStall()
 			}
 			return nil
 		})
@@ -192,6 +203,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 				c.handlePrepareReply(t, slot, reply, err)
 			}
 		})
+		c.recordSend(t, slot)
 	}
 }
 
@@ -218,7 +230,7 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 	t.isBacklogged = t.isBacklogged || reply.IsBacklogged
 	switch reply.Status {
 	case wire.StatusOK:
-		v, err := parseVote(slot, reply)
+		v, err := parseVote(slot, reply, p.votes)
 		t.errors[slot] = err
 		if err != nil {
 			return

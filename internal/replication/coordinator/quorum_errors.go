@@ -49,6 +49,9 @@ func (e *SlotErrors) MakeQuorumError(group *cluster.Group, action string, requir
 		wire.ErrUnavailable, action, required, cluster.MemberCount, answered.Count(), strings.Join(causes, "; "))
 }
 
+// errNoBallot ends a write that expires between two ballots.
+var errNoBallot = fmt.Errorf("%w: each ballot was preempted, or lost its quorum, before it decided the write", wire.ErrUnavailable)
+
 func makeStaleMapError(allocation cluster.AllocationID) error {
 	return fmt.Errorf("%w: no controller has supplied the current members of group %d", wire.ErrUnavailable, allocation.Group)
 }

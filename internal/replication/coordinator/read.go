@@ -109,7 +109,10 @@ type quorumRead struct {
 	fragments erasure.Fragments
 	timer     wire.Timer
 	interval  time.Duration
-	recovery  recoverySchedule
+	// lastSentAt follows the start of the last first request to a member in this phase. contacted has those members.
+	lastSentAt time.Duration
+	contacted  cluster.SlotSet
+	recovery   recoverySchedule
 	// conclusion is set once, and runs after the mutex is released.
 	conclusion  func()
 	isConcluded bool
@@ -135,6 +138,7 @@ func (r *quorumRead) failRead(err error) { r.conclusion = func() { r.done(nil, e
 func (r *quorumRead) enterPhase(phase readPhase) {
 	if r.phase != phase {
 		r.phase, r.asked, r.pending, r.timerCount = phase, 0, 0, 0
+		r.contacted = 0
 	}
 }
 
@@ -221,6 +225,10 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 			r.handleReply(slot, reply, err)
 		}
 	})
+	if !r.contacted.Has(slot) {
+		r.contacted.Add(slot)
+		r.lastSentAt = r.coordinator.env.Clock.GetElapsed()
+	}
 }
 
 func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err error) {
@@ -330,10 +338,18 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 	case r.phase == phaseFragments, elapsed < refusalDelay, elapsed < stallTimeout && !isQuorumUnreachable:
 	case r.hasStaleMap():
 		r.failRead(makeStaleMapError(r.coordinator.allocation))
+	case !isQuorumUnreachable && r.startedAt+elapsed < r.findProgress()+stallTimeout:
 	case r.phase == phaseDecision:
 		r.failRead(fmt.Errorf("%w: a write at version %d is undecided, and deciding it needs %d nodes",
 			wire.ErrUnavailable, r.rule.getAwaitedVersion(), cluster.WriteQuorum))
 	default:
 		r.failRead(r.errors.MakeQuorumError(r.group, "a read", cluster.DataCount, r.rule.replied))
 	}
+}
+
+// findProgress returns the last progress of the phase.
+func (r *quorumRead) findProgress() time.Duration {
+	return FindQuorumProgress(cluster.DataCount, r.rule.replied, func(slot cluster.Slot) time.Duration {
+		return r.coordinator.env.Transport.GetProgressTime(r.group.Members[slot].Node, r.lastSentAt)
+	})
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,13 +27,27 @@ type heldBatch struct {
 	withoutFragments bool
 	// fragments has one verified fragment, or nil, for each inline blob. It is empty if withoutFragments is set.
 	fragments [][]byte
+	// rebuilt caches the result of rebuildFragments, in the batch of the first holder.
+	rebuilt []erasure.Fragments
 }
 
-func parseVote(slot cluster.Slot, reply *wire.PrepareReply) (*vote, error) {
+// parseHeldBatch shares the batch of an earlier vote, because parsing a large one for each member would outlast the timeout.
+func parseHeldBatch(encoded []byte, earlierVotes []*vote) (*history.SealedBatch, error) {
+	for _, v := range earlierVotes {
+		for _, held := range v.tail {
+			if bytes.Equal(held.batch.Encoded, encoded) {
+				return held.batch, nil
+			}
+		}
+	}
+	return history.ParseBatch(encoded)
+}
+
+func parseVote(slot cluster.Slot, reply *wire.PrepareReply, earlierVotes []*vote) (*vote, error) {
 	v := &vote{slot: slot, committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable}
 	parent := reply.Committed
 	for _, payload := range reply.Tail {
-		batch, err := history.ParseBatch(payload.Encoded)
+		batch, err := parseHeldBatch(payload.Encoded, earlierVotes)
 		if err != nil {
 			return nil, err
 		}
@@ -205,6 +220,10 @@ func countHolders(votes []*vote, batch *history.SealedBatch) (count int) {
 
 // rebuildFragments returns all fragments of the batch's inline blobs, or nil if any blob has fewer than K.
 func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.Fragments {
+	first := votes[slices.IndexFunc(votes, func(v *vote) bool { return v.findBatch(batch) != nil })].findBatch(batch)
+	if first.rebuilt != nil {
+		return first.rebuilt
+	}
 	fragments := make([]erasure.Fragments, len(batch.InlineBlobs))
 	for _, v := range votes {
 		if held := v.findBatch(batch); held != nil {
@@ -218,6 +237,7 @@ func rebuildFragments(votes []*vote, batch *history.SealedBatch) []erasure.Fragm
 			return nil
 		}
 	}
+	first.rebuilt = fragments
 	return fragments
 }
 

@@ -159,14 +159,16 @@ func (s *scenario) requireContent(slots, path, expected string) {
 // testClient is a coordinator with its own clock, map and undelivered messages. It implements its Environment.
 type testClient struct {
 	*Coordinator
-	scenario    *scenario
-	group       *cluster.Group
-	now         time.Duration
-	timers      []*testTimer
-	messages    []*testMessage
-	health      [cluster.MemberCount]wire.Health
-	isDenied    bool
-	sendsSpares bool
+	scenario *scenario
+	group    *cluster.Group
+	now      time.Duration
+	timers   []*testTimer
+	messages []*testMessage
+	health   [cluster.MemberCount]wire.Health
+	// transferring members make progress on their calls.
+	transferring cluster.SlotSet
+	isDenied     bool
+	sendsSpares  bool
 }
 
 type testMessage struct {
@@ -199,6 +201,13 @@ func (c *testClient) GetWallTime() time.Time {
 
 func (c *testClient) GetHealth(node cluster.NodeID) wire.Health {
 	return c.health[c.scenario.members[node].membership.Slot]
+}
+
+func (c *testClient) GetProgressTime(node cluster.NodeID, _ time.Duration) time.Duration {
+	if c.transferring.Has(c.scenario.members[node].membership.Slot) {
+		return c.now
+	}
+	return 0
 }
 
 func (c *testClient) Call(node cluster.NodeID, _ wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {

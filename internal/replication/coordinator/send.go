@@ -36,6 +36,7 @@ func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
 		}
 		if entries := t.getEntriesAbove(m.sent); len(entries) > 0 && m.callCount < maxCallsPerMember {
 			c.sendAccept(t, slot, entries)
+			c.recordSend(t, slot)
 		}
 	}
 }
@@ -112,6 +113,9 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 	if err == nil {
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
 	}
+	if err == nil && reply.Status == wire.StatusBehind {
+		m.recordCatchUp(reply.Acknowledged.Certified, c.now)
+	}
 	if !m.failed {
 		m.retryDelay = min(max(2*m.retryDelay, minRetryDelay), maxRetryDelay)
 		m.failed, m.retryAt = true, c.now+m.retryDelay
@@ -148,6 +152,7 @@ func (c *Coordinator) sendCertificates(t *term, health groupHealth) {
 			defer c.endEvent()
 			c.handleAcceptReply(t, slot, head.Version, reply, err)
 		})
+		c.recordSend(t, slot)
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 const (
 	// bulkHedgeDelay is added outside ClassForeground, where fragments are large and queue behind each other.
 	bulkHedgeDelay = 100 * time.Millisecond
-	bulkTimeout    = 30 * time.Second
+	// repairTimeout replaces stallTimeout for ClassRepair, whose sources delay their replies on purpose.
+	repairTimeout = 30 * time.Second
 )
 
 // StripeRequest names the fragments to fetch.
@@ -37,7 +38,10 @@ func FetchStripe(env *wire.Environment, request StripeRequest, done func(*erasur
 	f := &stripeFetch{env: env, request: request, done: done, startedAt: env.Clock.GetElapsed()}
 	f.interval, f.timeout = env.Transport.GetHedgeDelay(), stallTimeout
 	if request.Class != wire.ClassForeground {
-		f.interval, f.timeout = 4*f.interval+bulkHedgeDelay, bulkTimeout
+		f.interval = 4*f.interval + bulkHedgeDelay
+	}
+	if request.Class == wire.ClassRepair {
+		f.timeout = repairTimeout
 	}
 	for slot, fragment := range request.Present {
 		if fragment != nil {
@@ -73,6 +77,8 @@ type fragmentSource struct {
 	cluster.SlotHolder
 	// isAsked is cleared by the timer, which paces retries.
 	isAsked, isPending, hasFailed bool
+	// sentAt follows the start of the last request that repeated no failed one.
+	sentAt time.Duration
 }
 
 // addSources extends sources with the present map.
@@ -174,6 +180,23 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 			}
 		}
 	})
+	if !source.hasFailed {
+		source.sentAt = f.env.Clock.GetElapsed()
+	}
+}
+
+// hasTimedOut reports whether the sources that K fragments need have made no progress for the timeout.
+func (f *stripeFetch) hasTimedOut(now time.Duration) bool {
+	return now-f.startedAt >= f.timeout && now-FindQuorumProgress(cluster.DataCount, f.present, f.getProgressTime) >= f.timeout
+}
+
+func (f *stripeFetch) getProgressTime(slot cluster.Slot) (progressAt time.Duration) {
+	for _, source := range f.sources {
+		if source.Slot == slot {
+			progressAt = max(progressAt, f.env.Transport.GetProgressTime(source.Node, source.sentAt))
+		}
+	}
+	return progressAt
 }
 
 func (f *stripeFetch) handleTimer() {
@@ -194,7 +217,7 @@ func (f *stripeFetch) handleTimer() {
 		f.env.Directory.RequestRefresh()
 	}
 	switch elapsed := f.env.Clock.GetElapsed() - f.startedAt; {
-	case elapsed < refusalDelay, elapsed < f.timeout && possible.Count() >= cluster.DataCount:
+	case elapsed < refusalDelay, !f.hasTimedOut(f.startedAt+elapsed) && possible.Count() >= cluster.DataCount:
 		f.addSources()
 		f.timerCount++
 		f.interval = max(f.interval, min(2*f.interval, maxHedgeInterval))

@@ -20,6 +20,8 @@ type term struct {
 	// prepare is nil once the recovery has its verdict.
 	prepare *preparation
 	errors  SlotErrors
+	// lastSentAt follows the start of the last call that repeated no failed one.
+	lastSentAt time.Duration
 	// fenced members have promised a higher ballot.
 	fenced   cluster.SlotSet
 	lowSpace cluster.SlotSet
@@ -78,6 +80,10 @@ type memberProgress struct {
 	retryAt, retryDelay time.Duration
 	// refusesFragments makes covered batches go without fragments.
 	refusesFragments bool
+	// catchUpVersion is the highest that the member has reported since isBehind was set. It last rose at caughtUpAt.
+	isBehind       bool
+	catchUpVersion uint64
+	caughtUpAt     time.Duration
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
@@ -137,12 +143,7 @@ func (t *term) appendEntry(kept keptBatch, now time.Duration, allowsFastPath boo
 
 func (t *term) describeStall() error {
 	if t.isActive() {
-		version := t.decided.Version + 1
-		answered := t.getAcceptors(version)
-		if answered.Count() >= cluster.WriteQuorum {
-			answered = t.getCertifiers(version)
-		}
-		return t.errors.MakeQuorumError(t.group, "a write", cluster.WriteQuorum, answered)
+		return t.errors.MakeQuorumError(t.group, "a write", cluster.WriteQuorum, t.getAnswered())
 	}
 	if p := t.prepare; p.planError != nil && p.getAnswered().Count() >= cluster.WriteQuorum {
 		cause := wire.ErrUnavailable

@@ -212,3 +212,6 @@ func (c *call) finish(receive func() error) {
 	}
 	c.sender.AfterFunc(networkDelay, func() { c.done(receive()) })
 }
+
+// GetProgressTime returns 0, because a message arrives as a whole.
+func (*Process) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }

@@ -115,3 +115,5 @@ func (c *call) serveForwardedRequest(payload []byte) {
 func isForwardedKind(kind wire.Kind) bool {
 	return kind == wire.KindWrite || kind == wire.KindProbe
 }
+
+func (gatewayCaller) GetProgressTime(cluster.GatewayID, time.Duration) time.Duration { return 0 }

@@ -302,3 +302,6 @@ func describeMessage(message codec.Value, payload []byte) string {
 	}
 	return fmt.Sprintf("%T %s #%08x", message, details, uint32(xxh3.Hash(payload)))
 }
+
+// GetProgressTime returns 0, because a message arrives as a whole.
+func (*process) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }

@@ -42,6 +42,8 @@ type clientConnection struct {
 	cancel context.CancelFunc
 	// isProbe is set during the redial of a peer that is down. Calls fail rather than wait for it.
 	isProbe atomic.Bool
+	// isDelivering is set while the reader decodes a reply and runs its callback.
+	isDelivering atomic.Bool
 
 	mutex  sync.Mutex
 	stream *stream // nil until the server has admitted the client
@@ -209,7 +211,7 @@ func (c *clientConnection) adoptStream(s *stream) error {
 	if err := c.peer.checkProcess(s); err != nil || c.closed {
 		return err
 	}
-	c.stream = s
+	c.stream, s.reportPartialFrame, s.socket.beforeRead = s, c.recordPartialProgress, s.observePartialFrame
 	c.queue.selectVersion(s.version)
 	c.health.recordHandshake(getElapsed())
 	// The first interval is random, so that connections that were opened together do not all close together.
@@ -229,8 +231,12 @@ func (c *clientConnection) receiveFrame(s *stream) error {
 		c.drain()
 	case h.frameType == frameError && h.callID == 0:
 		return decodeError(h, payload)
+	case h.frameType == frameReply && h.callID == 0:
+		return c.receiveNotice(payload)
 	case h.frameType == frameReply || h.frameType == frameError:
+		c.isDelivering.Store(true)
 		c.finishCall(h, payload, s.version)
+		c.isDelivering.Store(false)
 	default:
 		return newUnexpectedFrameError(h)
 	}
@@ -241,6 +247,7 @@ func (c *clientConnection) finishCall(h header, payload []byte, version wire.Ver
 	now := getElapsed()
 	c.mutex.Lock()
 	call, found := c.pending[h.callID] // Absent after a timeout.
+	c.recordCallProgress(h.callID, now)
 	delete(c.pending, h.callID)
 	c.health.recordProgress(now)
 	if found && h.frameType == frameReply && c.class == wire.ClassForeground {

@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -75,6 +76,11 @@ type frameReader struct {
 	initialSize int
 	// isPooled takes payloads from bufferpool, for a class whose receivers release them.
 	isPooled bool
+	// reportPartialFrame gets the call ID of a frame in each noticeInterval in which a part of its payload arrives.
+	reportPartialFrame func(callID uint64)
+	// isInPayload and nextReportAt describe the present frame. nextReportAt is 0 until its first system call.
+	isInPayload  bool
+	nextReportAt time.Duration
 }
 
 // readFrame returns the next frame. The caller owns the payload.
@@ -83,13 +89,30 @@ func (r *frameReader) readFrame() (header, []byte, error) {
 		return header{}, nil, err
 	}
 	length := binary.LittleEndian.Uint32(r.header[:])
-	h := header{frameType: frameType(r.header[4]), code: r.header[5], callID: binary.LittleEndian.Uint64(r.header[6:])}
+	h := header{frameType: frameType(r.header[4]), code: r.header[5], callID: r.getCallID()}
 	if length > MaxPayloadSize {
 		return h, nil, fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d", codec.ErrMalformed, length, MaxPayloadSize)
 	}
+	r.isInPayload, r.nextReportAt = true, 0
 	payload, err := r.readPayload(int(length))
+	r.isInPayload = false
 	return h, payload, err
 }
+
+// observePartialFrame precedes each system call of the reader, and so follows each arrival of bytes.
+func (r *frameReader) observePartialFrame() {
+	if !r.isInPayload {
+		return
+	}
+	if now := getElapsed(); now >= r.nextReportAt {
+		if r.nextReportAt != 0 {
+			r.reportPartialFrame(r.getCallID())
+		}
+		r.nextReportAt = now + noticeInterval
+	}
+}
+
+func (r *frameReader) getCallID() uint64 { return binary.LittleEndian.Uint64(r.header[6:]) }
 
 // readPayload allocates in proportion to the bytes that arrive, since length is untrusted.
 func (r *frameReader) readPayload(length int) ([]byte, error) {

@@ -14,6 +14,8 @@ const (
 	dialStallIntervalCount = 4
 	// minSilence makes a stalled peer silent. It exceeds the delays of a machine that is merely busy.
 	minSilence = 250 * time.Millisecond
+	// congestedSilence replaces minSilence on a saturated link, where TCP leaves single connections without a packet for seconds.
+	congestedSilence = 3 * time.Second
 	// repairInterval is the monitor interval of ClassRepair, whose stalls thus exceed a wait for a core.
 	repairInterval = 50 * time.Millisecond
 	// stallLifetime is how long HasRepairStalled reports a stall.
@@ -70,8 +72,14 @@ func (h *connectionHealth) recordProgress(now time.Duration) {
 	}
 }
 
+// endSilence keeps a stall, because the peer has still not answered.
+func (h *connectionHealth) endSilence() {
+	h.silence = 0
+	h.isSilent.Store(false)
+}
+
 // recordInterval accounts for a monitor interval in which input was expected, and reports whether a ping is due.
-func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool) bool {
+func (h *connectionHealth) recordInterval(interval, silenceLimit time.Duration, isDialing bool) bool {
 	if h.hasProgress {
 		h.hasProgress = false
 		return false
@@ -80,7 +88,7 @@ func (h *connectionHealth) recordInterval(interval time.Duration, isDialing bool
 	h.silentIntervalCount++
 	if h.silentIntervalCount >= dialStallIntervalCount || (h.silentIntervalCount >= stallIntervalCount && !isDialing) {
 		h.isStalled.Store(true)
-		h.isSilent.Store(h.silence >= minSilence)
+		h.isSilent.Store(h.silence >= silenceLimit)
 		h.stallExpiry.Store(int64(getElapsed() + stallLifetime))
 	}
 	return h.silentIntervalCount == 1 && !isDialing

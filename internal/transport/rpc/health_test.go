@@ -108,11 +108,11 @@ func TestAnsweredPingsPreventAStall(t *testing.T) {
 	var health connectionHealth
 	for range 10 {
 		health.recordProgress(0)
-		require.False(t, health.recordInterval(time.Millisecond, false))
-		require.True(t, health.recordInterval(time.Millisecond, false))
+		require.False(t, health.recordInterval(time.Millisecond, minSilence, false))
+		require.True(t, health.recordInterval(time.Millisecond, minSilence, false))
 		require.False(t, health.isSlow())
 	}
-	require.False(t, health.recordInterval(time.Millisecond, false))
+	require.False(t, health.recordInterval(time.Millisecond, minSilence, false))
 	require.True(t, health.isSlow())
 }
 

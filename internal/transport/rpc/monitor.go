@@ -64,11 +64,15 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 	defer c.mutex.Unlock()
 	c.expireCalls(now)
 	isDialing := c.stream == nil
-	if c.closed || (!isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0) {
+	if c.closed || (!isDialing && !c.draining && len(c.pending) == 0 && c.health.silence == 0 && !c.health.isStalled.Load()) {
 		c.monitored = false
 		return false
 	}
-	if c.health.recordInterval(interval, isDialing) {
+	if c.isDelivering.Load() {
+		// The reader is in a callback, so input may be waiting.
+		c.health.endSilence()
+	}
+	if c.health.recordInterval(interval, c.peer.pool.getSilenceLimit(now), isDialing) {
 		// The server may be delaying its replies on purpose, but it answers a ping at once.
 		c.sendPingLocked()
 	}
@@ -91,7 +95,7 @@ func (c *clientConnection) expireCalls(now time.Duration) {
 		if !found {
 			continue
 		}
-		if now-call.startedAt < c.callTimeout {
+		if now-call.startedAt < c.callTimeout || now-c.peer.progress.getProgressTime(call.startedAt) < c.callTimeout {
 			break
 		}
 		if expired == nil {

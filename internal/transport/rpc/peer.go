@@ -50,6 +50,7 @@ type peer struct {
 	// failure is nil unless the peer is down.
 	failure    atomic.Pointer[peerFailure]
 	nextPingAt atomic.Int64
+	progress   progressLog
 }
 
 // send queues a request. Its error wraps wire.ErrNotSent, and means that call.done will not run.

@@ -69,6 +69,8 @@ type poolState struct {
 	closing        chan struct{}
 	directory      PeerDirectory
 	latency        latencyStatistics
+	// congestedUntil is an elapsed time, shortly after the last frame that took longer than noticeInterval.
+	congestedUntil atomic.Int64
 	writers        writerPool
 	// monitors has one for each class. Those that detect stalls run far more often.
 	monitors [classCount]monitor

@@ -69,6 +69,7 @@ type serverConnection struct {
 	// inlineCallID is the call that the reader is handling. The reader writes that reply itself
 	// before its next system call, which saves a wake-up and coalesces a burst of requests.
 	inlineCallID uint64
+	watch        handlerWatch
 	idleTimer    *time.Timer
 	// idlePeriods counts the expiries of idleTimer since the last frame.
 	idlePeriods int
@@ -90,7 +91,11 @@ func (c *serverConnection) setProtocol(version wire.Version, class wire.TrafficC
 
 // serveRequests is the reader goroutine. It returns the reason for which the connection ended.
 func (c *serverConnection) serveRequests(handler Handler, idleTimeout time.Duration) error {
-	c.stream.socket.beforeRead = c.flushReplies
+	c.stream.reportPartialFrame = c.reportPartialRequest
+	c.stream.socket.beforeRead = func() {
+		c.flushReplies()
+		c.stream.observePartialFrame()
+	}
 	c.mutex.Lock()
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { c.checkIdle(idleTimeout) })
 	c.mutex.Unlock()
@@ -132,6 +137,7 @@ func (c *serverConnection) startRequest(callID uint64, size int) Responder {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idlePeriods, c.inlineCallID = 0, callID
+	c.watchHandler(size)
 	if callID != 0 {
 		c.activeCount++
 		c.activeBytes += size
@@ -143,7 +149,7 @@ func (c *serverConnection) startRequest(callID uint64, size int) Responder {
 func (c *serverConnection) waitForCapacity() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.inlineCallID = 0
+	c.inlineCallID, c.watch.isHandling = 0, false
 	if c.queue.byteCount >= chunkSize {
 		c.startWriter()
 	}

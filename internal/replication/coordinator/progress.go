@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// A timeout counts from the last progress of the slowest member that the quorum needs. Counting any member
+// would delay the refusal without a quorum, and a fixed timeout would fail, and repeat, every step on a slow link.
+
+// FindQuorumProgress returns the latest time since which requiredCount members have each answered or advanced.
+func FindQuorumProgress(requiredCount int, answered cluster.SlotSet, getProgressTime func(cluster.Slot) time.Duration) time.Duration {
+	if answered.Count() >= requiredCount {
+		// The request waits for more than a quorum, so the answers count only from their own times.
+		answered = 0
+	}
+	times := make([]time.Duration, 0, cluster.MemberCount)
+	for slot := range (cluster.AllSlots &^ answered).All() {
+		times = append(times, getProgressTime(slot))
+	}
+	slices.Sort(times)
+	return times[cluster.MemberCount-requiredCount]
+}
+
+// findProgress returns the last progress of the step that the term waits for.
+func (t *term) findProgress(transport wire.Transport) time.Duration {
+	return FindQuorumProgress(cluster.WriteQuorum, t.getAnswered(), func(slot cluster.Slot) time.Duration {
+		return max(t.members[slot].caughtUpAt, transport.GetProgressTime(t.group.Members[slot].Node, t.lastSentAt))
+	})
+}
+
+// getAnswered returns the members that have finished the step that the term waits for.
+func (t *term) getAnswered() cluster.SlotSet {
+	if !t.isActive() {
+		return t.prepare.getAnswered()
+	}
+	version := t.decided.Version + 1
+	if acceptors := t.getAcceptors(version); acceptors.Count() < cluster.WriteQuorum {
+		return acceptors
+	}
+	return t.getCertifiers(version)
+}
+
+// recordSend follows a call to slot. The repetition of a failed call is no progress, or it could extend the timeout forever.
+func (c *Coordinator) recordSend(t *term, slot cluster.Slot) {
+	if t.errors[slot] == nil {
+		t.lastSentAt = c.env.Clock.GetElapsed()
+	}
+}
+
+// recordCatchUp takes the version in a reply with StatusBehind.
+func (m *memberProgress) recordCatchUp(version uint64, now time.Duration) {
+	if m.isBehind && version > m.catchUpVersion {
+		m.caughtUpAt = now
+	}
+	m.isBehind, m.catchUpVersion = true, max(m.catchUpVersion, version)
+}

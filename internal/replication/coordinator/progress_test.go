@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+func TestTimeoutCountsFromProgressOfQuorum(t *testing.T) {
+	cases := map[string]struct {
+		quorum       string
+		startRequest func(*testClient) (isDone *bool)
+	}{
+		"prepare": {firstSeven, func(c *testClient) *bool { return &c.put("x", "X").isDone }},
+		"accept": {firstSeven, func(c *testClient) *bool {
+			write := c.put("x", "X")
+			c.prepare(allMembers)
+			return &write.isDone
+		}},
+		"read": {"012345", func(c *testClient) *bool { return &c.get("x").isDone }},
+		"stripe": {"012345", func(c *testClient) *bool {
+			isDone := new(bool)
+			FetchStripe(c.env, StripeRequest{Allocation: testAllocation, Class: wire.ClassBulk}, func(*erasure.Fragments, error) { *isDone = true })
+			return isDone
+		}},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			client := newScenario(t).newClient()
+			client.transferring = parseSlots(test.quorum)
+			isDone := test.startRequest(client)
+			client.advanceClock(time.Minute)
+			require.False(t, *isDone, "the request ended while a quorum made progress")
+			client.transferring.Remove(0)
+			client.advanceClock(5 * time.Second)
+			require.True(t, *isDone, "the request outlasted the progress of its quorum")
+		})
+	}
+}
+
+func TestWriteWaitsForAdvancingCatchUp(t *testing.T) {
+	const missedCount = 10
+	s := newScenario(t)
+	for range missedCount {
+		s.completeWrite(lastSeven)
+	}
+	client := s.newClient()
+	write := client.put("x", "X")
+	for version := range uint64(missedCount) {
+		for range 10 {
+			client.deliver(wire.KindPrepare, "0456789")
+			client.deliver(wire.KindAccept, "0456789")
+			client.advanceClock(maxRetryDelay)
+		}
+		page := s.getMember(9).replica.FetchHistory(&wire.FetchHistory{After: version, MaxBatches: 1})
+		require.NoError(t, s.getMember(0).replica.CopyCommitted(page.Batches))
+	}
+	client.run("0456789")
+	write.requireApplied()
+}
+
+func TestRecoveryParsesAndRebuildsBatchOnce(t *testing.T) {
+	s := newScenario(t)
+	s.startWrite(allMembers, "x", "X")
+	client := s.newClient()
+	client.put("y", "Y")
+	client.deliver(wire.KindPrepare, firstSeven)
+	preparation := client.term.prepare
+	first := preparation.plan.kept[0]
+	client.deliver(wire.KindPrepare, "7")
+	require.Same(t, first.batch, preparation.votes[7].tail[0].batch)
+	require.Same(t, &first.fragments[0], &preparation.plan.kept[0].fragments[0])
+}
+
+func TestWriteThatExpiresInBackoffDoesNotBlameControllers(t *testing.T) {
+	client := newScenario(t).newClient()
+	client.backoffUntil = maxBackoff
+	submission := makePut("x", "X")
+	submission.Timeout = maxBackoff / 2
+	write := client.submit(submission)
+	client.advanceClock(submission.Timeout)
+	require.ErrorIs(t, write.err, errNoBallot)
+}
