@@ -18,11 +18,14 @@ const baseReadDelay = 3 * time.Millisecond
 type BaseVersion struct {
 	allocation cluster.AllocationID
 	version    uint64
+	// startedAt is when the write began, and existingPath its only path, if that had a file. Only readBaseVersion sets them.
+	startedAt    time.Time
+	existingPath string
 }
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
 func (b *BaseVersion) lowerTo(other BaseVersion) {
-	if *b == (BaseVersion{}) || (b.allocation == other.allocation && other.version < b.version) {
+	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && (b.allocation != other.allocation || other.version <= b.version)) {
 		*b = other
 	}
 }
@@ -33,8 +36,8 @@ func (r *ReadResult) getDecidedBase() BaseVersion {
 	return BaseVersion{allocation: r.Base.allocation, version: min(r.Base.version, r.Answer.Version)}
 }
 
-// readBaseVersion returns the base version of a write that begins now. path is empty for a write to several paths.
-func (c Call) readBaseVersion(ctx context.Context, path string) (BaseVersion, error) {
+// readBaseVersion returns the base version of a write that began at startedAt. path is empty for a write to several paths.
+func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.Time) (BaseVersion, error) {
 	// A read of one path does not wait for the undecided writes to others.
 	query := history.Query{Kind: history.QueryFile, Path: path, HasRange: true}
 	if path == "" {
@@ -45,7 +48,15 @@ func (c Call) readBaseVersion(ctx context.Context, path string) (BaseVersion, er
 	if err != nil {
 		return BaseVersion{}, err
 	}
-	return result.getDecidedBase(), nil
+	base := result.getDecidedBase()
+	base.startedAt = startedAt
+	if result.Answer.File != nil {
+		base.existingPath = path
+	}
+	if err := c.backdateBase(ctx, &base); err != nil {
+		return BaseVersion{}, err
+	}
+	return base, nil
 }
 
 // BeginWrite returns a handle whose writes to path, or to any path if that is empty, count as having begun now.
@@ -53,7 +64,7 @@ func (c Call) readBaseVersion(ctx context.Context, path string) (BaseVersion, er
 func (c Call) BeginWrite(ctx context.Context, path string) (_ *Handle, err error) {
 	begun := *c.Handle
 	if begun.base == (BaseVersion{}) {
-		begun.base, err = c.readBaseVersion(ctx, path)
+		begun.base, err = c.readBaseVersion(ctx, path, c.getStartTime())
 	}
 	return &begun, TranslateError(err)
 }
@@ -64,8 +75,9 @@ type BaseTracker struct {
 	ctx  context.Context
 	call Call
 	// path is empty for a write to several paths.
-	path  string
-	timer *time.Timer
+	path      string
+	startedAt time.Time
+	timer     *time.Timer
 
 	// isRead is closed when base and err are set.
 	isRead chan struct{}
@@ -75,7 +87,7 @@ type BaseTracker struct {
 
 // startBaseTracker begins the read after baseReadDelay.
 func (c Call) startBaseTracker(ctx context.Context, path string) *BaseTracker {
-	t := &BaseTracker{ctx: ctx, call: c, path: path, isRead: make(chan struct{})}
+	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isRead: make(chan struct{})}
 	t.timer = time.AfterFunc(baseReadDelay, t.readBase)
 	return t
 }
@@ -87,7 +99,7 @@ func (h *Handle) TrackBatch() *BaseTracker {
 
 func (t *BaseTracker) readBase() {
 	defer close(t.isRead)
-	t.base, t.err = t.call.readBaseVersion(t.ctx, t.path)
+	t.base, t.err = t.call.readBaseVersion(t.ctx, t.path, t.startedAt)
 }
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
@@ -107,7 +119,7 @@ func (c Call) requireBase(ctx context.Context, t *BaseTracker) (BaseVersion, err
 
 // FinishBase returns the zero value if the write became complete before the read began. It is the last call.
 func (c Call) FinishBase(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
-	if t.timer.Stop() {
+	if time.Since(t.startedAt) <= maxBaseDelay && t.timer.Stop() {
 		return BaseVersion{}, nil
 	}
 	return c.requireBase(ctx, t)

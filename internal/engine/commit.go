@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -51,13 +53,10 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	m.Base.lowerTo(c.base)
 	if err = m.Operation.Validate(); err != nil {
 		err = MakeInvalidError("%v", err)
-	} else if len(m.blobs) > 0 {
-		result, err = c.CommitTo(ctx, m.Base.allocation, m)
+	} else if m.Base != (BaseVersion{}) {
+		result, err = c.commitToBase(ctx, m)
 	} else {
-		err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
-			result, err = c.CommitTo(ctx, id, m)
-			return err
-		})
+		result, err = c.commitToName(ctx, m)
 	}
 	if err != nil {
 		c.abortBlobs(m.blobs, err)
@@ -65,6 +64,39 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	}
 	c.forgetBlobs(m.blobs)
 	return result, nil
+}
+
+// commitToName commits a mutation without a base version. The coordinator assigns one, unless the name lookup was slow.
+func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Result, err error) {
+	startedAt := c.getStartTime()
+	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
+		if time.Since(startedAt) > maxBaseDelay && m.Operation.MayConflict() {
+			if m.Base, err = c.readBaseVersion(ctx, m.Operation.GetOnlyPath(), startedAt); err != nil {
+				return err
+			}
+			id = m.Base.allocation
+		}
+		result, err = c.CommitTo(ctx, id, m)
+		return err
+	})
+	return result, err
+}
+
+// commitToBase does not follow the name to a later allocation, in which the base version has no meaning.
+func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Result, err error) {
+	if c.key != nil {
+		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
+	}
+	if err = cmp.Or(c.checkWritable(), err); err == nil {
+		err = c.checkPrunedDeletion(ctx, m)
+	}
+	if err == nil {
+		result, err = c.CommitTo(ctx, m.Base.allocation, m)
+	}
+	if errors.Is(err, ErrAllocationNotFound) {
+		c.engine.control.InvalidateAllocation(c.name)
+	}
+	return result, err
 }
 
 // CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.

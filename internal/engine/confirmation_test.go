@@ -19,11 +19,13 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.Cluster.MustRun("repair", "pause")
 	f.Cluster.Kill("node-0", "node-1", "node-2")
-	f.PutFile("lost", clienttest.MakeContent("lost", clienttest.StagedSize))
+	lost := f.PutFile("lost", clienttest.MakeContent("lost", clienttest.StagedSize))
 	f.Cluster.Start("node-0", "node-1", "node-2")
 	f.Cluster.Kill("node-3", "node-4")
 	f.PutFile("source", []byte("source"))
-	f.PutFile("target", []byte("target"))
+	target := f.PutFile("target", []byte("target"))
+	require.NoError(t, f.GetHandle().BeginCall().ConfirmFile(t.Context(), "target", target.Version))
+	require.ErrorIs(t, f.GetHandle().BeginCall().ConfirmFile(t.Context(), "lost", lost.Version), client.ErrOutcomeUnknown)
 
 	isRepeated, err := f.GetHandle().CopyWithHook(t.Context(), "source", "target", sync.OnceFunc(func() {
 		_, err := f.Rename(t.Context(), "lost", "source", client.RenameOptions{})

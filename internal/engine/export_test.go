@@ -72,3 +72,11 @@ func (h *Handle) CopyWithHook(ctx context.Context, source, target string, afterC
 	}
 	return false, err
 }
+
+// CommitChange commits an operation with one change.
+func (h *Handle) CommitChange(ctx context.Context, change history.Change) error {
+	var m Mutation
+	m.AddChange(change)
+	_, err := h.BeginCall().Commit(ctx, &m)
+	return err
+}

@@ -19,6 +19,8 @@ type Handle struct {
 	version *uint64
 	// base is zero unless the handle comes from BeginWrite.
 	base BaseVersion
+	// startedAt is zero unless the handle comes from WithStartTime.
+	startedAt time.Time
 	// requestDeadline is nil unless the handle comes from NewRequestHandle.
 	requestDeadline *deadline.Deadline
 }
@@ -45,6 +47,13 @@ func (h *Handle) AtVersion(version uint64) *Handle {
 	pinned := *h
 	pinned.version = &version
 	return &pinned
+}
+
+func (h *Handle) checkWritable() error {
+	if h.version != nil {
+		return MakeInvalidError("the handle for version %d is read-only", *h.version)
+	}
+	return nil
 }
 
 // GetPinnedVersion returns the argument of AtVersion, or nil.

@@ -12,8 +12,8 @@ import (
 
 // ResolveID returns the ID that the name has now, if the handle permits access.
 func (h *Handle) ResolveID(ctx context.Context, access api.Access) (cluster.AllocationID, error) {
-	if h.version != nil && access == api.AccessWrite {
-		return cluster.AllocationID{}, MakeInvalidError("the handle for version %d is read-only", *h.version)
+	if err := h.checkWritable(); err != nil && access == api.AccessWrite {
+		return cluster.AllocationID{}, err
 	}
 	entry, err := h.engine.ResolveName(ctx, h.name)
 	if err == nil && h.key != nil {

@@ -52,7 +52,7 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound
 	}
-	result := ReadResult{Answer: &read.Answer, Base: BaseVersion{id, read.BaseVersion}, Data: read.Data}
+	result := ReadResult{Answer: &read.Answer, Base: BaseVersion{allocation: id, version: read.BaseVersion}, Data: read.Data}
 	switch blob, isInline := read.Answer.GetInlineBlob(); {
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:

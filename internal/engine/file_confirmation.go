@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// ConfirmFile brings the file that an earlier request stored at path with version to a write quorum, so that a repetition
+// of that request may be acknowledged. Every error is ErrOutcomeUnknown, because the write is applied but may not be durable.
+func (c Call) ConfirmFile(ctx context.Context, path string, version uint64) error {
+	if err := c.confirmExtents(ctx, path, version); err != nil {
+		return fmt.Errorf("%w: an earlier request stored the file, but its content is not confirmed: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return nil
+}
+
+func (c Call) confirmExtents(ctx context.Context, path string, version uint64) error {
+	result, err := c.Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path}})
+	if err != nil {
+		return err
+	}
+	file := result.Answer.File
+	if file == nil || file.Version != version {
+		return fmt.Errorf("the file of version %d was replaced or deleted", version)
+	}
+	now := c.engine.env.Clock.GetElapsed()
+	request := coordinator.ConfirmationRequest{
+		Allocation: result.Base.allocation, Shared: file.Extents, Timeout: max(c.deadline.GetTime(now)-now, deadline.Timeout/8),
+	}
+	cancel := func() {}
+	_, err = wait.ForCallback(ctx, func(done func(cluster.Epoch, error)) {
+		cancel = coordinator.ConfirmDurability(c.engine.env, request, done)
+	})
+	cancel()
+	return err
+}

@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// maxBaseDelay is the time from the start of a write within which a read or a coordinator may give it its base version.
+	// A longer wait, as for the controllers, could hide a complete write of another process.
+	maxBaseDelay = 25 * time.Millisecond
+	// minPrunableAge is the age of a write from which a concurrent deletion may be pruned before its commit.
+	minPrunableAge = 100 * time.Millisecond
+)
+
+// WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
+func (h *Handle) WithStartTime(startedAt time.Time) *Handle {
+	started := *h
+	started.startedAt = startedAt
+	return &started
+}
+
+func (h *Handle) getStartTime() time.Time {
+	if h.startedAt.IsZero() {
+		return time.Now()
+	}
+	return h.startedAt
+}
+
+// backdateBase lowers a base version that was read late, so that it excludes the batches created after its write began.
+func (c Call) backdateBase(ctx context.Context, base *BaseVersion) error {
+	now := c.engine.env.Clock.GetElapsed()
+	delay := time.Since(base.startedAt)
+	if delay <= maxBaseDelay || base.version == 0 {
+		return nil
+	}
+	// The second reading of the clock makes a pause move the instant later, which cannot cause a false conflict.
+	instant := c.engine.env.Clock.GetElapsed() - delay
+	startTime, err := wait.ForCallback(ctx, func(done func(int64, error)) {
+		c.engine.router.GetCoordinator(base.allocation).ReadGroupTime(instant, done)
+	})
+	c.recordRead(now)
+	if err != nil {
+		return err
+	}
+	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryVersionAtTime, Time: startTime})
+	if err == nil {
+		base.version = min(base.version, answer.FoundVersion)
+	}
+	return err
+}
+
+// checkPrunedDeletion returns ErrConcurrentWrite if the file that a put began to replace was deleted, and its tombstone may be pruned.
+// The members would take the path for one that had no file.
+func (c Call) checkPrunedDeletion(ctx context.Context, m *Mutation) error {
+	base, change := &m.Base, &m.Operation.Changes[0]
+	isReplacement := change.Kind == history.ChangePut && change.Path == base.existingPath && len(m.Operation.Conditions) == 0
+	if !isReplacement || time.Since(base.startedAt) < minPrunableAge {
+		return nil
+	}
+	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryFile, Path: change.Path, HasRange: true})
+	if err != nil || answer.Status != history.StatusNotFound {
+		return err
+	}
+	answer, err = c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryState})
+	if err == nil && !answer.State.Settings.LastWriterWins {
+		return ErrConcurrentWrite
+	}
+	return err
+}
+
+func (c Call) queryBaseAllocation(ctx context.Context, base *BaseVersion, query history.Query) (*history.Answer, error) {
+	result, err := c.ReadAllocation(ctx, base.allocation, coordinator.ReadOptions{Query: query})
+	return result.Answer, err
+}

@@ -1,0 +1,73 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/testing/clienttest"
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestConflictCheckCoversWholeWrite(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
+		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
+	}
+}
+
+func testSlowLookup(t *testing.T, f *clienttest.Fixture) {
+	f.PutFile("earlier", []byte("earlier"))
+	delayed := (*client.Allocation)(f.GetHandle().WithStartTime(time.Now()))
+	// The start is known only to within the latency of one request.
+	time.Sleep(2 * time.Second)
+	f.PutFile("concurrent", []byte("concurrent"))
+
+	_, err := delayed.PutBytes(t.Context(), "concurrent", []byte("small"), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+	_, err = delayed.Put(t.Context(), "concurrent", strings.NewReader(strings.Repeat("x", clienttest.StagedSize)), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+	_, err = delayed.PutBytes(t.Context(), "earlier", []byte("later"), client.PutOptions{})
+	require.NoError(t, err)
+}
+
+func beginWrite(t *testing.T, f *clienttest.Fixture, path string) (commitWrite func() error) {
+	begun, err := f.GetHandle().BeginCall().BeginWrite(t.Context(), path)
+	require.NoError(t, err)
+	return func() error {
+		_, err := (*client.Allocation)(begun).PutBytes(t.Context(), path, []byte("slow"), client.PutOptions{})
+		return err
+	}
+}
+
+func testRecreatedAllocation(t *testing.T, f *clienttest.Fixture) {
+	commitWrite := beginWrite(t, f, "file")
+	f.Cluster.MustRun("allocation", "delete", f.GetName())
+	f.Cluster.MustRun("allocation", "create", f.GetName())
+	f.PutFile("file", []byte("successor"))
+	require.ErrorIs(t, commitWrite(), client.ErrAllocationNotFound)
+	f.RequireFile("file", []byte("successor"))
+}
+
+func testPrunedDeletion(t *testing.T, f *clienttest.Fixture) {
+	f.PutFile("file", []byte("first"))
+	commitWrite := beginWrite(t, f, "file")
+	f.Cluster.MustRun("rm", f.GetName()+"/file")
+	version := f.PutFile("other", nil).Version
+	require.NoError(t, f.GetHandle().CommitChange(t.Context(), history.Change{
+		Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: new(time.Duration)},
+	}))
+	require.Eventually(t, func() bool {
+		answer, err := f.GetHandle().BeginCall().RunQuery(t.Context(), history.Query{Kind: history.QueryState})
+		return err == nil && answer.State.IsPrunedTo(version-1)
+	}, time.Minute, 100*time.Millisecond)
+	require.ErrorIs(t, commitWrite(), client.ErrConcurrentWrite)
+	f.RequireAbsent("file")
+}

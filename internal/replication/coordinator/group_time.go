@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/taskqueue"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// timeRead samples the members' clocks. Only the tasks of events use it.
+type timeRead struct {
+	*Coordinator
+	instant, startedAt time.Duration
+	events             taskqueue.Serial
+	clock              groupClock
+	pending            cluster.SlotSet
+	errors             SlotErrors
+	// done is nil once the read has ended.
+	done func(int64, error)
+}
+
+// ReadGroupTime calls done once, with the latest wall time that the members' clocks may have shown at the elapsed time instant.
+// A batch with a later time was created after instant, whatever the wall clock of this process says.
+func (c *Coordinator) ReadGroupTime(instant time.Duration, done func(unixNanoseconds int64, err error)) {
+	r := &timeRead{Coordinator: c, instant: instant, startedAt: c.env.Clock.GetElapsed(), done: done}
+	r.events.Run(r.askMembers)
+}
+
+func (r *timeRead) askMembers() {
+	group := r.env.Directory.GetGroup(r.allocation.Group)
+	switch {
+	case r.done == nil:
+	case group == nil:
+		r.endRead(0, makeStaleMapError(r.allocation))
+	case r.env.Clock.GetElapsed()-r.startedAt >= stallTimeout:
+		r.endRead(0, r.errors.MakeQuorumError(group, "a read", cluster.DataCount, r.clock.sampled))
+	default:
+		for slot := range (cluster.AllSlots &^ (r.pending | r.clock.sampled)).All() {
+			r.askMember(slot, group.Members[slot].Node)
+		}
+		r.env.Clock.AfterFunc(checkRetryInterval, func() { r.events.Run(r.askMembers) })
+	}
+}
+
+// askMember sends a Prepare with the zero ballot. Every promise is higher, so the member changes nothing, and reports its time.
+func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
+	r.pending.Add(slot)
+	sentAt, reply := r.env.Clock.GetElapsed(), new(wire.PrepareReply)
+	r.env.Transport.Call(node, wire.ClassForeground, &wire.Prepare{Allocation: r.allocation}, reply, func(err error) {
+		r.events.Run(func() {
+			r.pending.Remove(slot)
+			r.errors[slot] = wire.GetReplyError(reply.Status, err)
+			if err == nil {
+				r.clock.addSample(slot, reply.WallTime, sentAt, r.env.Clock.GetElapsed())
+			}
+			if r.clock.sampled.Count() >= cluster.DataCount {
+				r.endRead(r.clock.computeMedian(&r.clock.maxOffsets)+int64(r.instant), nil)
+			} else if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
+				r.endRead(0, wire.ErrPermission)
+			}
+		})
+	})
+}
+
+func (r *timeRead) endRead(unixNanoseconds int64, err error) {
+	if done := r.done; done != nil {
+		r.done = nil
+		done(unixNanoseconds, err)
+	}
+}
