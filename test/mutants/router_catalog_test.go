@@ -44,7 +44,7 @@ var _ = registerMutants([]mutant{
 		{routerRemoteFile, "r.getHealth(a.home) == wire.HealthSilent:", "false:"},
 	}},
 	{"origin-never-tries-itself", simulatorTest, []edit{
-		{routerChoiceFile, "isSearchTooLong || isLastAttempt", "isSearchTooLong || isLastAttempt && false"},
+		{routerChoiceFile, "|| isLastAttempt", "|| isLastAttempt && false"},
 	}},
 	{"second-home-waits-for-members", routerTests + "TestOnlyTheLastAttemptWaitsForSilentMembers", []edit{
 		{routerWriteFile, "= w.mayTryAnotherCoordinator(chosen.home)", "= w.quorumFailureCount == 0"},

@@ -23,23 +23,37 @@ func (w *routedWrite) chooseRoute(now time.Duration) route {
 	if isOnlyWriter := r.isGoClient() && hint == nil && w.attemptCount == 0; isOnlyWriter {
 		return route{}
 	}
-	chosen := w.findUsableHome(hint, now)
 	// Many hung homes in a row would use up the write's time.
 	isSearchTooLong := w.firstBypassAt != 0 && now-w.firstBypassAt >= idlePeriod
+	// A member takes the ballot from a holder that this process cannot reach. A Go client's own ballot is held by no member.
+	prefersMembers := isSearchTooLong && (r.isGoClient() || w.hasYielded)
+	chosen := w.findUsableHome(hint, now, prefersMembers)
 	// Two homes have found no quorum, and this process may be the one that reaches it.
 	isLastAttempt := w.quorumFailureCount == maxQuorumFailures-1 && w.failedHome != r.config.Self
-	if isSearchTooLong || isLastAttempt {
+	if (isSearchTooLong && !prefersMembers) || isLastAttempt {
 		chosen.home = r.config.Self
 	}
 	return chosen
 }
 
+// endFallback follows an attempt at home that has yielded to holder. The members hear from that
+// holder, so it has a quorum whatever it reported earlier, and the local coordinator would only yield again.
+func (w *routedWrite) endFallback(home, holder wire.Home) {
+	if holder.IsZero() || home != w.router.config.Self {
+		return
+	}
+	w.hasYielded, w.quorumFailureCount = true, min(w.quorumFailureCount, 1)
+	if holder == w.failedHome {
+		w.failedHome = wire.Home{}
+	}
+}
+
 // findUsableHome probes each home that it passes over, so that the home regains its writes when it recovers.
-func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration) route {
+func (w *routedWrite) findUsableHome(hint *holderHint, now time.Duration, prefersMembers bool) route {
 	r := w.router
 	chosen := route{home: r.config.Self, displaced: w.failedHome}
 	var first wire.Home
-	for home := range r.rankHomes(w.Allocation, hint, now) {
+	for home := range r.rankHomes(w.Allocation, hint, now, prefersMembers) {
 		if home == first || home == w.failedHome {
 			continue
 		}
@@ -76,13 +90,14 @@ func (r *Router) avoidStarvedHome(chosen route, next wire.Home) route {
 }
 
 // rankHomes iterates over the allocation's homes in order of preference. For a Go client, the members follow the gateways.
-func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint, now time.Duration) iter.Seq[wire.Home] {
+func (r *Router) rankHomes(allocation cluster.AllocationID, hint *holderHint, now time.Duration, prefersMembers bool) iter.Seq[wire.Home] {
 	return func(yield func(wire.Home) bool) {
 		if hint != nil && !hint.home.IsZero() && !yield(hint.home) {
 			return
 		}
 		// Gateways that cannot reach each other would displace each other forever. A member is a home that all of them reach.
 		isPartitioned := hint != nil && hint.wasSuspected && r.getPeer(hint.home).isHung(now)
+		isPartitioned = isPartitioned || prefersMembers
 		if !isPartitioned {
 			for gateway := range rankGateways(r.config.ListGateways(), r.config.Self.Gateway, allocation) {
 				if !yield(wire.Home{Gateway: gateway}) {

@@ -87,6 +87,9 @@ func (a *remoteAttempt) checkHome() {
 		a.silentCheckCount++
 	}
 	now := r.getElapsed()
+	if w := a.write; w.needsBase && !w.isBaseRequested && (a.silentCheckCount > 0 || now-a.sentAt >= baseReadDelay) {
+		w.readBaseVersion(func() {})
+	}
 	// A node writes so rarely that its connections to gateways are usually closed.
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(now, r.config.Self.Node != 0)
 	if progressAt := r.getProgressTime(a.home, a.sentAt+checkInterval); progressAt != 0 && now-progressAt < maxProbeLatency {

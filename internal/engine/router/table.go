@@ -17,7 +17,9 @@ type entry struct {
 	holder atomic.Pointer[holderHint]
 	// congestedUntil is an elapsed time, or 0.
 	congestedUntil atomic.Int64
-	isRecentlyUsed atomic.Bool
+	// versionExpiresAt is the elapsed time from which the known version is too old to forward.
+	versionExpiresAt atomic.Int64
+	isRecentlyUsed   atomic.Bool
 }
 
 // holderHint says that another coordinator is writing. home is zero if that one takes no forwarded writes.

@@ -60,12 +60,18 @@ func newTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID) *testb
 	b.order = slices.Collect(rankGateways(listed, 0, testAllocation))
 	random := rand.New(rand.NewPCG(1, 2)).Uint64
 	b.router = New(Config{
-		Environment: &wire.Environment{Clock: b.clock, Directory: b, IDs: cluster.NewIDSource(random), Random: random},
+		Environment: &wire.Environment{Transport: idleTransport{}, Clock: b.clock, Directory: b, IDs: cluster.NewIDSource(random), Random: random},
 		Gateways:    b, ListGateways: func() []cluster.Gateway { return listed },
 		Self: wire.Home{Gateway: gatewayCount + 1}, CoordinatorCapacity: 10,
 	})
 	return b
 }
+
+// idleTransport suffices for a read without a group.
+type idleTransport struct{ wire.Transport }
+
+func (idleTransport) GetHedgeDelay() time.Duration { return time.Millisecond }
+func (idleTransport) ShouldSendSpares() bool       { return false }
 
 // GetGroup has no group, which makes the local coordinator unavailable.
 func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }

@@ -66,6 +66,11 @@ type routedWrite struct {
 	quorumFailure error
 	// firstBypassAt is 0 until a home has not answered.
 	firstBypassAt time.Duration
+	// hasYielded means that the members have named another holder to this process's own coordinator.
+	hasYielded bool
+	// needsBase is false if the caller supplied the base version. originBase is history.NoBaseVersion until it is read.
+	needsBase, isBaseRequested bool
+	originBase                 uint64
 }
 
 // Commit calls done once, possibly before it returns. A result is decided, and its status is neither StatusStale nor
@@ -76,6 +81,7 @@ func (r *Router) Commit(write Write, done func(history.Result, error)) (cancel f
 	r.recordActivity(now)
 	w := &routedWrite{Write: write, router: r, entry: r.coordinators.getEntry(write.Allocation), done: done}
 	w.Deadline = cmp.Or(w.Deadline, now+RefusalTimeout)
+	w.needsBase, w.originBase = !w.Submission.BaseVersionFixed, history.NoBaseVersion
 	w.assignID()
 	w.events.Run(w.confirmContent)
 	return w.cancelWrite
@@ -104,6 +110,10 @@ func (w *routedWrite) getTimeout(now time.Duration) time.Duration {
 
 // confirmContent precedes each attempt, because a holder of the write's content may have been lost since the last one.
 func (w *routedWrite) confirmContent() {
+	if w.needsVersionRefresh(w.router.getElapsed()) {
+		w.refreshKnownVersion()
+		return
+	}
 	if w.Confirm == nil {
 		w.startAttempt()
 		return
@@ -125,6 +135,7 @@ func (w *routedWrite) confirmContent() {
 func (w *routedWrite) startAttempt() {
 	now, s := w.router.getElapsed(), &w.Submission
 	chosen := w.chooseRoute(now)
+	w.applyOriginBase()
 	w.attemptCount++
 	if !w.hasUnresolvedCopy {
 		s.Operation.KnownVersion = w.entry.GetKnownVersion()
@@ -160,6 +171,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	}
 	switch err := ended.Err; {
 	case err == nil:
+		w.entry.recordKnownVersion(now)
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
@@ -168,6 +180,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 		w.firstBypassAt = cmp.Or(w.firstBypassAt, now)
 		w.retryWrite(now)
 	case errors.Is(err, wire.ErrContended):
+		w.endFallback(home, ended.Holder)
 		w.setHolder(ended.Holder, now)
 		w.retryAfterDetour(now)
 	case isQuorumFailure(err) && w.mayTryAnotherCoordinator(home):
@@ -195,7 +208,7 @@ func (w *routedWrite) handleResult(home wire.Home, result history.Result, now ti
 	isStale := result.Status == history.StatusStale
 	switch {
 	case isStale && w.hasUnresolvedCopy:
-		w.failWrite(errors.New("members no longer have the result of an earlier attempt"))
+		w.searchLog(home, w.Submission.Operation.KnownVersion+1)
 	case !isStale && result.Status != history.StatusBatchFull:
 		w.renewHolder(home, result, now)
 		if w.FinalChanges != nil {

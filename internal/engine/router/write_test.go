@@ -212,3 +212,11 @@ func TestCancelledLocalAttemptIsWithdrawn(t *testing.T) {
 	require.NotErrorIs(t, results[0], wire.ErrOutcomeUnknown)
 	require.True(t, b.router.GetCoordinator(testAllocation).IsIdle())
 }
+
+func TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0].lacksQuorum = true
+	b.gateways[1] = fakeGateway{writeLatency: hungLatency, health: wire.HealthSilent}
+	b.requireFailureInTime(makeTestWrite(), wire.ErrOutcomeUnknown)
+	b.requireRequestCounts(1, 1, 0)
+}

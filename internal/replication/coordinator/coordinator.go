@@ -56,6 +56,7 @@ type Coordinator struct {
 	options      Options
 	id           uint64
 	knownVersion atomic.Uint64
+	baseReader   baseReader
 
 	mutex sync.Mutex
 	// now is the time of the event that is being handled.

@@ -64,7 +64,8 @@ func (p *process) listInformedAttempts(request wire.Request) (informed []*attemp
 	case *wire.Accept:
 		allocation, isInformative = m.Allocation, m.Home == p.home
 	case *wire.Read:
-		allocation, isInformative = m.Allocation, !slices.Contains(paths, m.Query.Path) && m.Query.Kind == history.QueryFile
+		// An origin reads the path of the probes too, but with an answer, and for no attempt of its coordinator.
+		allocation, isInformative = m.Allocation, !slices.Contains(paths, m.Query.Path) && m.Query.Kind == history.QueryFile && !m.WithAnswer
 	}
 	for _, a := range p.attempts {
 		if isInformative && a.model.id == allocation {

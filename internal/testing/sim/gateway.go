@@ -19,18 +19,10 @@ func (g gatewayCaller) Call(to cluster.GatewayID, _ wire.TrafficClass, request w
 	g.sender.callMachine(g.sender.sim.gateways[to-1], request, reply, done)
 }
 
-// silentConnection is a connection for writes that has lost a message. The transport closes it at closesAt.
-type silentConnection struct {
-	gateway  cluster.GatewayID
-	closesAt time.Duration
-}
-
 // GetHealth is HealthSilent while the sender has a silentConnection to the gateway.
 func (g gatewayCaller) GetHealth(to cluster.GatewayID) wire.Health {
-	for _, connection := range g.sender.silentConnections {
-		if connection.gateway == to && g.sender.GetElapsed() < connection.closesAt {
-			return wire.HealthSilent
-		}
+	if g.sender.isConnectionSilent(g.sender.sim.gateways[to-1]) {
+		return wire.HealthSilent
 	}
 	return wire.HealthUp
 }

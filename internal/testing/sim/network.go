@@ -65,6 +65,8 @@ func (p *process) callMachine(target *machine, request wire.Request, reply codec
 	case p.isDead:
 	case p.getMachineHealth(target) == wire.HealthDown:
 		c.finishAfter(baseLatency, errNodeDown)
+	case p.isBehindLoss(c):
+		c.finishAfter(p.silentConnections[target].closesAt-p.GetElapsed(), errConnectionLost)
 	case p.isCutOff(c.target):
 		c.failAfterLoss()
 	default:
@@ -88,7 +90,7 @@ func (p *process) getMachineHealth(target *machine) wire.Health {
 		return wire.HealthUp
 	case target.process.isDead || target.isIsolated:
 		return wire.HealthDown
-	case p.isSilentToward(target), p.IsNode() && target.process.isSilentToward(p.machine):
+	case p.isSilentToward(target), p.isConnectionSilent(target), p.IsNode() && target.process.isSilentToward(p.machine):
 		return wire.HealthSilent
 	case target.process.isPaused && p.GetElapsed() >= target.process.pausedAt+silenceDelay:
 		return wire.HealthSilent
@@ -242,15 +244,10 @@ func (c *call) failAfterLoss() {
 	if c.done == nil {
 		return
 	}
-	p, s, timeout := c.sender, c.sender.sim, callTimeout
-	_, isForwardedWrite := c.reply.(*wire.WriteReply)
-	silencesConnection := s.profile.reportsLossQuickly && isForwardedWrite && c.target.gateway != 0
-	if s.profile.reportsLossQuickly && !silencesConnection {
-		timeout = time.Second
-	}
-	delay := s.drawDuration(s.profile.resetDelay, time.Second, timeout)
-	if silencesConnection {
-		p.silentConnections = append(p.silentConnections, silentConnection{c.target.gateway, p.GetElapsed() + delay})
+	p, s := c.sender, c.sender.sim
+	delay := s.drawDuration(s.profile.resetDelay, time.Second, callTimeout)
+	if s.profile.silencesConnections && c.kind != wire.KindProbe && (c.target.gateway != 0 || s.drawChance(2)) {
+		p.silenceConnection(c.target, delay)
 	}
 	c.finishAfter(delay, errConnectionLost)
 }

@@ -59,12 +59,13 @@ type process struct {
 	// attempts are the writes that the process coordinates now.
 	attempts []*attempt
 
-	silentConnections []silentConnection
+	silentConnections map[*machine]silentConnection
 }
 
 func (s *simulation) newProcess(name string) *process {
 	p := &process{sim: s, name: name, group: s.getGroup(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
+	p.silentConnections = map[*machine]silentConnection{}
 	p.stager = staging.NewStager(p.env)
 	return p
 }

@@ -44,7 +44,7 @@ func (s *simulation) checkRoutedRefusal() {
 // writeAmongFaultyHomes passes each write of a few origins to check. The origins keep running, and keep their links to the members.
 func (s *simulation) writeAmongFaultyHomes(check func(o *operation, duration time.Duration, err error)) {
 	s.logf("faults of homes begin")
-	s.areFaultsStopped, s.profile.reportsLossQuickly = false, true
+	s.areFaultsStopped, s.profile.silencesConnections = false, true
 	origins := make([]*client, 1+s.random.IntN(3))
 	for index := range origins {
 		origins[index] = s.newOrigin(s.models[0])

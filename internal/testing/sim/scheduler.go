@@ -14,10 +14,9 @@ type profile struct {
 	disruptionRate, lateDeliveryRate, duplicationRate, replyLossRate int
 	// forwardingDisruptionRate applies to the messages between origins and homes.
 	forwardingDisruptionRate int
-	// reportsLossQuickly fails a lost call within a second, which stands for TCP's retransmission once a partition has ended.
-	// A lost write to a gateway leaves a silentConnection instead, which the router must abandon.
-	// Without it, a call may hang until its timeout while its target answers all others.
-	reportsLossQuickly bool
+	// silencesConnections makes each lost write to a gateway, and half of the lost calls to a node, leave a silentConnection.
+	// Any other lost call may hang until its timeout while its target answers all others.
+	silencesConnections bool
 	// byteTime is how long each byte of a request occupies its sender's link.
 	byteTime, extraLatency time.Duration
 	jitter, resetDelay     time.Duration
