@@ -32,8 +32,8 @@ var _ = registerMutants([]mutant{
 			"r.holders[item].Count() >= cluster.WriteQuorum || len(k.request.Ranges) == 0 && r.holders[item].Count() == cluster.DataCount"},
 	}},
 	{"last-stripe-is-unchecked", simulatorTest, []edit{{confirmationFile, "Count: end - first,", "Count: max(end-first-1, 1),"}}},
-	{"copy-is-unconfirmed", simulatorTest, []edit{{stagedCommitFile, "history.ChangeCopy, ", ""}}},
-	{"completion-is-unconfirmed", simulatorTest, []edit{{stagedCommitFile, "history.ChangeCompleteUpload, ", ""}}},
+	{"copy-is-unconfirmed", simulatorTest, []edit{{"replication/history/written_paths.go", "ChangeCopy, ", ""}}},
+	{"completion-is-unconfirmed", simulatorTest, []edit{{"replication/history/written_paths.go", "ChangeCompleteUpload, ", ""}}},
 	{"parts-are-not-looked-up", simulatorTest, []edit{{sharedContentFile, "; isListed {", "; !isListed {"}}},
 	{"restore-is-not-looked-up", simulatorTest, []edit{
 		{sharedContentFile, "c.addLookup(makePastQuery(change.Path, change.Version), c.addFile)", ""},

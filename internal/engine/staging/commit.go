@@ -22,11 +22,6 @@ var (
 		wire.ErrOutcomeUnknown)
 )
 
-// sharingKinds are the changes that give committed content another reference. A rename only moves one.
-var sharingKinds = []history.ChangeKind{
-	history.ChangeCopy, history.ChangeCopyPart, history.ChangeCompleteUpload, history.ChangeRestore, history.ChangeRestorePrefix,
-}
-
 // Router is the part of router.Router that Commit uses.
 type Router interface {
 	Commit(write router.Write, done func(history.Result, error)) (cancel func(cause error))
@@ -66,7 +61,7 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	for i := range write.Submission.Operation.Changes {
 		change := &write.Submission.Operation.Changes[i]
 		staged = append(staged, change.Content.Staged...)
-		hasSharedContent = hasSharedContent || slices.Contains(sharingKinds, change.Kind)
+		hasSharedContent = hasSharedContent || slices.Contains(history.SharingKinds, change.Kind)
 	}
 	if len(staged) == 0 && !hasSharedContent {
 		return r.Commit(write, done)

@@ -158,6 +158,8 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submission) {
 	lacksSpace := cluster.MemberCount-t.lowSpace.Count() < cluster.WriteQuorum
 	takenCount, byteCount := 0, 0
+	var packing batchPacking
+	var deferred []*Submission
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
 		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) ||
@@ -177,12 +179,14 @@ func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submiss
 				c.env.Directory.RequestRefresh()
 			}
 			c.completeSubmission(s, history.Result{}, wire.ErrUnconfirmed)
+		case !packing.tryAddOperation(&s.Operation):
+			deferred = append(deferred, s)
 		default:
 			writes = append(writes, s)
 			byteCount += s.byteCount
 		}
 	}
-	c.queue = slices.Delete(c.queue, 0, takenCount)
+	c.queue = slices.Replace(c.queue, 0, takenCount, deferred...)
 	return writes, recoveries
 }
 

@@ -2,6 +2,11 @@ package history
 
 import "slices"
 
+// SharingKinds are the changes that give committed content another reference. A rename only moves one.
+var SharingKinds = []ChangeKind{
+	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix,
+}
+
 // IsPrefix reports whether the paths of a change of this kind are prefixes.
 func (k ChangeKind) IsPrefix() bool { return k.isValid() && changeKinds[k].isPrefix }
 
