@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +25,12 @@ const (
 	slowReceiverTime = 50 * time.Millisecond
 )
 
-// fetchCount is the number of stripes in transit for all downloads of the process.
-var fetchCount atomic.Int64
+// maxSharedReadAhead is the number of stripes, in transit or fetched, from which the process's downloads read no further ahead.
+// It bounds what receivers that have stalled hold until their timers notice.
+const maxSharedReadAhead = 2 * staging.SharedWindow
+
+// fetchCount is the number of stripes in transit for all downloads of the process. readAheadCount is the sum of their len(inFlight).
+var fetchCount, readAheadCount atomic.Int64
 
 // Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
 type Download struct {
@@ -33,6 +38,9 @@ type Download struct {
 	cancel     context.CancelFunc
 	env        *wire.Environment
 	allocation cluster.AllocationID
+
+	// mutex excludes stallTimer from the fields below. ReadSegment releases it while it waits.
+	mutex sync.Mutex
 	// unrequested has the bytes that no segment covers yet.
 	unrequested []history.Extent
 	inFlight    []*segment
@@ -41,6 +49,12 @@ type Download struct {
 	advancedAt time.Duration
 	window     int
 	buffers    freeList
+
+	// stallTimer is nil unless it is armed. hasProgress is set by each ReadSegment since it last ran.
+	stallTimer  wire.Timer
+	hasProgress bool
+	// recoveryBytes counts down the bytes that are fetched without read-ahead after a stall.
+	recoveryBytes int64
 }
 
 // segment is the part of an extent that lies in one stripe. Its fields belong to its goroutine until isFetched is closed.
@@ -57,11 +71,11 @@ type segment struct {
 	err      error
 }
 
-// NewDownload returns a download that owns extents. If the caller may stop early, the read-ahead grows with its progress.
+// NewDownload returns a download that owns extents. The read-ahead grows with its progress, from 1 stripe if it may stop early.
 func NewDownload(
 	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool,
 ) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: staging.MaxWindow, buffers: makeFreeList(stripePool)}
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: minReadAhead, buffers: makeFreeList(stripePool)}
 	if mayStopEarly {
 		d.window = 1
 	}
@@ -71,26 +85,27 @@ func NewDownload(
 
 // ReadSegment returns the next verified bytes, which are valid until the next call or Close, or io.EOF. An error is final.
 func (d *Download) ReadSegment() ([]byte, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.current == nil || len(d.current.unread) == 0 {
 		if err := d.advanceSegment(); err != nil {
 			return nil, err
 		}
 	}
+	d.hasProgress = true
 	data := d.current.unread[0]
 	d.current.unread = d.current.unread[1:]
 	return data, nil
 }
 
 func (d *Download) advanceSegment() error {
-	if d.current != nil && d.env.Clock.GetElapsed()-d.advancedAt >= slowReceiverTime {
-		d.window = minReadAhead
-	}
+	d.adaptWindow()
 	d.releaseCurrent()
-	for len(d.inFlight) < d.window && len(d.unrequested) > 0 &&
-		(len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow) {
+	for d.canStartFetch() {
 		next := d.takeSegment()
 		d.inFlight = append(d.inFlight, next)
 		fetchCount.Add(1)
+		readAheadCount.Add(1)
 		go d.fetchSegment(next)
 	}
 	d.window = min(2*d.window, staging.MaxWindow)
@@ -98,37 +113,103 @@ func (d *Download) advanceSegment() error {
 		return io.EOF
 	}
 	oldest := d.inFlight[0]
-	<-oldest.isFetched
-	if oldest.err != nil {
-		return oldest.err
+	if err := d.waitForFetch(oldest); err != nil {
+		return err
 	}
+	readAheadCount.Add(-1)
 	d.current, d.inFlight[0], d.inFlight = oldest, nil, d.inFlight[1:]
 	d.advancedAt = d.env.Clock.GetElapsed()
+	if len(d.inFlight) > 0 || len(d.current.unread) > stalledShardCount {
+		d.armStallTimer()
+	}
 	return nil
+}
+
+// adaptWindow follows the time that the receiver took for the current segment.
+func (d *Download) adaptWindow() {
+	switch elapsed := d.env.Clock.GetElapsed() - d.advancedAt; {
+	case d.current == nil:
+	case elapsed >= stallTimeout:
+		d.recoveryBytes = stallRecoveryBytes
+	case elapsed >= slowReceiverTime:
+		d.window = minReadAhead
+	}
+	if d.recoveryBytes > 0 {
+		d.window = 1
+	}
+}
+
+func (d *Download) canStartFetch() bool {
+	switch {
+	case len(d.inFlight) >= d.window || len(d.unrequested) == 0:
+		return false
+	case len(d.inFlight) > 0 && readAheadCount.Load() >= maxSharedReadAhead:
+		return false
+	default:
+		return len(d.inFlight) < minReadAhead || fetchCount.Load() < staging.SharedWindow
+	}
+}
+
+func (d *Download) waitForFetch(s *segment) error {
+	d.mutex.Unlock()
+	defer d.mutex.Lock()
+	<-s.isFetched
+	if s.err != nil {
+		return s.err
+	}
+	return notifyObserver(d.ctx)
 }
 
 // Close abandons the read-ahead.
 func (d *Download) Close() {
 	d.cancel()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.stallTimer != nil {
+		d.stallTimer.Stop()
+	}
 	d.releaseCurrent()
+	d.releaseReadAhead()
+}
+
+// releaseReadAhead leaves the buffers of running fetches to the garbage collector.
+func (d *Download) releaseReadAhead() {
+	for _, s := range d.inFlight {
+		select {
+		case <-s.isFetched:
+			if s.err == nil {
+				d.releaseSegment(s)
+			}
+		default:
+		}
+	}
+	readAheadCount.Add(-int64(len(d.inFlight)))
+	d.inFlight = nil
 	d.buffers.returnToPool()
 }
 
 func (d *Download) releaseCurrent() {
-	if d.current == nil {
-		return
-	}
-	bufferpool.Release(d.current.payloads[:]...)
-	if d.current.decoded != nil {
-		d.buffers.releaseBuffer(d.current.decoded)
+	if d.current != nil {
+		d.releaseSegment(d.current)
 	}
 	d.current = nil
+}
+
+func (d *Download) releaseSegment(s *segment) {
+	bufferpool.Release(s.payloads[:]...)
+	if s.decoded != nil {
+		d.buffers.releaseBuffer(s.decoded)
+	}
 }
 
 func (d *Download) takeSegment() *segment {
 	extent := &d.unrequested[0]
 	start := extent.Offset % erasure.StripeSize
 	length := min(extent.Length, erasure.StripeSize-start)
+	if d.recoveryBytes > 0 {
+		length = min(length, stalledShardCount*erasure.ShardSize-start%erasure.ShardSize)
+		d.recoveryBytes -= length
+	}
 	taken := &segment{
 		blob: extent.Blob, stripe: uint32(extent.Offset / erasure.StripeSize),
 		start: int(start), end: int(start + length), isFetched: make(chan struct{}),

@@ -1,0 +1,43 @@
+package transfer
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
+	for _, lostCount := range []int{0, 4} {
+		runFakeGroup(t, func(t *testing.T, g *fakeGroup) {
+			content := makeContent(12*erasure.StripeSize + 7)
+			blob, err := g.uploadContent(content)
+			require.NoError(t, err)
+			time.Sleep(time.Second) // The last members store their fragments.
+			g.modifyNodes(lostCount, func(n *fakeNode) { clear(n.fragments) })
+			const split = erasure.StripeSize + 5
+			download := NewDownload(t.Context(), g.env, cluster.AllocationID{}, []history.Extent{
+				{Blob: blob.Blob, Length: split}, {Blob: blob.Blob, Offset: split, Length: blob.Size - split},
+			}, false)
+			defer download.Close()
+			for offset, readCount := 0, 0; offset < len(content); readCount++ {
+				data, err := download.ReadSegment()
+				require.NoError(t, err)
+				if readCount%37 < 3 {
+					time.Sleep(2 * stallTimeout)
+					download.mutex.Lock()
+					require.Empty(t, download.inFlight)
+					require.True(t, download.current == nil || len(download.current.unread) < stalledShardCount)
+					download.mutex.Unlock()
+				}
+				require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
+				offset += len(data)
+			}
+		})
+	}
+}
