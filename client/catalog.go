@@ -87,8 +87,10 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	if err := c.getEngine().RequireAdmin(ctx); err != nil {
 		return err
 	}
-	c.getControl().InvalidateAllocation(name)
-	entry, err := c.getEngine().ResolveName(ctx, name)
+	entry, err := c.getControl().ReloadAllocation(ctx, name)
+	if errors.Is(err, api.ErrNotFound) {
+		return ErrAllocationNotFound
+	}
 	if err != nil {
 		return err
 	}

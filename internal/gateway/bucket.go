@@ -13,21 +13,27 @@ import (
 const maxBucketConfigurationSize = 16 << 10
 
 func (h *handler) createBucket(r *request) error {
-	if err := checkBucketConfiguration(r); err != nil {
-		return err
-	}
-	if !r.accessKey.Admin {
-		// rclone creates the bucket before it writes, and accepts only this answer for a bucket that it may use.
-		err := h.authorizeBucket(r, api.AccessRead)
-		if err == nil {
-			return client.ErrAllocationExists
-		}
+	if err := h.authorizeBucket(r, api.AccessRead); err != nil {
 		if convertError(err).status == http.StatusForbidden {
 			return errAdminRequired
 		}
 		return err
 	}
+	if err := checkBucketConfiguration(r); err != nil {
+		return err
+	}
+	// rclone creates the bucket before it writes, and accepts only ErrAllocationExists. So that answer must need no controller.
+	if !r.accessKey.Admin {
+		if errors.Is(h.headBucket(r), client.ErrAllocationNotFound) {
+			return errAdminRequired
+		}
+		return client.ErrAllocationExists
+	}
+	if h.control.HasCachedAllocation(r.bucket) && h.headBucket(r) == nil {
+		return client.ErrAllocationExists
+	}
 	_, err := h.store.CreateAllocation(r.ctx, r.bucket)
+	h.logAction(r, "CreateBucket", err)
 	if errors.Is(err, client.ErrInvalid) {
 		return newBadRequest("InvalidBucketName", "%v", err)
 	}
@@ -54,17 +60,30 @@ func checkBucketConfiguration(r *request) error {
 	return refuseElements(configuration.Others)
 }
 
+// headBucket reads from a quorum, because the cache of names learns of a deletion late.
 func (h *handler) headBucket(r *request) error {
-	_, err := h.store.StatAllocation(r.ctx, r.bucket)
+	_, err := r.allocation.GetVersion(r.ctx)
 	return err
 }
 
+// logAction writes a line of the audit log. The controllers' line names only the gateway.
+func (h *handler) logAction(r *request, action string, err error) {
+	attributes := []any{
+		"action", action, "address", r.GetPeerAddress(), "caller", r.accessKey.ID, "caller_name", r.accessKey.Name, "allocation", r.bucket,
+	}
+	if err != nil {
+		h.logger.Warn(api.AuditMessage, append(attributes, "error", err)...)
+	} else {
+		h.logger.Info(api.AuditMessage, attributes...)
+	}
+}
+
 func (h *handler) deleteBucket(r *request) error {
-	if err := h.store.DeleteAllocation(r.ctx, r.bucket, client.DeleteAllocationOptions{}); err != nil {
+	err := h.store.DeleteAllocation(r.ctx, r.bucket, client.DeleteAllocationOptions{})
+	h.logAction(r, "DeleteBucket", err)
+	if err != nil {
 		return err
 	}
-	h.logger.Info(api.AuditMessage, "action", "DeleteBucket", "caller", r.accessKey.ID, "caller_name", r.accessKey.Name,
-		"allocation", r.bucket)
 	r.response.WriteHeader(http.StatusNoContent, 0)
 	return nil
 }

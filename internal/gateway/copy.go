@@ -68,10 +68,12 @@ func (c *objectCopy) copyAfterReading(r *request) error {
 	if err != nil {
 		return err
 	}
-	return c.source.runOnVersion(r, 0, client.MaxFileSize, func(file *client.File) error { return c.copyVersion(r, file, target) })
+	return c.source.runOnVersion(r, 0, client.MaxFileSize, func(source *client.Allocation, file *client.File) error {
+		return c.copyVersion(r, source, file, target)
+	})
 }
 
-func (c *objectCopy) copyVersion(r *request, file *client.File, target *client.Allocation) (err error) {
+func (c *objectCopy) copyVersion(r *request, source *client.Allocation, file *client.File, target *client.Allocation) (err error) {
 	info := file.GetInfo()
 	c.checksum = findStoredChecksum(info.Attributes)
 	previousName := c.checksum.name
@@ -91,13 +93,17 @@ func (c *objectCopy) copyVersion(r *request, file *client.File, target *client.A
 	attributes := map[string]string{}
 	if c.options.ReplaceAttributes {
 		maps.Copy(attributes, c.options.Attributes)
+		// The copy keeps the ETag, so it must keep the parts.
+		if sizes, found := info.Attributes[partSizesAttribute]; found {
+			attributes[partSizesAttribute] = sizes
+		}
 	} else {
 		maps.Copy(attributes, info.Attributes)
 		delete(attributes, previousName)
 	}
 	c.checksum.storeIn(attributes)
 	options := client.CopyOptions{SourceVersion: info.Version, Target: c.options.Target, ReplaceAttributes: true, Attributes: attributes}
-	c.result, err = target.CopyFrom(r.ctx, c.source.allocation, c.source.key, r.key, options)
+	c.result, err = target.CopyFrom(r.ctx, source, c.source.key, r.key, options)
 	return err
 }
 
@@ -131,8 +137,9 @@ func (h *handler) uploadPartCopy(r *request) (err error) {
 		return err
 	}
 	var part client.PartInfo
-	err = c.source.runOnVersion(r, c.selected.offset, cmp.Or(c.selected.length, client.MaxFileSize), func(file *client.File) (err error) {
-		part, err = c.copyVersion(r, file)
+	length := cmp.Or(c.selected.length, client.MaxFileSize)
+	err = c.source.runOnVersion(r, c.selected.offset, length, func(source *client.Allocation, file *client.File) (err error) {
+		part, err = c.copyVersion(r, source, file)
 		return err
 	})
 	if err != nil {
@@ -144,7 +151,7 @@ func (h *handler) uploadPartCopy(r *request) (err error) {
 	return nil
 }
 
-func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, error) {
+func (c *partCopy) copyVersion(r *request, source *client.Allocation, file *client.File) (client.PartInfo, error) {
 	info := file.GetInfo()
 	offset, length := c.selected.offset, cmp.Or(c.selected.length, info.Size)
 	if offset+length > info.Size {
@@ -159,7 +166,7 @@ func (c *partCopy) copyVersion(r *request, file *client.File) (client.PartInfo, 
 	}
 	if checksumName == "" {
 		options := client.CopyPartOptions{Source: client.Condition{IfVersion: info.Version}, Offset: offset, Length: length}
-		return c.upload.CopyPart(r.ctx, c.number, c.source.allocation, c.source.key, options)
+		return c.upload.CopyPart(r.ctx, c.number, source, c.source.key, options)
 	}
 	options := client.PutOptions{Size: length, ComputeMD5: true}
 	body := attachChecksum(checksumName, file, &options)

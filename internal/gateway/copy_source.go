@@ -11,6 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/transfer"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 	// moves, because the client waits for the response without any sign of progress.
 	maxStreamedCopySize = 5 << 30
 	// maxCopyAttemptCount bounds the repetitions of a copy whose source keeps changing.
-	maxCopyAttemptCount = 4
+	maxCopyAttemptCount    = 8
+	maxSharingAttemptCount = 4
 )
 
 var copyConditionHeaders = conditionHeaders{
@@ -51,10 +53,31 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 	if r.ContentLength > 0 {
 		return source, newBadRequest("InvalidRequest", "a copy request has no body, but Content-Length is %d", r.ContentLength)
 	}
+	if err := validateCopyConditions(r); err != nil {
+		return source, err
+	}
 	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
 		source.allocation, err = h.openBucket(r, source.bucket, api.AccessRead)
+		r.backdateWrites()
 	}
 	return source, err
+}
+
+// validateCopyConditions refuses the values that evaluateConditions ignores, as HTTP requires only of a read.
+func validateCopyConditions(r *request) error {
+	names := &copyConditionHeaders
+	for _, name := range []string{names.match, names.noneMatch} {
+		if value, found := r.Header.Find(name); found && value == "" {
+			return newBadRequest("InvalidArgument", "%s is empty", name)
+		}
+	}
+	for _, name := range []string{names.modifiedSince, names.unmodifiedSince} {
+		value, found := r.Header.Find(name)
+		if _, isValid := parseTimeHeader(r, name); found && !isValid {
+			return newBadRequest("InvalidArgument", "%s %.80q does not have the form %q", name, value, http.TimeFormat)
+		}
+	}
+	return nil
 }
 
 func hasCopyCondition(r *request) bool {
@@ -63,11 +86,16 @@ func hasCopyCondition(r *request) bool {
 		func(name string) bool { return r.Header.Get(name) != "" })
 }
 
+// copyAction copies file, which it may open again through source.
+type copyAction func(source *client.Allocation, file *client.File) error
+
 // runOnVersion calls action with a range of the source's current version, if that satisfies the request's conditions. A metadata-only
 // copy commits on the condition that the source still has this version, and is repeated here if it has changed.
-func (s *copySource) runOnVersion(r *request, offset, length int64, action func(*client.File) error) error {
+// The later attempts stream the opened version, which no save of the source can fail.
+func (s *copySource) runOnVersion(r *request, offset, length int64, action copyAction) error {
+	r.ctx = transfer.WithDownloadObserver(r.ctx, r.newCopyObserver())
 	var failedVersion uint64
-	for range maxCopyAttemptCount {
+	for attemptIndex := range maxCopyAttemptCount {
 		file, err := s.allocation.OpenRange(r.ctx, s.key, offset, length)
 		if err != nil {
 			return err
@@ -77,12 +105,19 @@ func (s *copySource) runOnVersion(r *request, offset, length int64, action func(
 		if info.Version == failedVersion || evaluateConditions(r, &copyConditionHeaders, &info) != http.StatusOK {
 			return errPreconditionFailed
 		}
-		err = action(file)
+		source := s.allocation
+		if attemptIndex >= maxSharingAttemptCount {
+			source = source.AtVersion(info.Version)
+		}
+		if err = r.checkCaller(); err == nil {
+			err = action(source, file)
+		}
 		io.Closer(file).Close()
-		if !errors.Is(err, client.ErrConditionFailed) {
+		if errors.Is(err, client.ErrConditionFailed) {
+			failedVersion = info.Version
+		} else if !errors.Is(err, client.ErrVersionPruned) {
 			return err
 		}
-		failedVersion = info.Version
 	}
 	return newError(http.StatusServiceUnavailable, "SlowDown", "the source changed during each of %d attempts to copy it", maxCopyAttemptCount)
 }

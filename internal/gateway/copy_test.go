@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -98,5 +100,25 @@ func testPartCopy(f *fixture) {
 			require.Equal(f, algorithm != "", output.ChecksumCRC64NVME != nil)
 			target.requireContent("copy", slices.Concat(data, data[3:10])) // The SDK verifies the checksum.
 		}
+	}
+}
+
+func testCopyOfBusySource(f *fixture) {
+	f.mustPut(sourceKey, makeData(1))
+	ctx, cancel := context.WithCancel(f.ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	writer.Go(func() {
+		for size := 2; ctx.Err() == nil; size++ {
+			_, _ = f.put(sourceKey, makeData(size), s3.PutObjectInput{})
+		}
+	})
+	for range 20 {
+		_, err := f.copyFrom(f, "copy", s3.CopyObjectInput{MetadataDirective: types.MetadataDirectiveReplace})
+		require.NoError(f, err)
+		data, _, err := f.get("copy", s3.GetObjectInput{})
+		require.NoError(f, err)
+		require.Equal(f, makeData(len(data)), data)
 	}
 }

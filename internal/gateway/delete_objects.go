@@ -1,21 +1,31 @@
 package gateway
 
 import (
+	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/limiter"
+	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
 const (
 	maxDeleteCount = 1000
 	// deleteConcurrency lets the coordinator pack many deletions into one batch.
 	deleteConcurrency = 250
+	// maxConcurrentDeletions is half of the calls that the connection to a home admits for all buckets. One bucket can have half of it.
+	maxConcurrentDeletions = 4096
+	// A step that is refused for overload is repeated after refusalDelay: the admission of a request, or the deletion of a key.
+	refusalDelay            = 25 * time.Millisecond
+	maxAdmissionRepeatCount = 20
+	maxDeletionRepeatCount  = 80
 )
 
 // deletionList is a DeleteObjects request.
@@ -62,7 +72,8 @@ func (h *handler) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := list.deleteKeys(r); err != nil {
+	r.backdateWrites()
+	if err := list.deleteKeys(r, h.deletionLimiter); err != nil {
 		return err
 	}
 	document := newDocument("DeleteResult", s3Namespace)
@@ -86,19 +97,30 @@ func (h *handler) deleteObjects(r *request) error {
 }
 
 // deleteKeys returns an error that is not specific to one key. Clients retry those only if the whole request fails.
-func (l *deletionList) deleteKeys(r *request) (err error) {
-	if len(l.Objects) > deleteConcurrency {
-		// Otherwise a later chunk would silently delete a file that was saved during an earlier one.
+func (l *deletionList) deleteKeys(r *request, deletionLimiter *limiter.Limiter[string]) (err error) {
+	repeatCount := 0
+	if len(l.Objects) > 1 {
+		// Otherwise a later chunk or repetition would silently delete a file that was saved meanwhile.
 		if r.allocation, err = r.beginWrite(""); err != nil {
 			return err
 		}
+		cost := int64(min(len(l.Objects), deleteConcurrency))
+		if err := admitDeletions(r, deletionLimiter, cost); err != nil {
+			return err
+		}
+		defer deletionLimiter.Release(r.bucket, cost)
+		// From here, a refusal of one key would leave the outcome of all unknown.
+		repeatCount = maxDeletionRepeatCount
 	}
 	for objects := range slices.Chunk(l.Objects, deleteConcurrency) {
+		if err := r.checkCaller(); err != nil {
+			return l.describeFailure(err)
+		}
 		var group errgroup.Group
 		for index := range objects {
 			object := &objects[index]
 			group.Go(func() error {
-				object.err = object.deleteKey(r)
+				object.err = repeatWhileRefused(r.ctx, repeatCount, func() error { return object.deleteKey(r) })
 				if object.err == nil || isKeyError(object.err) {
 					return nil
 				}
@@ -110,6 +132,25 @@ func (l *deletionList) deleteKeys(r *request) (err error) {
 		}
 	}
 	return nil
+}
+
+func admitDeletions(r *request, deletionLimiter *limiter.Limiter[string], cost int64) error {
+	return repeatWhileRefused(r.ctx, maxAdmissionRepeatCount, func() error {
+		if !deletionLimiter.TryAcquire(r.bucket, cost) {
+			return client.ErrOverloaded
+		}
+		return nil
+	})
+}
+
+func repeatWhileRefused(ctx context.Context, repeatCount int, step func() error) error {
+	for ; ; repeatCount-- {
+		err := step()
+		isRefused := errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrOutcomeUnknown)
+		if !isRefused || repeatCount == 0 || !wait.Sleep(ctx, refusalDelay) {
+			return err
+		}
+	}
 }
 
 func isKeyError(err error) bool {

@@ -9,9 +9,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/limiter"
@@ -29,27 +28,35 @@ type handler struct {
 	signingKeys signingKeyCache
 	// domains are those of Config.
 	domains []string
-	logger  *slog.Logger
-	// logLimiter keeps an outage from producing a log line for each request.
-	logLimiter *rate.Limiter
-	metrics    *metrics
-	// requestLimiter is keyed by bucket name.
-	requestLimiter *limiter.Limiter[string]
+	// absentHostBuckets maps a part of a host name in admins' requests to the time of the lookup that did not find it.
+	absentHostBuckets sync.Map
+	logger            *slog.Logger
+	failures          *failureLog
+	metrics           *metrics
+	// requestLimiter and deletionLimiter are keyed by bucket name.
+	requestLimiter, deletionLimiter *limiter.Limiter[string]
 }
 
 func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 	return &handler{
 		control: e.GetControl(), engine: e, store: (*client.Client)(e),
-		domains: config.Domains, logger: config.Logger, logLimiter: rate.NewLimiter(1, 20), metrics: measured,
-		requestLimiter: limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
+		domains: config.Domains, logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
+		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
+		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}
 }
 
-func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
-	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
-	hex.Encode(r.id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
+// addCommonHeaders returns a new request ID.
+func addCommonHeaders(response *http1.Response) (id [16]byte) {
+	hex.Encode(id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
 	response.AddHeader("Server", "Ostraka")
-	response.AddHeaderBytes("x-amz-request-id", r.id[:])
+	response.AddHeaderBytes("x-amz-request-id", id[:])
+	return id
+}
+
+func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now(), control: h.control}
+	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
 	if err := h.serveRequest(r); err != nil {
 		failure := convertError(err)
@@ -68,6 +75,9 @@ func (h *handler) serveRequest(r *request) error {
 	if err := h.authenticateRequest(r); err != nil {
 		return err
 	}
+	if err := h.refuseAmbiguousHost(r); err != nil {
+		return err
+	}
 	route, err := findRoute(r)
 	if err != nil {
 		return err
@@ -81,6 +91,10 @@ func (h *handler) serveRequest(r *request) error {
 		if !r.accessKey.Admin {
 			err = errAdminRequired
 		}
+	}
+	if err == nil && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		err = r.checkCaller()
+		r.backdateWrites()
 	}
 	if err != nil {
 		return err
@@ -98,13 +112,12 @@ func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
 func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
 	// The handle checks the key again, in case the name comes to mean another allocation.
 	allocation := (*client.Allocation)(h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline))
-	if r.accessKey.Admin {
-		return allocation, nil
+	var entry api.Allocation
+	var err error
+	if !r.accessKey.Admin {
+		entry, err = h.control.ResolveGrantedAllocation(r.ctx, r.accessKey, bucket, access)
 	}
-	entry, err := h.control.ResolveAllocation(r.ctx, bucket)
-	if err == nil {
-		err = h.control.AuthorizeKey(r.ctx, r.accessKey, entry.ID, access)
-	}
+	r.grants = append(r.grants, requiredGrant{entry.ID, access})
 	if errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrPermission) || errors.Is(err, api.ErrInvalidArgument) {
 		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
 	}
@@ -112,7 +125,7 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 }
 
 func (h *handler) logFailure(r *request, err error) {
-	if r.ctx.Err() == nil && h.logLimiter.Allow() {
-		h.logger.Warn("request failed", "method", r.Method, "bucket", r.bucket, "key", r.key, "request_id", string(r.id[:]), "error", err)
+	if r.ctx.Err() == nil {
+		h.failures.logFailure(r, err)
 	}
 }

@@ -40,6 +40,11 @@ func TestS3(t *testing.T) {
 			"presigned-checksums", testPresignedChecksums,
 		},
 		{"overlapping-uploads", testOverlappingUploads}, {"modified-since-the-future", testModifiedSinceTheFuture},
+		{"revocation", testRevocationEndsRunningRequests}, {"key-without-grant", testKeyWithoutGrantIsRefusedBeforeItsBody},
+		{"abandoned-writes", testAbandonedWrites}, {"misread-requests", testMisreadRequests}, {"ambiguous-hosts", testAmbiguousHosts},
+		{"rclone-listing", testListingMakesRcloneEncodeKeys}, {"deleted-bucket", testHeadBucketSeesDeletion},
+		{"equal-uploads", testEqualUploads}, {"busy-source", testCopyOfBusySource}, {"copied-parts", testMetadataCopyKeepsParts},
+		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
@@ -75,7 +77,9 @@ func (h *handler) completeMultipartUpload(r *request) error {
 	if errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed) {
 		switch info, statError := r.allocation.Stat(r.ctx, r.key); {
 		case statError == nil && info.Attributes[completionAttribute] == attributes[completionAttribute]:
-			etag, attributes, err = info.ETag, info.Attributes, nil
+			// The first request may have ended before enough members held the file.
+			etag, attributes = info.ETag, info.Attributes
+			err = (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, info.Version)
 		case statError != nil && !errors.Is(statError, client.ErrNotFound):
 			err = statError
 		}
@@ -130,7 +134,20 @@ func (c *completion) commitFile(r *request, attributes map[string]string) (strin
 	if sizes := formatPartSizes(parts); sizes != "" {
 		attributes[partSizesAttribute] = sizes
 	}
-	result, err := upload.Complete(r.ctx, parts, client.CompleteOptions{Condition: c.condition, Attributes: attributes})
+	if err := r.checkCaller(); err != nil {
+		return "", err
+	}
+	options := client.CompleteOptions{Condition: c.condition, Attributes: attributes}
+	result, err := upload.Complete(r.ctx, parts, options)
+	if !errors.Is(err, client.ErrConcurrentWrite) {
+		return result.ETag, err
+	}
+	// Equal files do not conflict, but completionAttribute differs for each upload. With the other's value, the members compare the rest.
+	if other, statError := r.allocation.Stat(r.ctx, r.key); statError == nil && other.Attributes[completionAttribute] != "" {
+		options.Attributes = maps.Clone(attributes)
+		options.Attributes[completionAttribute] = other.Attributes[completionAttribute]
+		result, err = upload.Complete(r.ctx, parts, options)
+	}
 	return result.ETag, err
 }
 

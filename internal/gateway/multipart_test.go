@@ -210,3 +210,31 @@ func testMultipartListings(f *fixture) {
 	require.False(f, paginator.HasMorePages())
 	require.Equal(f, upload.parts, parts)
 }
+
+func testEqualUploads(f *fixture) {
+	var uploads []*testUpload
+	for _, contentType := range []string{"image/x-exr", "image/x-exr", "text/plain"} {
+		upload := f.createUpload("file", s3.CreateMultipartUploadInput{ContentType: &contentType})
+		upload.appendPart(f, makeData(100))
+		uploads = append(uploads, upload)
+	}
+	for _, upload := range []*testUpload{uploads[0], uploads[1], uploads[0]} {
+		_, err := upload.complete(s3.CompleteMultipartUploadInput{}, upload.parts...)
+		require.NoError(f, err)
+	}
+	_, err := uploads[2].complete(s3.CompleteMultipartUploadInput{}, uploads[2].parts...)
+	f.requireError(err, http.StatusConflict, "OperationAborted")
+}
+
+func testMetadataCopyKeepsParts(f *fixture) {
+	upload := f.createUpload(sourceKey, s3.CreateMultipartUploadInput{})
+	upload.appendPart(f, makeData(partSize))
+	upload.appendPart(f, makeData(3))
+	_, err := upload.complete(s3.CompleteMultipartUploadInput{}, upload.parts...)
+	require.NoError(f, err)
+	_, err = f.copyFrom(f, sourceKey, s3.CopyObjectInput{MetadataDirective: types.MetadataDirectiveReplace})
+	require.NoError(f, err)
+	data, _, err := f.get(sourceKey, s3.GetObjectInput{PartNumber: aws.Int32(2)})
+	require.NoError(f, err)
+	require.Equal(f, makeData(3), data)
+}

@@ -98,6 +98,9 @@ func (o *objectResponse) sendHeader() {
 }
 
 func (o *objectResponse) Write(data []byte) (int, error) {
+	if err := o.request.checkGrants(); err != nil {
+		return 0, err
+	}
 	o.sendHeader()
 	count, err := o.request.response.Write(data)
 	o.isPeerGone = err != nil

@@ -23,6 +23,10 @@ func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) er
 	if r.ContentLength < 0 {
 		cost += maxBufferedBytes / bytesPerRequest
 	}
+	if r.allocation == nil {
+		// No grant on the bucket was checked, so the key gets a share of its own. No bucket's name has a slash.
+		bucket = "/" + r.accessKey.ID
+	}
 	if !h.requestLimiter.TryAcquire(bucket, cost) {
 		return errSlowDown
 	}

@@ -123,6 +123,7 @@ func FuzzRequestDocuments(f *testing.F) {
 func TestOversizedDocumentsAreRefused(t *testing.T) {
 	for body, expectedCode := range map[string]string{
 		strings.Repeat(" ", maxDocumentSize+1): "MaxMessageLengthExceeded", strings.Repeat("<a>", 100_000): "MalformedXML",
+		`<Delete a=">"` + strings.Repeat(` a=''`, 100_000) + "><Object><Key>a</Key></Object></Delete>": "MalformedXML",
 	} {
 		r := newPayloadRequest(sigv4.UnsignedPayload, body)
 		r.ContentLength = int64(len(body))

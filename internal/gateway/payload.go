@@ -15,13 +15,13 @@ import (
 	"strings"
 
 	"github.com/picoleta/ostraka/client"
-	"github.com/picoleta/ostraka/internal/gateway/http1"
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
 // payload reads a request's decoded body. Nothing may be committed before verify succeeds.
 type payload struct {
-	source io.Reader
+	request *request
+	source  io.Reader
 	// size is -1 if the request does not declare it.
 	size      int64
 	readCount int64
@@ -35,7 +35,7 @@ type payload struct {
 }
 
 func openPayload(r *request) (p *payload, err error) {
-	p = &payload{source: bodyReader{r.Request}, size: r.ContentLength}
+	p = &payload{request: r, source: bodyReader{r}, size: r.ContentLength}
 	if p.checksum, err = parseChecksum(r); err != nil {
 		return nil, err
 	}
@@ -110,7 +110,8 @@ func (p *payload) recordData(data []byte, isEnded bool) {
 	}
 }
 
-// verify checks everything that the request declared about its body. The caller supplies the MD5, which it needs for the ETag.
+// verify checks everything that the request declared about its body, and then its sender.
+// The caller supplies the MD5, which it needs for the ETag.
 func (p *payload) verify(actualMD5 []byte) error {
 	switch {
 	case !p.isEnded || (p.size >= 0 && p.readCount != p.size):
@@ -123,7 +124,15 @@ func (p *payload) verify(actualMD5 []byte) error {
 	if p.chunks != nil && p.chunks.trailerName != "" {
 		p.checksum.expected = p.chunks.trailerValue
 	}
-	return p.checksum.verify()
+	for _, field := range p.request.Trailer {
+		if isOptionHeader(field.Name) || strings.HasPrefix(field.Name, amzPrefix) || field.Name == "content-md5" {
+			return newNotImplemented("%.80s in an HTTP trailer", field.Name)
+		}
+	}
+	if err := p.checksum.verify(); err != nil {
+		return err
+	}
+	return p.request.checkCaller()
 }
 
 // readDocument returns a verified body of at most limit bytes.
@@ -149,9 +158,12 @@ func (p *payload) readAll(limit int64) (data []byte, err error) {
 }
 
 // bodyReader reads the HTTP body, and attributes failures to the sender.
-type bodyReader struct{ request *http1.Request }
+type bodyReader struct{ request *request }
 
 func (b bodyReader) Read(output []byte) (int, error) {
+	if err := b.request.checkGrants(); err != nil {
+		return 0, err
+	}
 	count, err := b.request.Body.Read(output)
 	switch {
 	case err == nil || err == io.EOF:

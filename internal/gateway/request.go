@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
@@ -19,6 +20,8 @@ import (
 const (
 	maxKeyLength = 1024
 	amzPrefix    = "x-amz-"
+	// maxUntrackedDelay exceeds the time in which a request that waits for nothing reaches its write.
+	maxUntrackedDelay = 3 * time.Millisecond
 )
 
 // request is one S3 call and its response.
@@ -38,12 +41,22 @@ type request struct {
 	identity
 	// allocation is set for the routes that require a grant.
 	allocation *client.Allocation
+	// grants has one element for each bucket that the request has opened.
+	grants  []requiredGrant
+	control *api.Client
 }
 
 // beginWrite is engine.Call.BeginWrite on r.allocation.
 func (r *request) beginWrite(key string) (*client.Allocation, error) {
 	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, key)
 	return (*client.Allocation)(begun), err
+}
+
+// backdateWrites follows a step that may have waited, such as a lookup. A save that overlapped the wait is then still a conflict.
+func (r *request) backdateWrites() {
+	if r.allocation != nil && time.Since(r.startTime) > maxUntrackedDelay {
+		r.allocation = (*client.Allocation)((*engine.Handle)(r.allocation).WithStartTime(r.startTime))
+	}
 }
 
 // parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.
@@ -66,8 +79,7 @@ func (r *request) parseTarget(domains []string) error {
 
 // findHostBucket returns the bucket of a virtual-host style request, or "". The longest matching domain counts.
 func findHostBucket(host string, domains []string) string {
-	name, _, _ := strings.Cut(host, ":")
-	name = strings.TrimSuffix(name, ".")
+	name := getHostName(host)
 	prefixLength := len(name)
 	for _, domain := range domains {
 		if start := len(name) - len(domain); start >= 0 && (start == 0 || name[start-1] == '.') && strings.EqualFold(name[start:], domain) {
@@ -78,6 +90,11 @@ func findHostBucket(host string, domains []string) string {
 		return ""
 	}
 	return strings.ToLower(name[:prefixLength-1])
+}
+
+func getHostName(host string) string {
+	name, _, _ := strings.Cut(host, ":")
+	return strings.TrimSuffix(name, ".")
 }
 
 func checkKey(key string) error {

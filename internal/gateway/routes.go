@@ -31,6 +31,8 @@ const (
 
 // route is one S3 call. It lists the options that it implements, so that every other one is refused, not ignored.
 type route struct {
+	// name is that of the S3 API, which SDKs send as the parameter x-id.
+	name     string
 	method   string
 	resource resourceKind
 	// subresource is the query parameter that selects the route, if any. Such routes precede the plain one.
@@ -45,7 +47,7 @@ type route struct {
 var (
 	payloadHeaders = []string{"x-amz-checksum-", "x-amz-trailer"}
 	putHeaders     = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match"})
-	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range"}
+	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "range"}
 	getParameters  = []string{
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
 		"response-content-language", "response-content-type", "response-expires", "partNumber",
@@ -68,29 +70,35 @@ var (
 )
 
 var routes = []route{
-	{http.MethodGet, objectResource, "tagging", readBucket, (*handler).getObjectTagging, nil, nil},
-	{http.MethodGet, objectResource, "uploadId", readBucket, (*handler).listParts, []string{"max-parts", "part-number-marker"}, nil},
-	{http.MethodGet, objectResource, "", readBucket, (*handler).getObject, getParameters, getHeaders},
-	{http.MethodHead, objectResource, "", readBucket, (*handler).headObject, getParameters, getHeaders},
-	{http.MethodPut, objectResource, "uploadId", writeBucket, (*handler).uploadPart, partParameters, payloadHeaders},
-	{http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
-	{http.MethodDelete, objectResource, "uploadId", writeBucket, (*handler).abortMultipartUpload, nil, nil},
-	{http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"if-match"}},
-	{http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listV2Parameters, nil},
-	{http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
-	{http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
-	{http.MethodGet, bucketResource, "uploads", readBucket, (*handler).listMultipartUploads, uploadsParameters, nil},
-	{http.MethodGet, bucketResource, "", readBucket, (*handler).listObjects, listV1Parameters, nil},
-	{http.MethodPut, copyResource, "uploadId", writeBucket, (*handler).uploadPartCopy, partParameters, partCopyHeaders},
-	{http.MethodPut, copyResource, "", writeBucket, (*handler).copyObject, nil, copyHeaders},
-	{http.MethodPost, objectResource, "uploads", writeBucket, (*handler).createMultipartUpload, nil, uploadHeaders},
-	{http.MethodPost, objectResource, "uploadId", writeBucket, (*handler).completeMultipartUpload, nil, completionHeaders},
-	{http.MethodPost, bucketResource, "delete", writeBucket, (*handler).deleteObjects, nil, payloadHeaders},
-	{http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
-	{http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
-	{http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
+	{"GetObjectTagging", http.MethodGet, objectResource, "tagging", readBucket, (*handler).getObjectTagging, nil, nil},
 	{
-		http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{
+		"ListParts", http.MethodGet, objectResource, "uploadId", readBucket,
+		(*handler).listParts, []string{"max-parts", "part-number-marker"}, nil,
+	},
+	{"GetObject", http.MethodGet, objectResource, "", readBucket, (*handler).getObject, getParameters, getHeaders},
+	{"HeadObject", http.MethodHead, objectResource, "", readBucket, (*handler).headObject, getParameters, getHeaders},
+	{"UploadPart", http.MethodPut, objectResource, "uploadId", writeBucket, (*handler).uploadPart, partParameters, payloadHeaders},
+	{"PutObject", http.MethodPut, objectResource, "", writeBucket, (*handler).putObject, nil, putHeaders},
+	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", writeBucket, (*handler).abortMultipartUpload, nil, nil},
+	{"DeleteObject", http.MethodDelete, objectResource, "", writeBucket, (*handler).deleteObject, nil, []string{"if-match"}},
+	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", readBucket, (*handler).listObjectsV2, listV2Parameters, nil},
+	{"GetBucketLocation", http.MethodGet, bucketResource, "location", readBucket, (*handler).getBucketLocation, nil, nil},
+	{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", readBucket, (*handler).getBucketVersioning, nil, nil},
+	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", readBucket, (*handler).listMultipartUploads, uploadsParameters, nil},
+	{"ListObjects", http.MethodGet, bucketResource, "", readBucket, (*handler).listObjects, listV1Parameters, nil},
+	{"UploadPartCopy", http.MethodPut, copyResource, "uploadId", writeBucket, (*handler).uploadPartCopy, partParameters, partCopyHeaders},
+	{"CopyObject", http.MethodPut, copyResource, "", writeBucket, (*handler).copyObject, nil, copyHeaders},
+	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", writeBucket, (*handler).createMultipartUpload, nil, uploadHeaders},
+	{
+		"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", writeBucket,
+		(*handler).completeMultipartUpload, nil, completionHeaders,
+	},
+	{"DeleteObjects", http.MethodPost, bucketResource, "delete", writeBucket, (*handler).deleteObjects, nil, payloadHeaders},
+	{"HeadBucket", http.MethodHead, bucketResource, "", readBucket, (*handler).headBucket, nil, nil},
+	{"CreateBucket", http.MethodPut, bucketResource, "", authenticated, (*handler).createBucket, nil, payloadHeaders},
+	{"DeleteBucket", http.MethodDelete, bucketResource, "", administer, (*handler).deleteBucket, nil, nil},
+	{
+		"ListBuckets", http.MethodGet, serviceResource, "", authenticated, (*handler).listBuckets, []string{
 			"prefix", "max-buckets", "continuation-token", "bucket-region",
 		}, nil,
 	},
@@ -101,7 +109,7 @@ var routes = []route{
 var optionHeaderPrefixes = []string{
 	"if-", "content-range", "x-amz-acl", "x-amz-bucket-", "x-amz-bypass-", "x-amz-checksum-", "x-amz-copy-", "x-amz-expected-", "x-amz-grant-",
 	"x-amz-if-", "x-amz-metadata-", "x-amz-mfa", "x-amz-mp-", "x-amz-object-", "x-amz-rename-", "x-amz-server-side-", "x-amz-source-",
-	"x-amz-storage-", "x-amz-tagging", "x-amz-trailer", "x-amz-website-", "x-amz-write-",
+	"x-amz-storage-", "x-amz-tagging", "x-amz-trailer", "x-amz-website-", "x-amz-write-", "range",
 }
 
 // defaultHeaderValues are accepted on every route, because they ask for what the gateway does anyway.
@@ -151,6 +159,9 @@ func findRoute(r *request) (*route, error) {
 }
 
 func (t *route) checkOptions(r *request) error {
+	if err := t.checkCallName(r); err != nil {
+		return err
+	}
 	for _, field := range r.query {
 		if field.Name != t.subresource && field.Name != "x-id" && field != nullVersion && !slices.Contains(t.parameters, field.Name) {
 			return newNotImplemented("%s with query parameter %q", r.Method, field.Name)
@@ -162,6 +173,21 @@ func (t *route) checkOptions(r *request) error {
 		}
 	}
 	return nil
+}
+
+// checkCallName refuses a request that its sender means as another call.
+// Without its upload ID, an AbortMultipartUpload has the form of a DeleteObject.
+func (t *route) checkCallName(r *request) error {
+	switch name, found := r.findParameter("x-id"); {
+	case !found || name == t.name || r.Method == http.MethodHead:
+		return nil
+	case name == "PutObject" && r.Method == http.MethodPut && r.key != "":
+		return nil // Programs add the parameters of a part or a copy to a presigned PutObject.
+	case slices.ContainsFunc(routes, func(other route) bool { return other.name == name }):
+		return newBadRequest("InvalidRequest", "x-id is %s, but a required parameter is missing: the request has the form of %s", name, t.name)
+	default:
+		return newNotImplemented("the call %.80q", name)
+	}
 }
 
 func (t *route) acceptsHeader(name string) bool {

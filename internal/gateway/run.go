@@ -26,8 +26,6 @@ const (
 	idleTimeout = 5 * time.Minute
 	// stallTimeout closes a connection on which a request or a response makes no progress.
 	stallTimeout = time.Minute
-	// shutdownTimeout is how long requests in progress may continue once the gateway is told to stop.
-	shutdownTimeout = 10 * time.Second
 )
 
 // Run joins the cluster and serves S3 until ShutdownDelay after ctx ends. It then lets the requests in progress finish, and returns nil.
@@ -71,8 +69,10 @@ func checkEncryption(config *Config) error {
 func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	server := http1.Config{
 		Handler: s3Handler.serveHTTP, MaxConnections: maxConnections, StallTimeout: stallTimeout, IdleTimeout: idleTimeout,
-		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: shutdownTimeout, Logger: config.Logger,
+		ShutdownDelay: config.ShutdownDelay, ShutdownTimeout: 2 * stallTimeout, Logger: config.Logger,
+		AddRefusalHeaders: func(response *http1.Response) { addCommonHeaders(response) },
 	}
+	defer s3Handler.failures.flushOmittedIDs()
 	if certificate := s3Handler.metrics.certificate; certificate != nil {
 		server.TLS = certificate.NewServerConfig()
 	}

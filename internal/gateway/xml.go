@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
 
-const s3Namespace = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+const (
+	s3Namespace    = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+)
 
 // document builds an XML response. encoding/xml is too slow for listings, and replaces control characters in keys irreversibly.
 type document struct {
@@ -18,7 +22,7 @@ var documentPool = sync.Pool{New: func() any { return new(document) }}
 
 func newDocument(root, attributes string) *document {
 	d := documentPool.Get().(*document)
-	d.root, d.data = root, append(d.data[:0], `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...)
+	d.root, d.data = root, append(d.data[:0], xmlDeclaration+"<"...)
 	d.data = append(append(append(d.data, root...), attributes...), '>')
 	return d
 }
@@ -71,8 +75,17 @@ func appendETagElement(output []byte, etag string) []byte {
 // sendDocument completes the response and releases d.
 func (r *request) sendDocument(status int, d *document) {
 	d.closeElement(d.root)
-	r.response.AddHeader("Content-Type", "application/xml")
-	r.response.WriteHeader(status, int64(len(d.data)))
-	_, _ = r.response.Write(d.data) // the peer is gone, and the server closes the connection
+	// rclone cannot use a substituted key. After the references that S3 sends, which are not XML, it lists again with encoding-type=url.
+	if d.root == "ListBucketResult" && strings.HasPrefix(r.Header.Get("user-agent"), "rclone/") {
+		d.data = replaceSubstitutesWithReferences(d.data)
+	}
+	data := d.data
+	if r.response.IsChunked() {
+		data = data[len(xmlDeclaration):] // sendKeepAlive has sent it, with status 200
+	} else {
+		r.response.AddHeader("Content-Type", "application/xml")
+		r.response.WriteHeader(status, int64(len(data)))
+	}
+	_, _ = r.response.Write(data) // the peer is gone, and the server closes the connection
 	documentPool.Put(d)
 }

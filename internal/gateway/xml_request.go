@@ -1,9 +1,6 @@
 package gateway
 
-import (
-	"bytes"
-	"encoding/xml"
-)
+import "encoding/xml"
 
 const (
 	// maxDocumentSize allows for 1,000 keys of the greatest length in which every character is escaped.
@@ -25,13 +22,36 @@ func (p *payload) decodeDocument(value any, maxItemCount int) error {
 		return err
 	}
 	// A decoded element takes many times the memory of its text, so the size limit alone is too weak.
-	if tagCount := bytes.Count(data, []byte("<")); tagCount > maxTagsPerItem*maxItemCount {
-		return newBadRequest("MalformedXML", "the body has %d tags, too many for a list of at most %d items", tagCount, maxItemCount)
+	if tagCount := countTagsAndAttributes(data); tagCount > maxTagsPerItem*maxItemCount {
+		return newBadRequest("MalformedXML", "the body has %d tags and attributes, too many for %d items", tagCount, maxItemCount)
 	}
 	if err := xml.Unmarshal(data, value); err != nil {
 		return newBadRequest("MalformedXML", "parse the body: %.200s", err)
 	}
 	return nil
+}
+
+// countTagsAndAttributes returns an upper bound, without decoding data.
+func countTagsAndAttributes(data []byte) (count int) {
+	isInTag, quote := false, byte(0)
+	for _, character := range data {
+		switch {
+		case character == '<':
+			isInTag, quote = true, 0
+			count++
+		case !isInTag:
+		case quote != 0:
+			if character == quote {
+				quote = 0
+			}
+		case character == '"' || character == '\'':
+			quote = character
+			count++
+		case character == '>':
+			isInTag = false
+		}
+	}
+	return count
 }
 
 func refuseElements(elements []xmlElement) error {

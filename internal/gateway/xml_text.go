@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"fmt"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -54,4 +56,23 @@ func restoreSubstitutedBytes(text string) string {
 		text = text[size:]
 	}
 	return string(restored)
+}
+
+// replaceSubstitutesWithReferences turns each substitute into a character reference. If there is any, the result is not well-formed.
+func replaceSubstitutesWithReferences(document []byte) []byte {
+	if !bytes.ContainsFunc(document, func(character rune) bool { return character >= substituteBase }) {
+		return document
+	}
+	var replaced []byte
+	for _, character := range string(document) {
+		switch {
+		case character < substituteBase:
+			replaced = utf8.AppendRune(replaced, character)
+		case character < substituteBase+' ':
+			replaced = fmt.Appendf(replaced, "&#%d;", character-substituteBase)
+		default:
+			replaced = append(replaced, "&#xFFFF;"...) // a reference to this byte's value would be another, valid character
+		}
+	}
+	return replaced
 }

@@ -26,6 +26,17 @@ func (c *Client) ResolveAllocation(ctx context.Context, name string) (Allocation
 	return dereference(c.allocations.get(ctx, name))
 }
 
+// HasCachedAllocation reports whether ResolveAllocation of name needs no controller. The allocation may be deleted since.
+func (c *Client) HasCachedAllocation(name string) bool {
+	_, isExpired := c.allocations.expiredValues.Load(name)
+	return isExpired || c.allocations.getCached(name) != nil
+}
+
+// ReloadAllocation is ResolveAllocation that asks the controllers. If they are unavailable, the cached entry remains.
+func (c *Client) ReloadAllocation(ctx context.Context, name string) (Allocation, error) {
+	return dereference(c.allocations.fetch(ctx, name))
+}
+
 // InvalidateAllocation makes the next ResolveAllocation of name ask the
 // controllers. Call it when members answer that the cached ID is deleted.
 func (c *Client) InvalidateAllocation(name string) { c.allocations.invalidate(name) }

@@ -67,7 +67,7 @@ func (b *body) readDeclared(output []byte) (int, error) {
 	return count, markTruncation(err)
 }
 
-// readChunks checks the trailer's syntax, and ignores its fields.
+// readChunks also reads the trailer.
 func (b *body) readChunks(output []byte) (int, error) {
 	// Within a chunk, this call returns only when its buffer is full.
 	count, err := b.chunks.Read(output[:min(len(output), maxStepSize)])
@@ -77,7 +77,7 @@ func (b *body) readChunks(output []byte) (int, error) {
 	var trailer requestParser
 	lines, err := trailer.readLines(b.connection.reader)
 	if err == nil {
-		_, err = trailer.parseFields(lines)
+		b.connection.request.Trailer, err = trailer.parseFields(lines)
 	}
 	if err == nil {
 		return count, io.EOF

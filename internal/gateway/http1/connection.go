@@ -22,8 +22,8 @@ const (
 	deadlineStepCount = 64
 	// maxStepSize is the most that must be transferred within one StallTimeout. It admits a shard, which so takes one system call.
 	maxStepSize = 256 << 10
-	// lingerTimeout is the time for the peer to read a response. Closing a socket with unread data resets the connection.
-	lingerTimeout = 500 * time.Millisecond
+	// lingerTimeout is the time for a silent peer to read a response. Closing a socket with unread data resets the connection.
+	lingerTimeout = 2 * time.Second
 )
 
 // connection is used by one goroutine at a time, except for closeIfIdle.
@@ -45,7 +45,7 @@ type connection struct {
 }
 
 func newConnection(s *server, accepted net.Conn) *connection {
-	c := &connection{server: s, socket: socket{Conn: netio.Wrap(accepted)}}
+	c := &connection{server: s, socket: socket{Conn: netio.Wrap(accepted), stallTimeout: s.StallTimeout}}
 	c.stream = c.socket.Conn
 	if s.TLS != nil {
 		c.stream = tls.Server(&c.socket, s.TLS)
@@ -92,6 +92,7 @@ func (c *connection) completeHandshake() bool {
 func (c *connection) extendDeadline() {
 	if timeout := c.server.StallTimeout; time.Since(c.progressTime) >= timeout/deadlineStepCount {
 		c.progressTime = time.Now()
+		c.server.hasProgress.Store(true)
 		_ = c.socket.SetDeadline(c.progressTime.Add(timeout)) // the next read or write reports a closed socket
 	}
 }
@@ -135,7 +136,7 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 	}
 	c.response.reset()
 	c.body = newBody(c)
-	c.request.Body, c.request.IsTLS = &c.body, c.server.TLS != nil
+	c.request.Body, c.request.IsTLS, c.request.socket = &c.body, c.server.TLS != nil, &c.socket
 	c.server.Handler(ctx, &c.request, &c.response)
 	switch {
 	case !c.response.finishMessage():
@@ -151,6 +152,9 @@ func (c *connection) serveRequest(ctx context.Context) bool {
 func (c *connection) refuseRequest(refusal *requestError) {
 	c.request = Request{isLast: true}
 	c.response.reset()
+	if c.server.AddRefusalHeaders != nil {
+		c.server.AddRefusalHeaders(&c.response)
+	}
 	c.response.AddHeader("Content-Type", "text/plain; charset=utf-8")
 	c.response.WriteHeader(refusal.status, int64(len(refusal.message)))
 	if _, err := c.response.Write([]byte(refusal.message)); err == nil {
@@ -158,14 +162,18 @@ func (c *connection) refuseRequest(refusal *requestError) {
 	}
 }
 
-// lingerBeforeClose ends the output, and discards the input until the peer closes or lingerTimeout passes.
+// lingerBeforeClose ends the output, and discards the input until the peer closes or is silent for lingerTimeout.
+// Many clients read a response only after they have sent the whole body.
 func (c *connection) lingerBeforeClose() {
 	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
 		_ = secured.CloseWrite()
 	}
 	if tcp, isTCP := c.socket.Conn.Conn.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
-		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, tcp)
+		for isSending := true; isSending; {
+			_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+			count, err := io.Copy(io.Discard, tcp)
+			isSending = count > 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.server.isClosing.Load()
+		}
 	}
 }
 
@@ -179,7 +187,7 @@ func (c *connection) sendMessage(header, data []byte) (err error) {
 			count = min(count, maxGatheredSize)
 			err = c.socket.sendEncrypted(secured, header, data[:count])
 		} else {
-			err = c.socket.WriteWithPrefix(header, data[:count])
+			err = c.socket.sendStep(header, data[:count])
 		}
 		header, data = nil, data[count:]
 	}

@@ -33,9 +33,21 @@ type Request struct {
 	// Body returns io.EOF only at the declared end. Its first read answers "Expect: 100-continue".
 	Body  io.Reader
 	IsTLS bool
+	// Trailer is set at the end of a chunked body.
+	Trailer Header
 
-	isLast, expectsContinue bool
+	socket                            *socket
+	isLast, isLegacy, expectsContinue bool
 }
+
+// HasPeerClosed reports whether the client has closed the connection, or its own output.
+func (r *Request) HasPeerClosed() bool { return r.socket != nil && r.socket.HasPeerClosed() }
+
+// AcceptsChunks reports whether the response may use Response.WriteChunkedHeader.
+func (r *Request) AcceptsChunks() bool { return !r.isLegacy }
+
+// GetPeerAddress returns the client's host:port.
+func (r *Request) GetPeerAddress() string { return r.socket.RemoteAddr().String() }
 
 // requestError is a request that the server refuses. The connection then closes, because the framing is in doubt.
 type requestError struct {
@@ -205,6 +217,7 @@ func (r *Request) parseFraming(isLegacy bool) error {
 	if expectation != "" && !equalsToken(expectation, "100-continue") {
 		return &requestError{http.StatusExpectationFailed, fmt.Sprintf("expect %.80q is not 100-continue", expectation)}
 	}
+	r.isLegacy = isLegacy
 	r.expectsContinue = expectation != "" && !isLegacy
 	r.isLast = isLegacy || httpguts.HeaderValuesContainsToken([]string{r.Header.Get("connection")}, "close")
 	return nil

@@ -2,6 +2,7 @@ package http1
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -21,6 +22,7 @@ type Response struct {
 	// remaining counts down the declared length.
 	remaining    int64
 	isHeaderSent bool
+	isChunked    bool
 	// isLast is decided when the header is sent.
 	isLast bool
 	err    error
@@ -32,6 +34,7 @@ type Response struct {
 
 func (r *Response) reset() {
 	r.fields, r.status, r.remaining, r.isHeaderSent, r.err = r.fields[:0], http.StatusOK, 0, false, nil
+	r.isChunked = false
 }
 
 // AddHeader adds a field, in the given case. It drops an invalid name, and replaces control characters in value with spaces.
@@ -59,11 +62,19 @@ func (r *Response) WriteHeader(status int, contentLength int64) {
 	r.status, r.remaining = status, contentLength
 }
 
+// WriteChunkedHeader is WriteHeader for a body of unknown length, which ends when the handler returns.
+func (r *Response) WriteChunkedHeader(status int) { r.status, r.isChunked = status, true }
+
+// IsChunked reports whether WriteChunkedHeader was called.
+func (r *Response) IsChunked() bool { return r.isChunked }
+
 // Write sends data at once. It discards the body of a response to HEAD.
 func (r *Response) Write(data []byte) (int, error) {
 	switch {
 	case r.err != nil:
 	case r.connection.request.Method == http.MethodHead:
+	case r.isChunked && len(data) > 0:
+		r.err = r.sendData(fmt.Appendf(nil, "%x\r\n%s\r\n", len(data), data))
 	case int64(len(data)) > r.remaining:
 		r.err = errBodyTooLong
 	default:
@@ -78,6 +89,9 @@ func (r *Response) Write(data []byte) (int, error) {
 
 // finishMessage reports whether the whole response is sent.
 func (r *Response) finishMessage() bool {
+	if r.err == nil && r.isChunked {
+		r.err = r.sendData([]byte("0\r\n\r\n"))
+	}
 	if r.err == nil && !r.isHeaderSent {
 		r.err = r.sendData(nil)
 	}
@@ -101,7 +115,9 @@ func (r *Response) appendHeader(output []byte) []byte {
 	}
 	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
 	output = append(append(append(output, ' '), http.StatusText(r.status)...), r.dateField...)
-	if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
+	if r.isChunked {
+		output = append(output, "\r\nTransfer-Encoding: chunked"...)
+	} else if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
 		output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), r.remaining, 10)
 	}
 	if r.isLast {

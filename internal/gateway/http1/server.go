@@ -1,7 +1,7 @@
 // Package http1 is a strict HTTP/1.1 server (RFC 9112) that needs one read and one write for a small request.
 //
-// Unlike net/http, it has no header maps, and starts no goroutine, timer or context for a request. Every response
-// declares its length. Large bodies pass directly between the socket and the handler's buffers. See journal/http-server.md.
+// Unlike net/http, it has no header maps, and starts no goroutine, timer or context for a request. Most responses
+// declare their length. Large bodies pass directly between the socket and the handler's buffers. See journal/http-server.md.
 package http1
 
 import (
@@ -20,13 +20,15 @@ import (
 )
 
 // Handler serves one request. It must not use request or response after it returns.
-// ctx ends with the connection, not with the request, and a disconnect shows only in a read or a write.
+// ctx ends with the connection, not with the request, and a disconnect shows only in a read, a write or Request.HasPeerClosed.
 type Handler func(ctx context.Context, request *Request, response *Response)
 
-// Config configures Serve. Only TLS and ShutdownDelay may be zero.
+// Config configures Serve. Only AddRefusalHeaders, TLS and ShutdownDelay may be zero.
 type Config struct {
 	Handler Handler
-	TLS     *tls.Config
+	// AddRefusalHeaders prepares the response to a request that is too malformed for Handler.
+	AddRefusalHeaders func(*Response)
+	TLS               *tls.Config
 	// MaxConnections is the count beyond which new connections are closed.
 	MaxConnections int
 	// StallTimeout bounds a TLS handshake, a whole request header, and the transfer of each 256 KiB of a body.
@@ -36,7 +38,7 @@ type Config struct {
 	// ShutdownDelay is how long the server keeps serving after its context ends. Meanwhile each response closes
 	// its connection, because closing an idle connection fails a request that is in transit.
 	ShutdownDelay time.Duration
-	// ShutdownTimeout is how long requests in progress may continue after ShutdownDelay.
+	// ShutdownTimeout ends the remaining requests after ShutdownDelay, once none has advanced for this long.
 	ShutdownTimeout time.Duration
 	Logger          *slog.Logger
 }
@@ -45,6 +47,8 @@ type server struct {
 	Config
 	// isDraining is set when ShutdownDelay begins, and isClosing when it ends.
 	isDraining, isClosing atomic.Bool
+	// hasProgress is set whenever a connection moves its deadline.
+	hasProgress atomic.Bool
 	// logLimiter keeps peers from producing a log line for each connection.
 	logLimiter *rate.Limiter
 	goroutines sync.WaitGroup
@@ -90,7 +94,7 @@ func (s *server) startConnection(lifetime context.Context, socket net.Conn) {
 	})
 }
 
-// waitForRequests closes the idle connections, and waits up to ShutdownTimeout for the others.
+// waitForRequests closes the idle connections, and waits for the others while they advance.
 func (s *server) waitForRequests() {
 	s.isClosing.Store(true)
 	s.mutex.Lock()
@@ -103,11 +107,15 @@ func (s *server) waitForRequests() {
 		s.goroutines.Wait()
 		close(isFinished)
 	}()
-	select {
-	case <-isFinished:
-	case <-time.After(s.ShutdownTimeout):
-		s.Logger.Warn("aborting requests that outlasted the shutdown timeout", "timeout", s.ShutdownTimeout)
+	s.hasProgress.Store(true)
+	for s.hasProgress.Swap(false) {
+		select {
+		case <-isFinished:
+			return
+		case <-time.After(s.ShutdownTimeout):
+		}
 	}
+	s.Logger.Warn("aborting requests that made no progress during the shutdown timeout", "timeout", s.ShutdownTimeout)
 }
 
 func (s *server) logWarning(message string, attributes ...any) {

@@ -2,7 +2,10 @@ package http1
 
 import (
 	"crypto/tls"
+	"errors"
+	"os"
 	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
@@ -17,7 +20,25 @@ var recordPool = sync.Pool{New: func() any { return new([]byte) }}
 type socket struct {
 	*netio.Conn
 	// records is set during sendEncrypted.
-	records *[]byte
+	records      *[]byte
+	stallTimeout time.Duration
+}
+
+// sendStep writes prefix and data, or fails at the deadline.
+func (s *socket) sendStep(prefix, data []byte) error {
+	if len(prefix) > 0 {
+		return s.WriteWithPrefix(prefix, data)
+	}
+	sentCount, err := s.Conn.Write(data)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	// Linux wakes a writer only when a third of the send buffer is free, so a slow receiver may have made room unnoticed.
+	_ = s.SetDeadline(time.Now().Add(s.stallTimeout)) // the write reports a closed socket
+	if count, _ := s.TryWrite(data[sentCount:]); sentCount+count == len(data) {
+		return nil
+	}
+	return err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -41,6 +62,5 @@ func (s *socket) sendEncrypted(secured *tls.Conn, header, data []byte) error {
 			return err
 		}
 	}
-	_, err := s.Conn.Write(*s.records)
-	return err
+	return s.sendStep(nil, *s.records)
 }

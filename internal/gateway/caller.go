@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+var errAbandoned = &apiError{
+	http.StatusBadRequest, "RequestTimeout", "the client closed its side of the connection before the response, so the write was not applied",
+}
+
+// requiredGrant is access that a request needs until it ends. allocation is zero for an admin key.
+type requiredGrant struct {
+	allocation cluster.AllocationID
+	access     api.Access
+}
+
+// checkGrants repeats the authorization, because a request can outlast its key or grant. It normally reads only the cache.
+func (r *request) checkGrants() error {
+	for _, grant := range r.grants {
+		err := r.control.AuthorizeKey(r.ctx, r.accessKey, grant.allocation, grant.access)
+		if errors.Is(err, api.ErrPermission) {
+			return newError(http.StatusForbidden, "AccessDenied", "access key %s lost its access during the request", r.accessKey.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCaller precedes each commit. A client that has closed the connection may have
+// repeated the write at another gateway and saved again since, and this write would undo that.
+func (r *request) checkCaller() error {
+	if err := r.checkGrants(); err != nil {
+		return err
+	}
+	if r.HasPeerClosed() {
+		return errAbandoned
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package gateway_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func testRevocationEndsRunningRequests(f *fixture) {
+	admin := f.cluster.NewClient()
+	key, err := admin.CreateKey(f.ctx, api.KeyOptions{Grants: map[string]api.Access{*f.bucket: api.AccessWrite}})
+	require.NoError(f, err)
+	editor := f.withKey(key.ID, key.Secret.Reveal())
+	f.mustPut("master", makeData(largeSize))
+	download, err := editor.s3.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: aws.String("master")})
+	require.NoError(f, err)
+	defer download.Body.Close()
+	remainder, body, result := beginUpload(editor, "file")
+
+	require.NoError(f, admin.RevokeKey(f.ctx, key.ID))
+	require.Eventually(f, func() bool {
+		_, _, err := editor.get("absent", s3.GetObjectInput{})
+		return strings.Contains(err.Error(), "InvalidAccessKeyId")
+	}, time.Minute, 10*time.Millisecond)
+	_, _ = body.Write(remainder)
+	body.Close()
+	require.Error(f, <-result)
+	f.requireAbsent("file")
+	_, err = io.Copy(io.Discard, download.Body)
+	require.ErrorIs(f, err, io.ErrUnexpectedEOF)
+}
+
+// withRawRequests lets send write each signed request to a new connection.
+func (f *fixture) withRawRequests(send func(*http.Request, *net.TCPConn) error) *fixture {
+	return f.withOptions(func(options *s3.Options) {
+		options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+			socket, err := net.Dial("tcp", request.URL.Host)
+			require.NoError(f, err)
+			f.Cleanup(func() { socket.Close() })
+			require.NoError(f, socket.SetDeadline(time.Now().Add(30*time.Second)))
+			require.NoError(f, send(request, socket.(*net.TCPConn)))
+			return http.ReadResponse(bufio.NewReader(socket), request)
+		})
+	})
+}
+
+func testKeyWithoutGrantIsRefusedBeforeItsBody(f *fixture) {
+	key, err := f.cluster.NewClient().CreateKey(f.ctx, api.KeyOptions{})
+	require.NoError(f, err)
+	guest := f.withKey(key.ID, key.Secret.Reveal()).withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		var text strings.Builder
+		require.NoError(f, request.Write(&text))
+		_, err := io.WriteString(socket, strings.Replace(text.String(), "Content-Length: 0", "Transfer-Encoding: chunked", 1))
+		return err
+	})
+	_, err = guest.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
+	f.requireError(err, http.StatusForbidden, "AccessDenied")
+}
+
+func areThreadsStopped(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return !slices.ContainsFunc(paths, func(path string) bool {
+		stat, _ := os.ReadFile(path)
+		return !strings.Contains(string(stat), ") T ")
+	})
+}
+
+func testAbandonedWrites(f *fixture) {
+	f.mustPut("file", makeData(1))
+	// The client closes only its output, so that it sees the response.
+	abandoning := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		f.cluster.Pause("gateway-0")
+		defer f.cluster.Resume("gateway-0")
+		pid := f.cluster.GetProcess("gateway-0").PID
+		require.Eventually(f, func() bool { return areThreadsStopped(pid) }, 20*time.Second, time.Millisecond)
+		return errors.Join(request.Write(socket), socket.CloseWrite())
+	})
+	_, err := abandoning.put("file", makeData(2), s3.PutObjectInput{})
+	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
+	_, err = abandoning.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: aws.String("file")})
+	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
+	f.requireContent("file", makeData(1))
+}
+
+func testBucketActionsAreLogged(f *fixture) {
+	f.mustPut("file", nil)
+	_, err := f.s3.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
+	f.requireError(err, http.StatusConflict, "BucketNotEmpty")
+	caller := ` address=127\S+ caller=` + f.cluster.GetManifest().AccessKey + ` .*allocation=` + *f.bucket
+	expected := regexp.MustCompile("action=CreateBucket" + caller + "(?s:.*)action=DeleteBucket" + caller + " error=")
+	require.Eventually(f, func() bool {
+		log, err := os.ReadFile(f.cluster.GetProcess("gateway-0").LogFile)
+		return err == nil && expected.Match(log)
+	}, 30*time.Second, 10*time.Millisecond)
+}

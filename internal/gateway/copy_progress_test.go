@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/gateway/http1"
+)
+
+func TestSlowCopySendsItsOutcomeAfterAnEarlyHeader(t *testing.T) {
+	serveCopy := func(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+		r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now().Add(-2 * earlyHeaderDelay)}
+		assert.NoError(t, r.newCopyObserver()())
+		if r.Path == "/film/refused" {
+			r.sendError(errPreconditionFailed)
+		} else {
+			r.sendDocument(http.StatusOK, newCopyDocument("CopyObjectResult", "0a", time.Now()))
+		}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := http1.Config{
+		Handler: serveCopy, MaxConnections: 10, StallTimeout: time.Minute, IdleTimeout: time.Minute, ShutdownTimeout: time.Minute,
+		Logger: slog.New(slog.DiscardHandler),
+	}
+	result := make(chan error, 1)
+	go func() { result <- http1.Serve(t.Context(), listener, config) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+
+	sdk := s3.New(s3.Options{
+		BaseEndpoint: aws.String("http://" + listener.Addr().String()), UsePathStyle: true, Region: "ostraka", Retryer: aws.NopRetryer{},
+		Credentials: aws.AnonymousCredentials{},
+	})
+	input := &s3.CopyObjectInput{Bucket: aws.String("film"), Key: aws.String("copy"), CopySource: aws.String("other/source")}
+	output, err := sdk.CopyObject(t.Context(), input)
+	require.NoError(t, err)
+	require.Equal(t, `"0a"`, *output.CopyObjectResult.ETag)
+	require.Equal(t, []string{"chunked"}, middleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).TransferEncoding)
+	input.Key = aws.String("refused")
+	_, err = sdk.CopyObject(t.Context(), input)
+	require.ErrorContains(t, err, "PreconditionFailed")
+}

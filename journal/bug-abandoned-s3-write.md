@@ -1,0 +1,19 @@
+# A resumed gateway applied writes that their clients had abandoned
+
+Status: current
+
+Found by an independent test of the S3 gateway, by a model (`s3_abandoned_put_replaces_later_save`, `s3_put_misses_conflict_during_key_lookup`).
+
+**Symptom.** A PUT timed out at a paused gateway and was repeated at another. After a later save, the first gateway resumed and stored the old content. A PUT
+that waited for the lookup of its key also replaced a later save.
+
+**Cause.** The gateway never checked whether the peer had closed the connection. A write took its base version only after the lookups.
+
+**Fix.** Each write polls for `POLLRDHUP` after its authorization and before its commit. A request that has waited over 3 ms counts from its arrival.
+
+**Alternatives.** Deduplication by `amz-sdk-invocation-id` would need replicated state, and covers only AWS's SDKs.
+
+**Test.** `TestS3/abandoned-writes`.
+
+**Cost.** Two system calls for each write. A client that closes its output before the response gets 400. A proxy that keeps the connection open hides the
+abandonment, and so does a lost FIN. Only Linux has the check.
