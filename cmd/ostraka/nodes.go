@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -13,7 +14,11 @@ import (
 	"github.com/picoleta/ostraka/client"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const (
+	drainPollInterval = 250 * time.Millisecond
+	// livenessTimeout exceeds the time for which the controllers count a silent node as up.
+	livenessTimeout = 10 * time.Second
+)
 
 func newNodesCommand() *cobra.Command {
 	return newParentCommand("nodes", "List, drain and remove storage nodes",
@@ -81,7 +86,7 @@ func newNodesDrainCommand() *cobra.Command {
 				if !mustWait {
 					return nil
 				}
-				return waitForNodes(command, connection, names, (*client.Node).IsEmpty)
+				return waitForNodes(command, connection, names)
 			})
 		},
 	}
@@ -91,10 +96,10 @@ func newNodesDrainCommand() *cobra.Command {
 	return command
 }
 
-// waitForNodes polls until isDone holds for each named node that is not removed.
-func waitForNodes(command *cobra.Command, connection *client.Client, names []string, isDone func(*client.Node) bool) error {
+// waitForNodes polls until each named node is empty or removed.
+func waitForNodes(command *cobra.Command, connection *client.Client, names []string) error {
 	isPending := func(node client.Node) bool {
-		return slices.Contains(names, node.Name) && node.State != client.NodeRemoved && !isDone(&node)
+		return slices.Contains(names, node.Name) && node.State != client.NodeRemoved && !node.IsEmpty()
 	}
 	progress := &drainProgress{command: command, connection: connection, names: names, queriedAt: time.Now()}
 	_, err := pollUntil(command.Context(), drainPollInterval, connection.ListNodes, func(nodes []client.Node) bool {
@@ -117,17 +122,10 @@ func newNodesRemoveCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			return useClient(command, func(connection *client.Client) error {
-				if !isForced {
-					if err := drainRunningNodes(command, connection, names); err != nil {
-						return err
-					}
+				if isForced {
+					return removeNodes(command.Context(), connection, names, true)
 				}
-				for _, name := range names {
-					if err := connection.RemoveNode(command.Context(), name, isForced); err != nil {
-						return err
-					}
-				}
-				return nil
+				return drainAndRemoveNodes(command, connection, names)
 			})
 		},
 	}
@@ -136,25 +134,57 @@ func newNodesRemoveCommand() *cobra.Command {
 	return command
 }
 
-func drainRunningNodes(command *cobra.Command, connection *client.Client, names []string) error {
-	ctx := command.Context()
-	status, err := connection.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	nodes, err := connection.ListNodes(ctx)
-	if err != nil {
-		return err
-	}
-	var running []string
-	for _, node := range nodes {
-		if slices.Contains(names, node.Name) && node.Up && !slices.Contains(status.DownNodes, node.Name) && !node.IsEmpty() {
-			if err := connection.DrainNode(ctx, node.Name); err != nil {
-				return err
-			}
-			command.PrintErrf("draining %s, which has %d allocations\n", escapeText(node.Name), node.Allocations)
-			running = append(running, node.Name)
+func removeNodes(ctx context.Context, connection *client.Client, names []string, isForced bool) error {
+	for _, name := range names {
+		if err := connection.RemoveNode(ctx, name, isForced); err != nil {
+			return err
 		}
 	}
-	return waitForNodes(command, connection, running, func(node *client.Node) bool { return node.IsEmpty() || !node.Up })
+	return nil
+}
+
+// drainAndRemoveNodes completes each drain that it has begun, because a node that goes down meanwhile may only be restarting.
+func drainAndRemoveNodes(command *cobra.Command, connection *client.Client, names []string) error {
+	ctx := command.Context()
+	running, err := listRunningMembers(ctx, connection, names)
+	if err != nil {
+		return err
+	}
+	var draining []string
+	for _, node := range running {
+		if err := connection.DrainNode(ctx, node.Name); err != nil {
+			return err
+		}
+		command.PrintErrf("draining %s, which has %d allocations\n", escapeText(node.Name), node.Allocations)
+		draining = append(draining, node.Name)
+	}
+	// The others go first, because a handover needs the votes of their replacements.
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(draining, name) })
+	if err := removeNodes(ctx, connection, others, false); err != nil {
+		return err
+	}
+	if err := waitForNodes(command, connection, draining); err != nil {
+		return err
+	}
+	return removeNodes(ctx, connection, draining, false)
+}
+
+// listRunningMembers returns the named nodes that send heartbeats and are in a group.
+// One that is up and has not reported is slow or has just stopped, which only its further heartbeats show.
+func listRunningMembers(ctx context.Context, connection *client.Client, names []string) ([]client.Node, error) {
+	status, err := connection.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listUpMembers := func(ctx context.Context) ([]client.Node, error) {
+		nodes, err := connection.ListNodes(ctx)
+		return slices.DeleteFunc(nodes, func(node client.Node) bool {
+			return !slices.Contains(names, node.Name) || !node.Up || node.IsEmpty()
+		}), err
+	}
+	isSilent := func(node client.Node) bool { return slices.Contains(status.DownNodes, node.Name) }
+	deadline := time.Now().Add(livenessTimeout)
+	return pollUntil(ctx, drainPollInterval, listUpMembers, func(nodes []client.Node) bool {
+		return !slices.ContainsFunc(nodes, isSilent) || time.Now().After(deadline)
+	})
 }

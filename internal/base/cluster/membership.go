@@ -50,6 +50,20 @@ func (g *Group) CancelHandover() {
 	}
 }
 
+// FenceProcess ends the part of node's earlier process in the group, because that may still run on a copy of the disk.
+// A member keeps its vote.
+func (g *Group) FenceProcess(node NodeID) {
+	slot, hasReplicas := g.FindReplicaSlot(node)
+	switch {
+	case !hasReplicas:
+	case g.IsHandingOver() && g.Incoming.Slot == slot:
+		g.CancelHandover()
+	case g.Members[slot].Node == node:
+		g.Epoch++
+		g.Members[slot].HandoverEpoch = g.Epoch
+	}
+}
+
 // CancelCopy cancels any handover, and drops the incoming node.
 func (g *Group) CancelCopy() {
 	g.CancelHandover()

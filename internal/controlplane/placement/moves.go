@@ -22,8 +22,23 @@ type Move struct {
 	Target cluster.SlotHolder
 }
 
+// RestrictTargets keeps all slots from the excluded nodes. One that is low on space gets only a vacant slot that no other can take.
+func (p *Planner) RestrictTargets(excluded, lowOnSpace map[cluster.NodeID]bool) {
+	for id, n := range p.nodesByID {
+		n.isExcluded, n.isLowOnSpace = excluded[id], lowOnSpace[id]
+	}
+}
+
+// PlanDrain is PlanReplacement for a member that still works.
+func (p *Planner) PlanDrain(id cluster.GroupID, slot cluster.Slot) (cluster.NodeID, bool) {
+	if !slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.isLowOnSpace && p.groups[id].canAdd(n) }) {
+		return 0, false
+	}
+	return p.PlanReplacement(id, slot)
+}
+
 // PlanReplacement chooses a node for a slot whose member must leave, and counts the slot for it.
-// It prefers the least used failure domain, then a node below its fair load, then the fewest new peers.
+// It prefers a node with free space, then the least used failure domain, then a node below its fair load, then the fewest new peers.
 func (p *Planner) PlanReplacement(id cluster.GroupID, slot cluster.Slot) (cluster.NodeID, bool) {
 	g, fairLoad := p.groups[id], p.getFairLoad()
 	candidates := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !g.canAdd(n) })
@@ -33,6 +48,7 @@ func (p *Planner) PlanReplacement(id cluster.GroupID, slot cluster.Slot) (cluste
 	others := slices.Delete(slices.Clone(g.members[:]), int(slot), int(slot)+1)
 	target := slices.MinFunc(candidates, func(a, b *node) int {
 		return cmp.Or(
+			compareFalseFirst(a.isLowOnSpace, b.isLowOnSpace),
 			cmp.Compare(g.countInDomain(a, slot), g.countInDomain(b, slot)),
 			compareFalseFirst(a.getLoad(0) > fairLoad, b.getLoad(0) > fairLoad),
 			cmp.Compare(a.countExcessPeers(others), b.countExcessPeers(others)),
@@ -55,7 +71,7 @@ func (p *Planner) PlanRebalancing(isEligible func(cluster.NodeID) bool) (moves [
 			groups = append(groups, g)
 		}
 	}
-	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.Up || !isEligible(n.ID) })
+	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.Up || n.isLowOnSpace || !isEligible(n.ID) })
 	fairLoad := p.getFairLoad()
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, func(a, b *node) int { return cmp.Compare(a.getLoad(0), b.getLoad(0)) })
@@ -85,7 +101,9 @@ func findBestMove(target *node, groups []*group, fairLoad float64) (best *candid
 	isUnderloaded := target.getLoad(0) < minShare*fairLoad
 	for _, g := range groups {
 		targetLoad := target.getLoad(g.allocationCount)
-		maySpread := targetLoad <= maxSpreadShare*fairLoad && g.maxDomainCount-g.countInDomain(target, cluster.MemberCount) >= 2
+		// With few groups, a single one can exceed every share.
+		hasRoom := targetLoad <= maxSpreadShare*fairLoad || target.allocationCount == 0
+		maySpread := hasRoom && g.maxDomainCount-g.countInDomain(target, cluster.MemberCount) >= 2
 		if (!isUnderloaded && !maySpread) || !g.canAdd(target) {
 			continue
 		}
@@ -95,7 +113,8 @@ func findBestMove(target *node, groups []*group, fairLoad float64) (best *candid
 			move := candidateMove{
 				g, slot, g.countInDomain(source, slot) - g.countInDomain(target, slot), excessPeerCount, source.getLoad(0) / fairLoad,
 			}
-			evensLoad := isUnderloaded && source.getLoad(-g.allocationCount) >= max(targetLoad, minShare*fairLoad)
+			sourceLoad := source.getLoad(-g.allocationCount)
+			evensLoad := isUnderloaded && sourceLoad >= targetLoad && (sourceLoad >= minShare*fairLoad || move.sourceShare > 1)
 			if ((move.spreadGain >= 0 && evensLoad) || (move.spreadGain > 0 && maySpread)) && (best == nil || move.isBetter(best)) {
 				best = &move
 			}
@@ -133,7 +152,7 @@ func (g *group) isSettled() bool {
 
 // canAdd excludes a former member, because a new slot would erase the fragments that it still keeps.
 func (g *group) canAdd(n *node) bool {
-	if !n.isAvailable() || slices.Contains(g.members[:], n) {
+	if !n.isAvailable() || n.isExcluded || slices.Contains(g.members[:], n) {
 		return false
 	}
 	stored := g.stored

@@ -37,6 +37,8 @@ type node struct {
 	peers           map[*node]struct{}
 	dataSlotCount   int
 	allocationCount int
+	// RestrictTargets sets these.
+	isExcluded, isLowOnSpace bool
 }
 
 type members [cluster.MemberCount]*node

@@ -61,11 +61,11 @@ func TestRaiseAndRegistrationInOneBatchExcludeEachOther(t *testing.T) {
 	node, proof := cluster.Node{ID: 11, Name: "late", Build: oldBuild}, api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: 1}}
 	raisedFirst := newTransaction(newUpgradedState(), nil)
 	raisedFirst.raiseClusterVersion(raisedFirst.findSupportedVersion(3))
-	_, err := raisedFirst.startIncarnation(node, proof)
+	_, err := raisedFirst.startIncarnation(node, proof, nil)
 	require.ErrorIs(t, err, api.ErrIncompatible)
 
 	registeredFirst := newTransaction(newUpgradedState(), nil)
-	_, err = registeredFirst.startIncarnation(node, proof)
+	_, err = registeredFirst.startIncarnation(node, proof, nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, registeredFirst.findSupportedVersion(3))
 }

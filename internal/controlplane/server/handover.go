@@ -93,6 +93,9 @@ func (e *groupEvidence) getCopyReport() api.CopyReport {
 	return e.incoming.Copy
 }
 
+// isSuccessorVolatile reports whether the incoming node would lose its copy if it stopped.
+func (e *groupEvidence) isSuccessorVolatile() bool { return e.incoming != nil && e.incoming.IsVolatile }
+
 // endHandover needs no other member, because a stopped member must not stay so on account of further losses.
 func (s *membershipStep) endHandover(group *cluster.Group, evidence *groupEvidence) {
 	if !group.IsHandingOver() {
@@ -101,7 +104,7 @@ func (s *membershipStep) endHandover(group *cluster.Group, evidence *groupEviden
 	incoming := group.Incoming
 	successor := s.view.nodes[incoming.Node]
 	switch {
-	case evidence.getCopyReport().SyncedStopEpoch == group.StopEpoch && !s.isFailed(successor):
+	case evidence.getCopyReport().SyncedStopEpoch == group.StopEpoch && !s.isFailed(successor) && !evidence.isSuccessorVolatile():
 		group.CompleteHandover()
 		s.addEvent("moved a slot", group, incoming)
 	case !successor.Up || s.timedOut[group.ID]:
@@ -111,13 +114,13 @@ func (s *membershipStep) endHandover(group *cluster.Group, evidence *groupEviden
 }
 
 // cancelObsoleteCopy lets a copy survive a flap of the incoming node, unless the slot has no working member.
-func (s *membershipStep) cancelObsoleteCopy(group *cluster.Group) {
+func (s *membershipStep) cancelObsoleteCopy(group *cluster.Group, evidence *groupEvidence) {
 	if group.Incoming.Node == 0 {
 		return
 	}
 	node := s.view.nodes[group.Incoming.Node]
 	isSlotVacant := !node.Up && s.failed[group.Members[group.Incoming.Slot].Node]
-	if s.isFailed(node) || isDraining(node) || isSlotVacant {
+	if s.isFailed(node) || isDraining(node) || isSlotVacant || evidence.isSuccessorVolatile() {
 		s.cancelCopy(group)
 	}
 }
@@ -137,11 +140,25 @@ func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEviden
 		s.startDrainCopy(group, summary.complete)
 		return
 	}
-	isReady := evidence.getCopyReport().IsReady && evidence.up.Has(group.Incoming.Slot) && !s.unreachable[group.Incoming.Node]
-	if isReady && !group.IsHandingOver() && countOtherVoters(group, summary) >= minVotersForMove {
+	predecessor, successor := s.view.nodes[group.Members[group.Incoming.Slot].Node], group.Incoming.Node
+	isReady := evidence.getCopyReport().IsReady && predecessor.Up && !s.unreachable[successor] && !s.evidence.isLowOnSpace(successor)
+	switch {
+	case group.IsHandingOver():
+	case s.view.isRebalancingIncompleteSlot(group, summary):
+		// A group moves one slot at a time, and this wait may last.
+		if s.view.selectSlots(group, isDraining) != 0 {
+			s.cancelCopy(group)
+		}
+	case isReady && countOtherVoters(group, summary) >= minVotersForMove:
 		group.BeginHandover()
 		s.addEvent("began the handover of a slot", group, group.Incoming)
 	}
+}
+
+// isRebalancingIncompleteSlot reports whether a move that no operator requested would release a member that lacks data.
+// The last copy of that data may be on the member's previous disk, which has merely failed to mount.
+func (t *topology) isRebalancingIncompleteSlot(group *cluster.Group, summary groupSummary) bool {
+	return !(summary.complete | t.selectSlots(group, isDraining)).Has(group.Incoming.Slot)
 }
 
 func countOtherVoters(group *cluster.Group, summary groupSummary) int {
@@ -160,7 +177,7 @@ func (s *membershipStep) startDrainCopy(group *cluster.Group, complete cluster.S
 		draining = up
 	}
 	slot := slices.Collect(draining.All())[0]
-	if target, isFound := s.getPlanner().PlanReplacement(group.ID, slot); isFound {
+	if target, isFound := s.getPlanner().PlanDrain(group.ID, slot); isFound {
 		s.startCopy(group, cluster.SlotHolder{Node: target, Slot: slot})
 	} else {
 		s.releaseFormerAsSpare(group, complete)

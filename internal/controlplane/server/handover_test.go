@@ -230,3 +230,18 @@ func TestFormatOfAHandover(t *testing.T) {
 	members := strings.Repeat(`,{"node":1,"join_epoch":2,"handover_epoch":3}`, 10)[1:]
 	requireRoundTrip[cluster.Group](t, `{"id":1,"epoch":4,"members":[`+members+`],"incoming":{"node":5,"slot":6},"stop_epoch":4}`)
 }
+
+func TestRebalancingKeepsAMemberThatLacksFragments(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{IsReady: true})
+	evidence.members[movedSlot].MissingFragments = 1
+	require.Zero(t, step.planGroup().StopEpoch)
+	step.view.nodes[1].State = cluster.NodeDraining
+	require.Zero(t, step.planGroup().Incoming, "the blocked move yields to a drain")
+}
+
+func TestDrainNeedsNoReportOfThePredecessor(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{IsReady: true})
+	step.view.nodes[predecessorID].State, evidence.members[movedSlot] = cluster.NodeDraining, nil
+	evidence.up.Remove(movedSlot)
+	require.NotZero(t, step.planGroup().StopEpoch)
+}

@@ -20,11 +20,15 @@ type membershipStep struct {
 	// timedOut marks the groups whose handover has lasted for handoverTimeout.
 	timedOut        map[cluster.GroupID]bool
 	shouldRebalance bool
+	// unfit is empty unless the step has been planned once, and chose a node for a slot.
+	unfit unfitNodes
 
 	// planner is nil until it is needed.
 	planner *placement.Planner
 	updated map[cluster.GroupID]*cluster.Group
-	events  []membershipEvent
+	// recreated marks the updated groups that are stored under a new ID.
+	recreated map[cluster.GroupID]bool
+	events    []membershipEvent
 }
 
 type membershipEvent struct {
@@ -49,7 +53,7 @@ func (s *membershipStep) listUnsettledGroups() (groups []*cluster.Group) {
 }
 
 func (s *membershipStep) plan() {
-	s.updated = map[cluster.GroupID]*cluster.Group{}
+	s.updated, s.recreated, s.events, s.planner = map[cluster.GroupID]*cluster.Group{}, map[cluster.GroupID]bool{}, nil, nil
 	for _, id := range slices.Sorted(maps.Keys(s.evidence.groups)) {
 		evidence := s.evidence.groups[id]
 		group, summary := *evidence.group, evidence.summarize()
@@ -58,7 +62,7 @@ func (s *membershipStep) plan() {
 		summary.complete &^= evidence.findIncompleteStaging()
 		s.releaseFormerMembers(&group, summary.complete)
 		s.endHandover(&group, evidence)
-		s.cancelObsoleteCopy(&group)
+		s.cancelObsoleteCopy(&group, evidence)
 		if failed := s.view.selectSlots(&group, s.isFailed); failed != 0 {
 			s.replaceMembers(&group, failed, summary)
 		}
@@ -73,7 +77,10 @@ func (s *membershipStep) plan() {
 		return
 	}
 	for _, move := range s.getPlanner().PlanRebalancing(func(id cluster.NodeID) bool { return s.settled[id] }) {
-		// The planner moves only settled groups, which the survey left out.
+		// The planner takes a group for settled as soon as it has chosen the replacements.
+		if s.updated[move.Group] != nil {
+			continue
+		}
 		group := *s.view.groups[move.Group]
 		s.startCopy(&group, move.Target)
 		s.updated[move.Group] = &group
@@ -101,7 +108,11 @@ func isAvailable(node *cluster.Node) bool { return node.Up && node.State == clus
 // mayReplace needs DataCount other members that vote now. So at most 4 members are non-voting afterwards,
 // and no vote is given up before it is known to be dispensable. A group without allocations needs no vote.
 func (t *topology) mayReplace(id cluster.GroupID, failed, voting cluster.SlotSet) bool {
-	return (voting&^failed).Count() >= cluster.DataCount || t.allocationCounts[id] == 0
+	return hasVotersWithout(failed, voting) || t.allocationCounts[id] == 0
+}
+
+func hasVotersWithout(failed, voting cluster.SlotSet) bool {
+	return (voting &^ failed).Count() >= cluster.DataCount
 }
 
 func (s *membershipStep) replaceMembers(group *cluster.Group, failed cluster.SlotSet, summary groupSummary) {
@@ -118,6 +129,8 @@ func (s *membershipStep) replaceMembers(group *cluster.Group, failed cluster.Slo
 		holder := cluster.SlotHolder{Node: node, Slot: slot}
 		group.AdmitMember(holder)
 		s.addEvent("replaced a failed member", group, holder)
+		// A recovery of the controllers assumes that any DataCount members of an epoch include one that knows the next.
+		s.recreated[group.ID] = !hasVotersWithout(failed, summary.voting)
 	}
 	// A vacant slot needs the incoming node more than a member that still works does.
 	if isVacant && !s.releaseFormerAsSpare(group, summary.complete) && s.canSpareIncoming(group) {
@@ -128,7 +141,7 @@ func (s *membershipStep) replaceMembers(group *cluster.Group, failed cluster.Slo
 // selectReplacement prefers a node that already has fragments of the slot.
 func (s *membershipStep) selectReplacement(group *cluster.Group, slot cluster.Slot) (cluster.NodeID, bool) {
 	for _, holder := range append([]cluster.SlotHolder{group.Incoming}, group.Former...) {
-		if holder.Node != 0 && holder.Slot == slot && isAvailable(s.view.nodes[holder.Node]) {
+		if holder.Node != 0 && holder.Slot == slot && isAvailable(s.view.nodes[holder.Node]) && !s.unfit.volatile[holder.Node] {
 			return holder.Node, true
 		}
 	}
@@ -157,6 +170,7 @@ func (s *membershipStep) getPlanner() *placement.Planner {
 		s.planner = newPlanner(maps.Values(s.view.nodes), maps.Values(s.view.groups), func(id cluster.GroupID) int {
 			return s.view.allocationCounts[id]
 		})
+		s.planner.RestrictTargets(s.unfit.volatile, s.unfit.lowOnSpace)
 	}
 	return s.planner
 }
@@ -166,8 +180,12 @@ func (s *membershipStep) store(t *transaction) error {
 	for id, group := range s.updated {
 		isChanged := func(id cluster.NodeID) bool { return t.nodes.get(id).State != s.view.nodes[id].State }
 		hasFirstAllocation := s.view.allocationCounts[id] == 0 && t.hasAllocations(id)
-		if t.groups.get(id) == s.view.groups[id] && !hasFirstAllocation && !slices.ContainsFunc(group.GetNodes(), isChanged) {
+		switch {
+		case t.groups.get(id) != s.view.groups[id] || hasFirstAllocation || slices.ContainsFunc(group.GetNodes(), isChanged):
+		case !s.recreated[id]:
 			t.putGroup(*group)
+		case t.checkCurrent() == nil: // Otherwise the group may have allocations that the catalog lacks.
+			t.recreateGroup(group)
 		}
 	}
 	return nil

@@ -25,7 +25,8 @@ func newStep() (*membershipStep, *groupEvidence) {
 		evidence.members[slot] = &api.GroupReport{Group: 1, Epoch: 1}
 	}
 	return &membershipStep{
-		view: view, failed: map[cluster.NodeID]bool{}, evidence: &survey{groups: map[cluster.GroupID]*groupEvidence{1: evidence}},
+		view: view, failed: map[cluster.NodeID]bool{},
+		evidence: &survey{first: &round{reports: map[cluster.NodeID]timedReport{}}, groups: map[cluster.GroupID]*groupEvidence{1: evidence}},
 	}, evidence
 }
 
@@ -82,4 +83,31 @@ func TestSecondRoundRequiresTheHighestBaselineVersion(t *testing.T) {
 	evidence.members[0].Active, evidence.members[0].Reached = api.Versions{7: 5}, api.Versions{7: 39}
 	summary := evidence.summarize()
 	require.Equal(t, []int{9, 1}, []int{summary.complete.Count(), summary.laggingCount})
+}
+
+func TestEmptyGroupWithoutVotersContinuesUnderANewID(t *testing.T) {
+	step, _ := newStep()
+	for slot := range cluster.Slot(6) {
+		step.stopMember(slot, true)
+	}
+	s := newState()
+	applyTransaction(t, s, func(pending *transaction) {
+		for _, node := range step.view.nodes {
+			pending.putNode(*node)
+		}
+		pending.putGroup(*step.view.groups[1])
+	})
+	step.view = s.copyTopology()
+	step.plan()
+	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, step.store(pending)) })
+	require.Nil(t, s.groups[1])
+	require.Subset(t, s.groups[2].GetNodes(), []cluster.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15})
+}
+
+func TestRebalancingKeepsAReplacementOfTheSameStep(t *testing.T) {
+	step, _ := newStep()
+	step.shouldRebalance, step.settled = true, map[cluster.NodeID]bool{11: true, 12: true}
+	step.view.nodes[11].FailureDomain, step.view.nodes[12].FailureDomain = "rack-1", "rack-2"
+	step.stopMember(0, true)
+	require.Equal(t, 1, step.planGroup().Joining.Count())
 }

@@ -111,6 +111,10 @@ func (c *controller) removeNode(ctx context.Context, _ caller, request *api.Remo
 		if err != nil {
 			return err
 		}
+		// A removed node that cannot reach the controllers keeps running, so its vote must end in the groups themselves.
+		if node.State != cluster.NodeRemoved && t.base.checkVerified() == nil {
+			t.raiseJoinEpochs(node.ID)
+		}
 		node.State, node.Up = cluster.NodeRemoved, false
 		t.putNode(node)
 		return nil
@@ -146,21 +150,46 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 			"node %q has not been heard since the controllers' recovery, and may have allocations that they do not know. "+
 				"Start or restart it, or accept the loss with --force", name)
 	}
+	// The heartbeats decide, because the report of a node with a slow disk misses the survey.
+	if (node.Up || c.liveness.isConnected(node.ID)) && len(groups) > 0 {
+		return api.NewError(c.getRunningNodeErrorCode(ctx, node.ID), "node %q is running and is in %d groups: drain it first",
+			name, len(groups))
+	}
 	evidence, err := c.surveySubset(ctx, view, groups)
 	if err != nil {
 		return err
 	}
-	if evidence.first.reports[node.ID].NodeReport != nil {
-		return api.NewError(api.ErrInvalidArgument, "node %q is running and is in %d groups: drain it first", name, len(groups))
-	}
 	for _, group := range groups {
-		complete := evidence.groups[group.ID].summarize().complete &^ evidence.groups[group.ID].findIncompleteStaging()
-		if complete.Count() < cluster.DataCount && view.allocationCounts[group.ID] > 0 {
-			return api.NewError(api.ErrInvalidArgument,
-				"node %q may have the last copies of some data: group %d has fewer than %d other members that are up to date. "+
-					"Start its other nodes and wait for repair, or accept the loss with --force",
-				name, group.ID, cluster.DataCount)
+		if err := checkGroupSurvivesRemoval(view, evidence.groups[group.ID], name); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// getRunningNodeErrorCode makes the refusal retryable unless the node reports, because Up lags behind its exit.
+func (c *controller) getRunningNodeErrorCode(ctx context.Context, id cluster.NodeID) api.ErrorCode {
+	if c.reports.collectReports(ctx, map[cluster.NodeID]*api.ReportRequest{id: {IsRepairOnly: true}}).reports[id].NodeReport == nil {
+		return api.ErrUnavailable
+	}
+	return api.ErrInvalidArgument
+}
+
+func checkGroupSurvivesRemoval(view *topology, evidence *groupEvidence, name string) error {
+	group := evidence.group
+	complete := evidence.summarize().complete &^ evidence.findIncompleteStaging()
+	if complete.Count() >= cluster.DataCount || view.allocationCounts[group.ID] == 0 {
+		return nil
+	}
+	code := api.ErrInvalidArgument
+	for slot := range view.selectSlots(group, func(node *cluster.Node) bool { return node.Up }).All() {
+		// A member that is late, or has yet to verify a new epoch, may be complete at the next attempt.
+		if report := evidence.members[slot]; report == nil || report.Unverified || report.Epoch != group.Epoch {
+			code = api.ErrUnavailable
+		}
+	}
+	return api.NewError(code,
+		"node %q may have the last copies of some data: group %d has fewer than %d other members that are up to date. "+
+			"Start its other nodes and wait for repair, or accept the loss with --force",
+		name, group.ID, cluster.DataCount)
 }

@@ -90,6 +90,10 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	step.unreachable = r.findUnreachableSuccessors(ctx, view, step.evidence)
 	r.logUnreachableSuccessors(step)
 	step.plan()
+	if step.hasChosenNode() {
+		step.unfit = r.findUnfitNodes(ctx, view)
+		step.plan()
+	}
 	if len(step.updated) == 0 {
 		return nil
 	}

@@ -167,10 +167,14 @@ func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
 	film := c.createAllocation("film")
+	// Only a member that is already joining may lose its state while the others are down.
+	late := nodes[9]
+	late.setReport(api.GroupReport{Joining: 1})
+	c.restartWithLostState(late)
+	knownEpoch := c.fetchGroup(film.ID.Group).Epoch
 	rollBack := c.copyOnlyController()
 	c.createKey(api.KeyOptions{})
-	// Only the last node sees the epoch that makes it a joining member.
-	late := nodes[9]
+	// Only the last node sees the epoch that makes it join again.
 	for _, node := range nodes[:9] {
 		require.NoError(t, node.Refresh(t.Context()))
 		node.Close()
@@ -181,7 +185,7 @@ func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.
 
 	waitForFive := c.restartNodes(nodes[:5]...)
 	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
-	require.Never(t, func() bool { return c.fetchGroup(film.ID.Group).Epoch != 1 }, 2*recoveryQuietPeriod, recoveryInterval)
+	require.Never(t, func() bool { return c.fetchGroup(film.ID.Group).Epoch != knownEpoch }, 2*recoveryQuietPeriod, recoveryInterval)
 	c.restartNodes(nodes[5])()
 	waitForFive()
 	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, lostEpoch)

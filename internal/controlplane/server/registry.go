@@ -44,7 +44,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		if err := t.checkJoined(from.Peer); err != nil {
 			return api.RegistrationReply{}, err
 		}
-		lostState, err := t.startIncarnation(node, request.Proof)
+		lostState, err := t.startIncarnation(node, request.Proof, c.liveness.isConnected)
 		if err == nil {
 			c.liveness.recordHeartbeat(ctx, getProcess(from))
 			c.repairing.addNode(node.ID)
@@ -71,7 +71,9 @@ func validateRegistration(request *api.NodeRegistration) error {
 
 // startIncarnation judges the proof. New epochs are committed together with the
 // incarnation, so no crash can leave lost state recorded as current without them.
-func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof) (lostState bool, err error) {
+func (t *transaction) startIncarnation(
+	node cluster.Node, proof api.StartupProof, isConnected func(cluster.NodeID) bool,
+) (lostState bool, err error) {
 	if t.isRemoved(node.ID) {
 		return false, newRemovedError(security.RoleNode, node.Name)
 	}
@@ -81,7 +83,8 @@ func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof
 	if err := checkClusterVersion("node "+node.Name, node.Build, t.header.ClusterVersion); err != nil {
 		return false, err
 	}
-	if stored := t.nodes.get(node.ID); stored != nil {
+	stored := t.nodes.get(node.ID)
+	if stored != nil {
 		node.State = stored.State
 	}
 	// After a recovery, the record is the latest that the node or any of its peers has witnessed.
@@ -91,13 +94,18 @@ func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof
 	}
 	if lostState {
 		// Two machines that were given one name must not take turns resetting its slots.
-		if running := t.nodes.get(node.ID); running.Up && running.Address != node.Address {
-			return false, api.NewError(api.ErrUnavailable, "node %q is running at %s with another disk", node.Name, running.Address)
+		if stored.Up && stored.Address != node.Address {
+			return false, api.NewError(api.ErrUnavailable, "node %q is running at %s with another disk", node.Name, stored.Address)
 		}
-		if err := t.checkVoteIsDispensable(node); err != nil {
+		if err := t.checkGroupsAreConfirmed(node.ID); err != nil {
+			return false, err
+		}
+		if err := t.checkVoteIsDispensable(node, isConnected); err != nil {
 			return false, err
 		}
 		t.raiseJoinEpochs(node.ID)
+	} else if stored != nil && stored.Address != node.Address {
+		t.raiseEpochs(node.ID, func(group *cluster.Group) { group.FenceProcess(node.ID) })
 	}
 	t.putNode(node)
 	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
@@ -105,18 +113,28 @@ func (t *transaction) startIncarnation(node cluster.Node, proof api.StartupProof
 	return lostState, nil
 }
 
-// checkVoteIsDispensable makes a node with lost state wait while it would be the fifth non-voting member of a group.
+// checkVoteIsDispensable makes a node with lost state wait until DataCount other members of each of its groups run and vote.
 // Five voters can admit nobody, and a registration makes the node's previous disk old, although that may merely be unmounted.
-// A group with more non-voting members is one whose loss an operator has accepted.
-func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
+// A member that is down does not count, because its disk may be lost.
+func (t *transaction) checkVoteIsDispensable(node cluster.Node, isConnected func(cluster.NodeID) bool) error {
 	for group := range t.groups.scan(t.base.groupsByNode[node.ID]) {
 		nonVoting := t.getNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
-		if isMember && !nonVoting.Has(slot) && nonVoting.Count() == maxReplacedCount && t.base.countAllocations(group.ID) > 0 {
+		isLossAccepted := nonVoting.Count() > maxReplacedCount
+		if !isMember || nonVoting.Has(slot) || isLossAccepted || !t.hasAllocations(group.ID) {
+			continue
+		}
+		voterCount := 0
+		for other := range (cluster.AllSlots &^ nonVoting).All() {
+			if other != slot && isConnected(group.Members[other].Node) {
+				voterCount++
+			}
+		}
+		if voterCount < cluster.DataCount {
 			return api.NewError(api.ErrUnavailable,
-				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. "+
-					"Check that its disk is mounted; if that is lost too, accept the loss with `ostraka nodes remove --force`",
-				node.Name, maxReplacedCount, group.ID)
+				"node %q has an empty or old disk, and %d other members of group %d do not vote yet. Start those that are down, and "+
+					"check that the disks are mounted; if 5 are lost, accept the loss with `ostraka nodes remove --force`",
+				node.Name, cluster.MemberCount-1-voterCount, group.ID)
 		}
 	}
 	return nil
@@ -124,15 +142,23 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node) error {
 
 // raiseJoinEpochs makes the node a joining member of each of its groups, and cancels the handovers to it, whose copies may be gone.
 func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
+	t.raiseEpochs(id, func(group *cluster.Group) {
+		if slot, isMember := group.FindSlot(id); isMember {
+			group.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
+		} else if group.Incoming.Node == id {
+			group.CancelHandover()
+		}
+	})
+}
+
+// raiseEpochs stores each group of the node whose epoch change raises.
+// It omits a group that a recovery has yet to confirm, whose next epoch may have been issued before.
+func (t *transaction) raiseEpochs(id cluster.NodeID, change func(*cluster.Group)) {
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
 		raised := *group
-		if slot, isMember := group.FindSlot(id); isMember {
-			raised.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
-		} else if group.Incoming.Node == id {
-			raised.CancelHandover()
-		}
-		if raised.Epoch != group.Epoch {
-			t.groups.put(raised.ID, raised)
+		change(&raised)
+		if raised.Epoch != group.Epoch && t.header.isConfirmed(group) {
+			t.putGroup(raised)
 		}
 	}
 }

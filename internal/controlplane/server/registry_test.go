@@ -173,7 +173,7 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
 	groupID := c.createAllocation("film").ID.Group
-	for _, node := range nodes {
+	for _, node := range nodes[:4] {
 		node.Close()
 	}
 	registerEmptyDisk := func(node *testNode) error {
@@ -194,6 +194,9 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	for _, node := range nodes[:4] {
 		require.NoError(t, registerEmptyDisk(node))
 	}
+	for _, node := range nodes[4:] {
+		node.Close()
+	}
 	require.ErrorIs(t, registerEmptyDisk(nodes[4]), context.Canceled)
 	require.NoError(t, registerEmptyDisk(nodes[0]), "a joining member loses no further vote")
 
@@ -203,6 +206,34 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: nodes[5].name, Force: true}))
 	require.NoError(t, registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
+}
+
+// registerFirstNode registers node 1 of newStateWithRemovedMember, whose disk has incarnation 1.
+func registerFirstNode(t *testing.T, address string, previous uint64, lastConnected cluster.NodeID) (group *cluster.Group, err error) {
+	s := newStateWithRemovedMember(t, 0)
+	applyTransaction(t, s, func(pending *transaction) {
+		node := *pending.nodes.get(1)
+		node.Address = address
+		pending.disks.put(node.ID, api.DiskPosition{Incarnation: 1})
+		proof := api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: 2}, Previous: previous}
+		_, err = pending.startIncarnation(node, proof, func(id cluster.NodeID) bool { return id <= lastConnected })
+	})
+	return s.groups[1], err
+}
+
+func TestEmptyDiskWaitsForSixRunningVoters(t *testing.T) {
+	group, err := registerFirstNode(t, "", 0, 6)
+	require.ErrorContains(t, err, "4 other members of group 1 do not vote")
+	require.Zero(t, group.Joining)
+	group, err = registerFirstNode(t, "", 0, 7)
+	require.NoError(t, err)
+	require.True(t, group.Joining.Has(0))
+}
+
+func TestRegistrationAtANewAddressFencesTheEarlierProcess(t *testing.T) {
+	group, err := registerFirstNode(t, "moved.invalid:1", 1, 0)
+	require.NoError(t, err)
+	require.Equal(t, cluster.Member{Node: 1, JoinEpoch: 5, HandoverEpoch: 6}, group.Members[0])
 }
 
 type cancelingWriter context.CancelFunc

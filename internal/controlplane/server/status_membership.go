@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -118,10 +117,17 @@ func (w *membershipWaits) findSpareWait(group *cluster.Group, summary groupSumma
 			delete(spares, former.Node)
 		}
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(spares)), isAvailable) {
-		return makeRunningWait("the controller has chosen a spare node")
+	wait := makeBlockedWait("a spare node is up", "add a node, or start one that is down")
+	for id, spare := range spares {
+		switch report := w.evidence.first.reports[id]; {
+		case !isAvailable(spare):
+		case report.isVolatile() || report.isLowOnSpace():
+			wait = makeBlockedWait("a spare node has free space and an intact store", "add a node, or resolve the spare nodes' findings")
+		default:
+			return makeRunningWait("the controller has chosen a spare node")
+		}
 	}
-	return makeBlockedWait("a spare node is up", "add a node, or start one that is down")
+	return wait
 }
 
 func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSummary, failed cluster.SlotSet) membershipWait {
@@ -137,7 +143,7 @@ func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSum
 	switch {
 	case evidence.incoming == nil && w.evidence.first.reports[group.Incoming.Node].NodeReport == nil:
 		return makeBlockedWait("the incoming node "+successor+" is up", "start it, or drain it to have another node chosen")
-	case !evidence.up.Has(slot):
+	case !w.view.nodes[group.Members[slot].Node].Up:
 		return makeBlockedWait(predecessor+" is up to hand over its state", "start it, or remove it if it is lost")
 	case progress.Error != "":
 		return makeBlockedWait(fmt.Sprintf("%s can copy from %s, which fails: %s", successor, predecessor, progress.Error),
@@ -147,10 +153,14 @@ func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSum
 	case w.reachability.isIsolated(group.Incoming.Node) || w.reachability.isCutOffFromGateways(group.Incoming.Node):
 		return makeBlockedWait("the incoming node "+successor+" is reachable",
 			"check its --advertise address and the network, or drain it to have another node chosen")
+	case w.evidence.isLowOnSpace(group.Incoming.Node):
+		return makeBlockedWait("the incoming node "+successor+" has free space", "free space on it, or drain it to have another node chosen")
 	case w.isRepairPaused:
 		return makeBlockedWait("repair is resumed", "run `ostraka repair resume`")
 	case countOtherVoters(group, summary) < minVotersForMove:
 		return w.makeVoterWait(group, minVotersForMove, cluster.AllSlots&^summary.voting)
+	case progress.IsReady && w.view.isRebalancingIncompleteSlot(group, summary):
+		return makeBlockedWait("it has all fragments", "repair ends this, once its previous disk is mounted or lost files are deleted")
 	default:
 		return makeRunningWait("the copy to the incoming node")
 	}

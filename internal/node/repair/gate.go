@@ -25,10 +25,11 @@ type gate struct {
 // installGates leaves out the work that a write or a read may wait for: urgent catch-ups and rollbacks.
 // An installation paces itself, and no pause stops it, because the replica answers nothing meanwhile.
 // Metadata comes before the rest, because it lets the member accept writes again.
+// No pause stops admissions or their catch-ups: a group with four joining members is lost with one more disk.
 func (r *Repairer) installGates() {
-	r.catchUps.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load}
+	r.catchUps.gate = &gate{throttle: r.throttle, isPaused: func() bool { return r.isPaused.Load() && r.admissionCatchUpCount.Load() == 0 }}
 	r.catchUps.getPriority = r.getCatchUpPriority
-	r.admissions.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.mustAdmissionYield}
+	r.admissions.gate = &gate{throttle: r.throttle, isPaused: func() bool { return false }, mustYield: r.mustAdmissionYield}
 	r.rebuilds.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask, hasResources: r.hasBudget}
 	r.rebuilds.getPriority = r.getRebuildPriority
 	r.scrubber.tasks.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasRepairBacklog}
@@ -38,7 +39,6 @@ func (r *Repairer) installGates() {
 func (r *Repairer) SetMaintenance(maintenance cluster.Maintenance) {
 	if r.isPaused.Swap(maintenance.IsRepairPaused) && !maintenance.IsRepairPaused {
 		r.catchUps.wake()
-		r.admissions.wake()
 		r.rebuilds.wake()
 	}
 	r.requestScrub(maintenance.ScrubSerial)

@@ -78,7 +78,7 @@ func TestLostAllocationDoesNotLimitOtherRecoveries(t *testing.T) {
 	require.Zero(t, c.GetStatus(1).TentativeCount)
 }
 
-func TestPausedAdmissionDoesNotDelayARollback(t *testing.T) {
+func TestStalledAdmissionDoesNotDelayARollback(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	for range 20 {
 		c.CreateAllocation()
@@ -90,7 +90,7 @@ func TestPausedAdmissionDoesNotDelayARollback(t *testing.T) {
 	repairer := getRepairer(c, 1)
 	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetBacklog().LaggingCount > 0 }),
 		"an admission requests its catch-up")
-	repairer.SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+	repairer.StallAdmissions()
 	c.DropRequest = nil
 
 	// Only node 1 has this tail.

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// unfitNodes has the nodes that should take no slot, by their own reports.
+type unfitNodes struct {
+	// volatile marks those that lose their data when they stop.
+	volatile, lowOnSpace map[cluster.NodeID]bool
+}
+
+func (c *controller) findUnfitNodes(ctx context.Context, view *topology) unfitNodes {
+	requests := map[cluster.NodeID]*api.ReportRequest{}
+	for id, node := range view.nodes {
+		if isAvailable(node) {
+			requests[id] = &api.ReportRequest{IsRepairOnly: true}
+		}
+	}
+	return c.reports.collectReports(ctx, requests).listUnfitNodes()
+}
+
+func (r *round) listUnfitNodes() unfitNodes {
+	unfit := unfitNodes{map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}}
+	for id, report := range r.reports {
+		unfit.volatile[id], unfit.lowOnSpace[id] = report.isVolatile(), report.isLowOnSpace()
+	}
+	return unfit
+}
+
+func (r timedReport) isVolatile() bool {
+	isMissing := func(finding api.Finding) bool { return finding.Kind == api.FindingStoreFilesMissing }
+	return r.NodeReport != nil && slices.ContainsFunc(r.Findings, isMissing)
+}
+
+func (r timedReport) isLowOnSpace() bool { return r.NodeReport != nil && r.IsLowOnSpace }
+
+func (s *survey) isLowOnSpace(id cluster.NodeID) bool { return s.first.reports[id].isLowOnSpace() }
+
+// hasChosenNode reports whether the plan gives a slot, or its copy, to a node that had neither.
+func (s *membershipStep) hasChosenNode() bool {
+	for id, group := range s.updated {
+		for _, node := range group.GetNodes() {
+			_, hadReplicas := s.view.groups[id].FindReplicaSlot(node)
+			if _, hasReplicas := group.FindReplicaSlot(node); hasReplicas && !hadReplicas {
+				return true
+			}
+		}
+	}
+	return false
+}
