@@ -15,15 +15,13 @@ func TestDeletionWithoutQuorumFreesTheSpace(t *testing.T) {
 	lost := createAllocation(t, c, "lost")
 	waitUntilConverged(t, lost, putFile(t, lost, "file", makeContent("lost", largeFileSize)).Version)
 	members := getMembers(t, lost)
-	emptied, removed, holders, absent := members[:4], members[4], members[5:], members[9]
+	removed, holders, absent := members[:5], members[5:], members[9]
 	for _, name := range holders {
 		require.Greater(t, measureSegments(c, name), int64(maxIdleSegmentBytes), name)
 	}
-	c.Wipe(members[:5]...)
-	c.Start(emptied...)
-	waitUntilTrue(t, "four nodes have rejoined", func() bool { return len(getClusterStatus(c).DownNodes) == 1 })
-	c.MustRun("nodes", "remove", "--force", removed)
-	c.Start(removed)
+	c.Wipe(removed...)
+	c.MustRun(append([]string{"nodes", "remove", "--force"}, removed...)...)
+	c.Start(removed...)
 
 	c.Kill(absent)
 	c.MustRun("allocation", "delete", "--force", "lost")

@@ -46,27 +46,25 @@ func TestSlowNodeIsNamedAndRetired(t *testing.T) {
 	contents.requireReadable(t, c)
 }
 
-func TestForcedRemovalOfTheFifthEmptyNodeLeavesAUsableCluster(t *testing.T) {
+func TestForcedRemovalOfFiveEmptyNodesLeavesAUsableCluster(t *testing.T) {
 	t.Parallel()
 	c := startMembershipCluster(t, 10, time.Hour)
 	fillAllocations(t, c, 1)
 	lost := getMembers(t, c.NewClient().Allocation("project-0"))[:5]
-	fifth := lost[4]
 	c.Wipe(lost...)
-	c.Start(lost[:4]...)
-	waitUntilTrue(t, "four nodes have rejoined", func() bool { return len(getClusterStatus(c).DownNodes) == 1 })
-	c.Start(fifth)
-	waitUntilTrue(t, "the status says what the fifth node waits for", func() bool {
-		return strings.Contains(c.MustRun("status"), "node "+fifth+": runs, but waits to register")
+	c.Start(lost...)
+	waitUntilTrue(t, "the status says what the five nodes wait for", func() bool {
+		return strings.Count(strings.Join(getClusterStatus(c).Causes, "\n"), ": runs, but waits to register") == len(lost)
 	})
-	// The fifth node's previous disk could still return.
-	requireExitCode(t, exitUnavailable, c.Run("allocation", "delete", "--force", "project-0"))
-	require.Contains(t, c.Run("nodes", "remove", fifth).Stderr, "--force")
-
-	c.MustRun("nodes", "remove", "--force", fifth)
-	require.NoError(t, c.GetProcess(fifth).WaitForExit(t.Context()))
-	c.Wipe(fifth)
-	c.Start(fifth)
+	for _, name := range lost {
+		// This node's previous disk could still return.
+		requireExitCode(t, exitUnavailable, c.Run("allocation", "delete", "--force", "project-0"))
+		require.Contains(t, c.Run("nodes", "remove", name).Stderr, "--force")
+		c.MustRun("nodes", "remove", "--force", name)
+		require.NoError(t, c.GetProcess(name).WaitForExit(t.Context()))
+	}
+	c.Wipe(lost...)
+	c.Start(lost...)
 	c.MustRun("allocation", "delete", "--force", "project-0")
 	c.WaitHealthy()
 	fillAllocations(t, c, 1).requireReadable(t, c)

@@ -1,0 +1,19 @@
+# Slots moved to full nodes, and to a node whose files were deleted
+
+Found by an independent test of membership, by a model. Scripts: `membership_drain_hands_slot_to_deleted_store`, `membership_rebalancing_to_full_nodes_stops_saves`.
+
+**Symptom.** A drain handed a slot to a spare that reported `store_files_missing`, so four losses then destroyed a file. A rebalancing to nearly full
+nodes made 11 to 19 of 24 allocations refuse saves.
+
+**Cause.** The planner knew only whether a node was up, and the handover read only the progress of the copy.
+
+**Fix.** A step that chooses a node asks all available nodes for a report, and plans again without the unfit ones. A full node takes only a vacant
+slot that no other can take, because deletions need its vote. No handover begins to a full node, and a volatile successor loses its copy.
+
+**Other options.** Canceling the copy to a node that fills up would free its space, and so select it again without end. That move waits, and the
+status says why.
+
+**Test.** `TestVolatileSuccessorLosesItsCopy`, `TestNoHandoverBeginsToAFullNode`, `TestFullNodeTakesOnlyAVacantSlotAndAVolatileOneNone`.
+
+**Cost.** One more round of small reports for each such step: every 10 s while a full node is below its share, and every 2 s while a drain has only
+unfit spares.
