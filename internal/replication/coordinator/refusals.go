@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// failRefusedSubmissions ends the submissions for which members refuse a whole batch: an outdated prune, or a change that does not fit.
+// It reports whether there were any. The caller then ends the term, so that the other submissions get new batches.
+func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
+	const maxRefusalCount = cluster.MemberCount - cluster.WriteQuorum
+	if t.errors.FindFailed(nil) == 0 {
+		return false
+	}
+	superseded, full := t.errors.FindFailed(wire.GetReplyError(wire.StatusSuperseded, nil)), t.errors.FindFailed(wire.ErrNoSpace)
+	for _, entry := range t.getUndecided() {
+		acceptors := t.getAcceptors(entry.batch.Version)
+		for index, s := range entry.submissions {
+			switch {
+			case s == nil || s.isRecovery:
+				continue
+			case superseded&^acceptors != 0 && s.Operation.IsExpiry():
+				c.failSubmission(s, fmt.Errorf("%w: the retention may have changed since the prune was computed", wire.ErrUnavailable))
+			case (full&^acceptors).Count() > maxRefusalCount && !s.Operation.MayUseWholeReserve() && c.isRefusalFinal(s, entry):
+				c.failSubmission(s, fmt.Errorf("%w: the change does not fit on %d of the allocation's %d nodes; "+
+					"delete fewer files at once, and lower the retention", wire.ErrNoSpace, full.Count(), cluster.MemberCount))
+			default:
+				continue
+			}
+			entry.submissions[index], hasFailed = nil, true
+		}
+	}
+	return hasFailed
+}
+
+// refusalTimeout bounds the wait for the other members' refusals, without which the outcome is unknown.
+const refusalTimeout = 500 * time.Millisecond
+
+func (c *Coordinator) isRefusalFinal(s *Submission, entry *chainEntry) bool {
+	return !s.MayBeApplied() || c.now >= entry.createdAt+refusalTimeout
+}
