@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs all tests. It first installs the S3 clients and the browser tools, and Go downloads the modules. Arguments go to `go test`.
 # With -race, it runs the tests of concurrent code.
-# OSTRAKA_TEST_SET=background selects only the simulator and the mutants, and OSTRAKA_TEST_SET=foreground all others.
+# OSTRAKA_TEST_SET=background selects only the simulator and the mutants, known-bugs the expected failures, and foreground all others.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 # shellcheck source=scripts/background.sh
@@ -17,6 +17,17 @@ background_packages=(./internal/testing/sim ./test/mutants)
 excluded_pattern='/(internal/testing/sim|test/mutants)$'
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test_set=${OSTRAKA_TEST_SET:-all}
+
+# These scripts exhaust resources, so nothing runs beside them. The output says whether each bug still shows.
+test_known_bugs() { # GO_TEST_ARGUMENT...
+	OSTRAKA_KNOWN_BUGS=${OSTRAKA_KNOWN_BUGS:-report} "${go_test[@]}" -v -timeout=0 "-parallel=$((core_count / 4 + 1))" "$@" ./test/knownbugs |
+		grep -Ev '^=== (RUN|PAUSE|CONT)'
+}
+
+if [[ $test_set == known-bugs ]]; then
+	test_known_bugs "$@"
+	exit
+fi
 if [[ $test_set == background ]]; then exec "${go_test[@]}" "$@" "${background_packages[@]}"; fi
 if [[ " $* " == *" -race "* ]]; then
 	test_set=foreground
@@ -46,4 +57,5 @@ status=0
 # A cluster has 14 or more processes, with real timeouts. The defaults of `go test` would start core_count² clusters at once.
 "${go_test[@]}" "-p=$((core_count / 32 + 1))" "-parallel=$((core_count / 8 + 2))" "$@" "${cluster_packages[@]}" || status=$?
 [[ $test_set == foreground ]] || wait_for_background_job || status=$?
+[[ $test_set == foreground ]] || test_known_bugs "$@" || status=$?
 exit "$status"

@@ -10,9 +10,13 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 )
 
-// planMovesToEleventhNode has groupCount groups of one allocation each on ten nodes, in two failure domains.
-func planMovesToEleventhNode(groupCount int, failureDomain string) []Move {
-	nodes, template := []cluster.Node{{ID: 11, FailureDomain: failureDomain, CapacityBytes: 1, Up: true}}, cluster.Group{}
+// planMovesToNewNodes has groupCount groups of one allocation each on ten nodes, in two failure domains.
+func planMovesToNewNodes(groupCount int, failureDomains ...string) []Move {
+	var nodes []cluster.Node
+	for index, domain := range failureDomains {
+		nodes = append(nodes, cluster.Node{ID: cluster.NodeID(index + 11), FailureDomain: domain, CapacityBytes: 1, Up: true})
+	}
+	var template cluster.Group
 	for slot := range template.Members {
 		node := cluster.Node{ID: cluster.NodeID(slot + 1), FailureDomain: fmt.Sprint("rack-", slot%2), CapacityBytes: 1, Up: true}
 		nodes, template.Members[slot].Node = append(nodes, node), node.ID
@@ -27,9 +31,9 @@ func planMovesToEleventhNode(groupCount int, failureDomain string) []Move {
 }
 
 func TestNewNodeTakesSlotsOfFewGroups(t *testing.T) {
-	require.Len(t, planMovesToEleventhNode(5, "rack-0"), 4)
+	require.Len(t, planMovesToNewNodes(5, "rack-0"), 4)
 }
 
 func TestOnlyGroupSpreadsToEmptyNodes(t *testing.T) {
-	require.Len(t, planMovesToEleventhNode(1, "rack-2"), 1)
+	require.Len(t, planMovesToNewNodes(1, "rack-2", "rack-3", "rack-4", "rack-5"), 1)
 }
