@@ -19,9 +19,9 @@ var errBatchEnded = engine.MakeInvalidError("batch is already committed or abort
 // Commit returns ErrConcurrentWrite if, after NewBatch, another write changes one of its paths that has no condition.
 type Batch struct {
 	allocation *Allocation
-	tracker    *engine.BaseTracker
 
 	mutex       sync.Mutex
+	tracker     *engine.BaseTracker
 	mutation    mutation
 	inlineBytes int
 	putCount    int // of Put calls in progress
@@ -42,8 +42,10 @@ func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options Pu
 	var prepared engine.PreparedBody
 	err := validatePut(path, &options)
 	if err == nil {
-		stream := engine.Stream{Reader: body, Size: options.Size, ComputeMD5: options.ComputeMD5}
-		prepared, err = b.allocation.beginCall().PrepareBody(ctx, stream, b.tracker, b.reserveInline, options.makeAttributes)
+		call := b.allocation.beginCall()
+		stream := options.makeStream(ctx, call, body, assumeAllFreed)
+		prepared, err = call.PrepareBody(ctx, stream, b.refreshTracker(), b.reserveInline, options.makeAttributes)
+		prepared.TrimBuffer()
 	}
 	err = b.allocation.wrapError("put", path, err)
 
@@ -60,6 +62,13 @@ func (b *Batch) Put(ctx context.Context, path string, body io.Reader, options Pu
 		b.mutation.addPut(path, options.Condition, &prepared)
 	}
 	return err
+}
+
+func (b *Batch) refreshTracker() *engine.BaseTracker {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tracker = b.tracker.RestartIfFailed()
+	return b.tracker
 }
 
 func (b *Batch) beginPut() error {
@@ -119,7 +128,8 @@ func (b *Batch) Commit(ctx context.Context) (uint64, error) {
 	call := b.allocation.beginCall()
 	m, err := b.endBatch()
 	if err == nil {
-		m.Base, err = call.FinishBase(ctx, b.tracker)
+		m.Operation.Changes = forceConflictChecks(m.Operation.Changes)
+		m.Base, err = call.FinishBase(ctx, b.refreshTracker())
 	}
 	if err != nil {
 		call.Abort(&m.Mutation, err)

@@ -43,6 +43,12 @@ func TestCluster(t *testing.T) {
 		"FileSystem":              testFileSystem,
 		"WriteAfterIdlePeriod":    testWriteAfterIdlePeriod,
 		"ContendingClients":       testContendingClients,
+		"WriteDuringBeforeCommit": testWriteDuringBeforeCommit,
+		"RepeatedPathInBatch":     testRepeatedPathInBatch,
+		"CancellationCause":       testCancellationCause,
+		"IdentityAfterRecreation": testIdentityAfterRecreation,
+		"PrunedFile":              testPrunedFile,
+		"QuotaBeforeUpload":       testQuotaBeforeUpload,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, strings.ToLower(name))) })
 	}

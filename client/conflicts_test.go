@@ -49,7 +49,6 @@ func testBegunWrites(t *testing.T, f *clienttest.Fixture) {
 	foreign.PutFile("source", []byte("foreign"))
 	f.PutFile("source", []byte("source"))
 	firstVersion := f.PutFile("d/target", []byte("first")).Version
-	getError := func(_ any, err error) error { return err }
 	for name, write := range map[string]func(*client.Allocation) error{
 		"put": func(a *client.Allocation) error {
 			return getError(a.PutBytes(ctx, "d/target", []byte("put"), client.PutOptions{}))

@@ -113,7 +113,7 @@ func putCopy(ctx context.Context, call engine.Call, file *File, target string, o
 	if options.ReplaceAttributes {
 		putOptions.Attributes = options.Attributes
 	}
-	prepared, err := receiveBody(ctx, call, target, file, &putOptions)
+	prepared, err := receiveBody(ctx, call, target, file, &putOptions, findFileSize(target))
 	if err != nil {
 		return CopyResult{}, err
 	}

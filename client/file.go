@@ -2,13 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/transfer"
 )
+
+// prunedCheckTimeout bounds what wrapDownloadError adds to a read that fails in an outage.
+const prunedCheckTimeout = time.Second
 
 // File reads one immutable version of a file, and returns only verified data. ReadAt and
 // WriteRangeTo are safe for concurrent use. Read, Seek, WriteTo and Close share a position, and are not.
@@ -31,6 +36,28 @@ type File struct {
 func (f *File) GetInfo() FileInfo { return f.info }
 
 func (f *File) wrapError(err error) error { return f.allocation.wrapError("read", f.info.Path, err) }
+
+// wrapDownloadError tells pruned fragments from unreachable ones, because no retry brings the former back.
+func (f *File) wrapDownloadError(err error) error {
+	if err = f.wrapError(err); !errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	opened := f.allocation
+	if opened.getHandle().GetPinnedVersion() == nil {
+		opened = opened.AtVersion(f.read.Answer.Version)
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, prunedCheckTimeout)
+	defer cancel()
+	if _, statErr := opened.Stat(ctx, f.info.Path); !errors.Is(statErr, ErrVersionPruned) {
+		return err
+	}
+	// A file that is still current keeps its fragments after that version is pruned.
+	current, statErr := (*Allocation)(opened.getHandle().AtCurrentVersion()).Stat(ctx, f.info.Path)
+	if isSuperseded := errors.Is(statErr, ErrNotFound) || (statErr == nil && current.Version != f.info.Version); !isSuperseded {
+		return err
+	}
+	return f.wrapError(ErrVersionPruned)
+}
 
 // clipRange returns the part of length that is readable.
 func (f *File) clipRange(offset, length int64) (int64, error) {
@@ -68,7 +95,7 @@ func (f *File) Read(buffer []byte) (int, error) {
 		}
 		if f.unread, err = f.download.ReadSegment(); err != nil {
 			f.stopDownload()
-			return 0, f.wrapError(err)
+			return 0, f.wrapDownloadError(err)
 		}
 	}
 	readCount := copy(buffer, f.unread)
@@ -143,7 +170,7 @@ func (f *File) WriteRangeTo(output io.Writer, offset, length int64) (int64, erro
 	for totalCount < length {
 		data, err := download.ReadSegment()
 		if err != nil {
-			return totalCount, f.wrapError(err)
+			return totalCount, f.wrapDownloadError(err)
 		}
 		writtenCount, err := writeFully(output, data)
 		totalCount += writtenCount

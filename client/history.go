@@ -29,6 +29,12 @@ func (a *Allocation) AtVersion(version uint64) *Allocation {
 	return (*Allocation)(a.getHandle().AtVersion(version))
 }
 
+// GetTime returns the present time by the clocks of the allocation's members, which date its versions.
+func (a *Allocation) GetTime(ctx context.Context) (time.Time, error) {
+	now, err := a.beginCall().ReadGroupTime(ctx)
+	return now, a.wrapError("read the time of", "", err)
+}
+
 // FindVersionAtTime returns the version that was current at instant, by the clocks of the allocation's members, or ErrVersionPruned.
 func (a *Allocation) FindVersionAtTime(ctx context.Context, instant time.Time) (uint64, error) {
 	// Sub saturates, whereas UnixNano overflows outside the years 1678 to 2262.

@@ -94,7 +94,7 @@ func (u *Upload) putPart(ctx context.Context, call engine.Call, number int, body
 	if err := validatePartNumber(number); err != nil {
 		return PartInfo{}, err
 	}
-	prepared, err := receiveBody(ctx, call, u.info.Path, body, options)
+	prepared, err := receiveBody(ctx, call, u.info.Path, body, options, u.findPartSize(number))
 	if err != nil {
 		return PartInfo{}, err
 	}

@@ -50,10 +50,7 @@ type WriteResult struct {
 // Without a condition, Put returns ErrConcurrentWrite if another write changes path after Put began.
 func (a *Allocation) Put(ctx context.Context, path string, body io.Reader, options PutOptions) (WriteResult, error) {
 	call := a.beginCall()
-	if err := checkQuota(ctx, call, path, options.Size); err != nil {
-		return WriteResult{}, a.wrapError("put", path, err)
-	}
-	prepared, err := receiveBody(ctx, call, path, body, &options)
+	prepared, err := receiveBody(ctx, call, path, body, &options, findFileSize(path))
 	if err != nil {
 		return WriteResult{}, a.wrapError("put", path, err)
 	}
@@ -63,23 +60,33 @@ func (a *Allocation) Put(ctx context.Context, path string, body io.Reader, optio
 
 // PutBytes is Put without a copy of data, which it does not retain.
 func (a *Allocation) PutBytes(ctx context.Context, path string, data []byte, options PutOptions) (WriteResult, error) {
-	if !a.getHandle().ShouldSendInline(ctx, len(data)) {
-		return a.Put(ctx, path, bytes.NewReader(data), options)
+	call := a.getHandle().BeginWriteCall()
+	// Only Put reads the base version while BeforeCommit runs.
+	if options.BeforeCommit != nil || !call.ShouldSendInline(ctx, len(data)) {
+		return (*Allocation)(call.Handle).Put(ctx, path, bytes.NewReader(data), options)
 	}
 	prepared, err := engine.PrepareBytes(data, options.Size, options.makeAttributes)
 	if err != nil {
 		return WriteResult{}, a.wrapError("put", path, err)
 	}
-	result, err := commitPut(ctx, a.beginCall(), path, options.Condition, &prepared)
+	result, err := commitPut(ctx, call, path, options.Condition, &prepared)
 	return result.WriteResult, a.wrapError("put", path, err)
 }
 
-func receiveBody(ctx context.Context, call engine.Call, path string, body io.Reader, options *PutOptions) (engine.PreparedBody, error) {
+func receiveBody(
+	ctx context.Context, call engine.Call, path string, body io.Reader, options *PutOptions, findFreedBytes freedBytesFunc,
+) (engine.PreparedBody, error) {
 	if err := validatePut(path, options); err != nil {
 		return engine.PreparedBody{}, err
 	}
-	stream := engine.Stream{Reader: body, Size: options.Size, ComputeMD5: options.ComputeMD5}
-	return call.ReceiveBody(ctx, path, stream, options.makeAttributes)
+	return call.ReceiveBody(ctx, path, options.makeStream(ctx, call, body, findFreedBytes), options.makeAttributes)
+}
+
+func (o *PutOptions) makeStream(ctx context.Context, call engine.Call, body io.Reader, findFreedBytes freedBytesFunc) engine.Stream {
+	return engine.Stream{
+		Reader: body, Size: o.Size, ComputeMD5: o.ComputeMD5,
+		BeforeStaging: func() error { return checkQuota(ctx, call, o.Size, findFreedBytes) },
+	}
 }
 
 func commitPut(ctx context.Context, call engine.Call, path string, condition Condition, body *engine.PreparedBody) (CopyResult, error) {

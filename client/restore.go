@@ -21,21 +21,26 @@ func (a *Allocation) RestorePrefix(ctx context.Context, prefix string, version u
 }
 
 func (a *Allocation) restoreFiles(ctx context.Context, change history.Change) (result ChangeResult, err error) {
-	call := a.beginCall()
-	base, err := checkVersionGranted(ctx, call, &change)
+	call, onlyPath := a.beginCall(), change.Path
+	if change.Kind == history.ChangeRestorePrefix {
+		onlyPath = ""
+	}
+	begun, err := call.BeginWrite(ctx, onlyPath)
 	if err == nil {
-		result, err = commitChange(ctx, call, &mutation{engine.Mutation{Base: base}}, change)
+		err = checkVersionGranted(ctx, call, &change)
+	}
+	if err == nil {
+		result, err = commitChange(ctx, call.WithHandle(begun), new(mutation), change)
 	}
 	return result, a.wrapError("restore", change.Path, err)
 }
 
 // checkVersionGranted reads at the version, because only that tells whether the key's grant reaches it.
-// It returns the base version of a write that began with this read.
-func checkVersionGranted(ctx context.Context, call engine.Call, change *history.Change) (engine.BaseVersion, error) {
+func checkVersionGranted(ctx context.Context, call engine.Call, change *history.Change) error {
 	query := history.Query{Kind: history.QueryList, Path: change.Path, Limit: 1, AtVersion: true, Version: change.Version}
 	result, err := call.Read(ctx, AccessWrite, coordinator.ReadOptions{Query: query})
 	if err == nil && result.Answer.Status == history.StatusVersionNotGranted {
 		err = engine.ConvertStatus(result.Answer.Status)
 	}
-	return result.Base, err
+	return err
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
+// MaxPathLength is the limit on the bytes of a path or a prefix.
+const MaxPathLength = history.MaxPathLength
+
 // Condition guards one path. All fields that are set must hold, or the write returns ErrConditionFailed.
 // A condition replaces the check for ErrConcurrentWrite on its path, and leaves it in effect on the write's other paths.
 type Condition struct {
@@ -28,6 +31,16 @@ type DeleteOptions struct {
 
 // RenameOptions has the conditions of a rename.
 type RenameOptions struct{ Source, Target Condition }
+
+// BeginWrite returns a handle whose writes count as having begun now, for a change that takes several calls.
+// Each of them returns ErrConcurrentWrite if a write has changed its path since, even one through the same handle.
+func (a *Allocation) BeginWrite(ctx context.Context) (*Allocation, error) {
+	begun, err := a.beginCall().BeginWrite(ctx, "")
+	if err != nil {
+		return nil, a.wrapError("write to", "", err)
+	}
+	return (*Allocation)(begun), nil
+}
 
 // Delete removes a file, and returns the new version of the allocation.
 func (a *Allocation) Delete(ctx context.Context, path string, options DeleteOptions) (uint64, error) {

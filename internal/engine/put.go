@@ -22,6 +22,8 @@ type Stream struct {
 	Size int64
 	// ComputeMD5 makes the ETag of a staged body its MD5.
 	ComputeMD5 bool
+	// BeforeStaging, unless nil, runs once the write has its base version, and can refuse the upload.
+	BeforeStaging func() error
 }
 
 // AttributeFunc runs after the end of a body, and returns the attributes to store. An error cancels the write.
@@ -90,6 +92,9 @@ func (c Call) PrepareBody(
 	}
 	// The read also confirms that the name's ID is not deleted, which could not be repaired once stream is consumed.
 	base, err := c.requireBase(ctx, tracker)
+	if err == nil && stream.BeforeStaging != nil {
+		err = stream.BeforeStaging()
+	}
 	if err != nil {
 		return PreparedBody{}, err
 	}
@@ -106,6 +111,13 @@ func (c Call) PrepareBody(
 		c.AbortBody(&body, err)
 	}
 	return body, err
+}
+
+// TrimBuffer frees the unused capacity of an inline body whose size was unknown, for a caller that keeps many.
+func (b *PreparedBody) TrimBuffer() {
+	if cap(b.payload) > len(b.payload)+len(b.payload)/4 {
+		b.payload = bytes.Clone(b.payload)
+	}
 }
 
 // AbortBody is Abort for a body that belongs to no mutation.

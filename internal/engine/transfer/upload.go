@@ -61,7 +61,7 @@ func (b *StagedBlob) Upload(ctx context.Context, request UploadRequest) (history
 	}
 	defer p.stripeBuffers.returnToPool()
 	defer p.fragmentBuffers.returnToPool()
-	defer context.AfterFunc(ctx, func() { p.upload.Cancel(context.Cause(ctx)) })()
+	defer context.AfterFunc(ctx, func() { p.upload.Cancel(ctx.Err()) })()
 
 	hashed, finished := make(chan history.ETag), make(chan error, 1)
 	go func() { hashed <- p.hashStripes(request.ComputeMD5) }()
@@ -70,7 +70,7 @@ func (b *StagedBlob) Upload(ctx context.Context, request UploadRequest) (history
 	}
 	close(p.unhashed)
 	p.upload.Finish(func(err error) { finished <- err })
-	return <-hashed, cmp.Or(<-finished, context.Cause(ctx))
+	return <-hashed, cmp.Or(<-finished, ctx.Err())
 }
 
 func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"crypto/rand"
+
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// forceConflictChecks returns equivalent changes in which no path that is written twice starts with the file's current content.
+// Members check only the first write of each path, and excuse it if its result equals the concurrent write's.
+// That exception is right only for the path's final result.
+func forceConflictChecks(changes []history.Change) []history.Change {
+	lastWrite, lastRead := make(map[string]int, len(changes)), map[string]int{}
+	for index := range changes {
+		change := &changes[index]
+		lastWrite[change.Path], lastRead[change.Source] = index, index
+		if change.Kind == history.ChangeRename {
+			lastWrite[change.Source] = index
+		}
+	}
+	checked, isWritten := make([]history.Change, 0, len(changes)), map[string]bool{}
+	for index, change := range changes {
+		if path := change.Path; lastWrite[path] > index && !isWritten[path] && change.Kind != history.ChangeDelete {
+			switch {
+			case change.Source != path:
+				checked = append(checked, history.Change{Kind: history.ChangeDelete, Path: path, IgnoreAbsent: true})
+			case change.Kind == history.ChangeRename: // It deletes its source first.
+			case change.ReplaceAttributes || lastRead[path] == index:
+				// No later change sees these attributes.
+				attributes := []history.Attribute{{Key: rand.Text()}}
+				checked = append(checked, history.Change{
+					Kind: history.ChangeCopy, Source: path, Path: path, ReplaceAttributes: true, Attributes: attributes,
+				})
+			default:
+				continue // This copy has no effect, and a later change also requires the file to exist.
+			}
+		}
+		checked = append(checked, change)
+		if lastWrite[change.Path] > index {
+			isWritten[change.Path] = true
+		}
+		if change.Kind == history.ChangeRename {
+			isWritten[change.Source] = true
+		}
+	}
+	return checked
+}
