@@ -80,6 +80,10 @@ func runDevCluster(command *cobra.Command, cluster *devcluster.Cluster, settings
 	if err != nil {
 		return err
 	}
+	for _, process := range manifest.FindRemovedProcesses() {
+		command.PrintErrf("%s was removed from the cluster, and does not run. With an empty %s, it joins anew.\n",
+			process.Name, process.DataDirectory)
+	}
 	err = printResult(command, manifest, func(output io.Writer) { writeDevInstructions(output, command, manifest, isDetached) })
 	if isDetached {
 		return err

@@ -2,8 +2,10 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 func waitUntilListening(ctx context.Context, processes []Process) error {
 	for _, process := range processes {
 		err := pollUntilReady(ctx, []Process{process}, pollInterval, func() error {
+			if process.isRemoved() {
+				return nil
+			}
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", process.Address)
 			if err != nil {
 				return fmt.Errorf("%s does not listen (see %s): %w", process.Name, process.LogFile, err)
@@ -33,13 +38,27 @@ func waitUntilListening(ctx context.Context, processes []Process) error {
 	return nil
 }
 
-// pollUntilReady calls checkReady until it succeeds, one of processes exits or ctx ends.
+// isRemoved reports whether the process has exited because an admin removed it. It is no child, so only its log has the cause.
+func (p *Process) isRemoved() bool {
+	return !p.IsRunning() && strings.Contains(p.ReadLogTail(1), "was removed from the cluster")
+}
+
+// makeExitError has one joined error for each line, which tells the line breaks from those of a name.
+func (p *Process) makeExitError() error {
+	lines := []error{fmt.Errorf("%s exited during start-up. This is the end of %s", p.Name, p.LogFile)}
+	for line := range strings.SplitSeq(p.ReadLogTail(logTailLines), "\n") {
+		lines = append(lines, errors.New(line))
+	}
+	return errors.Join(lines...)
+}
+
+// pollUntilReady calls checkReady until it succeeds, one of processes exits without having been removed, or ctx ends.
 func pollUntilReady(ctx context.Context, processes []Process, interval time.Duration, checkReady func() error) error {
 	for {
 		err := checkReady()
 		for _, process := range processes {
-			if !process.IsRunning() {
-				return fmt.Errorf("%s exited during start-up. The end of %s:\n%s", process.Name, process.LogFile, process.ReadLogTail(logTailLines))
+			if !process.IsRunning() && !process.isRemoved() {
+				return process.makeExitError()
 			}
 		}
 		if err == nil {
@@ -49,6 +68,11 @@ func pollUntilReady(ctx context.Context, processes []Process, interval time.Dura
 			return fmt.Errorf("start-up did not finish (%w): %w", context.Cause(ctx), err)
 		}
 	}
+}
+
+// FindRemovedProcesses returns the processes that do not run because an admin removed them from the cluster.
+func (m *Manifest) FindRemovedProcesses() []Process {
+	return slices.DeleteFunc(slices.Clone(m.Processes), func(process Process) bool { return !process.isRemoved() })
 }
 
 // waitUntilWritable returns once the controllers see every node and gateway, and every group has its write quorum.
@@ -70,6 +94,14 @@ func waitUntilWritable(ctx context.Context, manifest *Manifest) error {
 			return err
 		}
 		settings := manifest.Settings
+		for _, process := range manifest.FindRemovedProcesses() {
+			switch process.Role {
+			case RoleNode:
+				settings.NodeCount--
+			case RoleGateway:
+				settings.GatewayCount--
+			}
+		}
 		if status.NodesUp < settings.NodeCount || status.GatewaysUp < settings.GatewayCount || status.UnavailableAllocations > 0 {
 			return fmt.Errorf("%d of %d nodes and %d of %d gateways are up: %s",
 				status.NodesUp, settings.NodeCount, status.GatewaysUp, settings.GatewayCount, strings.Join(status.Causes, "; "))
