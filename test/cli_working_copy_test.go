@@ -24,8 +24,7 @@ import (
 
 func TestWorkingCopies(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
-	for name, check := range map[string]func(*copyPair){
+	runCopyPairChecks(t, map[string]func(*copyPair){
 		"stale":      checkStaleCopyRevertsNothing,
 		"conflict":   checkConflictLeavesBothSides,
 		"delete":     checkUploadDeletions,
@@ -39,7 +38,12 @@ func TestWorkingCopies(t *testing.T) {
 		"recreated":  checkRecreatedDestination,
 		"snapshot":   checkRecursiveReadsSeeOneVersion,
 		"guards":     checkGuardsOfDestructiveCommands,
-	} {
+	})
+}
+
+func runCopyPairChecks(t *testing.T, checks map[string]func(*copyPair)) {
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {
 			p := &copyPair{T: t, cluster: c.ForSubtest(t), name: name, remote: name + "/tree", second: t.TempDir()}
 			p.allocation = createAllocation(t, p.cluster, name)
@@ -187,8 +191,10 @@ func checkRulesWithoutRecord(p *copyPair) {
 		return directory
 	}
 	downloaded := newCopy()
-	require.Contains(p, p.get(exitConflict, downloaded).Stderr, downloaded+"/b:")
-	require.Equal(p, map[string]string{"a": "a0", "b": "newer", "sub/c": "c0"}, readTree(p.T, downloaded))
+	messages := p.get(exitConflict, downloaded).Stderr
+	require.Contains(p, messages, downloaded+"/a:")
+	require.Contains(p, messages, downloaded+"/b:")
+	require.Equal(p, map[string]string{"a": "older", "b": "newer", "sub/c": "c0"}, readTree(p.T, downloaded))
 
 	// The same rules hold if no record can be written.
 	upload := p.cluster.NewCommand("put", "-r", "--delete", newCopy(), p.remote)
@@ -196,7 +202,7 @@ func checkRulesWithoutRecord(p *copyPair) {
 	result := clustertest.RunCommand(p.T, upload)
 	requireExitCode(p.T, exitConflict, result)
 	require.Contains(p, result.Stderr, "XDG_STATE_HOME")
-	p.requireStored(readTree(p.T, downloaded))
+	p.requireStored(readTree(p.T, p.first))
 }
 
 func checkEditWithEqualSizeAndTime(p *copyPair) {
@@ -222,7 +228,8 @@ func checkEditWithEqualSizeAndTime(p *copyPair) {
 	for index, expectedCount := range []int{0, 2} {
 		unrecorded := p.TempDir()
 		files := writeVersion(unrecorded, fmt.Sprint(2+index))
-		require.Equal(p, expectedCount, runTransfer(p.cluster, "put", "-r", "--checksum", unrecorded, p.remote).Files)
+		p.put(index*exitConflict, unrecorded)
+		require.Equal(p, expectedCount, runTransfer(p.cluster, "put", "-r", "--force", unrecorded, p.remote).Files)
 		requireStored(files)
 	}
 }

@@ -36,7 +36,7 @@ func createAllocation(command *cobra.Command, arguments []string) error {
 		if err != nil {
 			return err
 		}
-		return printResult(command, info, func(output io.Writer) { fmt.Fprintf(output, "created allocation %s\n", escapeText(info.Name)) })
+		return printWriteResult(command, info, func(output io.Writer) { fmt.Fprintf(output, "created allocation %s\n", escapeText(info.Name)) })
 	})
 }
 
@@ -78,7 +78,7 @@ func newAllocationDeleteCommand() *cobra.Command {
 				if err := connection.DeleteAllocation(command.Context(), name, options); err != nil {
 					return err
 				}
-				return printResult(command, map[string]string{"name": name}, func(output io.Writer) {
+				return printWriteResult(command, map[string]string{"name": name}, func(output io.Writer) {
 					fmt.Fprintf(output, "deleted allocation %s\n", escapeText(name))
 				})
 			})
@@ -117,14 +117,19 @@ func newAllocationSetCommand() *cobra.Command {
 			}
 			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
 				if update.Retention != nil && !isForced {
-					if err := checkRetentionUnit(command.Context(), allocation, retention); err != nil {
+					now, err := allocation.GetTime(command.Context())
+					if err != nil {
+						return err
+					}
+					if err := checkRetentionUnit(command.Context(), allocation, retention, now); err != nil {
 						return err
 					}
 				}
 				if err := allocation.UpdateSettings(command.Context(), update); err != nil {
 					return err
 				}
-				return printAllocationSummary(command, allocation)
+				reportUnprintedResult(command, printAllocationSummary(command, allocation))
+				return nil
 			})
 		},
 	}

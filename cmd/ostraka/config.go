@@ -85,3 +85,15 @@ func useAllocation(command *cobra.Command, name string, use func(*client.Allocat
 		return use(allocation)
 	})
 }
+
+// writeRemote is useRemote for a command that reads before it writes. Its conflict check begins now, and a signal waits for its outcome.
+func writeRemote(command *cobra.Command, remote string, use func(allocation *client.Allocation, path string) error) error {
+	return useRemote(command, remote, func(allocation *client.Allocation, path string) error {
+		defer deferSignals(command)()
+		begun, err := allocation.BeginWrite(command.Context())
+		if err != nil {
+			return err
+		}
+		return use(begun, path)
+	})
+}

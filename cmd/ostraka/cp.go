@@ -47,6 +47,16 @@ Within one allocation, a copy of the current version moves no data. For local fi
 			}
 			return useClient(command, func(connection *client.Client) error {
 				r.sourcePath, r.target, r.targetPath = sourcePath, connection.Allocation(targetName), resolveTarget(sourcePath, targetPath)
+				defer deferSignals(command)()
+				// Each file's conflict check begins now, and not at its turn.
+				if r.target, err = r.target.BeginWrite(command.Context()); err != nil {
+					return err
+				}
+				if r.options.Target.IfAbsent {
+					if err := checkTargetAbsent(command.Context(), r.target, r.targetPath); err != nil {
+						return err
+					}
+				}
 				if r.source, err = selector.selectVersion(command.Context(), connection.Allocation(sourceName)); err != nil {
 					return err
 				}
@@ -88,7 +98,7 @@ func (r *copyRequest) copyFile(command *cobra.Command) error {
 	if err != nil {
 		return explainMissingFile(command.Context(), r.source, r.sourcePath, err, "use -r")
 	}
-	return printResult(command, result, func(output io.Writer) {
+	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "copied %s to %s: %d bytes, version %d\n",
 			formatRemote(r.source, r.sourcePath), formatRemote(r.target, r.targetPath), result.Size, result.Version)
 	})
@@ -98,7 +108,7 @@ func (r *copyRequest) copyFile(command *cobra.Command) error {
 func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 	ctx, group := command.Context(), newTransferGroup(command)
 	var files []client.FileInfo
-	for entry, err := range listDirectory(ctx, r.snapshot, r.sourcePath, client.ListOptions{}) {
+	for entry, err := range listPath(ctx, r.snapshot, r.sourcePath, "") {
 		if err != nil {
 			return group.finish("copied", err)
 		}
@@ -110,9 +120,15 @@ func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 	}
 	for _, file := range files {
 		targetPath := makePrefix(r.targetPath) + strings.TrimPrefix(file.Path, makePrefix(r.sourcePath))
+		if file.Path == r.sourcePath && !isDirectoryPath(file.Path) {
+			targetPath = r.targetPath // A file can have the name of the directory, and rm -r deletes both.
+		}
 		if !group.startTask(decodeMetadata(&file).mode, file.Size, func() error {
 			err := r.copyListedFile(ctx, &file, targetPath)
 			group.progress.byteCount.Add(file.Size)
+			if isDirectoryMarker(&file) && errors.Is(err, client.ErrConcurrentWrite) {
+				return nil // Jobs may store different files in one directory at the same time.
+			}
 			return err
 		}) {
 			break

@@ -53,7 +53,8 @@ var errorClasses = []struct {
 	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
 	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files and its history."},
 	{errWorkingCopyConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
-		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones."},
+		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones. " +
+		"Both also take one file or link."},
 	{client.ErrConflict, exitConflict, ""},
 	{client.ErrUnavailable, exitUnavailable, "The request was not applied. 'ostraka status' shows which processes are down."},
 	{
@@ -69,6 +70,7 @@ var errorClasses = []struct {
 	{client.ErrQuotaExceeded, exitFailure, "Delete files, or have an admin raise the quota with 'ostraka allocation set NAME --quota SIZE'."},
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
 	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
+	{client.ErrSizeMismatch, exitFailure, "The file changed during the upload, and was not stored."},
 	{client.ErrInvalid, exitUsage, ""},
 	{context.Canceled, exitFailure, "The command was interrupted."},
 }
@@ -100,7 +102,7 @@ func reportError(command *cobra.Command, err error) int {
 	if errors.As(err, new(loggedError)) {
 		return exitCode
 	}
-	command.PrintErrln("ostraka: " + escapeLines(err.Error()))
+	command.PrintErrln("ostraka: " + escapeError(err))
 	if advice != "" {
 		command.PrintErrln(advice)
 	}

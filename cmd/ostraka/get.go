@@ -47,17 +47,25 @@ and the exit code is 3.`,
 			}
 			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
 				if isRecursive {
-					download.directory, download.prefix = local, makePrefix(path)
-					return download.getPath(command, &selector, allocation, path)
+					return download.getPath(command, &selector, allocation, path, local)
 				}
-				if isDirectoryPath(path) {
-					return newDirectoryError(arguments[0])
-				}
-				allocation, err := selector.selectVersion(command.Context(), allocation)
+				view, err := selector.selectVersion(command.Context(), allocation)
 				if err != nil {
 					return err
 				}
-				return getSingleFile(command, allocation, path, local)
+				if err := checkNotDirectory(command.Context(), view, arguments[0], path); err != nil {
+					return err
+				}
+				if isSymbolicLink(local) {
+					// Following the local link would write the stored link's target, as text, into another file.
+					if isFile, isLink, err := findEntryTypes(command.Context(), view, strings.TrimSuffix(path, linkSuffix)); err != nil {
+						return err
+					} else if isLink && !isFile && filepath.Base(local) == filepath.Base(strings.TrimSuffix(path, linkSuffix)) {
+						download.policy.Force = true
+						return download.getPath(command, &selector, allocation, path, local)
+					}
+				}
+				return getSingleFile(command, view, path, local, !selector.isSet())
 			})
 		},
 	}
@@ -67,61 +75,143 @@ and the exit code is 3.`,
 	return command
 }
 
-func (d *treeDownload) getPath(command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath string) error {
-	version, err := selector.resolveVersion(command.Context(), allocation)
+// checkNotDirectory accepts a path that ends with a slash only if it has data, as an S3 key can.
+func checkNotDirectory(ctx context.Context, allocation *client.Allocation, remote, remotePath string) error {
+	if !isDirectoryPath(remotePath) {
+		return nil
+	}
+	if remotePath != "" {
+		if info, err := allocation.Stat(ctx, remotePath); info.Size > 0 || (err != nil && !isMissingFile(err)) {
+			return err
+		}
+	}
+	return newDirectoryError(remote)
+}
+
+func (d *treeDownload) getPath(
+	command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath, local string,
+) error {
+	ctx := command.Context()
+	view, err := selector.selectVersion(ctx, allocation)
 	if err != nil {
 		return err
 	}
-	d.allocation = allocation.AtVersion(version)
-	isDirectory, err := hasDirectoryOrRoot(command.Context(), d.allocation, remotePath)
+	isDirectory, err := hasDirectoryOrRoot(ctx, view, remotePath)
+	if err != nil {
+		return err
+	}
+	if !isDirectory && strings.HasSuffix(remotePath, linkSuffix) {
+		if info, err := view.Stat(ctx, remotePath); err == nil {
+			remotePath = getLocalName(remotePath, decodeMetadata(&info))
+		}
+	}
+	isFile, isLink, err := findEntryTypes(ctx, view, remotePath)
 	switch {
 	case err != nil:
 		return err
 	case isDirectory:
-		return d.runTransfer(command, "fetched", func(ctx context.Context) error {
-			d.group.summary.Version = version
-			return d.fetchTree(ctx, remotePath)
-		})
-	case d.isDryRun:
-		return fmt.Errorf("directory %s: %w", formatRemote(allocation, remotePath), client.ErrNotFound)
+		d.directory, d.prefix = local, makePrefix(remotePath)
+	case !isFile && !isLink:
+		return fmt.Errorf("%s: %w", formatRemote(allocation, remotePath), client.ErrNotFound)
+	case isStream(command, local) && d.isDryRun:
+		return newUsageError("%s is not a file or a directory, which --dry-run needs", local)
+	case isStream(command, local):
+		return getSingleFile(command, view, remotePath, local, false)
+	case isLink && isSymbolicLink(local) && filepath.Base(local) == path.Base(remotePath):
+		d.selectEntry(local, remotePath)
 	default:
-		return getSingleFile(command, d.allocation, remotePath, d.directory)
+		d.selectEntry(resolveLocalTarget(local, remotePath), remotePath)
 	}
+	d.allocation = allocation
+	return d.runTransfer(command, "fetched", func(ctx context.Context) error {
+		// The version is chosen under the lock. An earlier one could be older than the Bases of the command that held it.
+		version, err := selector.resolveVersion(ctx, allocation)
+		if err != nil {
+			return err
+		}
+		d.allocation, d.group.summary.Version = allocation.AtVersion(version), version
+		if isDirectory && isFile {
+			d.group.skipEntry(remotePath, directoryNameReason)
+		}
+		return d.fetchTree(ctx, remotePath)
+	})
 }
 
-func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string) error {
+// resolveLocalTarget appends the name of remotePath to a local directory.
+func resolveLocalTarget(local, remotePath string) string {
+	if info, err := os.Stat(local); strings.HasSuffix(local, "/") || (err == nil && info.IsDir()) {
+		return strings.TrimSuffix(local, "/") + "/" + path.Base(remotePath)
+	}
+	return local
+}
+
+// findStandardStream returns the standard output or error if local names it, as /dev/stdout does, and otherwise nil.
+// Replacing the file behind it would discard the other output.
+func findStandardStream(command *cobra.Command, local string) io.Writer {
+	if local == standardStream {
+		return command.OutOrStdout()
+	}
+	target, err := os.Stat(local)
+	if err != nil || !isSymbolicLink(local) {
+		return nil
+	}
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if info, err := stream.Stat(); err == nil && os.SameFile(info, target) {
+			return stream
+		}
+	}
+	return nil
+}
+
+// isStream reports whether local is written in place, because a rename would replace a device, a pipe or an open descriptor's file.
+func isStream(command *cobra.Command, local string) bool {
+	info, err := os.Stat(local)
+	if err != nil || info.IsDir() {
+		return false
+	}
+	directory, _ := splitLocalPath(local)
+	parent, _ := os.Stat(directory)
+	descriptors, _ := os.Stat("/dev/fd")
+	return !info.Mode().IsRegular() || os.SameFile(parent, descriptors) || findStandardStream(command, local) != nil
+}
+
+// getSingleFile updates a working copy's record only if isCurrent. An earlier version is a local edit, which put -r stores.
+func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string, isCurrent bool) error {
 	limitStreamMemory()
 	file, err := allocation.Open(command.Context(), remotePath)
 	if err != nil {
 		return explainMissingFile(command.Context(), allocation, remotePath, err, "use -r")
 	}
 	defer io.Closer(file).Close()
-	if local == standardStream {
-		enlargePipe(command.OutOrStdout())
-		_, err := file.WriteTo(command.OutOrStdout())
+	if stream := findStandardStream(command, local); stream != nil {
+		enlargePipe(stream)
+		_, err := file.WriteTo(stream)
 		return err
 	}
 	info, progress := file.GetInfo(), startProgress(command)
+	defer progress.stop()
 	progress.addTotal(0, info.Size)
 	download := makeDownload(file, progress)
+	if isStream(command, local) {
+		return writeDevice(local, download)
+	}
 	metadata := decodeMetadata(&info)
 	metadata.hasMode = metadata.hasMode && metadata.mode.IsRegular()
-	switch target, statErr := os.Stat(local); {
-	case statErr == nil && target.IsDir(), statErr != nil && strings.HasSuffix(local, "/"):
-		err = replaceFileIn(local, path.Base(remotePath), metadata, download)
-	case statErr == nil && !target.Mode().IsRegular():
-		defer progress.stop()
-		return writeDevice(local, download)
-	default:
-		// A symbolic link that the user names is followed, as by cp.
-		if resolved, err := filepath.EvalSymlinks(local); err == nil {
-			local = resolved
-		}
-		err = replaceFileIn(filepath.Dir(local), filepath.Base(local), metadata, download)
+	// A symbolic link that the user names is followed, as by cp.
+	if resolved, err := filepath.EvalSymlinks(local); err == nil {
+		local = resolved
+	} else if isSymbolicLink(local) {
+		return fmt.Errorf("%s is a dangling symbolic link: %w", local, err)
 	}
+	local = resolveLocalTarget(local, remotePath)
+	directory, name := splitLocalPath(local)
+	written, err := replaceFileIn(directory, name, metadata, download)
 	progress.stop()
 	if err != nil {
 		return err
+	}
+	if isCurrent {
+		reportUnsavedRecord(progress, local, recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info))
 	}
 	return printResult(command, info, func(output io.Writer) {
 		fmt.Fprintf(output, "fetched %s: %d bytes, version %d\n", formatRemote(allocation, remotePath), info.Size, info.Version)

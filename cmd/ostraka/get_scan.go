@@ -16,6 +16,8 @@ import (
 // maxLinkTargetLength is Linux's PATH_MAX, less the terminator.
 const maxLinkTargetLength = 4095
 
+const directoryNameReason = "a stored directory has the same name; fetch it without -r"
+
 // downloadScanner reads only the local names that the stored tree has, so its cost does not depend on other local files.
 type downloadScanner struct {
 	*workingCopy
@@ -33,7 +35,11 @@ type fileKey struct {
 func scanDownload(ctx context.Context, w *workingCopy, remotePath string) ([]*workingcopy.File, error) {
 	s := &downloadScanner{workingCopy: w, files: map[fileKey]*workingcopy.File{}}
 	var stored []*workingcopy.File
-	for entry, err := range listDirectory(ctx, w.allocation, remotePath, client.ListOptions{WithAttributes: true}) {
+	entries := listDirectory(ctx, w.allocation, remotePath, client.ListOptions{WithAttributes: true})
+	if w.storedName != "" {
+		entries = statEntry(ctx, w.allocation, remotePath)
+	}
+	for entry, err := range entries {
 		if err != nil {
 			return nil, err
 		}
@@ -48,10 +54,9 @@ func scanDownload(ctx context.Context, w *workingCopy, remotePath string) ([]*wo
 	// The output directory itself may be a symbolic link.
 	info, err := os.Stat(w.directory)
 	s.isLocalDirectory = map[string]bool{"": err == nil && info.IsDir()}
-	if !s.isLocalDirectory[""] {
-		return stored, nil
+	if s.isLocalDirectory[""] {
+		s.setLocal("", info)
 	}
-	s.setLocal("", info)
 	for _, file := range stored {
 		if isDirectory := s.statName(file.Name); isDirectory && !file.Type.IsDir() {
 			s.statChildren(file.Name)
@@ -60,7 +65,30 @@ func scanDownload(ctx context.Context, w *workingCopy, remotePath string) ([]*wo
 	for _, file := range stored {
 		s.skipIfBelowLink(file)
 	}
+	s.skipNamesOfDirectories()
 	return slices.Collect(maps.Values(s.files)), nil
+}
+
+// skipNamesOfDirectories covers a name that is stored both as a directory and as a file or link, which does not exist locally.
+func (s *downloadScanner) skipNamesOfDirectories() {
+	isDirectory := map[string]bool{}
+	for _, file := range s.files {
+		if file.Stored == nil {
+			continue
+		}
+		if file.Type.IsDir() {
+			isDirectory[file.Name] = true
+		}
+		for parent := range workingcopy.IterateParents(file.Name) {
+			isDirectory[parent] = true
+		}
+	}
+	for key, file := range s.files {
+		if isDirectory[file.Name] && !file.Type.IsDir() && file.Local == nil {
+			s.group.skipEntry(file.Stored.Path, directoryNameReason)
+			delete(s.files, key)
+		}
+	}
 }
 
 // findSkipReason relies on the order of a listing, in which a name precedes itself with linkSuffix.

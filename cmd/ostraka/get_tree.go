@@ -13,9 +13,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
@@ -36,6 +33,7 @@ type treeDownload struct {
 	// root confines every write, also against symbolic links.
 	root       *os.Root
 	writeSlots chan struct{}
+	staged     []*stagedFile
 }
 
 func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
@@ -51,28 +49,46 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 		return nil
 	}
 	d.deleteBasesOfAbsentFiles(files)
+	d.record.DeleteAbsentBases(files)
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}
 	defer func() { _ = d.root.Close() }()
+	if err := d.record.BeginLocalWrites(); err != nil {
+		return err
+	}
+	d.hasLocalWrites, d.writeSlots = slices.ContainsFunc(files, needsWrite), make(chan struct{}, parallelWriteCount)
+	directories := d.planDirectories(files)
+	d.recordWidenedDirectories(directories)
+	err = d.writeFiles(ctx, files, directories)
+	// Writing in a directory changes its time and needs its permissions, so children precede their parents. This also follows an error.
+	for _, directory := range slices.Backward(directories) {
+		if directory.isPrepared {
+			d.group.recordResult(fs.ModeDir, 0, d.finishDirectory(directory))
+		}
+	}
+	return cmp.Or(err, d.group.waitForTasks())
+}
+
+func (d *treeDownload) writeFiles(ctx context.Context, files []*workingcopy.File, directories []*directoryUpdate) error {
 	// The existing directories become writable before the deletions, which free the names of the new ones.
-	directories := d.prepareDirectories(files, func(file *workingcopy.File) bool { return file.Local != nil })
+	d.prepareDirectories(directories, false)
+	defer d.removeStagedFiles()
+	if err := d.stageReplacements(ctx, files); err != nil {
+		return err
+	}
 	if err := d.deleteReplacedFiles(files); err != nil {
 		return err
 	}
-	isNew := func(file *workingcopy.File) bool { return file.Local == nil && file.Action == workingcopy.Transfer }
-	directories = append(directories, d.prepareDirectories(files, isNew)...)
+	d.prepareDirectories(directories, true)
+	d.publishStagedFiles(0)
+	err := d.fetchFiles(ctx, files, 0)
 	// Links come last, so that no downloaded link redirects a later write.
-	for _, fileType := range []fs.FileMode{0, fs.ModeSymlink} {
-		if err := d.fetchFiles(ctx, files, fileType); err != nil {
-			return err
-		}
+	d.publishStagedFiles(fs.ModeSymlink)
+	if err != nil {
+		return err
 	}
-	// Writing in a directory changes its time and needs its permissions, so children precede their parents.
-	for _, directory := range slices.Backward(directories) {
-		d.group.recordResult(fs.ModeDir, 0, d.finishDirectory(directory))
-	}
-	return d.group.waitForTasks()
+	return d.fetchFiles(ctx, files, fs.ModeSymlink)
 }
 
 // deleteBasesOfAbsentFiles keeps a later put -r --delete from taking a file that this command fails to fetch for a local deletion.
@@ -98,91 +114,17 @@ func isValidLocalName(name string) bool {
 func getStoredMetadata(stored *workingcopy.Stored) fileMetadata {
 	metadata := fileMetadata{mode: stored.Mode, hasMode: stored.HasMode}
 	if stored.HasModTime {
-		metadata.modTime = time.Unix(0, stored.ModTime)
+		metadata.modTime = stored.ModTime.GetTime()
 	}
 	return metadata
-}
-
-// getDirectoryMetadata leaves the permissions of an existing output directory, and those that the user has changed.
-func getDirectoryMetadata(directory *workingcopy.File) fileMetadata {
-	metadata := getStoredMetadata(directory.Stored)
-	if directory.Name == "" && directory.Local != nil {
-		metadata.hasMode = false
-	} else if directory.Action == workingcopy.Keep {
-		metadata.mode = directory.Local.Mode
-	}
-	return metadata
-}
-
-// prepareDirectories creates the selected stored directories, and returns them.
-// It makes a private directory private before it has content, and a read-only one writable.
-func (d *treeDownload) prepareDirectories(files []*workingcopy.File, isSelected func(*workingcopy.File) bool) []*workingcopy.File {
-	var prepared []*workingcopy.File
-	for _, file := range files {
-		if !file.Type.IsDir() || file.Stored == nil || !isSelected(file) {
-			continue
-		}
-		name, metadata := cmp.Or(file.Name, "."), getDirectoryMetadata(file)
-		err := d.root.MkdirAll(name, 0o777)
-		if err == nil && metadata.hasMode {
-			err = d.root.Chmod(name, metadata.mode.Perm()|0o700)
-		}
-		if err != nil {
-			d.group.skipEntry(file.Stored.Path, err.Error())
-			continue
-		}
-		prepared = append(prepared, file)
-	}
-	return prepared
-}
-
-func (d *treeDownload) finishDirectory(directory *workingcopy.File) error {
-	name, metadata := cmp.Or(directory.Name, "."), getDirectoryMetadata(directory)
-	err := d.root.Chtimes(name, time.Time{}, metadata.modTime)
-	if name == "." && errors.Is(err, fs.ErrPermission) {
-		return nil // The output directory may be a shared one, such as /tmp.
-	}
-	if err == nil && metadata.hasMode {
-		err = d.root.Chmod(name, metadata.mode.Perm())
-	}
-	if err != nil || directory.Action == workingcopy.Keep {
-		return err
-	}
-	info, err := d.root.Lstat(name)
-	if err == nil {
-		directory.Local = workingcopy.NewLocal(info)
-		d.record.SetBase(directory)
-	}
-	return err
-}
-
-// deleteReplacedFiles stops at the first file that it cannot delete, because a link that remains would redirect the writes below its name.
-func (d *treeDownload) deleteReplacedFiles(files []*workingcopy.File) error {
-	for _, file := range slices.Backward(files) {
-		if !isDeletion(file) {
-			continue
-		}
-		var err error
-		if !file.Type.IsDir() {
-			err = d.checkUnchanged(d.root, file.Name, file)
-		}
-		if err == nil {
-			err = d.root.Remove(file.Name)
-		}
-		if err == nil {
-			d.record.DeleteBase(file)
-			d.group.countDeletion(file.Type)
-		} else if !file.Type.IsDir() { // The download that needs the name of a remaining directory reports it.
-			return fmt.Errorf("replace %s: %w", d.getLocalPath(file.Name), err)
-		}
-	}
-	return nil
 }
 
 // checkUnchanged returns errLocalEdit unless name is as the scan saw it. A download can take hours after the scan.
 func (d *treeDownload) checkUnchanged(parent *os.Root, name string, file *workingcopy.File) error {
 	info, err := parent.Lstat(name)
 	switch {
+	case err == nil && info.IsDir():
+		return fmt.Errorf("%s %w", d.getLocalPath(file.Name), errIsDirectory)
 	case d.policy.Force, errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
@@ -202,8 +144,12 @@ func (d *treeDownload) checkUnchanged(parent *os.Root, name string, file *workin
 
 func (d *treeDownload) fetchFiles(ctx context.Context, files []*workingcopy.File, fileType fs.FileMode) error {
 	var downloads []*workingcopy.File
+	isStaged := map[*workingcopy.File]bool{}
+	for _, staged := range d.staged {
+		isStaged[staged.File] = true
+	}
 	for _, file := range files {
-		if file.Action == workingcopy.Transfer && file.Type == fileType {
+		if file.Action == workingcopy.Transfer && file.Type == fileType && !isStaged[file] {
 			downloads = append(downloads, file)
 			d.group.progress.addTotal(1, file.Stored.Size)
 		}
@@ -211,7 +157,6 @@ func (d *treeDownload) fetchFiles(ctx context.Context, files []*workingcopy.File
 	for window := range slices.Chunk(downloads, shuffleWindowLength) {
 		rand.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
 	}
-	d.writeSlots = make(chan struct{}, parallelWriteCount)
 	for _, file := range downloads {
 		if !d.group.startTask(file.Type, file.Stored.Size, func() error { return d.fetchFile(ctx, file) }) {
 			break
@@ -221,61 +166,65 @@ func (d *treeDownload) fetchFiles(ctx context.Context, files []*workingcopy.File
 }
 
 func (d *treeDownload) fetchFile(ctx context.Context, file *workingcopy.File) error {
+	written, err := d.downloadFile(ctx, file, file.Name)
+	if err == nil {
+		file.Local = written
+		d.record.SetBase(file)
+	}
+	return err
+}
+
+// downloadFile writes file under name. It returns localReplacement.written.
+func (d *treeDownload) downloadFile(ctx context.Context, file *workingcopy.File, name string) (*workingcopy.Local, error) {
 	content, err := d.allocation.Open(ctx, file.Stored.Path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer io.Closer(content).Close()
 	if file.Stored.Size <= erasure.InlineLimit { // Its content has arrived, so the slot covers only local calls.
 		d.writeSlots <- struct{}{}
 		defer func() { <-d.writeSlots }()
 	}
-	parent, err := d.openParent(file.Name)
+	parent, err := d.openParent(name)
 	if err != nil {
-		return skipError{file.Stored.Path, err}
+		return nil, skipError{file.Stored.Path, err}
 	}
 	defer func() { _ = parent.Close() }()
-	err = d.replaceLocalFile(parent, file, makeDownload(content, d.group.progress))
-	switch {
-	case errors.Is(err, errLocalEdit):
-		return conflictError{d.getLocalPath(file.Name), errLocalEdit.Error()}
-	case errors.Is(err, errIsDirectory), errors.Is(err, syscall.ENAMETOOLONG):
-		return skipError{file.Stored.Path, err}
-	default:
-		return err
-	}
-}
-
-// replaceLocalFile records the state of the temporary file, so that an edit directly after the rename differs from the Base.
-func (d *treeDownload) replaceLocalFile(parent *os.Root, file *workingcopy.File, download func(io.Writer) error) error {
-	name, hash := path.Base(file.Name), xxh3.New()
-	var written *workingcopy.Local
 	replacement := localReplacement{
-		root: parent, name: name, metadata: getStoredMetadata(file.Stored), isModeExact: true,
-		write: func(output io.Writer) error { return download(io.MultiWriter(output, hash)) },
-		beforeRename: func(temporaryName string) error {
-			info, err := parent.Lstat(temporaryName)
-			if err != nil {
-				return err
-			}
-			written = workingcopy.NewLocal(info)
-			return d.checkUnchanged(parent, name, file)
-		},
+		root: parent, name: path.Base(name), metadata: getStoredMetadata(file.Stored), isModeExact: true,
+		write: makeDownload(content, d.group.progress),
 	}
+	replacement.rename = func(temporaryName string) error { return d.publishFile(parent, temporaryName, replacement.name, file) }
 	replace := replacement.replaceFile
 	if file.Type == fs.ModeSymlink {
 		replace = replacement.replaceLink
 	}
 	if err := replace(); err != nil {
+		return nil, d.classifyLocalError(file, err)
+	}
+	return replacement.written, nil
+}
+
+// publishFile renames the download of file from temporaryName to name, unless that has changed since the scan.
+func (d *treeDownload) publishFile(root *os.Root, temporaryName, name string, file *workingcopy.File) error {
+	if err := d.checkUnchanged(root, name, file); err != nil {
 		return err
 	}
-	if info, err := parent.Lstat(name); err == nil {
-		written.ChangeTime = workingcopy.NewLocal(info).ChangeTime // The rename has changed it.
+	if d.policy.Force {
+		return root.Rename(temporaryName, name)
 	}
-	written.Digest = hash.Sum128().Bytes()
-	file.Local = written
-	d.record.SetBase(file)
-	return nil
+	return renameIfUnchanged(root, temporaryName, name, file.Local)
+}
+
+func (d *treeDownload) classifyLocalError(file *workingcopy.File, err error) error {
+	switch {
+	case errors.Is(err, errLocalEdit):
+		return conflictError{d.getLocalPath(file.Name), err.Error()}
+	case errors.Is(err, errIsDirectory), errors.Is(err, syscall.ENAMETOOLONG):
+		return skipError{file.Stored.Path, err}
+	default:
+		return err
+	}
 }
 
 // openParent saves each operation on name a walk through its directories.

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 var errIsDirectory = errors.New("is a directory")
@@ -25,14 +28,15 @@ func createRoot(directory string) (*os.Root, error) {
 }
 
 // replaceFileIn is replaceFile within directory, which is created if necessary.
-func replaceFileIn(directory, name string, metadata fileMetadata, write func(io.Writer) error) error {
+func replaceFileIn(directory, name string, metadata fileMetadata, write func(io.Writer) error) (*workingcopy.Local, error) {
 	root, err := createRoot(directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = root.Close() }()
 	replacement := localReplacement{root: root, name: name, metadata: metadata, write: write}
-	return replacement.replaceFile()
+	err = replacement.replaceFile()
+	return replacement.written, err
 }
 
 // localReplacement gives name, which has one component, the content that write produces. After an error, name is unchanged.
@@ -43,11 +47,22 @@ type localReplacement struct {
 	// Unless isModeExact, a replacement acts like cp: the umask applies to a new file, and a replaced file keeps its permissions.
 	isModeExact bool
 	write       func(io.Writer) error
-	// beforeRename, unless nil, runs when the temporary file is complete, and can cancel the replacement.
-	beforeRename func(temporaryName string) error
+	// rename, unless nil, replaces the plain rename of the complete temporary file, and can cancel the replacement.
+	rename func(temporaryName string) error
+
+	digest workingcopy.Digest
+	// written is the result: the state of the temporary file, so that an edit directly after the rename differs from it.
+	written *workingcopy.Local
 }
 
 func (r *localReplacement) getPath() string { return filepath.Join(r.root.Name(), r.name) }
+
+func (r *localReplacement) writeContent(output io.Writer) error {
+	hash := xxh3.New()
+	err := r.write(io.MultiWriter(output, hash))
+	r.digest = hash.Sum128().Bytes()
+	return err
+}
 
 func (r *localReplacement) replaceFile() error {
 	permissions, isModeExact := os.FileMode(0o666), r.isModeExact && r.metadata.hasMode
@@ -67,7 +82,7 @@ func (r *localReplacement) replaceFile() error {
 	if err != nil {
 		return fmt.Errorf("create %s: %w", r.getPath(), err)
 	}
-	err = r.write(file)
+	err = r.writeContent(file)
 	if err == nil && (isReplacement || isModeExact) {
 		err = file.Chmod(permissions)
 	}
@@ -75,7 +90,7 @@ func (r *localReplacement) replaceFile() error {
 		err = file.Sync() // A power loss must not destroy both the old and the new content.
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = r.root.Chtimes(temporaryName, time.Time{}, r.metadata.modTime)
+		err = setModTime(r.root, temporaryName, r.metadata.modTime)
 	}
 	return r.publishTemporary(temporaryName, err)
 }
@@ -86,18 +101,18 @@ func (r *localReplacement) replaceLink() error {
 		return fmt.Errorf("%s %w", r.getPath(), errIsDirectory)
 	}
 	var target strings.Builder
-	if err := r.write(&target); err != nil {
+	if err := r.writeContent(&target); err != nil {
 		return err
 	}
 	temporaryName := makeTemporaryName()
 	if err := r.root.Symlink(target.String(), temporaryName); err != nil {
 		return fmt.Errorf("create %s: %w", r.getPath(), err)
 	}
-	return r.publishTemporary(temporaryName, setLinkTime(r.root, temporaryName, r.metadata.modTime))
+	return r.publishTemporary(temporaryName, setModTime(r.root, temporaryName, r.metadata.modTime))
 }
 
-// setLinkTime exists because Root.Chtimes would follow the link. name has one component.
-func setLinkTime(root *os.Root, name string, modTime time.Time) error {
+// setModTime exists because Root.Chtimes follows a link, and overflows outside the years 1678 to 2262.
+func setModTime(root *os.Root, name string, modTime time.Time) error {
 	if modTime.IsZero() {
 		return nil
 	}
@@ -105,12 +120,16 @@ func setLinkTime(root *os.Root, name string, modTime time.Time) error {
 	if err != nil {
 		return err
 	}
-	directory, err := root.Open(".")
+	directory, err := root.Open(filepath.Dir(name))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = directory.Close() }()
-	return unix.UtimesNanoAt(int(directory.Fd()), name, []unix.Timespec{timespec, timespec}, unix.AT_SYMLINK_NOFOLLOW)
+	times := []unix.Timespec{unix.NsecToTimespec(time.Now().UnixNano()), timespec}
+	if err := unix.UtimesNanoAt(int(directory.Fd()), filepath.Base(name), times, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return &os.PathError{Op: "set the time of", Path: name, Err: err}
+	}
+	return nil
 }
 
 var temporaryNamePattern = regexp.MustCompile(`^\.ostraka-[A-Z2-7]{26,}$`)
@@ -119,21 +138,41 @@ func makeTemporaryName() string { return ".ostraka-" + rand.Text() }
 
 // publishTemporary renames temporaryName to name if err is nil, and otherwise removes it.
 func (r *localReplacement) publishTemporary(temporaryName string, err error) error {
-	if err == nil && r.beforeRename != nil {
-		err = r.beforeRename(temporaryName)
-	}
+	var info os.FileInfo
 	if err == nil {
+		info, err = r.root.Lstat(temporaryName)
+	}
+	if err == nil && r.rename != nil {
+		err = r.rename(temporaryName)
+	} else if err == nil {
 		err = r.root.Rename(temporaryName, r.name)
 	}
-	if err != nil {
-		return errors.Join(err, r.root.Remove(temporaryName))
+	if err == nil {
+		r.written = workingcopy.NewLocal(info)
+		r.written.Digest = r.digest
+		updateChangeTime(r.root, r.name, r.written)
+		return nil
 	}
-	return nil
+	if removeErr := r.root.Remove(temporaryName); !errors.Is(removeErr, os.ErrNotExist) {
+		return errors.Join(err, removeErr)
+	}
+	return err
+}
+
+// updateChangeTime follows the rename of written to name, which has changed that time.
+func updateChangeTime(root *os.Root, name string, written *workingcopy.Local) {
+	if info, err := root.Lstat(name); err == nil {
+		written.ChangeTime = workingcopy.NewLocal(info).ChangeTime
+	}
 }
 
 // writeDevice writes to a device or a pipe, such as /dev/null, which a rename would replace.
 func writeDevice(path string, write func(io.Writer) error) error {
-	device, err := os.OpenFile(path, os.O_WRONLY, 0)
+	flags := os.O_WRONLY
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		flags |= os.O_APPEND // It is the file of a descriptor, such as /dev/fd/3.
+	}
+	device, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func limitSequence[T any](items iter.Seq2[T, error], limit uint) iter.Seq2[T, er
 
 func writeLogRecord(output io.Writer, record client.LogRecord) {
 	fmt.Fprintf(output, "version %d  %s  parent %s  %s\n",
-		record.Version, abbreviateHash(record.Hash), abbreviateHash(record.ParentHash), formatTime(record.Time))
+		record.Version, abbreviateHash(record.Hash), abbreviateHash(record.ParentHash), formatVersionTime(record.Time))
 	if len(record.RolledBack) > 0 {
 		fmt.Fprintf(output, "    rollback of batch %s\n", strings.Join(record.RolledBack, ", "))
 	}

@@ -2,12 +2,9 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +12,9 @@ import (
 )
 
 func main() {
-	os.Exit(execute(newRootCommand(), os.Args[1:]))
+	exitCode := execute(newRootCommand(), os.Args[1:])
+	raiseDeferredSignal()
+	os.Exit(exitCode)
 }
 
 // execute runs the command that arguments select, and returns the exit code.
@@ -99,16 +98,4 @@ func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("%w; similar commands: %s", err, strings.Join(suggestions, ", "))
 	}
 	return err
-}
-
-// cancelOnSignal returns a context that SIGINT, SIGTERM or a closed terminal cancels, for a command that must clean up.
-// A second signal ends the process at once.
-func cancelOnSignal(parent context.Context) (context.Context, context.CancelFunc) {
-	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // Handling it would undo nohup.
-		signals = append(signals, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(parent, signals...)
-	context.AfterFunc(ctx, stop)
-	return ctx, stop
 }

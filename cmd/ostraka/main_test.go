@@ -172,10 +172,14 @@ func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
 		require.Equal(t, os.FileMode(0o600), info.Mode())
 	}
 
-	require.ErrorIs(t, replaceFileIn(directory, "file", fileMetadata{}, writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
-	require.ErrorIs(t, replaceFileIn(directory, "new", fileMetadata{}, writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	replaceFile := func(name string, write func(io.Writer) error) error {
+		_, err := replaceFileIn(directory, name, fileMetadata{}, write)
+		return err
+	}
+	require.ErrorIs(t, replaceFile("file", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
+	require.ErrorIs(t, replaceFile("new", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
 	requireOnlyFile("previous")
-	require.NoError(t, replaceFileIn(directory, "file", fileMetadata{}, writeThenReturn(nil)))
+	require.NoError(t, replaceFile("file", writeThenReturn(nil)))
 	requireOnlyFile("next")
 }
 

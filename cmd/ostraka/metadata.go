@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 // A tree is stored in the form of rclone. The attributes are S3 user metadata, a symbolic link
@@ -31,8 +32,8 @@ type fileMetadata struct {
 	modTime time.Time
 }
 
-func makeMetadata(info fs.FileInfo) fileMetadata {
-	return fileMetadata{mode: info.Mode() & (fs.ModeType | fs.ModePerm), hasMode: true, modTime: info.ModTime()}
+func makeMetadata(local *workingcopy.Local) fileMetadata {
+	return fileMetadata{mode: local.Mode, hasMode: true, modTime: local.ModTime.GetTime()}
 }
 
 func (m fileMetadata) encodeAttributes() map[string]string {
@@ -80,11 +81,17 @@ func formatUnixTime(instant time.Time) string {
 
 // parseUnixTime reverses formatUnixTime, or returns the zero time.
 func parseUnixTime(text string) time.Time {
-	sinceEpoch, err := time.ParseDuration(text + "s")
-	if err != nil {
+	whole, fraction, _ := strings.Cut(text, ".")
+	seconds, secondsErr := strconv.ParseInt(whole, 10, 64)
+	nanoseconds, fractionErr := strconv.ParseUint((fraction + "000000000")[:9], 10, 32)
+	switch {
+	case secondsErr != nil || fractionErr != nil:
 		return time.Time{}
+	case strings.HasPrefix(whole, "-"):
+		return time.Unix(seconds, -int64(nanoseconds))
+	default:
+		return time.Unix(seconds, int64(nanoseconds))
 	}
-	return time.Unix(0, 0).Add(sinceEpoch)
 }
 
 // getLocalName returns the name under which a download creates path.

@@ -28,13 +28,13 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 			if sourceName, _, err := parseRemote(arguments[0]); err == nil && sourceName != targetName {
 				return newUsageError("mv works within one allocation; between %q and %q, use cp and rm", sourceName, targetName)
 			}
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
+			return writeRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
 				target = resolveTarget(source, target)
 				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent)
 				if err != nil {
 					return err
 				}
-				return printResult(command, result, func(output io.Writer) {
+				return printWriteResult(command, result, func(output io.Writer) {
 					fmt.Fprintf(output, "renamed %s to %s: version %d\n",
 						formatRemote(allocation, source), formatRemote(allocation, target), result.Version)
 				})
@@ -50,7 +50,16 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 	if err != nil {
 		return client.ChangeResult{}, err
 	}
+	checkTarget := func() error {
+		if !ifAbsent {
+			return nil
+		}
+		return checkTargetAbsent(ctx, allocation, target)
+	}
 	if isFile {
+		if err := checkTarget(); err != nil {
+			return client.ChangeResult{}, err
+		}
 		version, err := allocation.Rename(ctx, source, target, client.RenameOptions{Target: client.Condition{IfAbsent: ifAbsent}})
 		return client.ChangeResult{Version: version, FileCount: 1}, err
 	}
@@ -63,6 +72,9 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 	if strings.HasPrefix(makePrefix(target), makePrefix(source)) {
 		return client.ChangeResult{}, newUsageError("cannot move the directory %s into itself, as %s",
 			formatRemote(allocation, source), formatRemote(allocation, target))
+	}
+	if err := checkTarget(); err != nil {
+		return client.ChangeResult{}, err
 	}
 	return allocation.RenamePrefix(ctx, makePrefix(source), makePrefix(target), client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

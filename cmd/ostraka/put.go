@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -38,21 +40,12 @@ allocation is named and left as it is, and the exit code is 3.`,
 				}
 			}
 			local := arguments[0]
-			info, err := os.Stat(local)
-			isDirectory := local != standardStream && err == nil && info.IsDir()
-			if isDirectory && !isRecursive {
+			if info, err := os.Lstat(local); local != standardStream && err == nil && info.IsDir() && !isRecursive {
 				return newUsageError("%s is a directory; use -r", local)
 			}
-			if !isDirectory && upload.isDryRun {
-				return newUsageError("%s is not a directory, which --dry-run needs", local)
-			}
 			return useRemote(command, arguments[1], func(allocation *client.Allocation, path string) error {
-				if isDirectory {
-					upload.policy.IsUpload, upload.ifAbsent = true, options.Condition.IfAbsent
-					upload.allocation, upload.directory, upload.prefix = allocation, local, makePrefix(path)
-					return upload.runTransfer(command, "stored", upload.putTree)
-				}
-				return putSingleFile(command, allocation, local, path, options)
+				upload.allocation, upload.policy.IsUpload, upload.ifAbsent = allocation, true, options.Condition.IfAbsent
+				return upload.putPath(command, local, path, isRecursive, options)
 			})
 		},
 	}
@@ -70,55 +63,101 @@ allocation is named and left as it is, and the exit code is 3.`,
 	return command
 }
 
-func putSingleFile(command *cobra.Command, allocation *client.Allocation, local, path string, options client.PutOptions) error {
+func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecursive bool, options client.PutOptions) error {
+	filePath := path
 	if isDirectoryPath(path) {
 		if local == standardStream {
 			return newUsageError("standard input has no name; give the remote path as ALLOCATION/PATH")
 		}
-		path += filepath.Base(local)
+		filePath += filepath.Base(local)
 	}
-	limitStreamMemory()
-	var result client.WriteResult
-	put := func(body io.Reader, options client.PutOptions) (err error) {
-		result, err = allocation.Put(command.Context(), path, body, options)
+	fileType, err := u.findSourceType(command.Context(), local, filePath, isRecursive)
+	switch {
+	case err != nil:
 		return err
+	case fileType.IsDir() && !isRecursive:
+		return newUsageError("%s is a directory; use -r", local)
+	case fileType.IsDir():
+		u.directory, u.prefix = local, makePrefix(path)
+	case fileType == fs.ModeSymlink && options.Condition.IfVersion != 0:
+		return newUsageError("--if-version does not apply to the symbolic link %s", local)
+	case fileType == fs.ModeSymlink && !isRecursive:
+		u.policy.Force = !u.ifAbsent
+		u.selectEntry(local, filePath)
+	case fileType == fs.ModeSymlink:
+		u.selectEntry(local, filePath)
+	case fileType.IsRegular() && isRecursive:
+		if local, err = filepath.EvalSymlinks(local); err != nil {
+			return err
+		}
+		u.selectEntry(local, filePath)
+	case u.isDryRun:
+		return newUsageError("%s is not a file or a directory, which --dry-run needs", local)
+	default:
+		return putSingleFile(command, u.allocation, local, filePath, options)
+	}
+	defer deferSignals(command)()
+	return u.runTransfer(command, "stored", u.putTree)
+}
+
+// findSourceType follows a symbolic link that the user names, unless its name is stored as a link too, or -r meets a dangling one.
+func (u *treeUpload) findSourceType(ctx context.Context, local, path string, isRecursive bool) (fs.FileMode, error) {
+	if local == standardStream {
+		return fs.ModeNamedPipe, nil
+	}
+	info, statErr := os.Stat(local)
+	if isSymbolicLink(local) && filepath.Base(local) == filepath.Base(path) {
+		_, isLink, err := findEntryTypes(ctx, u.allocation, path)
+		if err != nil || isLink || (isRecursive && statErr != nil) {
+			return fs.ModeSymlink, err
+		}
+	}
+	if statErr != nil {
+		return 0, statErr
+	}
+	return info.Mode().Type(), nil
+}
+
+func putSingleFile(command *cobra.Command, allocation *client.Allocation, local, path string, options client.PutOptions) error {
+	limitStreamMemory()
+	ctx, content := command.Context(), command.InOrStdin()
+	body := &uploadBody{}
+	if local != standardStream {
+		file, err := os.Open(local)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		if body, err = newUploadBody(ctx, file); err != nil {
+			return err
+		}
+		content = file
 	}
 	progress := startProgress(command)
-	var err error
-	if local == standardStream {
-		enlargePipe(command.InOrStdin())
-		err = put(progress.wrapReader(command.InOrStdin()), options)
+	if body.local != nil {
+		// With Size, the client refuses a file that grows or shrinks during the upload.
+		content, options.Size, options.Attributes = body, body.local.Size, makeMetadata(body.local).encodeAttributes()
+		progress.addTotal(0, options.Size)
 	} else {
-		if info, err := os.Stat(local); err == nil {
-			progress.addTotal(0, info.Size())
-		}
-		err = uploadFile(local, options, progress, put)
+		enlargePipe(content)
 	}
+	options.ComputeMD5 = true // Without an MD5, rclone --checksum compares only the sizes.
+	options.BeforeCommit = func(*client.Content) error {
+		// Until now, a signal ends the process, and nothing is stored. ctx stays live, so the commit gets an outcome.
+		deferSignals(command)
+		return body.checkUnchanged()
+	}
+	result, err := allocation.Put(ctx, path, progress.wrapReader(content), options)
 	progress.stop()
 	if err != nil {
 		return err
 	}
-	return printResult(command, result, func(output io.Writer) {
+	if resolved, err := filepath.EvalSymlinks(local); err == nil && body.local != nil {
+		body.local.Digest = body.getDigest()
+		info := client.FileInfo{Path: path, Size: result.Size, Version: result.Version, ETag: result.ETag, Attributes: options.Attributes}
+		reportUnsavedRecord(progress, local, recordSingleFile(ctx, allocation, resolved, body.local, &info))
+	}
+	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "stored %s: %d bytes, version %d\n", formatRemote(allocation, path), result.Size, result.Version)
 	})
-}
-
-// uploadFile calls put with the content of local, and with its size and metadata in options.
-func uploadFile(local string, options client.PutOptions, progress *progressBar, put func(io.Reader, client.PutOptions) error) error {
-	file, err := os.Open(local)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Mode().IsRegular() {
-		// With Size, the client refuses a file that grows or shrinks during the upload.
-		options.Size, options.Attributes = info.Size(), makeMetadata(info).encodeAttributes()
-	} else {
-		enlargePipe(file)
-	}
-	return put(progress.wrapReader(file), options)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -47,6 +48,9 @@ func scanUpload(ctx context.Context, w *workingCopy) ([]*workingcopy.File, error
 	s.workers, s.ctx = errgroup.WithContext(ctx)
 	s.workers.SetLimit(parallelScanCount)
 	s.workers.Go(func() error {
+		if w.localName != "" {
+			return s.scanEntry()
+		}
 		return s.scanDirectory(&workingcopy.File{Type: fs.ModeDir, Local: workingcopy.NewLocal(info)}, true)
 	})
 	if err := s.workers.Wait(); err != nil {
@@ -61,10 +65,37 @@ func scanUpload(ctx context.Context, w *workingCopy) ([]*workingcopy.File, error
 	return s.files, nil
 }
 
+// scanEntry is scanDirectory for a command on one file or symbolic link.
+func (s *uploadScanner) scanEntry() error {
+	info, err := os.Lstat(s.getLocalPath(s.localName))
+	if err != nil {
+		return err
+	}
+	storedPath, stored := s.prefix+s.storedName, storedDirectory{}
+	for entry, err := range statEntry(s.ctx, s.allocation, storedPath) {
+		if err != nil {
+			return err
+		}
+		stored[entry.Path] = &entry
+	}
+	isDirectory, err := hasDirectory(s.ctx, s.allocation, storedPath)
+	if err != nil {
+		return err
+	}
+	if isDirectory {
+		stored[storedPath+"/"] = &client.Entry{FileInfo: client.FileInfo{Path: storedPath + "/"}, IsPrefix: true}
+	}
+	s.isDestinationEmpty = len(stored) == 0
+	return s.scanChildren("", []fs.DirEntry{fs.FileInfoToDirEntry(info)}, stored)
+}
+
 func (s *uploadScanner) scanDirectory(directory *workingcopy.File, mayBeStored bool) error {
 	children, err := os.ReadDir(s.getLocalPath(directory.Name))
 	if err != nil {
 		s.group.skipEntry(s.getLocalPath(directory.Name), err.Error())
+		if !s.recordedDirectories[directory.Name] && path.Base(directory.Name) != "lost+found" {
+			s.hasUnreadableNewDirectory.Store(true)
+		}
 		return nil
 	}
 	prefix, stored := s.getStoredPath(directory), storedDirectory{}
@@ -79,13 +110,19 @@ func (s *uploadScanner) scanDirectory(directory *workingcopy.File, mayBeStored b
 	if directory.Name == "" {
 		s.isDestinationEmpty = len(stored) == 0
 	}
-	if prefix != "" {
+	if entry := stored[prefix]; entry != nil && !isDirectoryMarker(&entry.FileInfo) {
+		delete(stored, prefix) // It has data, which no working copy holds, and which a marker would replace.
+	} else if prefix != "" {
 		s.addLocalFile(directory, stored)
 	}
+	return s.scanChildren(directory.Name, children, stored)
+}
+
+func (s *uploadScanner) scanChildren(directoryName string, children []fs.DirEntry, stored storedDirectory) error {
 	// isUsable has each local name, with false for one that is skipped.
 	isUsable := make(map[string]bool, len(children))
 	for _, child := range children {
-		name := path.Join(directory.Name, child.Name())
+		name := path.Join(directoryName, child.Name())
 		file := s.statChild(name, child)
 		isUsable[name] = file != nil
 		switch {
@@ -146,7 +183,17 @@ func checkFileType(local string, mode fs.FileMode) error {
 
 // addLocalFile moves the entry for the path of file out of stored.
 func (s *uploadScanner) addLocalFile(file *workingcopy.File, stored storedDirectory) {
-	if entry := stored[s.getStoredPath(file)]; entry != nil {
+	storedPath := s.getStoredPath(file)
+	entry := stored[storedPath]
+	if file.Type == fs.ModeSymlink {
+		// s3fs marks a link only by its mode. A download prefers the path with linkSuffix, if both exist.
+		plain := stored[strings.TrimSuffix(storedPath, linkSuffix)]
+		if plain != nil && decodeMetadata(&plain.FileInfo).mode.Type() == fs.ModeSymlink && !strings.HasSuffix(plain.Path, linkSuffix) {
+			entry = cmp.Or(entry, plain)
+			delete(stored, plain.Path)
+		}
+	}
+	if entry != nil {
 		file.Stored = s.newStoredFile(&entry.FileInfo).Stored
 		delete(stored, entry.Path)
 	}

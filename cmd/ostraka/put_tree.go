@@ -1,15 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
-	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
@@ -29,18 +26,25 @@ func (u *treeUpload) putTree(ctx context.Context) error {
 		return err
 	}
 	if u.ifAbsent {
-		planUploadIfAbsent(files)
+		u.planUploadIfAbsent(files)
 	} else if err := u.planFiles(ctx, files); err != nil {
 		return err
 	}
 	if err := u.checkPlan(files); err != nil {
 		return err
 	}
-	switch {
-	case u.isDryRun:
+	if u.isDryRun {
+		u.withholdDeletions(files)
 		u.previewFiles(files, "store")
 		return nil
-	case !u.isAtomic:
+	}
+	for _, file := range files {
+		if file.Action == workingcopy.Transfer {
+			u.record.BeginUpload(file)
+		}
+	}
+	u.saveRecord()
+	if !u.isAtomic {
 		return u.writeFiles(ctx, files)
 	}
 	if err = u.publishFiles(ctx, files); err != nil {
@@ -49,14 +53,19 @@ func (u *treeUpload) putTree(ctx context.Context) error {
 	return err
 }
 
-// planUploadIfAbsent lets a stored file fail the condition. A stored directory neither fails it nor changes.
-func planUploadIfAbsent(files []*workingcopy.File) {
+// planUploadIfAbsent makes a stored file a conflict. A stored directory is none, and does not change.
+func (u *treeUpload) planUploadIfAbsent(files []*workingcopy.File) {
 	for _, file := range files {
-		isStoredDirectory := file.Type.IsDir() && file.Stored != nil
-		if file.Local != nil && !isStoredDirectory {
+		switch {
+		case file.Local == nil:
+		case file.Stored == nil:
 			file.Action = workingcopy.Transfer
+		case !file.Type.IsDir():
+			file.Action = workingcopy.Conflict
+			u.group.reportConflict(u.getLocalPath(file.Name), "--if-absent is set, and it exists in the allocation")
 		}
 	}
+	u.record.MarkTracked()
 }
 
 func isDeletion(file *workingcopy.File) bool { return file.Action == workingcopy.Delete }
@@ -68,8 +77,9 @@ func needsWrite(file *workingcopy.File) bool {
 // checkPlan refuses what must not begin.
 func (u *treeUpload) checkPlan(files []*workingcopy.File) error {
 	hasLocalContent := slices.ContainsFunc(files, func(file *workingcopy.File) bool { return file.Local != nil && file.Name != "" })
+	isStoredOnly := func(file *workingcopy.File) bool { return file.Local == nil }
 	switch {
-	case !hasLocalContent && !u.policy.Force && slices.ContainsFunc(files, isDeletion):
+	case !hasLocalContent && u.policy.Delete && !u.policy.Force && slices.ContainsFunc(files, isStoredOnly):
 		return newUsageError("%s is empty, as the mount point of a missing disk would be; --delete needs --force to delete the whole tree",
 			u.directory)
 	case !u.isAtomic:
@@ -122,14 +132,17 @@ func (u *treeUpload) publishFiles(ctx context.Context, files []*workingcopy.File
 	if err := errors.Join(u.writeFiles(ctx, files), u.checkNothingSkipped()); err != nil {
 		return err
 	}
-	version, err := u.batch.Commit(ctx)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	version, err := u.batch.Commit(context.WithoutCancel(ctx))
 	if err != nil {
 		return err
 	}
 	u.group.summary.Version = version
 	for _, file := range files {
 		if needsWrite(file) {
-			u.recordWrite(file, client.WriteResult{Version: version})
+			u.recordWrite(file, version)
 		}
 	}
 	return nil
@@ -164,6 +177,7 @@ func (u *treeUpload) writeFiles(ctx context.Context, files []*workingcopy.File) 
 	if err := u.group.waitForTasks(); err != nil {
 		return err
 	}
+	u.withholdDeletions(files)
 	for _, file := range files {
 		if isDeletion(file) && !u.group.startDeletion(file.Type, func() error { return u.deleteFile(ctx, file) }) {
 			break
@@ -172,33 +186,57 @@ func (u *treeUpload) writeFiles(ctx context.Context, files []*workingcopy.File) 
 	return u.group.waitForTasks()
 }
 
+// putFile changes the action of a file that it could not store to Blocked, for withholdDeletions.
 func (u *treeUpload) putFile(ctx context.Context, file *workingcopy.File) error {
+	version, err := u.uploadFile(ctx, file)
+	if err = u.finishWrite(file, version, err); err != nil {
+		file.Action = workingcopy.Blocked
+	}
+	return err
+}
+
+// uploadFile sets file.Local and file.Stored to what it has sent. The version is 0 within a batch.
+// The end of ctx stops the body, but no commit, so the record has each write of an interrupted command.
+func (u *treeUpload) uploadFile(ctx context.Context, file *workingcopy.File) (version uint64, err error) {
 	content, err := u.openLocalContent(file)
 	if err != nil {
-		return skipError{u.getLocalPath(file.Name), err}
+		return 0, skipError{u.getLocalPath(file.Name), err}
 	}
 	defer content.Close()
-	// The file may have changed since the scan. Its state is read before its content, so any later write differs from the Base.
-	if opened, isFile := content.(*os.File); isFile {
-		info, err := opened.Stat()
-		if err != nil {
-			return err
-		}
-		file.Local = workingcopy.NewLocal(info)
+	body, err := newUploadBody(ctx, content)
+	if err != nil {
+		return 0, skipError{u.getLocalPath(file.Name), err}
 	}
-	hash := xxh3.New()
-	body := io.TeeReader(u.group.progress.wrapReader(content), hash)
-	metadata := fileMetadata{mode: file.Local.Mode, hasMode: true, modTime: time.Unix(0, file.Local.ModTime)}
-	// With Size, the client refuses a file that grows or shrinks during the upload.
-	options := client.PutOptions{Condition: u.makeCondition(file), Attributes: metadata.encodeAttributes(), Size: file.Local.Size}
+	file.Local = cmp.Or(body.local, file.Local) // The file may have changed since the scan.
+	metadata := makeMetadata(file.Local)
+	if u.keepsStoredMode(file) {
+		metadata.mode = file.Stored.Mode
+	}
+	stored := &workingcopy.Stored{Path: u.getStoredPath(file), Mode: metadata.mode}
+	// With Size, the client refuses a file that grows or shrinks. Without an MD5, rclone --checksum compares only the sizes.
+	options := client.PutOptions{
+		Condition: u.makeCondition(file), Attributes: metadata.encodeAttributes(), Size: file.Local.Size, ComputeMD5: true,
+		BeforeCommit: func(sent *client.Content) error {
+			stored.ETag = hex.EncodeToString(sent.MD5)
+			return body.checkUnchanged()
+		},
+	}
 	var result client.WriteResult
 	if u.batch != nil {
-		err = u.batch.Put(ctx, u.getStoredPath(file), body, options)
+		err = u.batch.Put(context.WithoutCancel(ctx), stored.Path, u.group.progress.wrapReader(body), options)
 	} else {
-		result, err = u.allocation.Put(ctx, u.getStoredPath(file), body, options)
+		result, err = u.allocation.Put(context.WithoutCancel(ctx), stored.Path, u.group.progress.wrapReader(body), options)
 	}
-	file.Local.Digest = hash.Sum128().Bytes()
-	return u.finishWrite(file, result, err)
+	if err == nil {
+		file.Local.Digest, file.Stored = body.getDigest(), stored
+	}
+	return result.Version, err
+}
+
+// keepsStoredMode reports whether the local permissions are unchanged. They may still differ from the stored ones.
+func (u *treeUpload) keepsStoredMode(file *workingcopy.File) bool {
+	hasStoredMode := file.Stored != nil && file.Stored.HasMode && file.Stored.Mode.Type() == file.Type
+	return hasStoredMode && !u.policy.Force && file.Base != nil && file.Base.Local.Mode == file.Local.Mode
 }
 
 func (u *treeUpload) deleteFile(ctx context.Context, file *workingcopy.File) error {
@@ -207,18 +245,23 @@ func (u *treeUpload) deleteFile(ctx context.Context, file *workingcopy.File) err
 		u.batch.Delete(file.Stored.Path, options)
 		return nil
 	}
-	_, err := u.allocation.Delete(ctx, file.Stored.Path, options)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_, err := u.allocation.Delete(context.WithoutCancel(ctx), file.Stored.Path, options)
 	if errors.Is(err, client.ErrPathAbsent) {
 		err = nil
 	}
-	return u.finishWrite(file, client.WriteResult{}, err)
+	return u.finishWrite(file, 0, err)
 }
 
-func (u *treeUpload) finishWrite(file *workingcopy.File, result client.WriteResult, err error) error {
+func (u *treeUpload) finishWrite(file *workingcopy.File, version uint64, err error) error {
 	isConflict := errors.Is(err, client.ErrConflict)
 	switch {
 	case err == nil && u.batch == nil:
-		u.recordWrite(file, result)
+		u.recordWrite(file, version)
+	case u.batch == nil && (errors.Is(err, client.ErrSizeMismatch) || errors.As(err, new(localReadError))):
+		return skipError{u.getLocalPath(file.Name), err}
 	case isConflict && file.Type.IsDir():
 		return nil // Jobs may store different files in one directory at the same time.
 	case isConflict && !u.ifAbsent:
@@ -227,11 +270,11 @@ func (u *treeUpload) finishWrite(file *workingcopy.File, result client.WriteResu
 	return err
 }
 
-func (u *treeUpload) recordWrite(file *workingcopy.File, result client.WriteResult) {
+func (u *treeUpload) recordWrite(file *workingcopy.File, version uint64) {
 	if isDeletion(file) {
 		u.record.DeleteBase(file)
 		return
 	}
-	file.Stored = &workingcopy.Stored{Version: result.Version, ETag: result.ETag, Mode: file.Local.Mode}
+	file.Stored.Version = version
 	u.record.SetBase(file)
 }

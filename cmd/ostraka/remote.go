@@ -102,6 +102,9 @@ func hasFile(ctx context.Context, allocation *client.Allocation, path string) (b
 }
 
 func hasDirectory(ctx context.Context, allocation *client.Allocation, path string) (bool, error) {
+	if len(makePrefix(path)) > client.MaxPathLength {
+		return false, nil
+	}
 	page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: makePrefix(path), PageSize: 1, WithoutVersion: true})
 	return len(page.Entries) > 0, err
 }
@@ -133,4 +136,31 @@ func resolveTarget(source, target string) string {
 		return target + path.Base(name)
 	}
 	return target
+}
+
+// findStoredForms returns those that exist of the file, the symbolic link and the directory with the name remotePath.
+func findStoredForms(ctx context.Context, allocation *client.Allocation, remotePath string) (paths []string, err error) {
+	name := strings.TrimSuffix(remotePath, "/")
+	if !isDirectoryPath(name) {
+		for entry, err := range statEntry(ctx, allocation, name) {
+			if err != nil {
+				return nil, err
+			}
+			paths = append(paths, entry.Path)
+		}
+	}
+	isDirectory, err := hasDirectory(ctx, allocation, remotePath)
+	if isDirectory {
+		paths = append(paths, makePrefix(remotePath))
+	}
+	return paths, err
+}
+
+// checkTargetAbsent extends --if-absent to the other file types, which the condition of a write does not cover.
+func checkTargetAbsent(ctx context.Context, allocation *client.Allocation, target string) error {
+	paths, err := findStoredForms(ctx, allocation, target)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return fmt.Errorf("%s exists: %w", formatRemote(allocation, paths[0]), client.ErrConditionFailed)
 }

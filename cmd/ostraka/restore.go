@@ -34,10 +34,14 @@ The history is kept, so another restore undoes this one.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := checkPathPresent(arguments[0]); err != nil && !r.isForced {
+			if err := checkPathPresent(arguments[0]); err != nil {
 				return err
 			}
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) (err error) {
+			use := writeRemote
+			if r.isDryRun {
+				use = useRemote
+			}
+			return use(command, arguments[0], func(allocation *client.Allocation, path string) (err error) {
 				r.allocation, r.path = allocation, path
 				if r.version, err = selector.resolveVersion(command.Context(), allocation); err != nil {
 					return err
@@ -58,11 +62,21 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	if err := r.findPath(ctx); err != nil {
 		return err
 	}
+	if err := r.checkNoReplacement(ctx); err != nil {
+		return err
+	}
 	if r.isDryRun {
 		return r.printChanges(command)
 	}
 	// Undoing the creation of one file is an ordinary use. Version 0 is what any time before the allocation's first write selects.
 	isOrdinary := r.hasExisted || (r.isFile && r.version > 0)
+	if isOrdinary && !r.isFile && !r.isForced {
+		isOnlyDeletion, err := r.deletesEveryFile(ctx)
+		if err != nil {
+			return err
+		}
+		isOrdinary = !isOnlyDeletion
+	}
 	if !isOrdinary && !r.isForced {
 		return newUsageError("%s had no file at version %d, so the restore would only delete; "+
 			"--force does that, and 'ostraka log' shows the versions", remote, r.version)
@@ -75,9 +89,41 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return printResult(command, result, func(output io.Writer) {
+	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "restored %s to version %d: %d files changed, version %d\n", remote, r.version, result.FileCount, result.Version)
 	})
+}
+
+// checkNoReplacement refuses to leave the restored entry beside one of another type that has taken its name. No version had both.
+func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
+	name, restored := r.path, makePrefix(r.path)
+	if r.isFile {
+		name, restored = strings.TrimSuffix(r.path, linkSuffix), r.path
+	}
+	earlier, err := findStoredForms(ctx, r.allocation.AtVersion(r.version), name)
+	if err != nil || !slices.Contains(earlier, restored) {
+		return err
+	}
+	current, err := findStoredForms(ctx, r.allocation, name)
+	for _, path := range current {
+		if !slices.Contains(earlier, path) {
+			return fmt.Errorf("%w: %s has taken the name since version %d; delete it with 'ostraka rm -r', or restore the parent directory",
+				client.ErrConflict, formatRemote(r.allocation, path), r.version)
+		}
+	}
+	return err
+}
+
+// deletesEveryFile reports whether the directory has files now, and had only directory markers at the version.
+func (r *restoreRequest) deletesEveryFile(ctx context.Context) (bool, error) {
+	for _, view := range []*client.Allocation{r.allocation.AtVersion(r.version), r.allocation} {
+		for entry, err := range view.List(ctx, client.ListOptions{Prefix: makePrefix(r.path)}) {
+			if err != nil || !isDirectoryMarker(&entry.FileInfo) {
+				return view == r.allocation, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // findPath sets isFile and hasExisted.

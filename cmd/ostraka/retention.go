@@ -66,7 +66,7 @@ type versionFinder interface {
 }
 
 // checkRetentionUnit refuses a value such as 6m, which may mean months, if it would destroy versions that the present retention keeps.
-func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention time.Duration) error {
+func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention time.Duration, now time.Time) error {
 	minuteCount := int(retention / time.Minute)
 	if retention%time.Minute != 0 || minuteCount > maxAmbiguousMinutes {
 		return nil
@@ -75,7 +75,7 @@ func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention
 	if err != nil || summary.Settings.Retention <= retention {
 		return err
 	}
-	oldestKept, err := allocation.FindVersionAtTime(ctx, time.Now().Add(-retention))
+	oldestKept, err := allocation.FindVersionAtTime(ctx, now.Add(-retention))
 	if errors.Is(err, client.ErrVersionPruned) {
 		return nil
 	}

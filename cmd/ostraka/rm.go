@@ -21,7 +21,7 @@ func newRemoveCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(completeRemote),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
+			return writeRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
 				if mayDeleteAll := isRecursive && isForced; path == "" && !mayDeleteAll {
 					return newUsageError("%s has no path, so it names the whole allocation; -r --force deletes all its files", arguments[0])
 				}
@@ -33,7 +33,7 @@ func newRemoveCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printResult(command, result, func(output io.Writer) {
+				return printWriteResult(command, result, func(output io.Writer) {
 					fmt.Fprintf(output, "deleted %s: %d files, version %d\n", formatRemote(allocation, path), result.FileCount, result.Version)
 				})
 			})
@@ -45,6 +45,16 @@ func newRemoveCommand() *cobra.Command {
 }
 
 func removeFile(ctx context.Context, allocation *client.Allocation, path string) (client.ChangeResult, error) {
+	if isDirectoryPath(path) {
+		// The marker holds the permissions of a directory that would remain.
+		page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: path, PageSize: 2, WithoutVersion: true})
+		if err != nil {
+			return client.ChangeResult{}, err
+		}
+		if len(page.Entries) > 1 && page.Entries[0].Path == path && page.Entries[0].Size == 0 {
+			return client.ChangeResult{}, newDirectoryError(formatRemote(allocation, path))
+		}
+	}
 	version, err := allocation.Delete(ctx, path, client.DeleteOptions{})
 	return client.ChangeResult{Version: version, FileCount: 1}, explainMissingFile(ctx, allocation, path, err, "use -r")
 }

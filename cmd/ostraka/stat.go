@@ -40,7 +40,7 @@ func newStatCommand() *cobra.Command {
 
 func writeFileInfo(output io.Writer, info client.FileInfo) {
 	fmt.Fprintf(output, "path:\t%s\nsize:\t%d\nversion:\t%d\netag:\t%s\nmodified:\t%s\n",
-		escapeText(info.Path), info.Size, info.Version, escapeText(info.ETag), formatTime(info.ModTime))
+		escapeText(info.Path), info.Size, info.Version, escapeText(info.ETag), formatVersionTime(info.ModTime))
 	for _, name := range slices.Sorted(maps.Keys(info.Attributes)) {
 		fmt.Fprintf(output, "attribute %s:\t%s\n", escapeText(name), escapeText(info.Attributes[name]))
 	}

@@ -204,7 +204,11 @@ func (g *transferGroup) finish(verb string, err error) error {
 	if err != nil && !summary.IsDryRun {
 		return err
 	}
-	return errors.Join(err, printResult(g.command, summary, func(output io.Writer) { summary.writeText(output, verb) }))
+	printSummary := printWriteResult
+	if summary.IsDryRun {
+		printSummary = printResult
+	}
+	return errors.Join(err, printSummary(g.command, summary, func(output io.Writer) { summary.writeText(output, verb) }))
 }
 
 func (s *transferSummary) writeText(output io.Writer, verb string) {

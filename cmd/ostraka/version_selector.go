@@ -33,7 +33,11 @@ func (s *versionSelector) isSet() bool { return s.versionFlag.Changed || s.timeF
 // resolveVersion returns the selected version if the allocation retains it, or the current one if no flag is set.
 func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client.Allocation) (uint64, error) {
 	if s.timeFlag.Changed {
-		return allocation.FindVersionAtTime(ctx, time.Time(s.instant))
+		instant, err := s.instant.resolveTime(ctx, allocation)
+		if err != nil {
+			return 0, err
+		}
+		return allocation.FindVersionAtTime(ctx, instant)
 	}
 	summary, err := allocation.GetSummary(ctx)
 	if !s.versionFlag.Changed {
@@ -91,18 +95,30 @@ func (*versionValue) Type() string { return "version" }
 const timeExamples = `"2027-01-06 15:04" (local), 2027-01-06T15:04:05Z, 90m or 2d (ago)`
 
 // timeValue is a flag value such as those of timeExamples.
-type timeValue time.Time
+type timeValue struct {
+	instant time.Time
+	// age is nil unless the value is relative to the present.
+	age *time.Duration
+}
+
+func (v *timeValue) resolveTime(ctx context.Context, allocation *client.Allocation) (time.Time, error) {
+	if v.age == nil {
+		return v.instant, nil
+	}
+	now, err := allocation.GetTime(ctx)
+	return now.Add(-*v.age), err
+}
 
 func (v *timeValue) Set(text string) error {
 	if age, isDuration := parseDuration(text); isDuration {
-		*v = timeValue(time.Now().Add(-age.Abs()))
+		*v = timeValue{age: new(age.Abs())}
 		return nil
 	}
 	for _, layout := range []string{
 		time.RFC3339, "2006-01-02 15:04:05Z07:00", time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly,
 	} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
-			*v = timeValue(instant)
+			*v = timeValue{instant: instant}
 			return nil
 		}
 	}
@@ -110,10 +126,10 @@ func (v *timeValue) Set(text string) error {
 }
 
 func (v *timeValue) String() string {
-	if time.Time(*v).IsZero() {
+	if v.instant.IsZero() {
 		return ""
 	}
-	return formatTime(time.Time(*v))
+	return formatTime(v.instant)
 }
 
 func (*timeValue) Type() string { return "time" }

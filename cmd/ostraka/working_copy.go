@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,12 +28,22 @@ type workingCopy struct {
 	isDryRun bool
 	// directory is as the user typed it. filepath.Join would resolve "link/.." in it lexically, to another directory.
 	directory, prefix string
-	allocation        *client.Allocation
+	// localName and storedName are empty unless the command concerns one entry of directory and prefix.
+	localName, storedName string
+	allocation            *client.Allocation
 
 	group  *transferGroup
 	record *workingcopy.Record
 	// recordDirectory is empty if the user has no home directory.
 	recordDirectory string
+	// hasUnreadableNewDirectory means that the scan of an upload skipped a directory without a Base.
+	hasUnreadableNewDirectory atomic.Bool
+	// hasLocalWrites means that a download has changed, or tried to change, the directory.
+	hasLocalWrites bool
+
+	saveMutex sync.Mutex
+	// saveErr is why the record cannot be saved.
+	saveErr error
 }
 
 func (w *workingCopy) addFlags(command *cobra.Command, forceUsage string) {
@@ -49,23 +61,29 @@ func (w *workingCopy) runTransfer(command *cobra.Command, verb string, transfer 
 	return w.group.finish(verb, w.useRecord(ctx, func() error { return transfer(ctx) }))
 }
 
-// useRecord treats a record that cannot be saved as a warning, because the rules for a missing or outdated record are safe.
-func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
+func (w *workingCopy) createRecord(ctx context.Context) error {
 	identity, err := w.allocation.GetIdentity(ctx)
 	if err != nil {
 		return err
 	}
-	var saveErr error
-	w.recordDirectory, saveErr = workingcopy.FindRecordDirectory()
-	location := workingcopy.Location{Allocation: identity, Prefix: w.prefix, Directory: w.directory}
+	if w.localName != w.storedName {
+		identity += "/" + w.storedName // The record of the parent directories pairs only equal names.
+	}
+	location := workingcopy.Location{Allocation: identity, Prefix: w.prefix, Directory: w.directory, Name: w.localName}
 	w.record, err = workingcopy.NewRecord(w.recordDirectory, location)
-	if err != nil {
+	return err
+}
+
+// useRecord treats a record that cannot be saved as a warning, because the rules for a missing or outdated record are safe.
+func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
+	w.recordDirectory, w.saveErr = workingcopy.FindRecordDirectory()
+	if err := w.createRecord(ctx); err != nil {
 		return err
 	}
-	if saveErr == nil && !w.isDryRun {
+	if w.saveErr == nil && !w.isDryRun {
 		var lock io.Closer
-		lock, saveErr = w.record.Lock(ctx, func() { w.group.progress.printMessage("waiting for another command on %s", w.directory) })
-		if saveErr == nil {
+		lock, w.saveErr = w.record.Lock(ctx, func() { w.group.progress.printMessage("waiting for another command on %s", w.directory) })
+		if w.saveErr == nil {
 			defer lock.Close()
 		}
 	}
@@ -77,43 +95,43 @@ func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
 			return err
 		}
 	}
-	if saveErr == nil && !w.isDryRun {
-		stopSaving := w.startSaving()
-		err = use()
-		if err == nil && w.group.conflictCount == 0 {
-			w.record.MarkTracked()
-		}
-		saveErr = stopSaving()
-	} else {
-		err = use()
+	stopSaving := w.startSaving()
+	err := use()
+	stopSaving()
+	syncErr := w.record.EndLocalWrites(w.hasLocalWrites && w.saveErr != nil)
+	if !errors.Is(w.saveErr, workingcopy.ErrNotDurable) {
+		reportUnsavedRecord(w.group.progress, w.directory, w.saveErr)
 	}
-	if saveErr != nil {
-		w.group.progress.printMessage("the record of %s was not saved, so the next command compares modification times; "+
-			"set XDG_STATE_HOME to a writable directory: %v", w.directory, saveErr)
-	}
-	return err
+	return errors.Join(err, syncErr)
 }
 
-// startSaving saves the record periodically. stop saves it a last time, and returns the first error.
-func (w *workingCopy) startSaving() (stop func() error) {
+// saveRecord does nothing after its first error.
+func (w *workingCopy) saveRecord() {
+	w.saveMutex.Lock()
+	defer w.saveMutex.Unlock()
+	if w.saveErr == nil && !w.isDryRun {
+		w.saveErr = w.record.Save()
+	}
+}
+
+// startSaving saves the record periodically. stop saves it a last time.
+func (w *workingCopy) startSaving() (stop func()) {
 	isStopped := make(chan struct{})
 	var saver sync.WaitGroup
-	var err error
 	saver.Go(func() {
-		for isLast := false; !isLast && err == nil; {
+		for isLast := false; !isLast; {
 			select {
 			case <-isStopped:
 				// An update can arrive during a periodic Save, so the last one begins after stop.
 				isLast = true
 			case <-time.After(recordSaveInterval):
 			}
-			err = w.record.Save(!w.policy.IsUpload)
+			w.saveRecord()
 		}
 	})
-	return func() error {
+	return func() {
 		close(isStopped)
 		saver.Wait()
-		return err
 	}
 }
 
@@ -122,33 +140,35 @@ func (w *workingCopy) getLocalPath(name string) string {
 }
 
 func (w *workingCopy) getStoredPath(file *workingcopy.File) string {
+	storedPath := w.prefix + w.storedName + strings.TrimPrefix(file.Name, w.localName)
 	switch {
 	case file.Stored != nil:
 		return file.Stored.Path
 	case file.Name == "":
 		return w.prefix
 	case file.Type == fs.ModeDir:
-		return w.prefix + file.Name + "/"
+		return storedPath + "/"
 	case file.Type == fs.ModeSymlink:
-		return w.prefix + file.Name + linkSuffix
+		return storedPath + linkSuffix
 	default:
-		return w.prefix + file.Name
+		return storedPath
 	}
 }
 
 // newStoredFile returns the File for an entry of a listing under w.prefix.
 func (w *workingCopy) newStoredFile(info *client.FileInfo) *workingcopy.File {
 	metadata := decodeMetadata(info)
-	file := &workingcopy.File{Name: getLocalName(strings.TrimPrefix(info.Path, w.prefix), metadata), Type: metadata.mode.Type()}
+	name := getLocalName(strings.TrimPrefix(info.Path, w.prefix), metadata)
+	file := &workingcopy.File{Name: w.localName + strings.TrimPrefix(name, w.storedName), Type: metadata.mode.Type()}
 	if file.Type == fs.ModeDir {
 		file.Name = strings.TrimSuffix(file.Name, "/")
 	}
 	file.Stored = &workingcopy.Stored{
 		Path: info.Path, Version: info.Version, ETag: info.ETag, Size: info.Size,
-		Mode: metadata.mode, HasMode: metadata.hasMode, ModTime: info.ModTime.UnixNano(),
+		Mode: metadata.mode, HasMode: metadata.hasMode, WriteTime: info.ModTime.UnixNano(),
 	}
 	if !metadata.modTime.IsZero() {
-		file.Stored.ModTime, file.Stored.HasModTime = metadata.modTime.UnixNano(), true
+		file.Stored.ModTime, file.Stored.HasModTime = workingcopy.MakeTimestamp(metadata.modTime), true
 	}
 	return file
 }
@@ -159,10 +179,12 @@ func (w *workingCopy) planFiles(ctx context.Context, files []*workingcopy.File) 
 	for _, file := range files {
 		w.record.AttachBase(file)
 	}
+	w.policy.Checksum = w.policy.Checksum || workingcopy.IsInMemory(w.directory)
 	if err := w.readUncertainFiles(ctx, files); err != nil {
 		return err
 	}
 	w.policy.PlanTree(files)
+	w.record.MarkTracked()
 	for _, file := range files {
 		w.reportAction(file)
 	}
@@ -175,8 +197,6 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 	switch file.Action {
 	case workingcopy.Conflict:
 		w.group.reportConflict(local, describeConflict(file))
-	case workingcopy.KeepNewer:
-		w.group.reportConflict(local, "the destination is newer, and there is no record of which side changed")
 	case workingcopy.Blocked:
 		w.group.skipEntry(local, "a name in its path is a directory on one side only; --force replaces the destination")
 	case workingcopy.Adopt, workingcopy.Ignore:
@@ -199,6 +219,8 @@ func describeConflict(file *workingcopy.File) string {
 		return "it was deleted or replaced locally, and changed in the allocation"
 	case file.Stored == nil:
 		return "it was changed locally, and deleted or replaced in the allocation"
+	case file.Base == nil:
+		return "the two sides differ, and there is no record of which one changed"
 	default:
 		return "it was changed locally and in the allocation"
 	}
@@ -226,6 +248,8 @@ func (w *workingCopy) previewFiles(files []*workingcopy.File, transferName strin
 		case file.Action == workingcopy.Delete:
 			change.Action = deleteAction
 			w.group.countDeletion(file.Type)
+		case file.Action == workingcopy.Conflict:
+			change.Action = conflictAction
 		case file.Action != workingcopy.Transfer:
 			continue
 		case w.policy.IsUpload:
@@ -251,7 +275,10 @@ type plannedChange struct {
 	Path   string `json:"path"`
 }
 
-const deleteAction = "delete"
+const (
+	deleteAction   = "delete"
+	conflictAction = "conflict"
+)
 
 func writePlannedChanges(output io.Writer, changes []plannedChange) {
 	for _, change := range changes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
@@ -26,7 +28,7 @@ func (w *workingCopy) readUncertainFiles(ctx context.Context, files []*workingco
 		if readCtx.Err() != nil {
 			break
 		}
-		if w.policy.NeedsDigest(file) || w.policy.NeedsComparison(file) {
+		if w.policy.NeedsHistory(file) || w.policy.NeedsDigest(file) || w.policy.NeedsComparison(file) {
 			readers.Go(func() error { return w.readUncertainFile(readCtx, file) })
 		}
 	}
@@ -38,6 +40,12 @@ func (w *workingCopy) readUncertainFiles(ctx context.Context, files []*workingco
 
 // readUncertainFile leaves the facts about an unreadable file unknown. The policy then assumes an edit.
 func (w *workingCopy) readUncertainFile(ctx context.Context, file *workingcopy.File) error {
+	if w.policy.NeedsHistory(file) {
+		var err error
+		if file.HasIntermediateEdit, err = w.findIntermediateEdit(ctx, file); err != nil {
+			return err
+		}
+	}
 	if w.policy.NeedsDigest(file) {
 		w.hashLocalFile(file, io.Discard)
 	}
@@ -62,6 +70,22 @@ func (w *workingCopy) readUncertainFile(ctx context.Context, file *workingcopy.F
 	return nil
 }
 
+// findIntermediateEdit follows the versions of the stored file back to its Base.
+func (w *workingCopy) findIntermediateEdit(ctx context.Context, file *workingcopy.File) (bool, error) {
+	for version := file.Stored.Version; version > file.Base.Version; {
+		earlier, err := w.allocation.AtVersion(version-1).Stat(ctx, file.Stored.Path)
+		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPermission) {
+			// The history ends at a deletion, the retention or the grant. Only a file from before the last write can be a download.
+			return file.Local.ChangeTime < file.Stored.WriteTime, nil
+		}
+		if err != nil || earlier.ETag != file.Base.ETag || decodeMetadata(&earlier).mode != file.Base.StoredMode {
+			return true, err
+		}
+		version = earlier.Version
+	}
+	return false, nil
+}
+
 // hashLocalFile sets file.Local.Digest, copies the content to output, and reports whether it could read it.
 func (w *workingCopy) hashLocalFile(file *workingcopy.File, output io.Writer) bool {
 	content, err := w.openLocalContent(file)
@@ -69,6 +93,9 @@ func (w *workingCopy) hashLocalFile(file *workingcopy.File, output io.Writer) bo
 		return false
 	}
 	defer content.Close()
+	if opened, isFile := content.(*os.File); isFile {
+		workingcopy.FlushMappedWrites(opened)
+	}
 	hash := xxh3.New()
 	if _, err := io.Copy(io.MultiWriter(hash, output), content); err != nil {
 		return false

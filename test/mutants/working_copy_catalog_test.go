@@ -21,6 +21,6 @@ var _ = registerMutants([]mutant{
 		{"tools/workingcopy/plan.go", "isReplacementNeeded && !isDestinationEdited", "isReplacementNeeded"},
 	}},
 	{"tracked-file-presumed-equal", workingCopyModelTest, []edit{
-		{decisionFile, " && !f.IsTracked &&", " &&"},
+		{decisionFile, "isContentEqual := f.Type.IsDir() ||", "isContentEqual := hasEqualMetadata(f) || f.Type.IsDir() ||"},
 	}},
 })

@@ -1,5 +1,7 @@
 package workingcopy
 
+import "io/fs"
+
 // Policy holds the flags of one command. Its methods perform no I/O.
 type Policy struct {
 	// IsUpload makes the local side the source, and the allocation the destination. Otherwise it is the reverse.
@@ -27,10 +29,8 @@ const (
 	Delete
 	// Keep leaves a change that only the destination has.
 	Keep
-	// Conflict leaves a file that has changed on both sides.
+	// Conflict leaves a file that has changed on both sides, or that differs where no record tells which side has changed.
 	Conflict
-	// KeepNewer leaves a destination that is newer than the source, where no record tells which side has changed.
-	KeepNewer
 	// Blocked leaves a name that has another file type at the destination, where no record tells which side has changed.
 	Blocked
 )
@@ -61,7 +61,7 @@ func (p Policy) NeedsComparison(f *File) bool {
 	case f.Local == nil || f.Stored == nil || f.Type.IsDir() || f.Local.Size != f.Stored.Size:
 		return false
 	case f.Base == nil:
-		return !p.isPresumedEqual(f)
+		return true
 	case classifyStored(f) == edited:
 		return p.classifyLocal(f) == edited
 	default:
@@ -78,14 +78,21 @@ func (p Policy) isLocalContentUncertain(f *File) bool {
 	if f.Local.Size != base.Size || f.Local.Mode != base.Mode {
 		return false
 	}
-	return p.Checksum || base.IsRecent || !f.Local.HasSameStat(base)
+	// A write through a memory mapping can leave all times as they are, and a download would destroy its only copy.
+	mayBeReplaced := !p.IsUpload && base.Digest != (Digest{}) && classifyStored(f) != unchanged
+	return p.Checksum || mayBeReplaced || base.IsRecent || !f.Local.HasSameStat(base)
 }
 
-// isPresumedEqual reports whether a file without a Base counts as equal on both sides without a read of its content.
-func (p Policy) isPresumedEqual(f *File) bool {
-	// Only the first command on a directory makes this assumption, which spares it a read of every file.
-	isStatSufficient := !p.Checksum && !f.IsTracked && !f.Local.IsRecent && f.Type.IsRegular()
-	return isStatSufficient && hasEqualMetadata(f)
+// NeedsHistory reports whether DecideFile depends on f.HasIntermediateEdit. The caller provides that first.
+func (p Policy) NeedsHistory(f *File) bool {
+	return !p.Force && !f.Type.IsDir() && classifyStored(f) == touched && f.Local != nil && !f.Local.HasSameStat(&f.Base.Local)
+}
+
+func hasEqualMode(f *File) bool {
+	if !f.Stored.HasMode || f.Type == fs.ModeSymlink {
+		return f.Stored.Mode.Type() == f.Type
+	}
+	return f.Stored.Mode == f.Local.Mode
 }
 
 func hasEqualMetadata(f *File) bool {
@@ -120,7 +127,7 @@ func classifyStored(f *File) change {
 		return edited
 	case f.Stored.Version == f.Base.Version:
 		return unchanged
-	case f.Stored.ETag == f.Base.ETag && f.Stored.Mode == f.Base.StoredMode:
+	case f.Stored.ETag == f.Base.ETag && f.Stored.Mode == f.Base.StoredMode && !f.HasIntermediateEdit:
 		return touched
 	default:
 		return edited
@@ -139,13 +146,6 @@ func (p Policy) findSides(f *File) (hasSource, hasDestination bool) {
 		return f.Local != nil, f.Stored != nil
 	}
 	return f.Stored != nil, f.Local != nil
-}
-
-func (p Policy) isDestinationNewer(localTime, storedTime int64) bool {
-	if p.IsUpload {
-		return storedTime > localTime
-	}
-	return localTime > storedTime
 }
 
 // DecideFile returns the action for f by itself. PlanTree also considers names that change their file type.
@@ -197,22 +197,18 @@ func (p Policy) decideCreation(f *File) Action {
 	}
 }
 
+// decideWithoutBase ignores which side is newer: that tells neither who edited a file, nor whether the other side had the edit.
 func (p Policy) decideWithoutBase(f *File) Action {
-	isContentEqual := f.Type.IsDir() || f.Comparison == ContentEqual || p.isPresumedEqual(f)
-	isDestinationNewer := p.isDestinationNewer(f.Local.ModTime, f.Stored.ModTime)
+	isContentEqual := f.Type.IsDir() || f.Comparison == ContentEqual
 	switch {
 	case isContentEqual && hasEqualMetadata(f):
 		return Adopt
 	case p.Force:
 		return Transfer
-	case isContentEqual && isDestinationNewer:
+	case f.Type.IsDir(), isContentEqual && hasEqualMode(f):
 		return Adopt
-	case !isContentEqual && f.IsTracked:
-		return Conflict
-	case isDestinationNewer:
-		return KeepNewer
 	default:
-		return Transfer
+		return Conflict
 	}
 }
 
@@ -220,13 +216,12 @@ func (p Policy) decideWithBase(f *File) Action {
 	source, destination := p.classifySides(f)
 	isNeitherEdited := source != edited && destination != edited
 	isContentEqual := isNeitherEdited || f.Type.IsDir() || f.Comparison == ContentEqual
-	isModeEqual := !f.Stored.HasMode || f.Stored.Mode == f.Local.Mode
 	switch {
 	case source == unchanged && destination == unchanged, isContentEqual && hasEqualMetadata(f):
 		return Adopt
 	case p.Force:
 		return Transfer
-	case source == edited && destination == edited && isContentEqual && isModeEqual:
+	case source == edited && destination == edited && isContentEqual && hasEqualMode(f):
 		return Adopt
 	case source == edited && destination == edited:
 		return Conflict

@@ -4,6 +4,8 @@
 // Base has changed. A change is transferred only to a side that has not changed, so no transfer destroys an edit.
 // A Base stays true when it is outdated: both sides then seem changed, and their contents are compared.
 // Therefore the record is written after the transfer, and an update that a crash loses destroys no content.
+// The exception is a side that returns to the content of an outdated Base: see Record.BeginUpload and File.HasIntermediateEdit.
+// Without a Base, different content is a conflict.
 package workingcopy
 
 import (
@@ -18,14 +20,25 @@ const timestampResolution = 2 * time.Second
 // Digest is a hash of a file's content. The zero value means unknown.
 type Digest [16]byte
 
-// Local is the state of a local file, symbolic link or directory. Times are Unix nanoseconds.
+// Timestamp is a Unix time. Unlike a count of nanoseconds, it covers the years before 1678 and after 2262.
+type Timestamp struct{ Seconds, Nanoseconds int64 }
+
+// MakeTimestamp converts instant.
+func MakeTimestamp(instant time.Time) Timestamp {
+	return Timestamp{instant.Unix(), int64(instant.Nanosecond())}
+}
+
+// GetTime reverses MakeTimestamp.
+func (t Timestamp) GetTime() time.Time { return time.Unix(t.Seconds, t.Nanoseconds) }
+
+// Local is the state of a local file, symbolic link or directory.
 type Local struct {
 	// Size is 0 for a directory.
 	Size int64
 	// Mode has the type and the permissions.
 	Mode    fs.FileMode
-	ModTime int64
-	// ChangeTime and Inode reveal an edit that keeps Size and ModTime, because a program cannot set them.
+	ModTime Timestamp
+	// ChangeTime, in Unix nanoseconds, and Inode reveal an edit that keeps Size and ModTime, because a program cannot set them.
 	ChangeTime int64
 	Inode      uint64
 	// IsRecent means that the state was read so soon after ModTime that a further write could leave both times as they are.
@@ -37,7 +50,7 @@ type Local struct {
 
 // NewLocal converts the result of a stat call that has just returned.
 func NewLocal(info fs.FileInfo) *Local {
-	local := &Local{Mode: info.Mode() & (fs.ModeType | fs.ModePerm), ModTime: info.ModTime().UnixNano()}
+	local := &Local{Mode: info.Mode() & (fs.ModeType | fs.ModePerm), ModTime: MakeTimestamp(info.ModTime())}
 	if !info.IsDir() {
 		status := info.Sys().(*syscall.Stat_t)
 		local.Size, local.ChangeTime, local.Inode = info.Size(), getChangeTime(status), status.Ino
@@ -53,6 +66,12 @@ func (l *Local) HasSameStat(other *Local) bool {
 		l.ChangeTime == other.ChangeTime && l.Inode == other.Inode
 }
 
+// isOlderFile reports whether l is another file than base, and has not changed since before base did.
+// A rename updates ChangeTime, so l came with a replaced directory, and is no edit of base.
+func (l *Local) isOlderFile(base *Local) bool {
+	return l.Inode != base.Inode && l.ChangeTime < base.ChangeTime
+}
+
 // Stored is the state of a file in the allocation.
 type Stored struct {
 	Path    string
@@ -62,9 +81,11 @@ type Stored struct {
 	// Mode has the type, and if HasMode also the permissions.
 	Mode    fs.FileMode
 	HasMode bool
-	// ModTime is the file's attribute if HasModTime, and otherwise the time of the write. Both are Unix nanoseconds.
-	ModTime    int64
+	// ModTime is the file's attribute, if HasModTime.
+	ModTime    Timestamp
 	HasModTime bool
+	// WriteTime is when Version was written, in Unix nanoseconds by the cluster's clocks.
+	WriteTime int64
 }
 
 // Base is a local state and a stored version that have the same content.
@@ -95,11 +116,14 @@ type File struct {
 	Local  *Local
 	Stored *Stored
 	Base   *Base
-	// IsTracked means that an earlier command has recorded the whole directory, so a file without a Base is new on each side.
-	IsTracked  bool
-	Comparison Comparison
+	// HasIntermediateEdit means that the stored file may have had other content between Base and Stored, which have the same.
+	// The local file can then be an unrecorded download of that content.
+	HasIntermediateEdit bool
+	Comparison          Comparison
 	// Action is set by Policy.PlanTree.
 	Action Action
+	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.
+	ReplacedName string
 }
 
 // MakeBase returns the Base for a file whose two sides have the same content.

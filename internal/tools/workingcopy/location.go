@@ -18,7 +18,12 @@ type Location struct {
 	Prefix string
 	// Directory need not exist.
 	Directory string
+	// Name, unless empty, limits the Location to that entry of Directory, and to what lies below it.
+	Name string
 }
+
+// anchor is the outermost directory of a record's database.
+type anchor struct{ directory, key string }
 
 // FindRecordDirectory follows the XDG Base Directory Specification, which declares a relative path invalid.
 func FindRecordDirectory() (string, error) {
@@ -35,10 +40,10 @@ func FindRecordDirectory() (string, error) {
 
 // makeRecordName drops the last components that Directory and Prefix have in common.
 // All locations that pair one local file with one stored path then share a record, such as a working copy and its subdirectory.
-func (l Location) makeRecordName() (string, error) {
+func (l Location) makeRecordName() (string, anchor, error) {
 	directory, err := resolveDirectory(l.Directory)
 	if err != nil {
-		return "", err
+		return "", anchor{}, err
 	}
 	prefix := "/" + l.Prefix
 	for directory != "/" && strings.HasSuffix(prefix, "/"+filepath.Base(directory)+"/") {
@@ -46,7 +51,7 @@ func (l Location) makeRecordName() (string, error) {
 		directory = filepath.Dir(directory)
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", l.Allocation, prefix, directory))
-	return fmt.Sprintf("%x.db", hash[:16]), nil
+	return fmt.Sprintf("%x.db", hash[:16]), anchor{directory, prefix}, nil
 }
 
 // resolveDirectory returns an absolute path without symbolic links. It does not clean directory first, because "link/.." is not ".".

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 const lockPollInterval = 20 * time.Millisecond
 
-// Lock waits until no other process runs a command on the same Location, and calls onWait once if one does.
+// Lock waits until no other process runs a command on the Location, above it or below it, and calls onWait once if one does.
 // The lock only avoids the false conflicts of two commands that transfer the same change. No safety rule depends on it.
 func (r *Record) Lock(ctx context.Context, onWait func()) (io.Closer, error) {
 	directory := filepath.Dir(r.path)
@@ -25,19 +26,32 @@ func (r *Record) Lock(ctx context.Context, onWait func()) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Each Location locks one byte, so one empty file serves all of them.
-	region := syscall.Flock_t{Type: syscall.F_WRLCK, Start: int64(xxh3.HashString(filepath.Base(r.path)+r.prefix) >> 2), Len: 1}
-	for attempt := 0; ; attempt++ {
-		err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &region)
-		if err == nil {
-			return file, nil
+	// The locks are taken outermost first, so no two commands wait for each other.
+	key, onFirstWait := r.prefix, sync.OnceFunc(onWait)
+	if r.name != "" {
+		key += r.name + "/"
+	}
+	for parent := range IterateParents(key) {
+		// Each directory has one byte, so one empty file serves all of them.
+		region := syscall.Flock_t{Type: syscall.F_RDLCK, Start: int64(xxh3.HashString(filepath.Base(r.path)+parent+"/") >> 2), Len: 1}
+		if parent+"/" == key {
+			region.Type = syscall.F_WRLCK
 		}
-		if isHeld := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EACCES); !isHeld || ctx.Err() != nil {
-			return nil, errors.Join(ctx.Err(), err, file.Close())
+		if err := lockRegion(ctx, file, &region, onFirstWait); err != nil {
+			return nil, errors.Join(err, file.Close())
 		}
-		if attempt == 0 {
-			onWait()
+	}
+	return file, nil
+}
+
+func lockRegion(ctx context.Context, file *os.File, region *syscall.Flock_t, onWait func()) error {
+	for ctx.Err() == nil {
+		err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, region)
+		if isHeld := errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EACCES); !isHeld {
+			return err
 		}
+		onWait()
 		time.Sleep(lockPollInterval)
 	}
+	return ctx.Err()
 }

@@ -69,19 +69,20 @@ func (m *model) editFile(c *modelCopy, name string) {
 func makeDigest(content int) Digest { return Digest{1, byte(content), byte(content >> 8)} }
 
 func makeModelLocal(file modelFile) *Local {
-	return &Local{Size: 1, Mode: 0o644, ModTime: file.modTime, ChangeTime: file.stamp}
+	return &Local{Size: 1, Mode: 0o644, ModTime: Timestamp{Seconds: file.modTime}, ChangeTime: file.stamp}
 }
 
 func makeModelStored(file modelFile) *Stored {
 	return &Stored{
-		Version: uint64(file.stamp), ETag: fmt.Sprint(file.content), Size: 1, Mode: 0o644, HasMode: true, ModTime: file.modTime, HasModTime: true,
+		Version: uint64(file.stamp), ETag: fmt.Sprint(file.content), Size: 1, Mode: 0o644, HasMode: true,
+		ModTime: Timestamp{Seconds: file.modTime}, HasModTime: true,
 	}
 }
 
 // planCommand provides a digest or a comparison only if the policy asks for it.
 func (m *model) planCommand(c *modelCopy, policy Policy) (files []*File) {
 	for _, name := range modelNames {
-		f := &File{Name: name, IsTracked: true}
+		f := &File{Name: name}
 		if local, exists := c.files[name]; exists {
 			f.Local = makeModelLocal(local)
 		}
@@ -120,7 +121,7 @@ func (m *model) runCommand(c *modelCopy, policy Policy, isKilled bool) (conflict
 				m.requireNoLoss(c, policy, f)
 			}
 			m.applyAction(c, policy, f)
-		case Conflict, KeepNewer, Blocked:
+		case Conflict, Blocked:
 			conflictCount++
 			continue
 		case Ignore, Keep:
@@ -238,17 +239,28 @@ func TestTwoWorkingCopiesLoseNoEdit(t *testing.T) {
 	}
 }
 
-func TestWithoutRecordNewerFileIsKept(t *testing.T) {
-	for _, test := range []struct {
-		localTime, storedTime    int64
-		expectedPut, expectedGet Action
-	}{{1, 2, KeepNewer, Transfer}, {2, 1, Transfer, KeepNewer}, {1, 1, Adopt, Adopt}} {
-		f := &File{Local: makeModelLocal(modelFile{modTime: test.localTime}), Stored: makeModelStored(modelFile{modTime: test.storedTime})}
-		require.Equal(t, test.expectedPut, Policy{IsUpload: true}.DecideFile(f), "%+v", test)
-		require.Equal(t, test.expectedGet, Policy{}.DecideFile(f), "%+v", test)
-		f.Comparison = ContentDifferent
-		require.Equal(t, Transfer, Policy{Force: true, Checksum: true}.DecideFile(f), "%+v", test)
+func TestWithoutRecordDifferentContentIsAConflict(t *testing.T) {
+	for _, localTime := range []int64{1, 2, 3} {
+		for _, policy := range []Policy{{IsUpload: true}, {}} {
+			f := &File{Local: makeModelLocal(modelFile{modTime: localTime}), Stored: makeModelStored(modelFile{modTime: 2})}
+			require.True(t, policy.NeedsComparison(f))
+			f.Comparison = ContentEqual
+			require.Equal(t, Adopt, policy.DecideFile(f), "local time %d, %+v", localTime, policy)
+			f.Comparison = ContentDifferent
+			require.Equal(t, Conflict, policy.DecideFile(f), "local time %d, %+v", localTime, policy)
+			policy.Force = true
+			require.Equal(t, Transfer, policy.DecideFile(f), "local time %d, %+v", localTime, policy)
+		}
 	}
+}
+
+func TestDownloadVerifiesTheContentThatItReplaces(t *testing.T) {
+	f := &File{Local: makeModelLocal(modelFile{}), Stored: makeModelStored(modelFile{})}
+	f.Local.Digest = makeDigest(1)
+	f.Base, f.Local, f.Stored = new(f.MakeBase()), makeModelLocal(modelFile{}), makeModelStored(modelFile{content: 3, stamp: 3})
+	require.True(t, Policy{}.NeedsDigest(f))
+	f.Local.Digest = makeDigest(2)
+	require.Equal(t, Conflict, Policy{}.DecideFile(f))
 }
 
 func TestRecentBaseIsVerifiedByContent(t *testing.T) {

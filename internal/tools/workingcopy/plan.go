@@ -72,6 +72,7 @@ func addTypes(types map[string]typeSet, f *File) {
 func (p Policy) planTypeChange(name string, group []*File) {
 	decision := p.decideTypeChange(group)
 	for _, f := range group {
+		f.ReplacedName = name
 		hasSource, hasDestination := p.findSides(f)
 		// No history could restore such a file, so even Force leaves it, and with it the directory.
 		isUnrecordedContent := !p.IsUpload && f.Base == nil && f.Name != name && !f.Type.IsDir()
@@ -92,7 +93,6 @@ func (p Policy) planTypeChange(name string, group []*File) {
 
 func (p Policy) decideTypeChange(group []*File) Action {
 	var isSourceEdited, isDestinationEdited, isPartlyReplaced, hasBase, hasDirectory bool
-	var localTime, storedTime int64
 	for _, f := range group {
 		hasSource, hasDestination := p.findSides(f)
 		source, destination := p.classifySides(f)
@@ -105,12 +105,6 @@ func (p Policy) decideTypeChange(group []*File) Action {
 		}
 		hasBase = hasBase || f.Base != nil
 		hasDirectory = hasDirectory || f.Type.IsDir() || f.Name != group[0].Name
-		if f.Local != nil {
-			localTime = f.Local.ModTime
-		}
-		if f.Stored != nil {
-			storedTime = max(storedTime, f.Stored.ModTime)
-		}
 	}
 	// An interrupted command can leave both types. The next one completes the replacement.
 	isReplacementNeeded := isSourceEdited || isPartlyReplaced
@@ -121,11 +115,7 @@ func (p Policy) decideTypeChange(group []*File) Action {
 		return Keep
 	case hasDirectory && !hasBase:
 		return Blocked
-	case hasBase || group[0].IsTracked:
-		return Conflict
-	case p.isDestinationNewer(localTime, storedTime):
-		return KeepNewer
 	default:
-		return Transfer
+		return Conflict
 	}
 }

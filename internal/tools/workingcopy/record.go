@@ -5,43 +5,44 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"go.etcd.io/bbolt"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
-// databaseTimeout bounds the wait for another command's transaction.
-const databaseTimeout = time.Minute
-
-var (
-	// basesBucket maps "/", the stored name and a suffix of keySuffixes to a Base. A new encoding needs a new bucket name.
-	basesBucket = []byte("bases-1")
-	// trackedBucket has "/" and the prefix of each Location on which a command has succeeded.
-	trackedBucket = []byte("tracked-1")
-
-	keySuffixes = map[fs.FileMode]string{fs.ModeDir: "/", fs.ModeSymlink: "\x00"}
-)
+// The key of a Base is "/", the stored name and a suffix of keySuffixes.
+var keySuffixes = map[fs.FileMode]string{fs.ModeDir: "/", fs.ModeSymlink: "\x00"}
 
 // Record holds the Bases of one Location. The database is open only during Load and Save, and Save writes only
 // the changed keys, so commands on other parts of the same tree can run at the same time.
 type Record struct {
-	path, directory string
-	// prefix starts every key of this Location.
-	prefix string
-	// bases and trackedPrefixes are as Load read them.
-	bases           map[string]*Base
-	trackedPrefixes map[string]bool
+	path   string
+	anchor anchor
+	// prefix is the key of the Location's directory, and name is Location.Name.
+	prefix, name string
+	// bases and isTracked are as Load read them.
+	bases     map[string]*Base
+	isTracked bool
+
+	saveMutex sync.Mutex // orders the calls of Save, and guards the fields below
+	// isSaved means that the database has the scope of prefix.
+	isSaved bool
+	// Save deletes mergedScopes and migratedKeys, whose Bases Load has added to updates.
+	mergedScopes []*scope
+	migratedKeys []string
+	filesystems  []*os.File
+	syncErr      error
 
 	mutex sync.Mutex // guards the fields below
+	// scopes maps the key of a directory to its owner.
+	scopes map[string]*scope
 	// updates has a nil value for a deletion.
 	updates        map[string][]byte
 	isNewlyTracked bool
@@ -49,18 +50,28 @@ type Record struct {
 
 // NewRecord returns an empty Record whose database lies in recordDirectory.
 func NewRecord(recordDirectory string, location Location) (*Record, error) {
-	name, err := location.makeRecordName()
-	return &Record{
-		path: filepath.Join(recordDirectory, name), directory: location.Directory, prefix: "/" + location.Prefix,
-		bases: map[string]*Base{}, trackedPrefixes: map[string]bool{}, updates: map[string][]byte{},
-	}, err
+	name, anchor, err := location.makeRecordName()
+	if err != nil {
+		return nil, err
+	}
+	r := &Record{
+		path: filepath.Join(recordDirectory, name), anchor: anchor, prefix: "/" + location.Prefix, name: location.Name,
+		bases: map[string]*Base{}, updates: map[string][]byte{},
+	}
+	r.scopes = map[string]*scope{r.prefix: r.statScope(r.prefix)}
+	return r, nil
 }
 
 // Code implements codec.Value.
 func (b *Base) Code(c *codec.Codec) {
+	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
+	codec.Int(c, &b.Local.ModTime.Seconds)
+}
+
+func (b *Base) codeFields(c *codec.Codec, modTimeNanoseconds *int64) {
 	codec.Int(c, &b.Local.Size)
 	codec.Uint(c, &b.Local.Mode)
-	codec.Int(c, &b.Local.ModTime)
+	codec.Int(c, modTimeNanoseconds)
 	codec.Int(c, &b.Local.ChangeTime)
 	codec.Uint(c, &b.Local.Inode)
 	c.Bool(&b.Local.IsRecent)
@@ -72,46 +83,69 @@ func (b *Base) Code(c *codec.Codec) {
 
 // Load reads the database, if it exists.
 func (r *Record) Load() error {
-	// A crash during the creation can leave an empty file, which Save initializes.
-	if info, err := os.Stat(r.path); err != nil || info.Size() == 0 {
+	if !hasDatabase(r.path) {
 		return nil
 	}
-	database, err := bbolt.Open(r.path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: databaseTimeout})
-	if err == nil {
-		err = errors.Join(database.View(r.readBuckets), database.Close())
-	}
-	if err != nil {
+	if err := runTransaction(r.path, false, r.readBuckets); err != nil {
 		return fmt.Errorf("read %s, the record of the working copy: %w; delete it to continue without a record", r.path, err)
 	}
 	return nil
 }
 
 func (r *Record) readBuckets(transaction *bbolt.Tx) error {
-	tracked := transaction.Bucket(trackedBucket)
-	if tracked == nil {
-		return nil
+	top := r.findTopScope(transaction)
+	r.scopes[r.prefix] = top
+	saved := r.listInnerScopes(transaction)
+	if bucket := top.findBucket(transaction); bucket != nil {
+		r.isSaved, r.isTracked = true, bucket.Get(trackedKey) != nil
+		saved = slices.Insert(saved, 0, top)
 	}
-	for key := range scanPrefix(tracked, "/") {
-		r.trackedPrefixes[key] = true
+	for _, source := range saved {
+		if err := r.readScope(source, source.findBucket(transaction)); err != nil {
+			return err
+		}
 	}
-	for key, value := range scanPrefix(transaction.Bucket(basesBucket), r.prefix) {
+	return r.migrateBases(transaction)
+}
+
+// readScope merges a working copy into the one around it, which must keep the Bases when that subdirectory is deleted.
+func (r *Record) readScope(source *scope, bucket *bbolt.Bucket) error {
+	owner := source
+	if source != r.scopes[r.prefix] {
+		owner = r.findScope(source.key)
+	}
+	isMerged := owner.key != source.key
+	if isMerged {
+		r.mergedScopes = append(r.mergedScopes, source)
+	}
+	for key, value := range scanPrefix(bucket.Cursor(), r.prefix+r.name) {
+		if !r.hasKey(key) || r.findScope(key) != owner {
+			continue
+		}
 		r.bases[key] = new(Base)
 		if err := codec.Decode(bytes.Clone(value), r.bases[key]); err != nil {
 			return fmt.Errorf("key %q: %w", key, err)
+		}
+		if isMerged {
+			r.importBase(key, r.bases[key])
 		}
 	}
 	return nil
 }
 
-func scanPrefix(bucket *bbolt.Bucket, prefix string) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		cursor := bucket.Cursor()
-		key, value := cursor.Seek([]byte(prefix))
-		for bytes.HasPrefix(key, []byte(prefix)) && yield(string(key), value) {
-			key, value = cursor.Next()
-		}
-	}
+func (r *Record) importBase(key string, base *Base) {
+	r.bases[key] = base
+	r.addUpdate(key, codec.Encode(base))
 }
+
+// hasKey reports whether a key that starts with r.prefix and r.name belongs to the Location, and not to a longer name.
+func (r *Record) hasKey(key string) bool {
+	suffix := key[len(r.prefix)+len(r.name):]
+	return r.name == "" || suffix == "" || suffix[0] == '/' || suffix[0] == 0
+}
+
+// IsWorkingCopy reports whether Load found an earlier recursive command that covers the Location.
+func (r *Record) IsWorkingCopy() bool { return r.isTracked || len(r.bases) > 0 }
 
 func (r *Record) makeKey(f *File) string {
 	if f.Name == "" {
@@ -120,12 +154,15 @@ func (r *Record) makeKey(f *File) string {
 	return r.prefix + f.Name + keySuffixes[f.Type]
 }
 
-// AttachBase sets f.Base and f.IsTracked.
+// AttachBase sets f.Base, and binds f to the mount that has its path now.
 func (r *Record) AttachBase(f *File) {
 	key := r.makeKey(f)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.findScope(key)
 	f.Base = r.bases[key]
-	for parent := range IterateParents(key) {
-		f.IsTracked = f.IsTracked || r.trackedPrefixes[key[:len(parent)+1]]
+	if f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local) {
+		f.Base, r.updates[key] = nil, nil
 	}
 }
 
@@ -143,6 +180,16 @@ func (r *Record) FindDirectories() map[string]bool {
 // SetBase records that both sides of f have the same content. Like DeleteBase, it may run concurrently, also with Save.
 func (r *Record) SetBase(f *File) {
 	if base := f.MakeBase(); f.Base == nil || base != *f.Base {
+		r.addUpdate(r.makeKey(f), codec.Encode(&base))
+	}
+}
+
+// BeginUpload drops the digest from the Base of f, and is saved before the upload. If the command is then killed,
+// a return of the local file to its earlier content still counts as an edit.
+func (r *Record) BeginUpload(f *File) {
+	if f.Base != nil && f.Base.Local.Digest != (Digest{}) {
+		base := *f.Base
+		base.Local.Digest = Digest{}
 		r.addUpdate(r.makeKey(f), codec.Encode(&base))
 	}
 }
@@ -166,74 +213,110 @@ func (r *Record) RetainBases(files []*File) {
 	r.bases = retained
 }
 
+// DeleteAbsentBases deletes the Base of each file that is neither among stored nor in the local directory.
+func (r *Record) DeleteAbsentBases(stored []*File) {
+	others := maps.Clone(r.bases)
+	for _, f := range stored {
+		delete(others, r.makeKey(f))
+	}
+	for key := range others {
+		if _, err := os.Lstat(r.getLocalPath(key)); errors.Is(err, fs.ErrNotExist) {
+			r.addUpdate(key, nil)
+		}
+	}
+}
+
 func (r *Record) addUpdate(key string, value []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.updates[key] = value
 }
 
-// MarkTracked records that each file which exists on both sides has a Base.
+// MarkTracked lets the record also serve commands on subdirectories. It does nothing for a Location with a Name.
 func (r *Record) MarkTracked() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isNewlyTracked = !r.trackedPrefixes[r.prefix]
+	r.isNewlyTracked = !r.isTracked && r.name == ""
 }
 
-// Save commits the updates since the last call. With hasLocalWrites it first makes the working copy durable:
-// a download that a power loss undid or truncated would differ from its Base, and be uploaded as an edit.
-func (r *Record) Save(hasLocalWrites bool) error {
-	r.mutex.Lock()
-	updates, isNewlyTracked := r.updates, r.isNewlyTracked
-	r.updates, r.isNewlyTracked = map[string][]byte{}, false
-	r.mutex.Unlock()
-	if len(updates) == 0 && !isNewlyTracked {
+// Save commits the updates since the last call. After an error, the Record must not be saved again.
+func (r *Record) Save() error {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	updates := r.takeUpdates()
+	if len(updates) == 0 && len(r.migratedKeys) == 0 {
 		return nil
 	}
-	if hasLocalWrites {
-		if err := r.syncWorkingCopy(); err != nil {
-			return err
-		}
+	r.syncWorkingCopy()
+	if r.syncErr != nil {
+		return r.syncErr
 	}
 	// The directory may be new, or a user may have deleted it.
 	if err := os.MkdirAll(filepath.Dir(r.path), 0o700); err != nil {
 		return err
 	}
-	database, err := bbolt.Open(r.path, 0o600, &bbolt.Options{Timeout: databaseTimeout})
-	if err != nil {
-		return fmt.Errorf("open %s: %w", r.path, err)
-	}
-	err = database.Update(func(transaction *bbolt.Tx) error { return r.writeBuckets(transaction, updates, isNewlyTracked) })
-	return errors.Join(err, database.Close())
+	err := runTransaction(r.path, true, func(transaction *bbolt.Tx) error { return r.writeBuckets(transaction, updates) })
+	r.mergedScopes, r.migratedKeys = nil, nil
+	return err
 }
 
-func (r *Record) syncWorkingCopy() error {
-	directory, err := os.Open(r.directory)
-	if err != nil {
-		return err
+// takeUpdates groups the updates by scope. It leaves them pending until a download has created the directory.
+func (r *Record) takeUpdates() map[*scope]map[string][]byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	top := r.scopes[r.prefix]
+	// On an overlay filesystem, the first write in a directory gives it another birth time.
+	if isFirstDownload := !r.isSaved && len(r.filesystems) > 0; isFirstDownload || top.identity == "" {
+		top.directoryStatus = r.statScope(top.key).directoryStatus
 	}
-	return errors.Join(syncFilesystem(directory), directory.Close())
+	if top.identity == "" {
+		return nil
+	}
+	updates := map[*scope]map[string][]byte{}
+	if r.isNewlyTracked {
+		updates[top] = map[string][]byte{string(trackedKey): {1}}
+	}
+	for key, value := range r.updates {
+		owner := r.findScope(key)
+		if updates[owner] == nil {
+			updates[owner] = map[string][]byte{}
+		}
+		updates[owner][key] = value
+	}
+	r.updates, r.isNewlyTracked, r.isSaved = map[string][]byte{}, false, r.isSaved || updates[top] != nil
+	return updates
 }
 
-func (r *Record) writeBuckets(transaction *bbolt.Tx, updates map[string][]byte, isNewlyTracked bool) error {
-	bases, basesErr := transaction.CreateBucketIfNotExists(basesBucket)
-	tracked, trackedErr := transaction.CreateBucketIfNotExists(trackedBucket)
-	if err := errors.Join(basesErr, trackedErr); err != nil {
-		return err
+func (r *Record) writeBuckets(transaction *bbolt.Tx, updates map[*scope]map[string][]byte) error {
+	for _, merged := range r.mergedScopes {
+		if err := merged.deleteBucket(transaction); err != nil {
+			return err
+		}
 	}
-	// bbolt splits pages only at the commit, so insertions in random order take quadratic time.
-	for _, key := range slices.Sorted(maps.Keys(updates)) {
-		var err error
-		if value := updates[key]; value == nil {
-			err = bases.Delete([]byte(key))
-		} else {
-			err = bases.Put([]byte(key), value)
+	for owner, values := range updates {
+		bucket, err := owner.openBucket(transaction)
+		if err == nil {
+			err = writeValues(bucket, values)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if isNewlyTracked {
-		return tracked.Put([]byte(r.prefix), nil)
+	return deleteMigratedKeys(transaction, r.migratedKeys)
+}
+
+func writeValues(bucket *bbolt.Bucket, values map[string][]byte) error {
+	// bbolt splits pages only at the commit, so insertions in random order take quadratic time.
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		var err error
+		if value := values[key]; value == nil {
+			err = bucket.Delete([]byte(key))
+		} else {
+			err = bucket.Put([]byte(key), value)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func loadRecord(t *testing.T, recordDirectory string, location Location) *Record
 }
 
 func makeSyncedFile(name string, fileType fs.FileMode, version uint64) *File {
-	local := &Local{Size: 1, Mode: fileType | 0o640, ModTime: -2, ChangeTime: 3, Inode: 4, IsRecent: true, Digest: Digest{5}}
+	local := &Local{Size: 1, Mode: fileType | 0o640, ModTime: Timestamp{-2, 1}, ChangeTime: 3, Inode: 4, IsRecent: true, Digest: Digest{5}}
 	return &File{Name: name, Type: fileType, Local: local, Stored: &Stored{Version: version, ETag: "etag", Mode: 0o600}}
 }
 
@@ -32,25 +32,25 @@ func findFile(record *Record, name string, fileType fs.FileMode) *File {
 func TestRecordIsSharedBySpellingsAndSubdirectories(t *testing.T) {
 	records, parent := t.TempDir(), t.TempDir()
 	directory := filepath.Join(parent, "copy")
-	record := loadRecord(t, records, Location{"film", "shots/", directory}) // The directory does not exist yet.
+	record := loadRecord(t, records, Location{"film", "shots/", directory, ""}) // The directory does not exist yet.
 	saved := makeSyncedFile("sub/file", 0, 7)
 	record.SetBase(saved)
 	record.MarkTracked()
 	require.NoError(t, os.MkdirAll(directory+"/sub", 0o755))
 	require.NoError(t, os.Symlink("copy/sub", parent+"/link"))
-	require.NoError(t, record.Save(true))
+	require.NoError(t, record.Save())
 
 	for location, name := range map[Location]string{
-		{"film", "shots/", directory + "/"}:        "sub/file",
-		{"film", "shots/", parent + "/link/.."}:    "sub/file",
-		{"film", "shots/sub/", directory + "/sub"}: "file",
-		{"film", "shots/sub/", parent + "/link"}:   "file",
+		{"film", "shots/", directory + "/", ""}:        "sub/file",
+		{"film", "shots/", parent + "/link/..", ""}:    "sub/file",
+		{"film", "shots/sub/", directory + "/sub", ""}: "file",
+		{"film", "shots/sub/", parent + "/link", ""}:   "file",
 	} {
 		record := loadRecord(t, records, location)
-		require.Equal(t, &File{Name: name, Base: new(saved.MakeBase()), IsTracked: true}, findFile(record, name, 0), location)
+		require.Equal(t, &File{Name: name, Base: new(saved.MakeBase())}, findFile(record, name, 0), location)
 		require.Nil(t, findFile(record, name, fs.ModeSymlink).Base)
 	}
-	for _, location := range []Location{{"other", "shots/", directory}, {"film", "other/", directory}, {"film", "shots/", parent}} {
+	for _, location := range []Location{{"other", "shots/", directory, ""}, {"film", "other/", directory, ""}, {"film", "shots/", parent, ""}} {
 		require.Equal(t, &File{Name: "sub/file"}, findFile(loadRecord(t, records, location), "sub/file", 0), location)
 	}
 }
@@ -62,7 +62,7 @@ func TestConcurrentSavesKeepEachOthersUpdates(t *testing.T) {
 	for index := range uint64(commandCount) {
 		record := loadRecord(t, records, location)
 		record.SetBase(makeSyncedFile(fmt.Sprint(index), 0, index))
-		commands.Go(func() error { return record.Save(false) })
+		commands.Go(func() error { return record.Save() })
 	}
 	require.NoError(t, commands.Wait())
 	record := loadRecord(t, records, location)
@@ -77,7 +77,7 @@ func TestRecordAfterInterruptedCreationOrDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	record := loadRecord(t, records, location)
 	record.SetBase(makeSyncedFile("file", 0, 1))
-	require.NoError(t, record.Save(false))
+	require.NoError(t, record.Save())
 	require.NotNil(t, findFile(loadRecord(t, records, location), "file", 0).Base)
 
 	require.NoError(t, os.WriteFile(path, make([]byte, 32<<10), 0o600))

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// duplicateSignalInterval covers timeout(1), which signals its child and then its process group.
+const duplicateSignalInterval = time.Second
+
+// deferredSignal is the signal that deferSignals received, or 0.
+var deferredSignal atomic.Int32
+
+// cancelOnSignal returns a context that SIGINT, SIGTERM or a closed terminal cancels, for a command that must clean up.
+// A second signal, after duplicateSignalInterval, ends the process at once.
+func cancelOnSignal(parent context.Context) (context.Context, context.CancelFunc) {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // Handling it would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return handleSignals(parent, signals, func(os.Signal) {})
+}
+
+// deferSignals lets a signal cancel the context of a command that writes, so that it can print the outcome.
+// raiseDeferredSignal then ends the process by that signal, because a shell would otherwise go on with its loop.
+func deferSignals(command *cobra.Command) (stop func()) {
+	signals := slices.DeleteFunc([]os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}, signal.Ignored)
+	ctx, stop := handleSignals(command.Context(), signals, func(received os.Signal) { deferredSignal.Store(int32(received.(syscall.Signal))) })
+	command.SetContext(ctx)
+	return stop
+}
+
+func raiseDeferredSignal() {
+	if received := syscall.Signal(deferredSignal.Load()); received != 0 {
+		signal.Reset(received)
+		_ = syscall.Kill(os.Getpid(), received)
+		time.Sleep(time.Second) // Another thread may receive it.
+	}
+}
+
+func handleSignals(parent context.Context, signals []os.Signal, onSignal func(os.Signal)) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	received := make(chan os.Signal, 1)
+	for _, handled := range signals {
+		signal.Notify(received, handled)
+	}
+	go func() {
+		defer signal.Stop(received)
+		select {
+		case first := <-received:
+			onSignal(first)
+			cancel()
+			time.Sleep(duplicateSignalInterval)
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,73 @@
+package workingcopy
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// unscopedBucket holds the Bases of the first format, which knew a directory only by its path.
+var unscopedBucket = []byte("bases-1")
+
+// unscopedBase is a Base in the first format.
+type unscopedBase struct{ Base }
+
+// Code implements codec.Value for decoding.
+func (b *unscopedBase) Code(c *codec.Codec) {
+	var nanoseconds int64
+	b.codeFields(c, &nanoseconds)
+	b.Local.ModTime = MakeTimestamp(time.Unix(0, nanoseconds))
+}
+
+// migrateBases moves the unscoped Bases of the Location into scopes.
+// If they describe another directory that had this path, it keeps only those whose files are unchanged.
+func (r *Record) migrateBases(transaction *bbolt.Tx) error {
+	bucket := transaction.Bucket(unscopedBucket)
+	if bucket == nil {
+		return nil
+	}
+	bases, isUnchanged := map[string]*Base{}, map[string]bool{}
+	var hasOlderFile bool
+	var lastChangeTime int64
+	for key, value := range scanPrefix(bucket.Cursor(), r.prefix+r.name) {
+		if !r.hasKey(key) {
+			continue
+		}
+		var base unscopedBase
+		if err := codec.Decode(bytes.Clone(value), &base); err != nil {
+			return fmt.Errorf("key %q: %w", key, err)
+		}
+		bases[key], r.migratedKeys = &base.Base, append(r.migratedKeys, key)
+		lastChangeTime = max(lastChangeTime, base.Local.ChangeTime)
+		if info, err := os.Lstat(r.getLocalPath(key)); err == nil && !info.IsDir() {
+			local := NewLocal(info)
+			if local.HasSameStat(&base.Local) {
+				isUnchanged[key] = true
+			}
+			hasOlderFile = hasOlderFile || local.isOlderFile(&base.Local)
+		}
+	}
+	hasExisted := len(isUnchanged) > 0 || r.scopes[r.prefix].birthTime <= lastChangeTime
+	isSameDirectory := hasExisted && !hasOlderFile
+	for key, base := range bases {
+		if r.bases[key] == nil && (isSameDirectory || isUnchanged[key]) {
+			r.importBase(key, base)
+		}
+	}
+	return nil
+}
+
+func deleteMigratedKeys(transaction *bbolt.Tx, keys []string) error {
+	bucket := transaction.Bucket(unscopedBucket)
+	for index := 0; bucket != nil && index < len(keys); index++ {
+		if err := bucket.Delete([]byte(keys[index])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

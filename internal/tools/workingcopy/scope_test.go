@@ -1,0 +1,123 @@
+package workingcopy
+
+import (
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/bbolt"
+)
+
+func saveBase(t *testing.T, records string, location Location, name string) {
+	record := loadRecord(t, records, location)
+	record.SetBase(makeSyncedFile(name, 0, 1))
+	record.MarkTracked()
+	require.NoError(t, record.Save())
+}
+
+func hasBase(t *testing.T, records string, location Location, name string) bool {
+	return findFile(loadRecord(t, records, location), name, 0).Base != nil
+}
+
+func TestDirectoriesWithOnePathKeepSeparateBases(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir() + "/copy"}
+	for index := range maxScopeCount + 1 {
+		require.NoError(t, os.Mkdir(location.Directory, 0o700))
+		saveBase(t, records, location, fmt.Sprint(index))
+		require.NoError(t, os.Rename(location.Directory, fmt.Sprint(location.Directory, index)))
+	}
+	for index := range maxScopeCount + 1 {
+		require.NoError(t, os.Rename(fmt.Sprint(location.Directory, index), location.Directory))
+		require.Equal(t, index > 0, hasBase(t, records, location, fmt.Sprint(index)), "directory %d", index)
+		require.False(t, hasBase(t, records, location, fmt.Sprint(index+1)))
+		require.NoError(t, os.Remove(location.Directory))
+	}
+}
+
+func TestWorkingCopyTakesOverTheBasesOfItsSubdirectory(t *testing.T) {
+	records, outer := t.TempDir(), Location{Directory: t.TempDir()}
+	inner := Location{Prefix: "sub/", Directory: outer.Directory + "/sub"}
+	require.NoError(t, os.Mkdir(inner.Directory, 0o700))
+	saveBase(t, records, inner, "file")
+	saveBase(t, records, outer, "other")
+	require.True(t, hasBase(t, records, inner, "file"))
+	require.NoError(t, os.Remove(inner.Directory))
+	require.True(t, hasBase(t, records, outer, "sub/file"))
+}
+
+func TestBasesOfAMountDoNotApplyToItsMountPoint(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	require.NoError(t, os.Mkdir(location.Directory+"/disk", 0o700))
+	record := loadRecord(t, records, location)
+	record.scopes["/disk/"] = &scope{"/disk/", statDirectory("/dev")}
+	require.True(t, record.scopes["/disk/"].isMountRoot)
+	record.SetBase(makeSyncedFile("disk/file", 0, 1))
+	record.SetBase(makeSyncedFile("file", 0, 1))
+	require.NoError(t, record.Save())
+	require.True(t, hasBase(t, records, location, "file"))
+	require.False(t, hasBase(t, records, location, "disk/file"))
+}
+
+func TestPartlyCreatedRecordIsReplaced(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	saveBase(t, records, location, "file")
+	for pageCount := range initialPageCount {
+		require.NoError(t, os.Truncate(loadRecord(t, records, location).path, int64(pageCount*os.Getpagesize())))
+		saveBase(t, records, location, "file")
+		require.True(t, hasBase(t, records, location, "file"))
+	}
+}
+
+func TestFailedSyncIsAnErrorAndSavesNoBase(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	record := loadRecord(t, records, location)
+	require.NoError(t, errors.Join(record.BeginLocalWrites(), record.filesystems[0].Close()))
+	record.SetBase(makeSyncedFile("file", 0, 1))
+	require.ErrorIs(t, record.Save(), ErrNotDurable)
+	require.ErrorIs(t, record.EndLocalWrites(false), ErrNotDurable)
+	require.False(t, hasBase(t, records, location, "file"))
+}
+
+// The released binary with the first format wrote the database, in `put -r DIRECTORY film/project`.
+func loadUnscopedRecord(t *testing.T) (records string, location Location, record *Record) {
+	records, location = t.TempDir(), Location{Prefix: "project/", Directory: t.TempDir()}
+	record = loadRecord(t, records, location)
+	database, err := os.ReadFile("testdata/unscoped.db")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(record.path, database, 0o600))
+	return records, location, record
+}
+
+func TestRecordOfTheFirstFormatIsMigrated(t *testing.T) {
+	records, location, record := loadUnscopedRecord(t)
+	record.scopes[record.prefix].birthTime = 1 // The recorded directory is older than its files.
+	require.NoError(t, runTransaction(record.path, false, record.migrateBases))
+	require.NoError(t, record.Save())
+
+	record = loadRecord(t, records, location)
+	base := findFile(record, "sub/scene", 0).Base
+	require.Equal(t, Timestamp{1_700_000_000, 250_000_000}, base.Local.ModTime)
+	require.Equal(t, Digest(xxh3.HashString128("scene").Bytes()), base.Local.Digest)
+	require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte("scene"))), base.ETag)
+	require.Equal(t, fs.FileMode(0o644), base.StoredMode)
+	require.NotNil(t, findFile(record, "link", fs.ModeSymlink).Base)
+	require.NotNil(t, findFile(record, "sub", fs.ModeDir).Base)
+	require.NoError(t, runTransaction(record.path, false, func(transaction *bbolt.Tx) error {
+		require.Zero(t, transaction.Bucket(unscopedBucket).Stats().KeyN)
+		return nil
+	}))
+}
+
+func TestRecordOfTheFirstFormatDoesNotServeALaterDirectory(t *testing.T) {
+	records, location, _ := loadUnscopedRecord(t)
+	if statDirectory(location.Directory).birthTime == 0 {
+		t.Skip("the filesystem has no birth times")
+	}
+	require.NoError(t, os.Symlink("sub/scene", location.Directory+"/link"))
+	require.False(t, hasBase(t, records, location, "sub/scene"))
+}

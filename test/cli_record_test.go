@@ -1,0 +1,166 @@
+package test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestWorkingCopyRecords(t *testing.T) {
+	t.Parallel()
+	runCopyPairChecks(t, map[string]func(*copyPair){
+		"moved":          checkMovedDirectoryHasNoRecord,
+		"outdated":       checkOutdatedRecordRevertsNothing,
+		"resolved":       checkSingleFileCommandsUpdateTheRecord,
+		"one-file":       checkRecursiveCommandsOnOneFile,
+		"link-conflict":  checkLinkConflictIsResolved,
+		"own-upload":     checkOwnUploadIsNoConflict,
+		"waiting":        checkWaitingDownloadReadsTheLatestVersion,
+		"memory-mapping": checkMappedEditIsStored,
+	})
+}
+
+func (p *copyPair) readStored(name string) string {
+	return p.cluster.MustRun("get", p.remote+"/"+name, "-")
+}
+
+func (p *copyPair) makeRestoreFlag() string { return fmt.Sprint("--to-version=", p.getVersion()) }
+
+func checkMovedDirectoryHasNoRecord(p *copyPair) {
+	p.writeFile(p.first, "a", "a1")
+	p.writeFile(p.first, "new", "n1")
+	p.put(0, p.first)
+	expected := readTree(p.T, p.first)
+	require.NoError(p, errors.Join(os.RemoveAll(p.first), os.Rename(p.second, p.first)))
+	p.put(exitConflict, p.first, "--delete")
+	p.requireStored(expected)
+}
+
+func checkOutdatedRecordRevertsNothing(p *copyPair) {
+	original := p.makeRestoreFlag()
+	p.writeFile(p.first, "a", "withdrawn")
+	p.put(0, p.first)
+	download := p.cluster.NewCommand("get", "-r", "--force", p.remote, p.second)
+	download.Env = append(download.Env, "XDG_STATE_HOME="+p.TempDir())
+	requireExitCode(p.T, 0, clustertest.RunCommand(p.T, download))
+	p.runCommand(0, "restore", p.remote+"/a", original)
+	p.put(exitConflict, p.second)
+	require.Equal(p, "a0", p.readStored("a"))
+}
+
+func (p *copyPair) createConflicts(names ...string) {
+	for _, name := range names {
+		p.writeFile(p.first, name, "first")
+		p.writeFile(p.second, name, "second")
+	}
+	p.put(0, p.first)
+}
+
+func checkSingleFileCommandsUpdateTheRecord(p *copyPair) {
+	original := p.makeRestoreFlag()
+	p.createConflicts("a", "b", "sub/c")
+	p.runCommand(0, "get", p.remote+"/a", p.second)
+	p.runCommand(0, "put", p.second+"/b", p.remote+"/")
+	p.runCommand(0, "get", p.remote+"/sub/c", p.second+"/sub/c")
+	p.runCommand(0, "restore", p.remote+"/a", original)
+	p.writeFile(p.second, "b", "b0")
+	p.writeFile(p.second, "sub/c", "merged")
+	p.put(0, p.second)
+	p.requireStored(map[string]string{"a": "a0", "b": "b0", "sub/c": "merged"})
+}
+
+func checkRecursiveCommandsOnOneFile(p *copyPair) {
+	p.writeFile(p.first, "b", "b1")
+	p.createConflicts("a")
+	p.writeFile(p.second, "sub/c", "c2")
+	p.runCommand(exitConflict, "get", "-r", p.remote+"/a", p.second+"/a")
+	p.runCommand(exitConflict, "put", "-r", p.second+"/a", p.remote+"/a")
+	p.runCommand(exitConflict, "put", "-r", p.second+"/a", p.remote+"/b")
+	p.runCommand(0, "get", "-r", p.remote+"/b", p.second)
+	p.runCommand(0, "put", "-r", "--delete", p.second+"/sub/c", p.remote+"/sub/")
+	require.Equal(p, map[string]string{"a": "second", "b": "b1", "sub/c": "c2"}, readTree(p.T, p.second))
+	p.requireStored(map[string]string{"a": "first", "b": "b1", "sub/c": "c2"})
+
+	p.runCommand(0, "put", "-r", "--force", p.second+"/a", p.remote+"/a")
+	p.writeFile(p.second, "b", "b2")
+	p.put(0, p.second)
+	p.requireStored(readTree(p.T, p.second))
+}
+
+func checkLinkConflictIsResolved(p *copyPair) {
+	for _, arguments := range [][]string{{"put", p.second + "/put", p.remote + "/put"}, {"get", p.remote + "/get", p.second + "/get"}} {
+		name := "/" + arguments[0]
+		require.NoError(p, errors.Join(os.Symlink("a", p.first+name), os.Symlink("b", p.second+name)))
+		p.put(0, p.first)
+		p.put(exitConflict, p.second)
+		p.runCommand(0, arguments...)
+		p.put(0, p.second)
+		p.get(0, p.first)
+		require.Equal(p, describeTree(p.T, p.first)[name], describeTree(p.T, p.second)[name])
+		require.Equal(p, readTree(p.T, p.first), readTree(p.T, p.second))
+	}
+}
+
+func checkOwnUploadIsNoConflict(p *copyPair) {
+	p.writeFile(p.first, "a", "a1")
+	p.put(0, p.first, "--atomic")
+	published := p.makeRestoreFlag()
+	p.runCommand(0, "rm", "-r", p.remote)
+	p.runCommand(0, "restore", p.remote, published)
+	p.writeFile(p.first, "a", "a2")
+	p.put(0, p.first)
+
+	p.runCommand(0, "rm", p.remote+"/b")
+	require.NoError(p, os.Remove(p.first+"/b"))
+	p.get(0, p.first)
+	p.writeFile(p.first, "b", "created")
+	p.put(0, p.first)
+	p.requireStored(readTree(p.T, p.first))
+}
+
+// createUploadNotices makes each put -r of p.first print enough for runWithPause.
+func (p *copyPair) createUploadNotices() {
+	for index := range 400 {
+		require.NoError(p, syscall.Mkfifo(fmt.Sprint(p.first, "/", strings.Repeat("x", 240), index), 0o600))
+	}
+}
+
+func checkWaitingDownloadReadsTheLatestVersion(p *copyPair) {
+	p.createUploadNotices()
+	p.writeFile(p.first, "sub/c", "c1")
+	download := p.cluster.NewCommand("get", "-r", p.remote+"/sub", p.first+"/sub")
+	stderr, err := download.StderrPipe()
+	require.NoError(p, err)
+	p.runWithPause(func() {
+		require.NoError(p, download.Start())
+		message, _ := bufio.NewReader(stderr).ReadString('\n')
+		require.Contains(p, message, "waiting for another command")
+	}, "put", "-r", p.first, p.remote)
+	require.NoError(p, download.Wait())
+	require.Equal(p, "c1", readTree(p.T, p.first)["sub/c"])
+	require.Equal(p, "c1", p.readStored("sub/c"))
+}
+
+func checkMappedEditIsStored(p *copyPair) {
+	file, err := os.OpenFile(p.first+"/a", os.O_RDWR, 0)
+	require.NoError(p, err)
+	defer file.Close()
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 2, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(p, err)
+	copy(mapping, "a1")
+	p.setTime(p.first, "a", time.Now().Add(-time.Minute))
+	p.put(0, p.first)
+	copy(mapping, "a2")
+	require.NoError(p, errors.Join(syscall.Munmap(mapping), file.Sync()))
+	p.put(0, p.first)
+	require.Equal(p, "a2", p.readStored("a"))
+}
