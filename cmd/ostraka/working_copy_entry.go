@@ -67,7 +67,9 @@ func findEntryTypes(ctx context.Context, allocation *client.Allocation, remotePa
 }
 
 // recordSingleFile follows a get or put without -r. If a working copy pairs the two files, it records that they are equal.
-func recordSingleFile(ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo) error {
+func recordSingleFile(
+	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo,
+) error {
 	w := workingCopy{allocation: allocation}
 	w.selectEntry(localPath, info.Path)
 	file := w.newStoredFile(info)

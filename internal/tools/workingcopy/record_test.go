@@ -18,9 +18,9 @@ func loadRecord(t *testing.T, recordDirectory string, location Location) *Record
 	return record
 }
 
-func makeSyncedFile(name string, fileType fs.FileMode, version uint64) *File {
-	local := &Local{Size: 1, Mode: fileType | 0o640, ModTime: Timestamp{-2, 1}, ChangeTime: 3, Inode: 4, IsRecent: true, Digest: Digest{5}}
-	return &File{Name: name, Type: fileType, Local: local, Stored: &Stored{Version: version, ETag: "etag", Mode: 0o600}}
+func makeSyncedFile(name string, version uint64) *File {
+	local := &Local{Size: 1, Mode: 0o640, ModTime: Timestamp{-2, 1}, ChangeTime: 3, Inode: 4, IsRecent: true, Digest: Digest{5}}
+	return &File{Name: name, Local: local, Stored: &Stored{Version: version, ETag: "etag", Mode: 0o600}}
 }
 
 func findFile(record *Record, name string, fileType fs.FileMode) *File {
@@ -33,7 +33,7 @@ func TestRecordIsSharedBySpellingsAndSubdirectories(t *testing.T) {
 	records, parent := t.TempDir(), t.TempDir()
 	directory := filepath.Join(parent, "copy")
 	record := loadRecord(t, records, Location{"film", "shots/", directory, ""}) // The directory does not exist yet.
-	saved := makeSyncedFile("sub/file", 0, 7)
+	saved := makeSyncedFile("sub/file", 7)
 	record.SetBase(saved)
 	record.MarkTracked()
 	require.NoError(t, os.MkdirAll(directory+"/sub", 0o755))
@@ -50,7 +50,9 @@ func TestRecordIsSharedBySpellingsAndSubdirectories(t *testing.T) {
 		require.Equal(t, &File{Name: name, Base: new(saved.MakeBase())}, findFile(record, name, 0), location)
 		require.Nil(t, findFile(record, name, fs.ModeSymlink).Base)
 	}
-	for _, location := range []Location{{"other", "shots/", directory, ""}, {"film", "other/", directory, ""}, {"film", "shots/", parent, ""}} {
+	for _, location := range []Location{
+		{"other", "shots/", directory, ""}, {"film", "other/", directory, ""}, {"film", "shots/", parent, ""},
+	} {
 		require.Equal(t, &File{Name: "sub/file"}, findFile(loadRecord(t, records, location), "sub/file", 0), location)
 	}
 }
@@ -61,7 +63,7 @@ func TestConcurrentSavesKeepEachOthersUpdates(t *testing.T) {
 	var commands errgroup.Group
 	for index := range uint64(commandCount) {
 		record := loadRecord(t, records, location)
-		record.SetBase(makeSyncedFile(fmt.Sprint(index), 0, index))
+		record.SetBase(makeSyncedFile(fmt.Sprint(index), index))
 		commands.Go(func() error { return record.Save() })
 	}
 	require.NoError(t, commands.Wait())
@@ -76,7 +78,7 @@ func TestRecordAfterInterruptedCreationOrDamage(t *testing.T) {
 	path := loadRecord(t, records, location).path
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	record := loadRecord(t, records, location)
-	record.SetBase(makeSyncedFile("file", 0, 1))
+	record.SetBase(makeSyncedFile("file", 1))
 	require.NoError(t, record.Save())
 	require.NotNil(t, findFile(loadRecord(t, records, location), "file", 0).Base)
 

@@ -15,7 +15,7 @@ import (
 
 func saveBase(t *testing.T, records string, location Location, name string) {
 	record := loadRecord(t, records, location)
-	record.SetBase(makeSyncedFile(name, 0, 1))
+	record.SetBase(makeSyncedFile(name, 1))
 	record.MarkTracked()
 	require.NoError(t, record.Save())
 }
@@ -56,8 +56,8 @@ func TestBasesOfAMountDoNotApplyToItsMountPoint(t *testing.T) {
 	record := loadRecord(t, records, location)
 	record.scopes["/disk/"] = &scope{"/disk/", statDirectory("/dev")}
 	require.True(t, record.scopes["/disk/"].isMountRoot)
-	record.SetBase(makeSyncedFile("disk/file", 0, 1))
-	record.SetBase(makeSyncedFile("file", 0, 1))
+	record.SetBase(makeSyncedFile("disk/file", 1))
+	record.SetBase(makeSyncedFile("file", 1))
 	require.NoError(t, record.Save())
 	require.True(t, hasBase(t, records, location, "file"))
 	require.False(t, hasBase(t, records, location, "disk/file"))
@@ -77,7 +77,7 @@ func TestFailedSyncIsAnErrorAndSavesNoBase(t *testing.T) {
 	records, location := t.TempDir(), Location{Directory: t.TempDir()}
 	record := loadRecord(t, records, location)
 	require.NoError(t, errors.Join(record.BeginLocalWrites(), record.filesystems[0].Close()))
-	record.SetBase(makeSyncedFile("file", 0, 1))
+	record.SetBase(makeSyncedFile("file", 1))
 	require.ErrorIs(t, record.Save(), ErrNotDurable)
 	require.ErrorIs(t, record.EndLocalWrites(false), ErrNotDurable)
 	require.False(t, hasBase(t, records, location, "file"))
