@@ -23,13 +23,13 @@ func (c *Client) AdoptAllocation(ctx context.Context, provisionalName, name stri
 	return engine.TranslateError(c.getControl().AdoptAllocation(ctx, api.AllocationAdoption{ProvisionalName: provisionalName, Name: name}))
 }
 
-// DiscardGroup makes the nodes erase their data of a group that the status names as unknown.
+// DiscardGroup makes the nodes erase their data of a group that the status names as unknown or unconfirmed.
 func (c *Client) DiscardGroup(ctx context.Context, id GroupID) error {
 	return engine.TranslateError(c.getControl().DiscardGroup(ctx, id))
 }
 
-// ForceRecovery ends a recovery of the controllers without the nodes that it waits for. If one of those
-// knows of later members of a group, that group can lose data.
+// ForceRecovery lets the cluster go on without the nodes that the controllers wait for.
+// The allocations and revocations that only those nodes know stay absent until they return.
 func (c *Client) ForceRecovery(ctx context.Context) error {
 	return engine.TranslateError(c.getControl().ForceRecovery(ctx))
 }

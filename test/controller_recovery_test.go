@@ -282,16 +282,21 @@ func checkAllocationsAfterOldDisks(t *testing.T, forcesLaterMap bool) {
 	if forcesLaterMap {
 		waitUntilRecovered(t, c)
 	}
-	c.WaitHealthy()
 	connection = c.NewClient()
-	for _, name := range createAllocations(connection, "tenant-b-", allocationCount) {
-		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
-		require.ErrorIs(t, err, client.ErrNotFound, "the new allocation %s returned %q", name, content)
-	}
+	waitUntilTrue(t, "the controllers answer a lookup", func() bool {
+		_, err := connection.StatAllocation(t.Context(), fmt.Sprint("tenant-a-", allocationCount-1))
+		require.NotErrorIs(t, err, client.ErrAllocationNotFound)
+		return err == nil
+	})
+	c.WaitHealthy()
 	for name, files := range contents {
 		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
 		require.NoError(t, err, name)
 		require.Equal(t, files["contract.pdf"], content)
+	}
+	for _, name := range createAllocations(connection, "tenant-b-", allocationCount) {
+		content, _, err := connection.Allocation(name).Get(t.Context(), "contract.pdf")
+		require.ErrorIs(t, err, client.ErrNotFound, "the new allocation %s returned %q", name, content)
 	}
 }
 
@@ -389,4 +394,48 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	c.MustRun("allocation", "adopt", provisionalName, "film-original")
 	c.WaitHealthy()
 	requireFiles(t, c, "film-original", map[string][]byte{"master.mov": []byte("original")})
+}
+
+// The test follows the rows for unconfirmed_group and unheard_node in docs/operations.md.
+func TestForcedRecoveryServesAgainOnceTheMembersReturn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	contents := fillAllocations(t, c, 1)
+	backupPath := filepath.Join(t.TempDir(), "controllers.backup")
+	c.MustRun("cluster", "backup", backupPath)
+	nodes := listNodeNames(10)
+	restoreWithFiveNodes := func() {
+		c.Kill(slices.Concat(controllerNames, nodes[5:9])...)
+		c.Wipe(controllerNames...)
+		for _, name := range controllerNames {
+			startWithVariable(t, c, name, "OSTRAKA_RESTORE_FROM="+backupPath)
+		}
+		waitUntilTrue(t, "the status names the group", func() bool { return strings.Contains(c.Run("status").Stdout, "has not heard") })
+		c.MustRun("cluster", "finish-recovery", "--force")
+	}
+	c.Kill("node-9")
+	restoreWithFiveNodes()
+	c.Start(nodes[5:9]...)
+	waitUntilTrue(t, "the group is confirmed", func() bool { return c.Run("ls", "project-0").ExitCode == 0 })
+	contents.requireReadable(t, c)
+
+	waitUntilTrue(t, "the status names the unheard node", func() bool { return findFinding(c, "unheard_node") != nil })
+	require.NotZero(t, c.Run("nodes", "remove", "node-9").ExitCode)
+	c.MustRun("nodes", "remove", "--force", "node-9")
+	require.Nil(t, findFinding(c, "unheard_node"))
+
+	restoreWithFiveNodes()
+	waitUntilTrue(t, "the status offers to discard the group", func() bool {
+		finding := findFinding(c, "unconfirmed_group")
+		if finding != nil && !strings.Contains(finding.NextStep, "discard-group") {
+			// A late node has shown further lost changes.
+			c.MustRun("cluster", "finish-recovery", "--force")
+			return false
+		}
+		return finding != nil
+	})
+	group := strings.TrimPrefix(findFinding(c, "unconfirmed_group").Subject, "group ")
+	c.MustRun("cluster", "discard-group", group, "--force")
+	require.Nil(t, findFinding(c, "unconfirmed_group"))
+	requireAllocationsAreGone(t, c, []string{"project-0"})
 }

@@ -16,10 +16,10 @@ func newRecoveryCommands() []*cobra.Command {
 			Use: "backup FILE", Short: "Write the controllers' state, with every key's secret, to a file that only you can read",
 			Args: cobra.ExactArgs(1), RunE: backUpControllers,
 		},
-		newForcedCommand("finish-recovery", "End a recovery of the controllers without the nodes that it waits for",
-			"a group can lose writes if one of those nodes knows of later members, and groups that only they know stay absent",
+		newForcedCommand("finish-recovery", "Let the cluster go on without the nodes that the controllers wait for",
+			"allocations and revocations that only those nodes know stay absent until they return",
 			cobra.NoArgs, finishRecovery),
-		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown, or its conflicting copies",
+		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown, unconfirmed or conflicting",
 			"the data cannot be recovered afterwards", cobra.ExactArgs(1), discardGroup),
 	}
 }

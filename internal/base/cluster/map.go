@@ -20,6 +20,8 @@ type Node struct {
 	// Up is the controllers' estimate, which lags by seconds. It steers placement, never a quorum.
 	Up    bool      `json:"up"`
 	State NodeState `json:"state,omitempty"`
+	// StateSerial is the controllers' change serial at the last change of State, so that their recovery can order two records.
+	StateSerial uint64 `json:"state_serial,omitempty"`
 	// Build is that of the last registration. It is zero if that was with FirstBuild.
 	Build Build `json:"build,omitzero"`
 }

@@ -40,7 +40,7 @@ func (n *NodeClient) callWithWitness(ctx context.Context, send func() error) err
 		if !errors.Is(err, ErrWitnessRequired) {
 			return err
 		}
-		n.logger.Warn("the controllers are recovering their state; sending them this node's records")
+		n.logger.Info("the controllers are verifying or recovering their state; sending them this node's records")
 		if err := n.submitWitness(ctx); err != nil {
 			return err
 		}

@@ -42,6 +42,8 @@ type Counters struct {
 	Gateway cluster.GatewayID `json:"gateway"`
 	Group   cluster.GroupID   `json:"group"`
 	Scrub   uint64            `json:"scrub"`
+	// NodeCount includes the removed nodes. It tells controllers without a state how many nodes to wait for.
+	NodeCount int `json:"node_count,omitempty"`
 }
 
 // NodeDelta is the part of a MapDelta that only a node gets, for its Witness.
@@ -141,12 +143,12 @@ func (c *Client) AdoptAllocation(ctx context.Context, adoption AllocationAdoptio
 	return send(ctx, c.transport, AdoptAllocationEndpoint, &adoption)
 }
 
-// DiscardGroup lets the nodes erase a group that the controllers do not know.
+// DiscardGroup lets the nodes erase a group that the controllers do not know, or cannot confirm.
 func (c *Client) DiscardGroup(ctx context.Context, id cluster.GroupID) error {
 	return send(ctx, c.transport, DiscardGroupEndpoint, &id)
 }
 
-// ForceRecovery ends a recovery without the nodes that it waits for.
+// ForceRecovery lets the cluster go on without the nodes that the controllers wait for.
 func (c *Client) ForceRecovery(ctx context.Context) error {
 	return send(ctx, c.transport, ForceRecoveryEndpoint, &Empty{})
 }

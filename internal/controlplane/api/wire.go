@@ -58,6 +58,8 @@ type JoinRequest struct {
 	PublicKey []byte          `json:"public_key"`
 	// StoreOwnerIDs, unless it is empty, must include the ID of Name. The first one owns the data directory's active store.
 	StoreOwnerIDs []uint32 `json:"store_owner_ids,omitempty"`
+	// PreviousKey is the public key of the credentials in the data directory, if it has any.
+	PreviousKey []byte `json:"previous_key,omitempty"`
 }
 
 // JoinReply has two certificates in PEM format.

@@ -39,6 +39,8 @@ type Progress struct {
 	Disks    map[cluster.NodeID]DiskPosition `json:"disks"`
 	// ClusterVersion is the highest that the node has seen.
 	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
+	// UpgradeSerial is the last change serial that the disk saw under release 0.1.0, or 0.
+	UpgradeSerial uint64 `json:"upgrade_serial,omitempty"`
 }
 
 // Topology has the latest record of each group that the node has been in, and of their nodes.
@@ -84,7 +86,7 @@ func (w *Witness) getRecords() map[string]any {
 // loadWitness starts from changeSerial on a disk of release 0.1.0, which stored nothing else.
 func loadWitness(disk Disk, changeSerial uint64) (*witnessKeeper, error) {
 	k := &witnessKeeper{disk: disk, isDirty: map[string]bool{}, witness: Witness{
-		Progress: Progress{Position: HistoryPosition{ChangeSerial: changeSerial}},
+		Progress: Progress{Position: HistoryPosition{ChangeSerial: changeSerial}, UpgradeSerial: changeSerial},
 		Topology: Topology{
 			Groups: map[cluster.GroupID]*cluster.Group{}, DeletedGroups: map[cluster.GroupID]bool{}, Nodes: map[cluster.NodeID]cluster.Node{},
 		},
@@ -132,7 +134,7 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
 	extra := delta.ForNode
 	k.witness.Progress = Progress{
 		Origin: extra.Origin, Position: position, Counters: extra.Counters, Disks: extra.Disks,
-		ClusterVersion: max(knownVersion, delta.ClusterVersion),
+		ClusterVersion: max(knownVersion, delta.ClusterVersion), UpgradeSerial: k.witness.Progress.UpgradeSerial,
 	}
 	k.hasNewPositions = true
 	revocations := &k.witness.Revocations

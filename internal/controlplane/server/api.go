@@ -77,7 +77,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.SubmitWitnessEndpoint, nodes, leaderOnly, c.mergeWitness)
 	addRoute(c, mux, api.SubmitCatalogEndpoint, nodes, leaderOnly, c.mergeCatalog)
 	addRoute(c, mux, api.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
-	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, linearizable, c.lookUpGroup)
+	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, leaderOnly, c.lookUpGroup)
 	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
 	addRoute(c, mux, api.ForceRecoveryEndpoint, admins, leaderOnly, c.forceRecovery)
 	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
@@ -131,6 +131,14 @@ func encodeReply[Reply any](reply *Reply, err error) ([]byte, error) {
 	return json.Marshal(reply)
 }
 
+// diagnosticPaths has the calls with which an admin, whose key may be revoked, finds out what the controllers wait for, and ends the wait.
+var diagnosticPaths = map[string]bool{
+	api.GetMapEndpoint.Path: true, api.WatchMapEndpoint.Path: true, api.StatusEndpoint.Path: true, api.OverviewEndpoint.Path: true,
+	api.ListNodesEndpoint.Path: true, api.ListGatewaysEndpoint.Path: true, api.RepairStatusEndpoint.Path: true,
+	api.WaitForRepairEndpoint.Path: true, api.GetKeyEndpoint.Path: true, api.GetKeyNameEndpoint.Path: true,
+	api.ForceRecoveryEndpoint.Path: true,
+}
+
 func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
 	peer, err := getConnection(r.Context()).identifyPeer(c.credentials, r)
 	if err != nil {
@@ -159,7 +167,8 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	}
 	from, err := c.authenticatePeer(peer)
 	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
-	if from.kind&(gateways|users) != 0 && !readState(c.mirror, (*state).hasHeardRevocations) {
+	mayBeRevoked := from.kind&(gateways|users) != 0 || (from.kind == admins && !diagnosticPaths[r.URL.Path])
+	if mayBeRevoked && !readState(c.mirror, (*state).hasHeardRevocations) {
 		return caller{}, errRecovering
 	}
 	if err == nil && from.kind&allowed == 0 {

@@ -64,12 +64,23 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 		if err := t.base.checkNodeIsInGroup(from, id.Group); err != nil {
 			return err
 		}
-		if group := t.groups.get(id.Group); group != nil && !t.header.isConfirmed(group) {
-			return errRecovering
+		if err := t.checkDeletionIsSafe(t.groups.get(id.Group)); err != nil {
+			return err
 		}
 		t.deleteAllocation(*id)
 		return nil
 	})
+}
+
+// checkDeletionIsSafe takes the allocation's group, or nil. A lost group is deleted with its last allocation, so none may be unknown.
+func (t *transaction) checkDeletionIsSafe(group *cluster.Group) error {
+	if group == nil {
+		return nil
+	}
+	if err := t.header.checkConfirmed(group); err != nil || t.getNonVotingSlots(group).Count() <= maxReplacedCount {
+		return err
+	}
+	return t.checkCurrent()
 }
 
 func (t *transaction) deleteAllocation(id cluster.AllocationID) {
@@ -126,7 +137,7 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	if err := s.checkGroupIsConfirmed(query.Group); err != nil {
 		return nil, err
 	}
-	if err := s.checkVerified(); err != nil && from.kind != nodes {
+	if err := s.checkCurrent(); err != nil && from.kind != nodes {
 		return nil, err
 	}
 	var key *api.Key

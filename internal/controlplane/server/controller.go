@@ -104,6 +104,8 @@ type controller struct {
 	scans         scanLimiter
 	verifiers     verifiers
 	recoveryTimer recoveryTimer
+	// queriedGroups has the IDs of the groups that nodes have looked up.
+	queriedGroups sync.Map
 	// replaceAfter is that of Config.
 	replaceAfter time.Duration
 	removalMutex sync.Mutex

@@ -40,24 +40,29 @@ func (t *transaction) deleteGroup(id cluster.GroupID) {
 	t.header.LastGroupID = max(t.header.LastGroupID, id)
 }
 
-// checkGroupIsConfirmed refuses a request that depends on the group's members or allocations while a recovery may still change them.
+// checkGroupIsConfirmed is checkConfirmed for a group that a recovery may have yet to find.
 func (s *state) checkGroupIsConfirmed(id cluster.GroupID) error {
-	group := s.groups[id]
-	isConfirmed := group != nil && s.header.isConfirmed(group)
-	if isConfirmed || !s.header.isRecovering() {
-		return nil
+	if group := s.groups[id]; group != nil {
+		return s.header.checkConfirmed(group)
 	}
-	return errRecovering
+	if s.header.isRecovering() {
+		return errRecovering
+	}
+	return nil
 }
 
 // lookUpGroup tells a node what became of a group that is not in its map.
-func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.GroupQuery) (*api.GroupVerdict, error) {
+func (c *controller) lookUpGroup(ctx context.Context, from caller, query *api.GroupQuery) (*api.GroupVerdict, error) {
+	if err := c.mirror.synchronize(ctx); err != nil {
+		return nil, err
+	}
 	c.mirror.mutex.RLock()
 	defer c.mirror.mutex.RUnlock()
 	s := c.mirror.state
 	if err := cmp.Or(s.checkPosition(from, query.Position), s.checkVerified(), s.checkGroupIsConfirmed(query.Group)); err != nil {
 		return nil, err
 	}
+	c.queriedGroups.Store(query.Group, true)
 	// The group's record is no evidence for an erasure, and must not replace the node's own.
 	if group := s.groups[query.Group]; group != nil && len(group.ConflictingNodes) > 0 {
 		return &api.GroupVerdict{}, nil
@@ -77,20 +82,31 @@ func (c *controller) lookUpGroup(_ context.Context, from caller, query *api.Grou
 // getEpoch returns 0 for an absent group.
 func getEpoch(group *cluster.Group) cluster.Epoch { return cmp.Or(group, &cluster.Group{}).Epoch }
 
-// discardGroup is an admin's decision on data that nodes store, and that the controllers know nothing about.
+// discardGroup is an admin's decision on data that nodes store, and that the controllers do not know or cannot confirm.
 // Of a group that is in use, it discards only the data outside the current members.
 func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.GroupID) (*api.Empty, error) {
-	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error { return t.discardGroup(*id) })
+	_, isQueried := c.queriedGroups.Load(*id)
+	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error { return t.discardGroup(*id, isQueried) })
 }
 
-func (t *transaction) discardGroup(id cluster.GroupID) error {
+// discardGroup takes whether any node has asked this leader about the group.
+func (t *transaction) discardGroup(id cluster.GroupID, isQueried bool) error {
 	if err := t.checkCurrent(); err != nil {
 		return err
 	}
 	switch group := t.groups.get(id); {
 	case id == 0 || id > t.header.LastGroupID:
 		return api.NewError(api.ErrNotFound, "group %d; the highest is %d", id, t.header.LastGroupID)
+	case group == nil && !isQueried:
+		// Nodes that are down may have the group's record, and would bring it back whole.
+		return api.NewError(api.ErrNotFound, "group %d is unknown, and no node reports data of it", id)
 	case group == nil:
+		t.deleteGroup(id)
+	case !t.header.isConfirmed(group):
+		// Members may have returned since the admin read the status.
+		if group != t.base.groups[id] || t.base.hasHeardQuorum(group) {
+			return api.NewError(api.ErrInvalidArgument, "members of group %d have just been heard; see `ostraka status` again", id)
+		}
 		t.deleteGroup(id)
 	case len(group.ConflictingNodes) > 0:
 		resolved := *group
@@ -107,14 +123,6 @@ func (t *transaction) discardGroup(id cluster.GroupID) error {
 	return nil
 }
 
-// checkCurrent is state.checkCurrent, after the earlier operations of the batch.
-func (t *transaction) checkCurrent() error {
-	if t.header.isRecovering() {
-		return errRecovering
-	}
-	return t.base.checkVerified()
-}
-
 // addNodeDelta completes a delta that is about to be sent.
 func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	if from.kind != nodes {
@@ -129,7 +137,7 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	}
 	delta.Groups = slices.DeleteFunc(delta.Groups, isWithheld)
 	extra := &api.NodeDelta{
-		Origin: s.header.Origin, Counters: s.header.getCounters(),
+		Origin: s.header.Origin, Counters: s.getCounters(),
 		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
 		ReductionCounts: map[string]uint64{},
 	}

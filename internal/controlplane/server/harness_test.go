@@ -192,6 +192,8 @@ type testNode struct {
 	*api.NodeClient
 	name, directory string
 	disk            memoryDisk
+	// catalog is what the node submits as its copy.
+	catalog []api.CatalogEntry
 
 	mutex  sync.Mutex
 	report api.GroupReport // for every group
@@ -216,6 +218,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 	}
 	client, err := api.ConnectNode(ctx, config, api.NodeConfig{
 		Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk,
+		ListCatalog: func() []api.CatalogEntry { return node.catalog },
 	})
 	if err != nil {
 		return err

@@ -41,7 +41,13 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 	// A node that has lost its disk has no position to show. It counts all the same, or five of them would keep each other out.
 	known := readState(c.mirror, func(s *state) *nameRecord { return s.names[formatNameKey(security.RoleNode, request.Name)] })
 	if request.Role == security.RoleNode && known != nil {
-		if err := c.addVerifier(ctx, cluster.NodeID(known.ID), api.HistoryPosition{}); err != nil {
+		shown := evidenceCall
+		// The store has seen no map since this state replaced its certificate, so the state includes its position.
+		isReplaced := slices.ContainsFunc(known.ReplacedKeys, func(key []byte) bool { return bytes.Equal(key, request.PreviousKey) })
+		if isReplaced && slices.Contains(request.StoreOwnerIDs, known.ID) {
+			shown = evidencePosition
+		}
+		if _, err := c.addVerifier(ctx, cluster.NodeID(known.ID), shown); err != nil {
 			return nil, err
 		}
 	}
@@ -56,7 +62,7 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 
 // recordJoin binds the name to the request's public key, and returns its ID.
 func (c *controller) recordJoin(t *transaction, request *api.JoinRequest) (uint32, error) {
-	if err := t.checkCurrent(); err != nil {
+	if err := t.checkRecovered(); err != nil {
 		return 0, err
 	}
 	if err := t.checkStoreOwner(request); err != nil {
@@ -83,6 +89,9 @@ func (c *controller) recordJoin(t *transaction, request *api.JoinRequest) (uint3
 		}
 	}
 	if record.ID == 0 {
+		if err := t.checkCurrent(); err != nil {
+			return 0, err
+		}
 		record.ID = t.assignID(request.Role)
 	}
 	t.names.put(key, record)
@@ -104,7 +113,7 @@ func newReplacedError(role security.Role, name string) error {
 // A state that may be old does not judge: its nodes must be heard before any of them can join.
 func (c *controller) confirmCertificate(_ context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
 	isReplaced := readState(c.mirror, func(s *state) bool {
-		return s.checkCurrent() == nil && errors.Is(newTransaction(s, nil).adoptCertificate(from.Peer), api.ErrCertificateReplaced)
+		return s.checkRecovered() == nil && errors.Is(newTransaction(s, nil).adoptCertificate(from.Peer), api.ErrCertificateReplaced)
 	})
 	if isReplaced {
 		return nil, newReplacedError(from.Role, from.Name)

@@ -108,7 +108,7 @@ func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
 
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForForgetful()
-	require.NotNil(t, forgetful[0].GetGroup(film.ID.Group))
+	require.Nil(t, forgetful[0].GetGroup(film.ID.Group), "the node must not vote on a record that may be outdated")
 }
 
 // A verified state would raise the epochs of these nodes' groups, and its outdated records would then prevail in the recovery.

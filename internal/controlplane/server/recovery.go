@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -17,6 +15,10 @@ import (
 // shows a position that the state does not include. Every node then submits its records, which are merged. A group is
 // confirmed once DataCount of its members have been heard: any later epoch that decided a write had as many voters, so one
 // of them would have named it. The recovery ends when all groups are confirmed. journal/controller-recovery.md has the reasons.
+// Nothing is confirmed while the unheard nodes could be a write quorum, because some of the heard disks may be old.
+//
+// An admin may force the cluster to go on meanwhile. That confirms no group with fewer members: it could serve nothing, and
+// its record may be outdated. It stays as it is until its members return, or until the admin discards it.
 
 // The gaps exceed what a lost history can have issued beyond the last values that a node has seen.
 const (
@@ -30,13 +32,6 @@ const (
 	// It exceeds their longest backoff.
 	recoveryQuietPeriod = 2 * time.Second
 	recoveryInterval    = 200 * time.Millisecond
-	// recoveryNoticePeriod is how long the status says that keys may be outdated.
-	recoveryNoticePeriod = 7 * 24 * time.Hour
-
-	findingRecovering       api.FindingKind = "controllers_recovering"
-	findingRecovered        api.FindingKind = "controllers_recovered"
-	findingUnconfirmedGroup api.FindingKind = "unconfirmed_group"
-	findingRevivedKey       api.FindingKind = "revived_admin_key"
 )
 
 var errRecovering = api.NewError(api.ErrUnavailable,
@@ -53,10 +48,16 @@ type recoveryProgress struct {
 	StartedAt time.Time `json:"started_at"`
 	// BackupTime is zero unless the state came from a backup.
 	BackupTime time.Time `json:"backup_time,omitzero"`
-	IsActive   bool      `json:"is_active,omitempty"`
+	// IsActive is true until every group is confirmed.
+	IsActive bool `json:"is_active,omitempty"`
+	// IsForced means that only the unconfirmed groups wait.
+	IsForced bool `json:"is_forced,omitempty"`
+	// NodeCount is the highest api.Counters.NodeCount of a lost history. It is 0 until a node has shown one.
+	NodeCount int `json:"node_count,omitempty"`
 }
 
-func (h *header) isRecovering() bool { return h.Recovery.IsActive }
+// isRecovering reports whether the whole cluster waits for a recovery.
+func (h *header) isRecovering() bool { return h.Recovery.IsActive && !h.Recovery.IsForced }
 
 // getRecoverySerial returns the ChangeSerial at which the last recovery began, or 0.
 func (h *header) getRecoverySerial() uint64 {
@@ -68,7 +69,19 @@ func (h *header) getRecoverySerial() uint64 {
 
 // isConfirmed reports whether the record is known to be the group's latest. Only then may it change, or be evidence for an erasure.
 func (h *header) isConfirmed(group *cluster.Group) bool {
-	return !h.isRecovering() || group.Serial >= h.getRecoverySerial()
+	return !h.Recovery.IsActive || group.Serial >= h.getRecoverySerial()
+}
+
+// checkConfirmed refuses a request that depends on the group's members or allocations while a recovery may still change them.
+func (h *header) checkConfirmed(group *cluster.Group) error {
+	if h.isConfirmed(group) {
+		return nil
+	}
+	if h.isRecovering() {
+		return errRecovering
+	}
+	return api.NewError(api.ErrUnavailable,
+		"the controllers' recovery has heard fewer than %d members of group %d; `ostraka status` has the next step", cluster.DataCount, group.ID)
 }
 
 // beginRecovery takes the highest ChangeSerial that the lost history is known to have reached.
@@ -88,6 +101,13 @@ func (t *transaction) beginRecovery(lostSerial uint64) {
 
 func (h *header) getCounters() api.Counters {
 	return api.Counters{Node: h.LastNodeID, Gateway: h.LastGatewayID, Group: h.LastGroupID, Scrub: h.Maintenance.ScrubSerial}
+}
+
+// getCounters lets no map of an unfinished recovery lower the NodeCount that a node has witnessed.
+func (s *state) getCounters() api.Counters {
+	counters := s.header.getCounters()
+	counters.NodeCount = s.countExpectedNodes() + len(s.removedNodes)
+	return counters
 }
 
 // skipIDs keeps the controllers from issuing an ID that a lost history had issued up to lost, or shortly after it.
@@ -111,7 +131,9 @@ func (s *state) isHeardOn(id cluster.NodeID, group *cluster.Group) bool {
 		return false
 	}
 	witness := s.getWitness(id)
-	return slices.Contains(witness.Groups, group.ID) || group.Serial >= witness.UnseenSerial
+	// No later record of such a group exists on any node, so waiting would not find one.
+	isAccepted := s.header.Recovery.IsForced && slices.Contains(witness.UnrecordedGroups, group.ID)
+	return slices.Contains(witness.Groups, group.ID) || group.Serial >= witness.UnseenSerial || isAccepted
 }
 
 // hasHeardRevocations is false while a key or a gateway that the state accepts may be revoked.
@@ -119,13 +141,26 @@ func (s *state) hasHeardRevocations() bool {
 	if !s.header.isRecovering() {
 		return s.isVerified()
 	}
-	heardCount := 0
+	return s.countHeardNodes() >= s.countRequiredWitnesses()
+}
+
+func (s *state) countHeardNodes() (heardCount int) {
 	for id := range s.witnesses {
-		if s.isHeard(id) {
+		if s.isHeard(id) && s.removedNodes[id] == nil {
 			heardCount++
 		}
 	}
-	return heardCount >= s.countRequiredWitnesses()
+	return heardCount
+}
+
+// countRecoveryQuorum returns how many nodes a recovery must hear before it confirms anything.
+func (s *state) countRecoveryQuorum() int {
+	return max(s.countRequiredWitnesses(), s.countExpectedNodes()-maxUnheardNodes)
+}
+
+// hasHeardQuorum reports whether enough members have been heard to confirm the group.
+func (s *state) hasHeardQuorum(group *cluster.Group) bool {
+	return len(s.listUnheardMembers(group)) <= cluster.MemberCount-cluster.DataCount
 }
 
 // listUnheardMembers includes the removed members: a drained one may have left a group that lives on with others.
@@ -142,68 +177,66 @@ func (s *state) listUnconfirmedGroups() []*cluster.Group {
 	return slices.DeleteFunc(slices.Collect(maps.Values(s.groups)), s.header.isConfirmed)
 }
 
-// checkDiskCanBeJudged delays the verdict on a member's disk until its peers have been heard. An old disk
-// would match an equally old record, and lost state raises epochs, which only a confirmed group may do.
+// checkDiskCanBeJudged delays the verdict on a disk until the node's peers have been heard, because an old disk would
+// match an equally old record. A node without a group may have one that only unheard nodes know.
 func (t *transaction) checkDiskCanBeJudged(id cluster.NodeID) error {
-	for group := range t.groups.scan(t.base.groupsByNode[id]) {
-		if !slices.Contains(group.GetNodes(), id) {
-			continue
-		}
-		if !t.header.isConfirmed(group) {
-			return errRecovering
-		}
-		if err := t.base.checkVerified(); err != nil {
-			return err
-		}
+	if t.header.isRecovering() && (len(t.base.groupsByNode[id]) == 0 || t.checkGroupsAreConfirmed(id) != nil) {
+		return errRecovering
 	}
-	return nil
+	return t.base.checkVerified()
 }
 
 // checkGroupsAreConfirmed must precede a change of the epochs of the node's groups.
 func (t *transaction) checkGroupsAreConfirmed(id cluster.NodeID) error {
 	for group := range t.groups.scan(t.base.groupsByNode[id]) {
 		if slices.Contains(group.GetNodes(), id) && !t.header.isConfirmed(group) {
-			return errRecovering
+			return t.header.checkConfirmed(group)
 		}
 	}
 	return nil
 }
 
-// advanceRecovery confirms the groups that it may, or all if isForced, and ends the recovery if none is left.
-func (t *transaction) advanceRecovery(isForced bool) {
+// advanceRecovery confirms the groups that it may, and ends the recovery if none is left.
+func (t *transaction) advanceRecovery() {
 	// The witnesses in the base say nothing about a merge that is pending in this batch.
-	if !t.header.isRecovering() || t.header.getRecoverySerial() != t.base.header.getRecoverySerial() {
+	if !t.header.Recovery.IsActive || t.header.getRecoverySerial() != t.base.header.getRecoverySerial() {
 		return
 	}
-	isFinished := isForced || t.base.hasHeardRevocations()
+	if t.header.isRecovering() && t.base.countHeardNodes() < t.base.countRecoveryQuorum() {
+		return
+	}
+	isFinished := true
 	for _, group := range slices.Collect(t.groups.scan(t.base.groups)) {
 		if t.header.isConfirmed(group) {
 			continue
 		}
-		hasQuorum := group == t.base.groups[group.ID] && len(t.base.listUnheardMembers(group)) <= cluster.MemberCount-cluster.DataCount
-		if !hasQuorum && !isForced {
+		// Thousands of groups exceed one transaction, so the next step confirms the rest.
+		if group == t.base.groups[group.ID] && t.base.hasHeardQuorum(group) && t.byteCount < maxBatchBytes {
+			t.confirmGroup(group)
+		} else {
 			isFinished = false
-			continue
 		}
-		// Members that were not heard may have promised a lost epoch that decided nothing.
-		// Without any heard member the epoch stays, so that a later record prevails when its node returns.
-		confirmed := *group
-		if !hasQuorum {
-			// An earlier forced confirmation keeps its epoch, because its unheard nodes may still be down.
-			confirmed.Forced = cluster.ForcedConfirmation{Epoch: cmp.Or(group.Forced.Epoch, group.Epoch), Serial: t.getChangeSerial()}
-		}
-		if group != t.base.groups[group.ID] || len(t.base.listUnheardMembers(group)) < cluster.MemberCount {
-			confirmed.CancelHandover()
-			confirmed.Epoch += restoredEpochGap
-		}
-		t.putGroup(confirmed)
 	}
 	t.restoreOriginalNames()
 	if isFinished {
-		t.header.Recovery.IsActive = false
+		t.header.Recovery.IsActive, t.header.IsIncomplete = false, false
 		t.removeSupersededNodes()
 		t.putHeader()
 	}
+}
+
+func (t *transaction) confirmGroup(group *cluster.Group) {
+	// Members that were not heard may have promised a lost epoch that decided nothing.
+	confirmed := *group
+	confirmed.CancelHandover()
+	confirmed.Epoch += restoredEpochGap
+	// Under release 0.1.0, a node left a group without keeping a record. It must not vote as if it had only missed writes.
+	for slot, member := range group.Members {
+		if group.Serial == 0 && t.base.isHeard(member.Node) && !t.base.isHeardOn(member.Node, group) {
+			confirmed.AdmitMember(cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
+		}
+	}
+	t.putGroup(confirmed)
 }
 
 // recoveryTimer is the time of the last submission, or of the last moment at which this controller did not lead a recovery.
@@ -223,32 +256,27 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 		}
-		if c.checkReadiness(leaderOnly) != nil || !c.isRecovering() {
+		if c.checkReadiness(leaderOnly) != nil || !c.isRecoveryActive() {
 			c.recoveryTimer.restart()
 		} else if c.recoveryTimer.hasExpired() {
-			if err := c.advanceRecovery(ctx, false); err != nil && ctx.Err() == nil {
+			if err := c.advanceRecovery(ctx); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot advance the recovery", "error", err)
 			}
 		}
 	}
 }
 
-func (c *controller) isRecovering() bool {
-	return readState(c.mirror, func(s *state) bool { return s.header.isRecovering() })
+func (c *controller) isRecoveryActive() bool {
+	return readState(c.mirror, func(s *state) bool { return s.header.Recovery.IsActive })
 }
 
-func (c *controller) advanceRecovery(ctx context.Context, isForced bool) error {
+func (c *controller) advanceRecovery(ctx context.Context) error {
 	var finished *recoveryProgress
 	err := c.writer.write(ctx, func(t *transaction) error {
-		wasRecovering := t.header.isRecovering()
-		t.advanceRecovery(isForced)
-		if isForced && !t.base.isVerified() {
-			t.header.VerifiedTerm, t.planner = c.member.etcd.Server.Term(), nil
-			t.header.skipIDs(t.header.getCounters())
-			t.putHeader()
-		}
+		wasActive := t.header.Recovery.IsActive
+		t.advanceRecovery()
 		finished = nil
-		if wasRecovering && !t.header.isRecovering() {
+		if wasActive && !t.header.Recovery.IsActive {
 			finished = new(t.header.Recovery)
 		}
 		return nil
@@ -259,65 +287,24 @@ func (c *controller) advanceRecovery(ctx context.Context, isForced bool) error {
 	return err
 }
 
+// forceRecovery treats an unverified state as an old one, so that its groups too wait for their members.
 func (c *controller) forceRecovery(ctx context.Context, _ caller, _ *api.Empty) (*api.Empty, error) {
-	return &api.Empty{}, c.advanceRecovery(ctx, true)
-}
-
-func (p *recoveryProgress) describeKeys() string {
-	source := "the controllers' older state"
-	if !p.BackupTime.IsZero() {
-		source = "the backup of " + p.BackupTime.Format(time.RFC3339)
-	}
-	return fmt.Sprintf("keys and grants are as in %s, except that revoked keys and removed grants stay invalid", source)
-}
-
-func (s *state) listRecoveryFindings() []api.Finding {
-	findings := slices.Concat(
-		s.listProvisionalNameFindings(), s.listWithdrawnGrantFindings(), s.listUnheardNodeFindings(), s.listConflictingGroupFindings(),
-	)
-	if id := s.header.RevivedAdminKey; s.getKey(id) != nil {
-		findings = append(findings, api.Finding{
-			Kind: findingRevivedKey, Severity: api.HealthDegraded, Subject: "access key " + id,
-			Description: "it was revoked, and is valid again because the recovery left no other admin key",
-			NextStep:    "run `ostraka key create --admin`, and revoke this key with the new one",
-		})
-	}
-	progress := s.header.Recovery
-	if !progress.IsActive && !s.isVerified() {
-		findings = append(findings, api.Finding{
-			Kind: findingRecovering, Severity: api.HealthUnavailable, Subject: "controllers",
-			Description: fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current", s.countRequiredWitnesses()),
-			NextStep:    "start the nodes; if they are lost for good, run `ostraka cluster finish-recovery --force`",
-		})
-	}
-	if progress.IsActive {
-		return append(findings, s.describeWaitingRecovery()...)
-	}
-	if time.Since(progress.StartedAt) < recoveryNoticePeriod {
-		findings = append(findings, api.Finding{
-			Kind: findingRecovered, Severity: api.HealthHealthy, Subject: "controllers",
-			Description: fmt.Sprintf("recovered from the nodes at %s; %s", progress.StartedAt.Format(time.RFC3339), progress.describeKeys()),
-			NextStep:    "review `ostraka key list`: create later keys again, and repeat later grants",
-		})
-	}
-	return findings
-}
-
-func (s *state) describeWaitingRecovery() []api.Finding {
-	findings := []api.Finding{{
-		Kind: findingRecovering, Severity: api.HealthUnavailable, Subject: "controllers",
-		Description: "recovering their state from the nodes; no allocation can be created, and no node can join",
-		NextStep:    "start every node; the recovery ends a few seconds after 6 members of each group have been heard",
-	}}
-	for _, group := range s.listUnconfirmedGroups() {
-		if unheard := s.listUnheardMembers(group); len(unheard) > cluster.MemberCount-cluster.DataCount {
-			findings = append(findings, api.Finding{
-				Kind: findingUnconfirmedGroup, Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID),
-				Description: fmt.Sprintf("the recovery needs 6 members with their disks, and has not heard %v", unheard),
-				NextStep: "start every node, also those that joined later; if 5 members are lost for good, " +
-					"run `ostraka cluster finish-recovery --force`",
-			})
+	err := c.writer.write(ctx, func(t *transaction) error {
+		if t.checkCurrent() == nil {
+			return nil
 		}
+		if !t.header.Recovery.IsActive && !t.base.isVerified() {
+			t.beginRecovery(0)
+		}
+		h := &t.header
+		h.Recovery.IsForced = h.Recovery.IsForced || h.Recovery.IsActive
+		h.VerifiedTerm, h.IsIncomplete, t.planner = c.member.etcd.Server.Term(), false, nil
+		h.skipIDs(h.getCounters())
+		t.putHeader()
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return findings
+	return &api.Empty{}, c.advanceRecovery(ctx)
 }

@@ -49,7 +49,7 @@ func (c *controller) mergeCatalog(ctx context.Context, from caller, entries *[]a
 	})
 }
 
-// mergeCatalogEntry matches by ID. A tombstone overrides everything, and a name that is taken stays with its holder.
+// mergeCatalogEntry matches by ID. A tombstone overrides everything, and of two allocations with one name, the later keeps it.
 func (t *transaction) mergeCatalogEntry(entry api.CatalogEntry) {
 	if t.tombstones.get(entry.ID) != nil {
 		return
@@ -60,13 +60,20 @@ func (t *transaction) mergeCatalogEntry(entry api.CatalogEntry) {
 		return
 	}
 	hasName := api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName()
-	isAwaitingName := stored != nil && stored.HasProvisionalName() && stored.OriginalName == ""
+	// Any name but the original one was given by an adoption that the state lacks.
+	isAwaitingName := stored != nil && stored.HasProvisionalName() && stored.OriginalName != entry.Name
 	if stored != nil && (!isAwaitingName || !hasName) {
 		return
 	}
 	record := allocationRecord{Allocation: entry.Allocation}
 	if record.CreatedAt.IsZero() {
 		record.CreatedAt = getTimestamp()
+	}
+	// The holder was probably deleted, but its members offer a tombstone only once they know that its final batch is committed.
+	if holder := t.allocations.get(entry.Name); hasName && holder != nil && entry.CreatedAt.After(holder.CreatedAt) {
+		displaced := *holder
+		displaced.Name, displaced.OriginalName = api.MakeProvisionalName(holder.ID), holder.Name
+		t.assignName(displaced)
 	}
 	if !hasName || t.allocations.get(entry.Name) != nil {
 		record.Name = api.MakeProvisionalName(entry.ID)
@@ -93,7 +100,7 @@ func (t *transaction) findAllocation(id cluster.AllocationID) *allocationRecord 
 func (t *transaction) removeAllocation(id cluster.AllocationID) {
 	if stored := t.findAllocation(id); stored != nil {
 		t.allocations.remove(stored.Name)
-		if t.planner != nil {
+		if t.planner != nil && t.isPlanned(t.groups.get(id.Group)) {
 			t.planner.RemoveAllocation(id.Group)
 		}
 	}

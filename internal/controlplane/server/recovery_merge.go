@@ -23,39 +23,60 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 	if err := checkStoredVersion(max(submission.Progress.ClusterVersion, wire.MinVersion)); err != nil {
 		return nil, err
 	}
-	id, hasBegun, isWaiting := cluster.NodeID(from.ID), false, false
-	err := c.writer.write(ctx, func(t *transaction) error {
-		if err := t.mergeOrigin(from, submission, len(c.peers.config.Peers)); err != nil {
-			return err
-		}
-		hasBegun = t.mergePosition(submission.Progress)
-		t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
-		t.mergeNodes(id, submission)
-		t.mergeGroups(&submission.Topology)
-		if !submission.IsComplete {
-			return nil
-		}
-		isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
-		if !isWaiting && t.adoptCertificate(from.Peer) == nil {
-			t.witnesses.put(id, newWitnessRecord(id, t.header.getRecoverySerial(), submission))
-			t.removeSupersededNodes()
-		}
-		return nil
+	// A node that only verifies the state has nothing to add but its catalog.
+	isIncluded := readState(c.mirror, func(s *state) bool {
+		return !s.header.Recovery.IsActive && s.includesPosition(submission.Progress.Position)
 	})
-	if err != nil {
-		return nil, err
+	if !isIncluded {
+		if err := c.storeWitness(ctx, from, submission); err != nil {
+			return nil, err
+		}
 	}
-	if hasBegun {
-		c.logger.Warn("the controllers lack changes that a node has seen, and recover their state from the nodes", "node", from.Name)
-	}
-	if isWaiting {
-		return nil, errRecovering
-	}
-	c.recoveryTimer.restart()
 	if !submission.IsComplete {
 		return &api.MapDelta{}, nil
 	}
-	return c.buildRecoveredMap(from, submission)
+	delta, err := c.buildRecoveredMap(from, submission)
+	if err == nil && !submission.IsEmptyDisk {
+		_, err = c.addVerifier(ctx, cluster.NodeID(from.ID), evidencePosition|evidenceRecords)
+	}
+	return delta, err
+}
+
+// storeWitness takes as many transactions as the revocations need.
+func (c *controller) storeWitness(ctx context.Context, from caller, submission *api.WitnessSubmission) error {
+	id, isMerged, isWaiting := cluster.NodeID(from.ID), false, false
+	for !isMerged {
+		hasBegun := false
+		err := c.writer.write(ctx, func(t *transaction) error {
+			if err := t.mergeOrigin(from, submission, len(c.peers.config.Peers)); err != nil {
+				return err
+			}
+			hasBegun = t.mergePosition(submission.Progress)
+			t.mergeNodes(id, submission)
+			t.mergeGroups(&submission.Topology)
+			isMerged = t.mergeRevocations(&submission.Revocations, c.secrets.AdminKey.ID)
+			if !isMerged || !submission.IsComplete {
+				return nil
+			}
+			isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
+			if !isWaiting && t.adoptCertificate(from.Peer) == nil {
+				t.witnesses.put(id, t.newWitnessRecord(id, submission))
+				t.removeSupersededNodes()
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if hasBegun {
+			c.logger.Warn("the controllers lack changes that a node has seen, and recover their state from the nodes", "node", from.Name)
+		}
+	}
+	if isWaiting {
+		return errRecovering
+	}
+	c.recoveryTimer.restart()
+	return nil
 }
 
 // buildRecoveredMap refuses a process that the merged records show to be superseded.
@@ -119,14 +140,19 @@ func (t *transaction) mergePosition(progress api.Progress) (hasBegun bool) {
 		t.beginRecovery(position.ChangeSerial)
 	}
 	t.header.skipIDs(progress.Counters)
+	t.header.Recovery.NodeCount = max(t.header.Recovery.NodeCount, progress.Counters.NodeCount, 1)
 	t.planner = nil
 	t.putHeader()
 	return hasBegun
 }
 
 // mergeRevocations leaves one admin key valid, preferably firstAdminKey, which the operator has in the controllers' secrets.
-func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminKey string) {
+// It reports false if the transaction is full, and must then be repeated.
+func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminKey string) (isMerged bool) {
 	for id := range revocations.Keys {
+		if t.byteCount >= maxBatchBytes {
+			return false
+		}
 		if id != firstAdminKey {
 			t.mergeRevokedKey(id)
 		}
@@ -135,6 +161,9 @@ func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminK
 		t.mergeRevokedKey(firstAdminKey)
 	}
 	for id, count := range revocations.ReductionCounts {
+		if t.byteCount >= maxBatchBytes {
+			return false
+		}
 		t.mergeReductionCount(id, count)
 	}
 	for id, name := range revocations.Gateways {
@@ -148,6 +177,7 @@ func (t *transaction) mergeRevocations(revocations *api.Revocations, firstAdminK
 			t.replacedKeys.put(hex.EncodeToString(key), key)
 		}
 	}
+	return true
 }
 
 func (t *transaction) mergeRevokedKey(id string) {
@@ -166,15 +196,27 @@ func (t *transaction) isReplaced(publicKey []byte) bool {
 	return t.base.replacedKeys[string(publicKey)] || t.replacedKeys.get(hex.EncodeToString(publicKey)) != nil
 }
 
-// mergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final.
+// mergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final,
+// and any other state is that of the latest decision.
 func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessSubmission) {
 	isSenderAhead := !t.base.includesPosition(submission.Progress.Position)
 	for id, node := range submission.Topology.Nodes {
 		stored := t.nodes.get(id)
-		isOwnEntry := id == sender && isSenderAhead && t.header.isRecovering()
-		if stored == nil || node.State == cluster.NodeRemoved || (isOwnEntry && !t.isRemoved(id)) {
-			node.Up = id == sender && submission.Running != nil
+		isOwnEntry := id == sender && isSenderAhead && t.header.Recovery.IsActive
+		node.Up = id == sender && submission.Running != nil
+		switch {
+		case stored == nil || (node.State == cluster.NodeRemoved && !t.isRemoved(id)):
 			t.putNode(node)
+		case t.isRemoved(id):
+		case isOwnEntry:
+			if stored.StateSerial > node.StateSerial {
+				node.State, node.StateSerial = stored.State, stored.StateSerial
+			}
+			t.putNode(node)
+		case node.StateSerial > stored.StateSerial:
+			decided := *stored
+			decided.State, decided.StateSerial = node.State, node.StateSerial
+			t.putNode(decided)
 		}
 		// A name gets a higher ID when it joins after its removal.
 		key := formatNameKey(security.RoleNode, node.Name)
@@ -193,7 +235,7 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessS
 // removeSupersededNodes removes each node whose name has a later ID, as when a lost history never heard of it. No command can
 // name such a node. Only a finished recovery shows that it is in no group.
 func (t *transaction) removeSupersededNodes() {
-	if t.header.isRecovering() {
+	if t.header.Recovery.IsActive {
 		return
 	}
 	for _, node := range t.base.nodes {

@@ -28,16 +28,31 @@ type witnessRecord struct {
 	// Groups has the groups of which the node had a record or data. It had no occasion to learn of a record from UnseenSerial on.
 	Groups       []cluster.GroupID `json:"groups,omitempty"`
 	UnseenSerial uint64            `json:"unseen_serial,omitempty"`
+	// UnrecordedGroups has the groups of which it had only data, from a part of release 0.1.0's history that the state lacks.
+	UnrecordedGroups []cluster.GroupID `json:"unrecorded_groups,omitempty"`
 }
 
-func newWitnessRecord(node cluster.NodeID, recoverySerial uint64, submission *api.WitnessSubmission) witnessRecord {
-	record := witnessRecord{Node: node, RecoverySerial: recoverySerial, IsEmptyDisk: submission.IsEmptyDisk}
-	record.Groups = slices.AppendSeq(slices.Clone(submission.CatalogGroups), maps.Keys(submission.Topology.Groups))
-	slices.Sort(record.Groups)
-	record.Groups = slices.Compact(record.Groups)
-	// A disk of release 0.1.0 has a serial, but neither a branch nor records.
-	if position := submission.Progress.Position; position.Branch != 0 {
-		record.UnseenSerial = position.ChangeSerial + 1
+func (t *transaction) newWitnessRecord(node cluster.NodeID, submission *api.WitnessSubmission) witnessRecord {
+	progress := submission.Progress
+	record := witnessRecord{
+		Node: node, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk,
+		Groups: slices.Sorted(maps.Keys(submission.Topology.Groups)), UnseenSerial: progress.Position.ChangeSerial + 1,
+	}
+	unrecorded := slices.DeleteFunc(slices.Clone(submission.CatalogGroups), func(id cluster.GroupID) bool {
+		return submission.Topology.Groups[id] != nil
+	})
+	// Release 0.1.0 stored a serial, but neither a branch nor records. So its disks cannot name the changes that the state lacks.
+	if progress.Position.Branch == 0 {
+		progress.UpgradeSerial = progress.Position.ChangeSerial
+	}
+	if !t.base.includesPosition(api.HistoryPosition{ChangeSerial: progress.UpgradeSerial}) {
+		record.UnrecordedGroups = unrecorded
+		return record
+	}
+	record.Groups = append(record.Groups, unrecorded...)
+	// A disk that dates from that release has forgotten no later record.
+	if progress.UpgradeSerial != 0 || progress.Position.Branch == 0 {
+		record.UnseenSerial = 0
 	}
 	return record
 }

@@ -104,14 +104,15 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	require.NoError(t, err)
 
 	rollBack(nodes...)
-	for range 50 {
-		c.createKey(api.KeyOptions{})
-	}
 	require.False(t, c.isCurrent(), "a name is denied before the state is verified")
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(ctx, "kept")), api.ErrUnavailable, "the name may have been given again")
 	require.True(t, c.hasFinding(findingRecovering))
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	for range 100 {
+		c.createKey(api.KeyOptions{})
+	}
 	c.restartNodes(nodes...)()
 	waitUntil(t, c.isCurrent)
 
@@ -196,7 +197,7 @@ func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.
 	require.Greater(t, group.Members[slot].JoinEpoch, lostEpoch)
 }
 
-func TestForcedRecoveryEndsWithoutAQuorum(t *testing.T) {
+func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
@@ -210,9 +211,22 @@ func TestForcedRecoveryEndsWithoutAQuorum(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, getError(api.Connect(ctx, c.newKeyConfig(user, c.addresses...))), api.ErrUnavailable, "the key may be revoked")
 
+	require.ErrorIs(t, c.admin.DiscardGroup(newShortContext(t), film.ID.Group), api.ErrUnavailable)
+
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForFive()
-	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, cluster.Epoch(restoredEpochGap))
+	c.connectKey(user, c.addresses...)
+	wiped := nodes[5]
+	wiped.disk = memoryDisk{}
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, c.startNode(ctx, wiped), "lost state would raise the epoch")
+	require.Equal(t, cluster.Epoch(1), c.fetchGroup(film.ID.Group).Epoch)
+
+	require.NoError(t, c.admin.DiscardGroup(t.Context(), film.ID.Group))
+	require.NoError(t, c.startNode(t.Context(), wiped))
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrNotFound)
+	require.False(t, c.hasFinding(findingUnconfirmedGroup))
 }
 
 func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
@@ -246,6 +260,7 @@ func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
 	entry := api.CatalogEntry{Allocation: api.Allocation{ID: cluster.AllocationID{Group: unknown}}}
 	require.NoError(t, node.SubmitCatalog(t.Context(), []api.CatalogEntry{entry}))
 	require.False(t, permitsErasure(own))
+	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), unknown), api.ErrNotFound, "no node has asked about the group")
 	require.False(t, permitsErasure(unknown))
 	require.Greater(t, c.createAllocation("later").ID.Group, unknown)
 

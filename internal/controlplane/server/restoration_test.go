@@ -125,7 +125,10 @@ func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 	})
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	for _, address := range c.addresses {
-		require.NoError(t, getError(c.connectKey(c.secrets.AdminKey, address).ResolveAllocation(t.Context(), "kept")))
+		page, err := c.connectKey(c.secrets.AdminKey, address).ListAllocations(t.Context(), api.AllocationQuery{})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1)
+		require.Equal(t, "kept", page.Items[0].Name)
 	}
 	require.Greater(t, c.createAllocation("new").ID.Group, cluster.GroupID(restoredIDGap))
 }

@@ -43,6 +43,8 @@ type header struct {
 	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.
 	Branch       uint64 `json:"branch,omitempty"`
 	VerifiedTerm uint64 `json:"verified_term,omitempty"`
+	// IsIncomplete means that the verified state has yet to hear more than maxUnheardNodes.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// ChangeSerial rises with every transaction that writes more than disk positions.
 	ChangeSerial uint64           `json:"change_serial"`
 	Restorations []restoration    `json:"restorations,omitempty"`

@@ -135,15 +135,29 @@ func encodeRecord(record any) string {
 }
 
 func (t *transaction) putNode(node cluster.Node) {
-	if stored := t.nodes.get(node.ID); stored == nil || *stored != node {
+	stored := t.nodes.get(node.ID)
+	if stored != nil && node.StateSerial <= stored.StateSerial {
+		node.StateSerial = stored.StateSerial
+		if node.State != stored.State {
+			node.StateSerial = t.getChangeSerial()
+		}
+	}
+	if stored == nil || *stored != node {
 		t.nodes.put(node.ID, node)
 		t.planner = nil
 	}
 }
 
+// isPlanned reports whether group, which may be nil, can take new allocations.
+func (t *transaction) isPlanned(group *cluster.Group) bool {
+	return group != nil && t.header.isConfirmed(group) && len(group.ConflictingNodes) == 0
+}
+
 func (t *transaction) getPlanner() *placement.Planner {
 	if t.planner == nil {
-		t.planner = newPlanner(t.nodes.scan(t.base.nodes), t.groups.scan(t.base.groups), t.base.countAllocations)
+		isUnusable := func(group *cluster.Group) bool { return !t.isPlanned(group) }
+		groups := slices.DeleteFunc(slices.Collect(t.groups.scan(t.base.groups)), isUnusable)
+		t.planner = newPlanner(t.nodes.scan(t.base.nodes), slices.Values(groups), t.base.countAllocations)
 		t.planner.SkipGroupIDs(t.header.LastGroupID)
 	}
 	return t.planner

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +15,7 @@ import (
 )
 
 // The only member that is heard was down when a spare node replaced another member, so its record is outdated.
-func TestMemberThatAForcedRecoveryDidNotHearKeepsItsDataUntilDiscarded(t *testing.T) {
+func TestForcedRecoveryLeavesAGroupToItsLaterMembers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
@@ -27,7 +29,9 @@ func TestMemberThatAForcedRecoveryDidNotHearKeepsItsDataUntilDiscarded(t *testin
 	replaced.Close()
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: replaced.name, Force: true}))
 	waitUntil(t, func() bool { return spare.GetGroup(id) != nil })
+	expected := spare.GetGroup(id).Members
 	for _, node := range append(nodes[2:], spare) {
+		require.NoError(t, node.Refresh(t.Context()))
 		node.Close()
 	}
 	c.wipeAllControllers()
@@ -43,22 +47,28 @@ func TestMemberThatAForcedRecoveryDidNotHearKeepsItsDataUntilDiscarded(t *testin
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForOutdated()
 
-	// The other members stay down, so the group has no quorum to admit the spare node again.
-	c.restartNodes(spare)()
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	permitsErasure := func() bool {
-		verdict, err := spare.LookUpGroup(t.Context(), id)
-		require.NoError(t, err)
-		return verdict.PermitsErasure(spare.getID())
-	}
-	require.False(t, permitsErasure())
-	require.True(t, c.hasFinding(findingConflictingGroup))
-	require.ErrorContains(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: spare.name}), "forced recovery")
+	require.True(t, c.isCurrent())
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), "film")), api.ErrUnavailable)
+	require.NotEqual(t, id, c.createAllocation("later").ID.Group)
 
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
-	require.True(t, permitsErasure())
-	require.NotNil(t, c.fetchGroup(id))
-	require.False(t, c.hasFinding(findingConflictingGroup))
+	// The spare node shows further lost changes, which begins another recovery.
+	waitForSpare := c.restartNodes(spare)
+	waitUntil(t, func() bool { return c.fetchGroup(id).Members == expected })
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	waitForSpare()
+	require.ErrorIs(t, getError(spare.LookUpGroup(newShortContext(t), id)), api.ErrUnavailable, "an unconfirmed record permits no erasure")
+	require.True(t, c.hasFinding(findingUnconfirmedGroup))
+
+	c.restartNodes(nodes[2:]...)()
+	waitUntil(t, func() bool { return getError(c.admin.ResolveAllocation(newShortContext(t), "film")) == nil })
+	require.Equal(t, expected, c.fetchGroup(id).Members)
+}
+
+// newShortContext is for a request that is repeated for as long as it is refused.
+func newShortContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
 }
 
 func TestConflictWithAForcedRecordIsDetectedInEitherOrder(t *testing.T) {
@@ -137,4 +147,25 @@ func TestConflictOutlastsTheMergeOfANewerRecord(t *testing.T) {
 	})
 	require.Equal(t, newer.Epoch, s.groups[1].Epoch)
 	require.Equal(t, []string{"spare"}, s.groups[1].ConflictingNodes)
+}
+
+func TestDiscardedConflictDoesNotReturn(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	later, forced := *s.groups[1], *s.groups[1]
+	forced.Forced = cluster.ForcedConfirmation{Epoch: forced.Epoch, Serial: restoredSerialGap}
+	forced.Epoch, forced.Serial = forced.Epoch+restoredEpochGap, restoredSerialGap
+	later.AdmitMember(cluster.SlotHolder{Node: 77})
+	mergeRecord := func(record *cluster.Group) {
+		applyTransaction(t, s, func(pending *transaction) {
+			pending.putNode(cluster.Node{ID: 77, Name: "spare"})
+			pending.mergeGroups(&api.Topology{Groups: map[cluster.GroupID]*cluster.Group{1: record}})
+		})
+	}
+	applyTransaction(t, s, func(pending *transaction) { pending.groups.putUnchanged(1, forced) })
+	mergeRecord(&later)
+	require.True(t, s.hasConflict("spare"))
+	s.header.FormatVersion, s.header.LastGroupID = formatVersion, 1
+	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, pending.discardGroup(1, false)) })
+	mergeRecord(&later)
+	require.False(t, s.hasConflict("spare"))
 }

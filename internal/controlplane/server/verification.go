@@ -1,0 +1,183 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// After a start of the controllers, nothing is issued or answered that a lost change could contradict. Nodes lift that in two steps.
+// The state is verified once DataCount of them have not contradicted it: processes can then register, and known names resolve.
+// It is complete once the nodes that have not submitted their records are too few to hold an acknowledged write. Only then
+// does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map that includes it.
+
+const (
+	// maxUnheardNodes cannot be a write quorum.
+	maxUnheardNodes = cluster.WriteQuorum - 1
+	// maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
+	// nodes with lost disks can join where fewer than DataCount others are left.
+	maxEmptyVerifiers = 2
+)
+
+var errIncomplete = api.NewError(api.ErrUnavailable,
+	"more than %d nodes have not been heard since the controllers started, and may have further allocations; `ostraka status` has the next step",
+	maxUnheardNodes)
+
+// countExpectedNodes includes those of which a recovery knows only the number.
+func (s *state) countExpectedNodes() int {
+	if s.header.isRecovering() {
+		return max(len(s.nodes), s.header.Recovery.NodeCount) - len(s.removedNodes)
+	}
+	return len(s.nodes) - len(s.removedNodes)
+}
+
+// countRequiredWitnesses returns how many nodes it takes to verify the state, or to know its revocations.
+func (s *state) countRequiredWitnesses() int {
+	// The node that has shown the lost changes may have an old disk, and know of few others.
+	if s.header.isRecovering() && s.header.Recovery.NodeCount > 0 {
+		return cluster.DataCount
+	}
+	return min(cluster.DataCount, s.countExpectedNodes())
+}
+
+// isVerified reports whether nodes have verified the state since this process first loaded it. The state can
+// go back only while a majority of the controllers is stopped, so a mere change of the leader needs no new verification.
+func (s *state) isVerified() bool {
+	return s.header.VerifiedTerm >= s.startTerm || s.countRequiredWitnesses() == 0
+}
+
+func (s *state) isComplete() bool { return s.isVerified() && !s.header.IsIncomplete }
+
+// checkVerified refuses a request whose answer a lost change could contradict.
+func (s *state) checkVerified() error {
+	if s.isVerified() {
+		return nil
+	}
+	return api.NewError(api.ErrUnavailable,
+		"the controllers wait for %d nodes to verify that their state is current; `ostraka status` has the next step",
+		s.countRequiredWitnesses())
+}
+
+// checkRecovered is checkVerified for a request that also needs a recovery to be finished.
+func (s *state) checkRecovered() error {
+	if s.header.isRecovering() {
+		return errRecovering
+	}
+	return s.checkVerified()
+}
+
+// checkCurrent is checkRecovered for a request that relies on the absence of a record.
+func (s *state) checkCurrent() error {
+	if err := s.checkRecovered(); err != nil || s.isComplete() {
+		return err
+	}
+	return errIncomplete
+}
+
+// checkRecovered is state.checkRecovered, after the earlier operations of the batch.
+func (t *transaction) checkRecovered() error {
+	if t.header.isRecovering() {
+		return errRecovering
+	}
+	return t.base.checkVerified()
+}
+
+// checkCurrent is state.checkCurrent, after the earlier operations of the batch.
+func (t *transaction) checkCurrent() error {
+	if err := t.checkRecovered(); err != nil || t.base.isComplete() {
+		return err
+	}
+	return errIncomplete
+}
+
+// evidenceSet has what a node has shown to this leader without contradicting its state.
+type evidenceSet uint8
+
+const (
+	evidenceCall evidenceSet = 1 << iota
+	evidencePosition
+	evidenceRecords
+	// evidenceEmptyDisk voids evidenceRecords, because the node has all its records from this state.
+	evidenceEmptyDisk
+)
+
+// verifiers has the evidence of one term.
+type verifiers struct {
+	mutex sync.Mutex
+	term  uint64
+	nodes map[cluster.NodeID]evidenceSet
+}
+
+// addEvidence returns all evidence of the node.
+func (v *verifiers) addEvidence(term uint64, id cluster.NodeID, added evidenceSet) evidenceSet {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.term != term {
+		v.term, v.nodes = term, map[cluster.NodeID]evidenceSet{}
+	}
+	v.nodes[id] |= added
+	return v.nodes[id]
+}
+
+func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
+	if s.isComplete() {
+		return true, true
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	positionCount, heardCount := 0, 0
+	for id, shown := range v.nodes {
+		if shown&evidencePosition != 0 {
+			positionCount++
+		}
+		if shown&(evidenceRecords|evidenceEmptyDisk) == evidenceRecords && s.nodes[id] != nil && s.removedNodes[id] == nil {
+			heardCount++
+		}
+	}
+	isVerified = s.isVerified() || min(len(v.nodes), positionCount+maxEmptyVerifiers) >= s.countRequiredWitnesses()
+	// A recovery counts its witnesses itself.
+	return isVerified, s.header.isRecovering() || s.countExpectedNodes()-heardCount <= maxUnheardNodes
+}
+
+// addVerifier runs on the leader. Each leader records its term, for the controllers that start during it.
+func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID, added evidenceSet) (evidenceSet, error) {
+	term := c.member.etcd.Server.Term()
+	shown := c.verifiers.addEvidence(term, id, added)
+	isDue := readState(c.mirror, func(s *state) bool {
+		isVerified, isComplete := c.verifiers.evaluateState(s)
+		return isVerified && (s.header.VerifiedTerm != term || s.header.IsIncomplete == isComplete)
+	})
+	if !isDue {
+		return shown, nil
+	}
+	return shown, c.writer.write(ctx, func(t *transaction) error {
+		// An earlier operation of the batch may have forced the verification.
+		isForced := t.header.VerifiedTerm == term && !t.header.IsIncomplete
+		if isVerified, isComplete := c.verifiers.evaluateState(t.base); isVerified && !isForced {
+			t.header.VerifiedTerm, t.header.IsIncomplete = term, !isComplete
+			t.putHeader()
+		}
+		return nil
+	})
+}
+
+// admitPosition runs on the leader, before a node's registration or heartbeat.
+func (c *controller) admitPosition(ctx context.Context, from caller, position api.HistoryPosition) error {
+	err := c.mirror.verify(ctx, func(s *state) error { return s.checkPosition(from, position) })
+	if err != nil || from.kind != nodes {
+		return err
+	}
+	added := evidencePosition
+	if position == (api.HistoryPosition{}) {
+		added = evidenceEmptyDisk
+	}
+	// The need is read first, so that the node which verifies the state submits its names too.
+	needsRecords := readState(c.mirror, func(s *state) bool { return !s.isComplete() && !s.header.isRecovering() })
+	shown, err := c.addVerifier(ctx, cluster.NodeID(from.ID), added)
+	if err == nil && needsRecords && shown&(evidenceRecords|evidenceEmptyDisk) == 0 {
+		return api.NewError(api.ErrWitnessRequired, "the controllers have started, and compare their state with the records of %s", from.Peer)
+	}
+	return err
+}

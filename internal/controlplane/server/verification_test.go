@@ -1,0 +1,217 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func (c *testCluster) restartControllersWithout(stopped []*testNode) {
+	for _, node := range stopped {
+		node.Close()
+	}
+	c.stopAllControllers()
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+}
+
+// wipeControllersWithout stops the nodes once they have witnessed the present state.
+func (c *testCluster) wipeControllersWithout(stopped []*testNode) {
+	for _, node := range stopped {
+		require.NoError(c.t, node.Refresh(c.t.Context()))
+		node.Close()
+	}
+	c.wipeAllControllers()
+	c.startAllControllers()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+}
+
+// requireRecoveryWaits returns once heardCount nodes have been heard, and the quiet period has passed without an effect.
+func (c *testCluster) requireRecoveryWaits(heardCount int) {
+	waitUntil(c.t, func() bool {
+		nodes, err := c.admin.ListNodes(c.t.Context())
+		return err == nil && len(nodes) >= heardCount
+	})
+	// The lookup is repeated for longer than the quiet period.
+	require.ErrorIs(c.t, getError(c.admin.ResolveAllocation(c.t.Context(), "film")), api.ErrUnavailable)
+}
+
+// The other nodes verify the state, and have no reason to know the name.
+func TestNameIsNotDeniedWhileAWriteQuorumIsUnheard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(16)
+	group := c.fetchGroup(c.createAllocation("film").ID.Group)
+	lost := api.Allocation{Name: "lost", ID: cluster.AllocationID{Group: group.ID, CreationEpoch: group.Epoch, Serial: 1}}
+	var members, others []*testNode
+	for _, node := range nodes {
+		if _, isMember := group.FindSlot(node.getID()); isMember && len(members) < cluster.WriteQuorum {
+			node.catalog, members = []api.CatalogEntry{{Allocation: lost}}, append(members, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	c.restartControllersWithout(nodes)
+	c.restartNodes(others...)()
+	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "film")))
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), lost.Name)), api.ErrUnavailable)
+	require.Error(t, getError(c.admin.CreateAllocation(newShortContext(t), "other")), "its group could get the ID of a lost one")
+	require.True(t, c.hasFinding(findingRecovering))
+
+	c.restartNodes(members[0])()
+	resolved, err := c.admin.ResolveAllocation(t.Context(), lost.Name)
+	require.NoError(t, err)
+	require.Equal(t, lost.ID, resolved.ID)
+	waitUntil(t, c.isCurrent)
+	require.False(t, c.hasFinding(findingRecovered))
+}
+
+func TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnheard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(13)
+	id := c.createAllocation("film").ID.Group
+	group := c.fetchGroup(id)
+	members := slices.DeleteFunc(slices.Clone(nodes), func(node *testNode) bool { return !slices.Contains(group.GetNodes(), node.getID()) })
+	c.wipeControllersWithout(nodes)
+
+	waitForSix := c.restartNodes(members[:6]...)
+	c.requireRecoveryWaits(6)
+	c.restartNodes(members[6])()
+	waitForSix()
+	require.Greater(t, c.fetchGroup(id).Epoch, group.Epoch)
+}
+
+func TestImageFromBeforeTheFirstGroupNeitherEndsARecoveryNorVotes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	old := &testNode{name: "first", directory: t.TempDir()}
+	require.NoError(t, c.startNode(t.Context(), old))
+	old.Close()
+	image := old.disk.copyImage()
+	require.NoError(t, c.startNode(t.Context(), old))
+	others := c.startNodes(9)
+	c.createAllocation("film")
+	c.wipeControllersWithout(append(others, old))
+
+	old.disk = image
+	waitForOld := c.restartNodes(old)
+	c.requireRecoveryWaits(1)
+	c.restartNodes(others...)()
+	waitForOld()
+	require.True(t, old.LostState)
+}
+
+func TestStoresWithReplacedCertificatesVerifyTheState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount)
+	configs := make([]api.JoinConfig, len(nodes))
+	for index, node := range nodes {
+		id := uint32(node.getID())
+		configs[index] = api.JoinConfig{
+			Controllers: c.addresses, DataDirectory: node.directory, Role: security.RoleNode, Name: node.name, Logger: discardLogger,
+			JoinToken: c.secrets.JoinToken.Encode(), ListStoreOwnerIDs: func(string) []uint32 { return []uint32{id} },
+		}
+		node.Close()
+	}
+	for _, node := range nodes {
+		require.NoError(t, getError(c.joinCluster(security.RoleNode, node.name, t.TempDir())))
+	}
+	c.restartControllersWithout(nil)
+	var joining errgroup.Group
+	for _, config := range configs {
+		joining.Go(func() error { return getError(api.LoadOrJoin(t.Context(), config)) })
+	}
+	waitUntil(t, c.isCurrent)
+	require.NoError(t, joining.Wait())
+}
+
+func TestAdminKeyChangesNothingBeforeTheRevocationsAreHeard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount)
+	revoked := c.createKey(api.KeyOptions{Admin: true})
+	c.configs[0].RestoreFrom = c.writeBackup()
+	require.NoError(t, c.admin.RevokeKey(t.Context(), revoked.ID))
+	c.wipeControllersWithout(nodes)
+	_, err := c.connectKey(revoked, c.addresses...).CreateKey(t.Context(), api.KeyOptions{Admin: true}, nil)
+	require.ErrorIs(t, err, api.ErrUnavailable)
+}
+
+func TestRevocationsAreMergedInTransactionsOfBoundedSize(t *testing.T) {
+	s, revocations := newStateWithRemovedMember(t, 0), api.Revocations{Keys: map[string]bool{}}
+	for range 30_000 {
+		revocations.Keys[security.GenerateAccessKey().ID] = true
+	}
+	for isMerged := false; !isMerged; {
+		applyTransaction(t, s, func(pending *transaction) {
+			isMerged = pending.mergeRevocations(&revocations, "")
+			require.Less(t, pending.byteCount, maxBatchBytes+1024)
+		})
+	}
+	require.Equal(t, len(revocations.Keys), s.keys.Len())
+}
+
+func TestDrainThatOnlyPeersWitnessedIsRecoveredInEitherOrder(t *testing.T) {
+	for _, senders := range [][]cluster.NodeID{{1, 2}, {2, 1}} {
+		s, lost := newStateWithRemovedMember(t, 0), newStateWithRemovedMember(t, 0)
+		s.header.Recovery.IsActive = true
+		entries := map[cluster.NodeID]cluster.Node{1: *s.nodes[1]}
+		applyTransaction(t, lost, func(pending *transaction) {
+			draining := *lost.nodes[1]
+			draining.State = cluster.NodeDraining
+			pending.putNode(draining)
+		})
+		entries[2] = *lost.nodes[1]
+		for _, sender := range senders {
+			var submission api.WitnessSubmission
+			submission.Progress.Position = api.HistoryPosition{Branch: 1, Revision: 1}
+			submission.Topology.Nodes = map[cluster.NodeID]cluster.Node{1: entries[sender]}
+			applyTransaction(t, s, func(pending *transaction) { pending.mergeNodes(sender, &submission) })
+		}
+		require.Equal(t, cluster.NodeDraining, s.nodes[1].State, "senders %v", senders)
+	}
+}
+
+func TestDiskOfTheFirstReleaseIsHeardOnlyIfTheStateHasItsSerial(t *testing.T) {
+	const stateSerial = 20
+	laterPosition := api.HistoryPosition{Branch: 1, ChangeSerial: restoredSerialGap}
+	for name, testCase := range map[string]struct {
+		progress        api.Progress
+		catalogGroups   []cluster.GroupID
+		isHeardExpected bool
+	}{
+		"current state":     {api.Progress{Position: api.HistoryPosition{ChangeSerial: stateSerial}}, nil, true},
+		"old state":         {api.Progress{Position: api.HistoryPosition{ChangeSerial: stateSerial + 1}}, []cluster.GroupID{1}, false},
+		"old state, again":  {api.Progress{Position: laterPosition, UpgradeSerial: stateSerial + 1}, []cluster.GroupID{1}, false},
+		"after empty state": {api.Progress{Position: laterPosition, UpgradeSerial: stateSerial}, nil, true},
+	} {
+		s := newStateWithRemovedMember(t, 0)
+		s.header.ChangeSerial, s.groups[1].Serial = stateSerial, 0
+		submission := api.WitnessSubmission{Witness: api.Witness{Progress: testCase.progress}, CatalogGroups: testCase.catalogGroups}
+		s.witnesses[1] = new(newTransaction(s, nil).newWitnessRecord(1, &submission))
+		require.Equal(t, testCase.isHeardExpected, s.isHeardOn(1, s.groups[1]), name)
+	}
+}
+
+func TestRecoveredCatalogHasTheLatestNames(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	mergeName := func(serial uint64, name string) {
+		allocation := api.Allocation{ID: makeAllocationID(serial), Name: name, CreatedAt: time.Unix(int64(serial), 0)}
+		applyTransaction(t, s, func(pending *transaction) { pending.mergeCatalogEntry(api.CatalogEntry{Allocation: allocation}) })
+	}
+	for _, serial := range []uint64{10, 11, 10} {
+		mergeName(serial, "film")
+	}
+	require.Equal(t, makeAllocationID(11), s.getAllocation("film").ID, "the recreated allocation needs no tombstone of its predecessor")
+	mergeName(10, "adopted")
+	require.Equal(t, "adopted", s.getAllocationByID(makeAllocationID(10)).Name)
+}
