@@ -181,6 +181,9 @@ func (c *controller) checkReadiness(level consistency) error {
 	if c.mirror.getRevision() == 0 {
 		return api.NewError(api.ErrUnavailable, "controller is starting, and needs a majority of the controllers")
 	}
+	if c.peers.isDisputed.Load() {
+		return api.NewError(api.ErrUnavailable, "controller's history conflicts with another controller's")
+	}
 	if err := c.member.checkQuorum(); err != nil || level != leaderOnly {
 		return err
 	}

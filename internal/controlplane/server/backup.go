@@ -52,10 +52,11 @@ func (c *controller) encodeBackup(ctx context.Context, from caller, _ *api.Empty
 	if err != nil {
 		return nil, err
 	}
-	var stored header
-	if err := json.Unmarshal(content.Records[headerKey], &stored); err != nil {
-		return nil, err
+	decoded, err := content.decodeState()
+	if err != nil {
+		return nil, api.NewError(api.ErrUnavailable, "controller's database is damaged; restart it, and it rejoins: %v", err)
 	}
+	stored := decoded.header
 	content.ClusterID, content.CreatedAt = c.credentials.GetClusterID(), getTimestamp()
 	var buffer bytes.Buffer
 	compressor := gzip.NewWriter(&buffer)
@@ -107,7 +108,7 @@ func (b *backup) decodeState() (*state, error) {
 			return nil, fmt.Errorf("decode record %q: %w", key, err)
 		}
 	}
-	return decoded, nil
+	return decoded, decoded.checksum.verifyRecords()
 }
 
 // beginRecovery returns the transaction that makes the backup's state begin a recovery.

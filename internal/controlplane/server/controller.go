@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,6 +121,27 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	// etcd's transport has no option against a proxy, and every other connection of the cluster is direct.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
+	}
+	err := runMember(ctx, config, nil)
+	if cause, isRestart := errors.AsType[restartError](err); isRestart && len(config.Peers) > 1 {
+		config.Logger.Error("the controller's state is unusable; restarting to rejoin the others", "error", err)
+		err = runMember(ctx, config, cause.damage)
+	}
+	return err
+}
+
+// restartError ends a run that has found its state unusable, and has released the data directory.
+// The damage is not stored, so a record that no controller can read disables none of them for good.
+type restartError struct {
+	error
+	damage error
+}
+
+// runMember takes the errDamaged of the previous run, or nil.
+func runMember(ctx context.Context, config Config, damage error) error {
 	secrets, err := security.LoadControllerSecrets(config.SecretsPath)
 	if err != nil {
 		return err
@@ -129,7 +151,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// The other controllers are asked in any case, so that their status shows a refusal.
-	if err := cmp.Or(checkDirectoryFormat(config.DataDirectory), checkPeerBuilds(ctx, &config, credentials)); err != nil {
+	hasPeerWithState, refusal := checkPeerBuilds(ctx, &config, credentials)
+	if err := cmp.Or(checkDirectoryFormat(config.DataDirectory), refusal); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
@@ -150,7 +173,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	source, err := prepareRestore(&config, positions, credentials.GetClusterID())
+	source, err := prepareRestore(&config, positions, credentials.GetClusterID(), hasPeerWithState)
 	if err != nil {
 		return err
 	}
@@ -159,6 +182,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer peers.close()
+	peers.damage = damage
 	member, err := peers.startMember(ctx, etcdConfig)
 	if err != nil {
 		return ignoreIfCanceled(ctx, err)
@@ -168,6 +192,7 @@ func Run(ctx context.Context, config Config) error {
 		return ignoreIfCanceled(ctx, err)
 	}
 	mirror := newMirror(member)
+	peers.mirror.Store(mirror)
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(), scans: newScanLimiter(),
@@ -212,5 +237,12 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return c.runRecoveries(ctx) })
 	tasks.Go(func() error { return c.followClusterVersion(ctx) })
 	c.logger.Info("controller started", "address", listener.Addr().String())
-	return tasks.Wait()
+	switch err := tasks.Wait(); {
+	case errors.Is(err, errDamaged):
+		return restartError{error: err, damage: err}
+	case errors.Is(err, errDiverged):
+		return restartError{error: err}
+	default:
+		return err
+	}
 }

@@ -91,8 +91,8 @@ func (m *etcdMember) reclaimSpace(ctx context.Context, logger *slog.Logger) erro
 		return nil
 	}
 	for _, alarm := range alarms {
-		// Each member clears its own alarm, and those of members that a rejoin has removed.
-		if id := types.ID(alarm.MemberID); id == server.MemberID() || server.Cluster().Member(id) == nil {
+		// The member of an alarm may be down or removed, so the leader clears all. One that is still full raises its own again.
+		if id := types.ID(alarm.MemberID); id == server.MemberID() || m.checkLeader() == nil {
 			request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
 			if _, err := server.Alarm(ctx, request); err != nil {
 				return fmt.Errorf("clear the alarm of member %s: %w", id, err)

@@ -156,6 +156,18 @@ func (m *etcdMember) waitForFailure(ctx context.Context) error {
 	}
 }
 
+// isVoter is false until the member is ready, because a new learner takes itself for a voter until it has applied its own addition.
+func (m *etcdMember) isVoter() bool {
+	server := m.etcd.Server
+	select {
+	case <-server.ReadyNotify():
+		self := server.Cluster().Member(server.MemberID())
+		return self != nil && !self.IsLearner
+	default:
+		return false
+	}
+}
+
 // checkQuorum returns ErrUnavailable if the member knows of no leader, or is stalled.
 func (m *etcdMember) checkQuorum() error {
 	if m.etcd.Server.Lead() == 0 {

@@ -3,12 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -71,8 +73,11 @@ func (m *mirror) load(response *clientv3.GetResponse) error {
 	loaded := newState()
 	for _, record := range response.Kvs {
 		if err := loaded.applyRecord(string(record.Key), record.Value, record.ModRevision); err != nil {
-			return fmt.Errorf("decode etcd key %q: %w", record.Key, err)
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", record.Key, err))
 		}
+	}
+	if err := loaded.checksum.verifyRecords(); err != nil {
+		return classifyRecordError(err)
 	}
 	loaded.revision = response.Header.Revision
 	loaded.changes = changeLog{startRevision: loaded.revision}
@@ -83,6 +88,14 @@ func (m *mirror) load(response *clientv3.GetResponse) error {
 	m.advanced.notify()
 	m.changed.notify()
 	return nil
+}
+
+// classifyRecordError adds errDamaged, unless a later release has written the records.
+func classifyRecordError(err error) error {
+	if errors.Is(err, security.ErrNewerFormat) || errors.Is(err, api.ErrIncompatible) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
 // follow returns nil when the watch ends, as it does after a compaction of unread revisions.
@@ -104,8 +117,11 @@ func (m *mirror) applyEvents(events []*clientv3.Event) error {
 	previousRevision := m.state.revision
 	for _, event := range events {
 		if err := m.state.applyRecord(string(event.Kv.Key), event.Kv.Value, event.Kv.ModRevision); err != nil {
-			return fmt.Errorf("decode etcd key %q: %w", event.Kv.Key, err)
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", event.Kv.Key, err))
 		}
+	}
+	if err := m.state.checksum.verifyRecords(); err != nil {
+		return classifyRecordError(err)
 	}
 	m.advanced.notify()
 	if len(m.state.changes.listAfter(previousRevision)) > 0 {

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -23,6 +27,9 @@ import (
 const (
 	positionsPath = "/ostraka/v1/positions"
 	rejoinPath    = "/ostraka/v1/rejoin/"
+	// The query parameters have the caller's logIdentity in JSON, and its processID.
+	identityParameter = "identity"
+	processParameter  = "process"
 
 	positionsTimeout = time.Second
 	rejoinTimeout    = 4 * time.Second
@@ -35,8 +42,15 @@ type peerPort struct {
 	positions *positionFile
 	server    *http.Server
 	client    *http.Client
-	// member is nil until etcd runs.
+	// processID is random.
+	processID string
+	// member is nil until etcd runs, and mirror until any backup is imported.
 	member atomic.Pointer[etcdMember]
+	mirror atomic.Pointer[mirror]
+	// isDisputed is set while more of the running controllers conflict with this one than agree with it.
+	isDisputed atomic.Bool
+	// truncation is the result of checkRaftLog for the present directory.
+	truncation error
 	// damage is the errDamaged of an earlier attempt of startMember.
 	damage error
 	// rejoinMutex keeps the two steps of one rejoin together.
@@ -53,19 +67,19 @@ func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *position
 	if err != nil {
 		return nil, err
 	}
-	listener, err := rafthttp.NewListener(url.URL{Scheme: "https", Host: config.PeerListenAddress}, &tlsInfo)
+	listener, err := listenForPeers(config.PeerListenAddress, tlsInfo)
 	if err != nil {
-		return nil, fmt.Errorf("listen for the other controllers: %w", err)
+		return nil, err
 	}
-	p := &peerPort{config: config, positions: positions, client: &http.Client{Transport: roundTripper}}
+	p := &peerPort{config: config, positions: positions, client: &http.Client{Transport: roundTripper}, processID: rand.Text()}
 	mux := http.NewServeMux()
-	servePositions := func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, positions.load()) }
-	mux.Handle("GET "+positionsPath, p.requireCompatiblePeer(http.HandlerFunc(servePositions)))
+	mux.Handle("GET "+positionsPath, p.requireCompatiblePeer(http.HandlerFunc(p.servePositions)))
 	mux.Handle("POST "+rejoinPath+"{name...}", p.requireCompatiblePeer(p.requireMember(p.serveRejoin)))
 	mux.Handle("GET "+reportPath, p.requireCompatiblePeer(p.requireMember(p.serveReport)))
-	mux.Handle("/", p.requireMember(func(member *etcdMember, w http.ResponseWriter, r *http.Request) { member.peerHandler.ServeHTTP(w, r) }))
+	mux.Handle("/", p.requireMember(p.serveEtcd))
 	p.server = &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ConnContext: attachComparisonFlag,
 	}
 	go p.server.Serve(listener) //nolint:errcheck // It retries temporary errors, and otherwise ends at close.
 	return p, nil
@@ -102,6 +116,10 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 		http.Error(w, fmt.Sprintf("%q is not another controller in --peers", name), http.StatusBadRequest)
 		return
 	}
+	if err := p.checkApplicant(r.Context(), name, r.URL.Query().Get(processParameter)); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
 	if err := member.replaceWithLearner(r.Context(), name, url.URL{Scheme: "https", Host: p.config.Peers[name]}); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -111,6 +129,15 @@ func (p *peerPort) serveRejoin(member *etcdMember, w http.ResponseWriter, r *htt
 		admission.PeerURLs = append(admission.PeerURLs, current.PeerURLs...)
 	}
 	writeJSON(w, http.StatusOK, admission)
+}
+
+// checkApplicant keeps a process with a copied name from evicting the controller that runs at that name's address.
+func (p *peerPort) checkApplicant(ctx context.Context, name, processID string) error {
+	answer, err := p.fetchPosition(ctx, name, positionsTimeout)
+	if err == nil && answer.Reply.ProcessID != processID {
+		return fmt.Errorf("another process runs as controller %q at %s; check --name", name, p.config.Peers[name])
+	}
+	return err
 }
 
 func (m *etcdMember) replaceWithLearner(ctx context.Context, name string, peerURL url.URL) error {
@@ -152,42 +179,57 @@ func (p *peerPort) callPeer(ctx context.Context, method, name, path string, time
 		return &refusal
 	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("controller %q answered %s", name, response.Status)
+		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxAnonymousRequestBytes)) // The status suffices.
+		return fmt.Errorf("controller %q answered %s: %s", name, response.Status, bytes.TrimSpace(cause))
 	}
 	return json.NewDecoder(response.Body).Decode(reply)
 }
 
-// fetchPositions returns the answers of the other controllers that are reachable, by name.
-func (p *peerPort) fetchPositions(ctx context.Context) map[string]positions {
+func (p *peerPort) fetchPosition(ctx context.Context, name string, timeout time.Duration) (answer positions, err error) {
+	query := url.Values{identityParameter: {encodeRecord(p.positions.load().logIdentity)}}
+	err = p.callPeer(ctx, http.MethodGet, name, positionsPath+"?"+query.Encode(), timeout, &answer)
+	if failure, isURLError := errors.AsType[*url.Error](err); isURLError {
+		err = fmt.Errorf("controller %q at %s: %w", name, p.config.Peers[name], failure.Err)
+	}
+	return answer, err
+}
+
+// fetchPositions returns the answers of the other controllers that are reachable, by name, and the errors of the rest.
+func (p *peerPort) fetchPositions(ctx context.Context) (answers map[string]positions, failures []error) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	answers := map[string]positions{}
+	answers = map[string]positions{}
 	for name := range p.config.Peers {
 		if name == p.config.Name {
 			continue
 		}
 		calls.Go(func() {
-			var answer positions
-			if p.callPeer(ctx, http.MethodGet, name, positionsPath, positionsTimeout, &answer) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
+			answer, err := p.fetchPosition(ctx, name, positionsTimeout)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
 				answers[name] = answer
+			} else {
+				failures = append(failures, err)
 			}
 		})
 	}
 	calls.Wait()
-	return answers
+	return answers, failures
 }
 
 // requestRejoin returns once a majority has made this controller a learner.
 func (p *peerPort) requestRejoin(ctx context.Context) (admission rejoinAdmission, err error) {
+	path := rejoinPath + url.PathEscape(p.config.Name) + "?" + processParameter + "=" + p.processID
+	var failures []error
 	for name := range p.config.Peers {
 		if name == p.config.Name {
 			continue
 		}
-		if err = p.callPeer(ctx, http.MethodPost, name, rejoinPath+url.PathEscape(p.config.Name), rejoinTimeout, &admission); err == nil {
-			break
+		if err = p.callPeer(ctx, http.MethodPost, name, path, rejoinTimeout, &admission); err == nil {
+			return admission, nil
 		}
+		failures = append(failures, err)
 	}
-	return admission, err
+	return admission, errors.Join(failures...)
 }

@@ -27,6 +27,11 @@ type positions struct {
 	Position uint64 `json:"position"`
 	// Witnessed has the highest Position that each other controller has published.
 	Witnessed map[string]uint64 `json:"witnessed"`
+	logIdentity
+	// AppliedIndex is the highest index that the controller has applied from its present Raft log. Position can exceed it after a rejoin.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	// IsRejoining is set from the discarding of a state until the controller votes again.
+	IsRejoining bool `json:"is_rejoining,omitempty"`
 	// UnfinishedStarts counts the starts of etcd since it last ran.
 	UnfinishedStarts int `json:"unfinished_starts,omitempty"`
 	// IsLost records that etcd's directory is known to be old.
@@ -36,6 +41,8 @@ type positions struct {
 	// PendingBackup is the checksum of the backup that the controllers start from, until it is in etcd. Then WasRestored is set.
 	PendingBackup string `json:"pending_backup,omitempty"`
 	WasRestored   bool   `json:"was_restored,omitempty"`
+	// Reply is never stored.
+	Reply peerReply `json:"reply,omitzero"`
 }
 
 // positionFile is safe for concurrent use.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,6 +42,7 @@ var (
 // it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
 // journal/control-plane.md has the reasons.
 func (p *peerPort) startMember(ctx context.Context, etcdConfig *embed.Config) (*etcdMember, error) {
+	p.truncation = checkRaftLog(p.config, p.positions.load().AppliedIndex)
 	lastIntactTime := time.Now()
 	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
 		member, err := p.tryStartMember(ctx, *etcdConfig)
@@ -97,7 +99,8 @@ func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) er
 }
 
 func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
-	own, allAnswers, otherCount := p.positions.load(), p.fetchPositions(ctx), len(p.config.Peers)-1
+	own, otherCount := p.positions.load(), len(p.config.Peers)-1
+	allAnswers, failures := p.fetchPositions(ctx)
 	emptyCount := 0
 	for _, answer := range allAnswers {
 		if answer.Position == 0 {
@@ -109,17 +112,18 @@ func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) 
 		answers = selectGeneration(allAnswers, own.Generation)
 	}
 	witnessed := findWitnessedPosition(answers, p.config.Name)
-	if cause := p.findLostState(own, witnessed, isEmpty, len(allAnswers) > emptyCount); cause != nil {
+	hasPeerWithState := len(allAnswers) > emptyCount
+	if cause := cmp.Or(p.findLostState(own, witnessed, isEmpty, hasPeerWithState), p.checkVerdicts(ctx, own, answers)); cause != nil {
 		return p.rejoin(ctx, etcdConfig, allAnswers, cause)
 	}
 	lacksMajority := len(answers) < (otherCount+1)/2
 	if lacksMajority && len(answers) < len(allAnswers) {
 		return p.rejoin(ctx, etcdConfig, allAnswers, errOtherGeneration)
 	}
-	isSoleSurvivor := p.config.IsSoleSurvivor || own.IsRestoring
+	isSoleSurvivor := (p.config.IsSoleSurvivor || own.IsRestoring) && !hasPeerWithState
 	// Two empty controllers must not form a new cluster while the one with the data is down.
 	if lacksMajority || ((isEmpty || isSoleSurvivor) && len(allAnswers) < otherCount) {
-		return nil, errTooFewAnswers
+		return nil, fmt.Errorf("%w: %w", errTooFewAnswers, errors.Join(failures...))
 	}
 	if isEmpty {
 		if err := p.agreeOnBackup(answers); err != nil {
@@ -157,8 +161,21 @@ func (p *peerPort) findLostState(own positions, witnessed uint64, isEmpty, hasPe
 	case own.Position < witnessed:
 		return fmt.Errorf("data directory is old: its position is %d, and the controller had reached %d", own.Position, witnessed)
 	default:
-		return p.damage
+		return cmp.Or(p.truncation, p.damage)
 	}
+}
+
+// checkVerdicts returns nil unless the running controllers would refuse this one's member.
+func (p *peerPort) checkVerdicts(ctx context.Context, own positions, answers map[string]positions) error {
+	for _, answer := range answers {
+		if answer.Reply.IsRemoved {
+			return errors.New("an unfinished rejoin has removed this controller's member")
+		}
+	}
+	if p.checkDivergence(ctx, own, answers) != nil || p.isDisputed.Load() {
+		return errDiverged
+	}
+	return nil
 }
 
 func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
@@ -166,7 +183,8 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 		own.UnfinishedStarts++
 		own.IsRestoring = etcdConfig.ForceNewCluster
 		if own.IsRestoring {
-			own.Generation = rand.Text()
+			// etcd drops the entries above the stored commit index.
+			own.Generation, own.AppliedIndex, own.logIdentity = rand.Text(), 0, logIdentity{}
 		}
 		// A founder derives etcd's cluster ID from the token, and etcd refuses the messages of another cluster.
 		etcdConfig.InitialClusterToken += own.Generation
@@ -202,13 +220,18 @@ func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, answers 
 	})
 	etcdConfig.InitialCluster, etcdConfig.ClusterState, etcdConfig.ForceNewCluster = strings.Join(members,
 		","), embed.ClusterStateFlagExisting, false
-	p.damage = nil
+	p.damage, p.truncation = nil, nil
 	return startEtcd(&etcdConfig, p.config, p.positions)
 }
 
 // discardState keeps the last discarded directory for inspection. The new position makes every earlier copy old.
 func (p *peerPort) discardState(directory, generation string, witnessed uint64) error {
-	if err := os.RemoveAll(directory + ".unusable"); err != nil {
+	// The directory of an unfinished rejoin has nothing that the others lack.
+	obsolete := directory + ".unusable"
+	if p.positions.load().IsRejoining {
+		obsolete = directory
+	}
+	if err := os.RemoveAll(obsolete); err != nil {
 		return err
 	}
 	if err := os.Rename(directory, directory+".unusable"); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -219,42 +242,64 @@ func (p *peerPort) discardState(directory, generation string, witnessed uint64) 
 			own.Generation, own.Position, own.Witnessed = generation, 0, map[string]uint64{}
 		}
 		own.Position, own.IsLost, own.IsRestoring = max(own.Position, witnessed)+1, false, false
+		// What a diverged controller has witnessed would make the others look old.
+		clear(own.Witnessed)
+		own.IsRejoining, own.AppliedIndex, own.logIdentity = true, 0, logIdentity{}
 	})
 }
 
-// exchangePositions stores this controller's position and those of the others. It also asks for a learner's promotion.
+// exchangePositions stores this controller's position and those of the others. It also completes a rejoin.
 func (p *peerPort) exchangePositions(ctx context.Context) error {
-	server, wasLearner := p.member.Load().etcd.Server, false
 	for len(p.config.Peers) > 1 {
 		peerAddresses(p.config.Peers).correctRunningMembers(p.member.Load())
-		allAnswers := p.fetchPositions(ctx)
-		answers := selectGeneration(allAnswers, p.positions.load().Generation)
+		own := p.positions.load()
+		allAnswers, _ := p.fetchPositions(ctx)
+		answers := selectGeneration(allAnswers, own.Generation)
 		if otherGenerationCount := len(allAnswers) - len(answers); otherGenerationCount > len(p.config.Peers)/2 {
 			return fmt.Errorf("%w; start it again, and it rejoins", errOtherGeneration)
 		}
-		err := p.positions.update(func(own *positions) {
-			own.Position, own.UnfinishedStarts = max(own.Position, server.AppliedIndex()), 0
-			for name, answer := range answers {
-				own.Witnessed[name] = max(own.Witnessed[name], answer.Position)
-			}
-		})
-		if err != nil {
+		if err := cmp.Or(p.storePositions(answers), p.checkDivergence(ctx, own, answers), p.advanceRejoin(ctx)); err != nil {
 			return err
-		}
-		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
-			wasLearner = true
-			// etcd refuses until the learner has caught up. After a lost reply, it repeats the request until promotionContext ends,
-			// and returns an error although the promotion is committed.
-			promotionContext, cancel := context.WithTimeout(ctx, promotionTimeout)
-			_, _ = server.PromoteMember(promotionContext, uint64(self.ID))
-			cancel()
-		} else if self != nil && wasLearner {
-			wasLearner = false
-			p.config.Logger.Info("controller has caught up, and votes again")
 		}
 		if !wait.Sleep(ctx, witnessInterval) {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+func (p *peerPort) storePositions(answers map[string]positions) error {
+	server, history := p.member.Load().etcd.Server, readState(p.mirror.Load(), (*state).getPosition)
+	return p.positions.update(func(own *positions) {
+		own.AppliedIndex, own.MemberID, own.UnfinishedStarts = max(own.AppliedIndex, server.AppliedIndex()), uint64(server.MemberID()), 0
+		own.Position = max(own.Position, own.AppliedIndex)
+		if own.IsRejoining {
+			// A witness may not have answered before the state was discarded.
+			own.Position = max(own.Position, findWitnessedPosition(answers, p.config.Name))
+		}
+		if history.Revision != 0 {
+			own.History = history
+		}
+		for name, answer := range answers {
+			own.Witnessed[name] = max(own.Witnessed[name], answer.Position)
+		}
+	})
+}
+
+// advanceRejoin asks for a learner's promotion, and records it.
+func (p *peerPort) advanceRejoin(ctx context.Context) error {
+	member := p.member.Load()
+	server := member.etcd.Server
+	if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
+		// etcd refuses until the learner has caught up. After a lost reply, it repeats the request until promotionContext ends,
+		// and returns an error although the promotion is committed.
+		promotionContext, cancel := context.WithTimeout(ctx, promotionTimeout)
+		defer cancel()
+		_, _ = server.PromoteMember(promotionContext, uint64(self.ID))
+	}
+	if !member.isVoter() || !p.positions.load().IsRejoining {
+		return nil
+	}
+	p.config.Logger.Info("controller has caught up, and votes again")
+	return p.positions.update(func(own *positions) { own.IsRejoining = false })
 }

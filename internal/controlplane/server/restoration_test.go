@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -88,11 +89,9 @@ func startRestorableCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// interruptRestoration leaves the first controller as a crash does once etcd has removed the other members.
-func (c *testCluster) interruptRestoration() {
-	config := c.configs[0]
+// openStoppedPeerPort acts for a controller that is stopped.
+func (c *testCluster) openStoppedPeerPort(config Config) (*peerPort, *embed.Config) {
 	config.applyDefaults()
-	config.IsSoleSurvivor = true
 	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
 	require.NoError(c.t, err)
 	etcdConfig, err := newEtcdConfig(config, credentials)
@@ -101,6 +100,14 @@ func (c *testCluster) interruptRestoration() {
 	require.NoError(c.t, err)
 	port, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, file)
 	require.NoError(c.t, err)
+	return port, etcdConfig
+}
+
+// interruptRestoration leaves the first controller as a crash does once etcd has removed the other members.
+func (c *testCluster) interruptRestoration() {
+	config := c.configs[0]
+	config.IsSoleSurvivor = true
+	port, etcdConfig := c.openStoppedPeerPort(config)
 	defer port.close()
 	etcdConfig.ForceNewCluster = true
 	member, err := port.startVoter(*etcdConfig)

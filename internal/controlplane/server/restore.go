@@ -11,7 +11,7 @@ var errBackupIsAwaited = errors.New("the controllers began from a backup that no
 
 // prepareRestore returns the backup to import, or nil. It runs before the other controllers can read the positions.
 // The option stays harmless after the restore, so that a supervisor can restart the controller with it.
-func prepareRestore(config *Config, file *positionFile, clusterID string) (*backup, error) {
+func prepareRestore(config *Config, file *positionFile, clusterID string, hasPeerWithState bool) (*backup, error) {
 	own, isEmpty := file.load(), !hasEtcdLog(config)
 	if config.RestoreFrom == "" || (own.WasRestored && !isEmpty) {
 		return nil, nil
@@ -21,6 +21,10 @@ func prepareRestore(config *Config, file *positionFile, clusterID string) (*back
 			config.DataDirectory)
 	}
 	source, err := loadBackup(config.RestoreFrom, clusterID)
+	if err != nil && isEmpty && hasPeerWithState {
+		config.Logger.Warn("ignoring --restore-from, because another controller has a state", "error", err)
+		return nil, file.update(func(own *positions) { own.WasRestored = true })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--restore-from: %w", err)
 	}

@@ -79,6 +79,7 @@ type state struct {
 	headerRevision int64
 	// startTerm is the Raft term in which this process first loaded a state.
 	startTerm uint64
+	checksum  stateChecksum
 
 	names map[string]*nameRecord
 	// replacedKeys has the ReplacedKeys of all names.
@@ -120,6 +121,7 @@ func newState() *state {
 		allocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *allocationRecord]{},
 		keys:               btree.NewG(btreeDegree, func(a, b *keyRecord) bool { return a.ID < b.ID }),
 		recoveryTables:     newRecoveryTables(),
+		checksum:           stateChecksum{hashes: map[string]uint64{}},
 	}
 }
 
@@ -179,6 +181,7 @@ func (s *state) getPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
 // applyRecord applies one etcd key. An empty value is a deletion.
 func (s *state) applyRecord(key string, value []byte, revision int64) error {
 	s.revision = max(s.revision, revision)
+	s.checksum.applyRecord(key, value)
 	table, name, _ := strings.Cut(key, "/")
 	if len(value) == 0 && table != groupTable && table != allocationTable {
 		return s.removeRegistryRecord(table, name)

@@ -30,7 +30,7 @@ type controllerReport struct {
 }
 
 func (p *peerPort) makeReport(member *etcdMember) *controllerReport {
-	report := &controllerReport{IsVoting: member.checkQuorum() == nil && !member.etcd.Server.IsLearner()}
+	report := &controllerReport{IsVoting: member.checkQuorum() == nil && member.isVoter() && !p.isDisputed.Load()}
 	report.Build, report.Refusals = wire.GetBuild(), p.refusals.listRefusals()
 	if certificate := p.config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -117,23 +118,18 @@ func (p *peerPort) requireCompatiblePeer(serve http.Handler) http.Handler {
 	})
 }
 
-// checkPeerBuilds precedes any write to the data directory. It returns api.ErrIncompatible if a
-// controller has refused this one, or is release 0.1.0, and no other has accepted it.
-func checkPeerBuilds(ctx context.Context, config *Config, credentials *security.Credentials) error {
+// checkPeerBuilds precedes any write to the data directory. It returns api.ErrIncompatible if no controller has accepted
+// this one, and those that have refused it, or are release 0.1.0, leave it no majority.
+func checkPeerBuilds(ctx context.Context, config *Config, credentials *security.Credentials) (hasPeerWithState bool, err error) {
 	transport := &http.Transport{TLSClientConfig: credentials.NewControllerClientConfig(), DisableKeepAlives: true}
-	p := &peerPort{config: config, client: &http.Client{Transport: transport}}
-	var refusal error
-	for name := range config.Peers {
-		if name == config.Name {
-			continue
-		}
-		err := p.callPeer(ctx, http.MethodGet, name, positionsPath, positionsTimeout, new(positions))
-		if err == nil {
-			return nil
-		}
-		if errors.Is(err, api.ErrIncompatible) {
-			refusal = err
-		}
+	p := &peerPort{config: config, positions: new(positionFile), client: &http.Client{Transport: transport}}
+	answers, failures := p.fetchPositions(ctx)
+	for _, answer := range answers {
+		hasPeerWithState = hasPeerWithState || answer.Position > 0
 	}
-	return refusal
+	refusals := slices.DeleteFunc(failures, func(err error) bool { return !errors.Is(err, api.ErrIncompatible) })
+	if len(answers) == 0 && len(config.Peers)-len(refusals) <= len(config.Peers)/2 {
+		return false, refusals[0]
+	}
+	return hasPeerWithState, nil
 }

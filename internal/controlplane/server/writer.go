@@ -162,6 +162,9 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 	for ; appliedCount < len(batch) && t.byteCount < maxBatchBytes; appliedCount++ {
 		batch[appliedCount].err = batch[appliedCount].apply(t)
 	}
+	if len(t.writes) > 0 {
+		t.putHeaderWithChecksum()
+	}
 	return t, appliedCount
 }
 
@@ -169,9 +172,6 @@ func (w *writer) applyOperations(base *state, batch []*operation) (t *transactio
 func (w *writer) commit(ctx context.Context, t *transaction, baseRevision int64) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	if len(t.writes) > 0 {
-		t.putHeader()
-	}
 	response, err := w.mirror.member.commitWrites(ctx, t.writes, clientv3.Compare(clientv3.ModRevision(headerKey), "=", baseRevision))
 	if err != nil {
 		return false, err

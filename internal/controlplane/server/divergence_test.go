@@ -1,0 +1,169 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// createWitnessedKeys returns the last key once the controllers at indexes have stored a position that includes it.
+func (c *testCluster) createWitnessedKeys(count int, indexes ...int) (last security.AccessKey) {
+	for index := range count {
+		last = c.createKey(api.KeyOptions{Name: fmt.Sprint("editor-", index)})
+	}
+	backup, err := loadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID)
+	require.NoError(c.t, err)
+	for _, index := range indexes {
+		waitUntil(c.t, func() bool { return c.readPositions(index).History.Revision >= backup.Revision })
+	}
+	return last
+}
+
+func (c *testCluster) getEtcdPath(index int, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(getEtcdDirectory(&c.configs[index]), "member", pattern))
+	require.NoError(c.t, err)
+	require.Len(c.t, paths, 1)
+	return paths[0]
+}
+
+func rewriteFile(t *testing.T, path string, change func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, change(content), 0o600))
+}
+
+func (c *testCluster) requireRejoined(index int, key security.AccessKey) {
+	c.connectKey(key, c.addresses[index])
+	require.DirExists(c.t, getEtcdDirectory(&c.configs[index])+".unusable")
+}
+
+func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
+	t.Parallel()
+	for name, keyCounts := range map[string][2]int{"longer log": {60, 1}, "shorter log": {1, 60}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.createWitnessedKeys(1, 0, 1, 2)
+			c.stopAllControllers()
+			images := []string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
+			for index, image := range images {
+				require.NoError(t, os.CopyFS(image, os.DirFS(c.configs[index].DataDirectory)))
+			}
+			c.restartControllersWithout(nil)
+			t.Cleanup(c.stopAllControllers)
+			c.createWitnessedKeys(keyCounts[0], 0, 1, 2)
+			c.stopAllControllers()
+			for index, image := range images {
+				c.configs[index].DataDirectory = image
+				c.startController(index)
+			}
+			c.admin = c.connectKey(c.secrets.AdminKey, c.addresses[:2]...)
+			later := c.createWitnessedKeys(keyCounts[1], 0, 1)
+
+			c.startController(2)
+			c.requireRejoined(2, later)
+			waitUntil(t, func() bool { return !c.hasFinding(findingControllerDown) })
+			c.restartControllersWithout(nil)
+		})
+	}
+}
+
+func TestControllerWithADamagedRecordRejoins(t *testing.T) {
+	t.Parallel()
+	for name, damaged := range map[string]string{"decodable": `"editor-8"`, "undecodable": "\x00editor-0\x00"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			key := c.createWitnessedKeys(1, 2)
+			c.stops[2]()
+			rewriteFile(t, c.getEtcdPath(2, "snap/db"), func(content []byte) []byte {
+				return bytes.ReplaceAll(content, []byte(`"editor-0"`), []byte(damaged))
+			})
+			c.startController(2)
+			c.requireRejoined(2, key)
+		})
+	}
+}
+
+func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 3), new(logBuffer)
+	c.createWitnessedKeys(0, 1)
+	c.stops[1]()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	key := c.createWitnessedKeys(10, 0, 2)
+	c.stopAllControllers()
+	// Each record starts with 8 bytes: 56 bits of length, and then 3 of padding.
+	rewriteFile(t, c.getEtcdPath(2, "wal/*.wal"), func(content []byte) []byte {
+		var start, end uint64
+		for end <= uint64(bytes.Index(content, []byte("editor-0"))) {
+			length := binary.LittleEndian.Uint64(content[end:])
+			start, end = end, end+8+length%(1<<56)+length>>56%8
+		}
+		content[start+4] ^= 1
+		return content
+	})
+	c.configs[2].Logger = log.newLogger()
+	c.startController(1)
+	c.startController(2)
+	waitUntil(t, func() bool { return len(log.findLines("its Raft log ends at index")) > 0 })
+	c.startController(0)
+	c.requireRejoined(2, key)
+}
+
+func TestProcessWithACopiedNameEvictsNoController(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 3), new(logBuffer)
+	waitUntil(t, func() bool { return c.readPositions(1).Witnessed[c.configs[0].Name] > 0 })
+	c.stops[2]()
+	copied := c.configs[2]
+	copied.PeerListenAddress, copied.Name = copied.Peers[copied.Name], c.configs[0].Name
+	copied.DataDirectory, copied.Logger = t.TempDir(), log.newLogger()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, copied) }()
+	waitUntil(t, func() bool { return len(log.findLines("check --name")) > 0 })
+	cancel()
+	require.NoError(t, <-result)
+	c.createKey(api.KeyOptions{})
+}
+
+func TestControllerWhoseRejoinWasInterruptedRejoinsAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	key := c.createWitnessedKeys(1, 2)
+	c.stops[2]()
+	port, _ := c.openStoppedPeerPort(c.configs[2])
+	waitUntil(t, func() bool { return getError(port.requestRejoin(t.Context())) == nil })
+	port.close()
+	c.startController(2)
+	c.requireRejoined(2, key)
+}
+
+func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	key := c.createWitnessedKeys(1, 0, 1, 2)
+	waitUntil(t, func() bool { return c.readPositions(0).Witnessed[c.configs[2].Name] > 0 })
+	c.stops[2]()
+	require.NoError(t, os.RemoveAll(c.configs[2].DataDirectory))
+	c.configs[2].RestoreFrom = filepath.Join(t.TempDir(), "deleted")
+	c.startController(2)
+	// The status must not count the controller before it votes, or the two below would have no quorum.
+	waitUntil(t, func() bool { return !c.hasFinding(findingControllerDown) })
+
+	c.stopAllControllers()
+	c.configs[1].IsSoleSurvivor = true
+	c.startController(1)
+	c.startController(2)
+	c.connectKey(key, c.addresses[2])
+}

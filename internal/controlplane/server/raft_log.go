@@ -1,0 +1,33 @@
+package server
+
+import (
+	"fmt"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+)
+
+// checkRaftLog must precede the start of etcd, which takes a damaged record for a torn write, and drops all later ones.
+func checkRaftLog(config *Config, appliedIndex uint64) error {
+	if lastIndex, isKnown := readLastRaftIndex(datadir.ToWALDir(getEtcdDirectory(config))); isKnown && lastIndex < appliedIndex {
+		return fmt.Errorf("%w: its Raft log ends at index %d, and the controller had applied %d", errDamaged, lastIndex, appliedIndex)
+	}
+	return nil
+}
+
+// readLastRaftIndex leaves a log that it cannot read to etcd, which reports the cause.
+func readLastRaftIndex(directory string) (lastIndex uint64, isKnown bool) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
+	if err != nil || len(snapshots) == 0 {
+		return 0, false
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
+	if err != nil {
+		return 0, false
+	}
+	defer func() { _ = log.Close() }()
+	_, _, entries, err := log.ReadAll()
+	return snapshot.GetIndex() + uint64(len(entries)), err == nil
+}
