@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
@@ -13,6 +15,11 @@ import (
 )
 
 func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {
+	// The default action would end the process when the reader of its log exits.
+	signal.Ignore(syscall.SIGPIPE)
+	output = startLogWriter(output, func(lineCount int64) {
+		slog.Error("dropped log lines while standard error was not read", "line_count", lineCount)
+	})
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":

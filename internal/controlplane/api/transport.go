@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -76,6 +77,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		case !errors.As(err, &refusal):
 		case refusal.Code == ErrIncompatible:
 			incompatibility = err
+		case refusal.Code == ErrPermission && failure == ErrOutcomeUnknown:
+			// The controller recognizes a repetition only after it has authenticated the caller, whom the first attempt may have revoked.
+			return nil, NewError(failure, "an earlier attempt got no reply, and its repetition is refused: %v", err)
 		case !isRetryable(err):
 			return nil, err
 		default:
@@ -145,8 +149,10 @@ func (t *transport) failOver(failed *string, refusal *Error) {
 
 // post makes one attempt. With an error, mayBeApplied says whether the controller may have executed the request.
 func (t *transport) post(ctx context.Context, url string, timeout time.Duration, body []byte, reply any) (mayBeApplied bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
@@ -166,13 +172,24 @@ func (t *transport) post(ctx context.Context, url string, timeout time.Duration,
 		return false, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return true, json.NewDecoder(response.Body).Decode(reply)
+		return true, json.NewDecoder(progressReader{response.Body, timer}).Decode(reply)
 	}
 	var refusal Error
 	if err := json.NewDecoder(response.Body).Decode(&refusal); err != nil {
 		return true, fmt.Errorf("decode response with status %d: %w", response.StatusCode, err)
 	}
 	return refusal.Code == ErrOutcomeUnknown, &refusal
+}
+
+// progressReader restarts the timeout of an attempt with each read, so that a large reply can cross a slow link.
+type progressReader struct {
+	io.Reader
+	timer *time.Timer
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(attemptTimeout)
+	return r.Reader.Read(buffer)
 }
 
 func isRetryable(err error) bool {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
@@ -64,4 +65,21 @@ func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
 	c.restartWithDatabaseQuota(8*minDatabaseQuota, log)
 	c.waitUntilAllocationIsCreated("after-the-alarm")
 	require.False(t, isReported())
+}
+
+func TestLeaderClearsTheSpaceAlarmOfAControllerThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createWitnessedKeys(0, 0, 1, 2)
+	c.stops[2]()
+	port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
+	member, err := port.startMember(t.Context(), etcdConfig)
+	require.NoError(t, err)
+	alarm := &etcdserverpb.AlarmRequest{
+		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(member.etcd.Server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE,
+	}
+	waitUntil(t, func() bool { return getError(member.etcd.Server.Alarm(newShortContext(t), alarm)) == nil })
+	member.close()
+	port.close()
+	waitUntil(t, func() bool { return getError(c.admin.CreateKey(t.Context(), api.KeyOptions{}, nil)) == nil })
 }

@@ -36,9 +36,14 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 		return &api.MapDelta{}, nil
 	}
 	delta, err := c.buildRecoveredMap(from, submission)
-	if err == nil && !submission.IsEmptyDisk {
-		_, err = c.addVerifier(ctx, cluster.NodeID(from.ID), evidencePosition|evidenceRecords)
+	if err != nil {
+		return nil, err
 	}
+	added := evidencePosition | evidenceRecords
+	if submission.IsEmptyDisk {
+		added = evidenceEmptyDisk
+	}
+	_, err = c.addVerifier(ctx, cluster.NodeID(from.ID), added)
 	return delta, err
 }
 
@@ -133,7 +138,8 @@ func (t *transaction) mergePosition(progress api.Progress) (hasBegun bool) {
 	}
 	// The writer has started its own branch by now, so this one is closed or unknown.
 	branch := *cmp.Or(t.branches.get(position.Branch), &branchRecord{})
-	hasBegun = !branch.IsTruncated
+	// The serial may have leapt within the lost branch. Its later records would then count as confirmed.
+	hasBegun = !branch.IsTruncated || position.ChangeSerial >= t.header.getRecoverySerial()
 	if hasBegun {
 		branch.IsTruncated = true
 		t.branches.put(position.Branch, branch)

@@ -215,3 +215,14 @@ func TestRecoveredCatalogHasTheLatestNames(t *testing.T) {
 	mergeName(10, "adopted")
 	require.Equal(t, "adopted", s.getAllocationByID(makeAllocationID(10)).Name)
 }
+
+func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	s.header.FormatVersion = formatVersion
+	later := cluster.Group{Serial: uint64(time.Now().Add(time.Hour).UnixMicro())}
+	for _, serial := range []uint64{1, later.Serial} {
+		progress := api.Progress{Position: api.HistoryPosition{Branch: 1, Revision: 1, ChangeSerial: serial}}
+		applyTransaction(t, s, func(pending *transaction) { pending.mergePosition(progress) })
+	}
+	require.False(t, s.header.isConfirmed(&later))
+}

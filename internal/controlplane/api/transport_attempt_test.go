@@ -1,0 +1,51 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func connectToHandler(t *testing.T, serve func(http.ResponseWriter)) *transport {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		SetBuildHeader(w.Header())
+		serve(w)
+	}))
+	t.Cleanup(server.Close)
+	result, err := newTransport([]string{server.Listener.Addr().String()}, server.Client().Transport.(*http.Transport).TLSClientConfig)
+	require.NoError(t, err)
+	return result
+}
+
+func TestRefusedRepetitionOfAWriteHasAnUnknownOutcome(t *testing.T) {
+	var isRevoked atomic.Bool
+	controller := connectToHandler(t, func(w http.ResponseWriter) {
+		if !isRevoked.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		w.WriteHeader(http.StatusForbidden)
+		assert.NoError(t, json.NewEncoder(w).Encode(NewError(ErrPermission, "access key is revoked")))
+	})
+	require.ErrorIs(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), ErrOutcomeUnknown)
+	require.ErrorIs(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), ErrPermission)
+}
+
+func TestReplyThatProgressesOutlastsTheAttemptTimeout(t *testing.T) {
+	t.Parallel()
+	controller := connectToHandler(t, func(w http.ResponseWriter) {
+		for range 25 {
+			fmt.Fprint(w, " ")
+			w.(http.Flusher).Flush()
+			time.Sleep(attemptTimeout / 20)
+		}
+		fmt.Fprint(w, "{}")
+	})
+	require.NoError(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}))
+}
