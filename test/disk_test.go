@@ -170,7 +170,11 @@ func TestDamagedStoreIsKeptWhileTheControllersDoNotKnowItsGroup(t *testing.T) {
 	restoreDataDirectory(t, c, "controller-0", image)
 	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, name), "index")))
 	c.Start("controller-0", name)
-	waitUntilTrue(t, "a pass keeps the segment", func() bool { return countLogMatches(t, c, name, "is_rebuilt=true segment_count=1") > 0 })
+	waitUntilTrue(t, "a pass keeps the segment", func() bool {
+		// The controller registers no node on its old state otherwise. The node's records may begin another recovery.
+		c.Run("cluster", "finish-recovery", "--force")
+		return countLogMatches(t, c, name, "is_rebuilt=true segment_count=1") > 0
+	})
 	require.Len(t, listSetAsideStores(t, c), 1)
 }
 

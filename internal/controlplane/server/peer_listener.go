@@ -13,7 +13,10 @@ import (
 )
 
 // peerListener has the timeouts of rafthttp.NewListener, which stops accepting for good at its first error.
-type peerListener struct{ *net.TCPListener }
+type peerListener struct {
+	*net.TCPListener
+	tlsConfig *tls.Config
+}
 
 func listenForPeers(address string, tlsInfo transport.TLSInfo) (net.Listener, error) {
 	tlsConfig, err := tlsInfo.ServerConfig()
@@ -24,7 +27,7 @@ func listenForPeers(address string, tlsInfo transport.TLSInfo) (net.Listener, er
 	if err != nil {
 		return nil, fmt.Errorf("listen for the other controllers: %w", err)
 	}
-	return tls.NewListener(peerListener{listener.(*net.TCPListener)}, tlsConfig), nil
+	return peerListener{listener.(*net.TCPListener), tlsConfig}, nil
 }
 
 func (l peerListener) Accept() (net.Conn, error) {
@@ -35,7 +38,7 @@ func (l peerListener) Accept() (net.Conn, error) {
 	// Raft writes its streams to accepted connections, and the reading end has no timeout. Once a stream
 	// whose packets are dropped has failed, Raft sends its messages over new connections.
 	setAcknowledgementTimeout(connection, rafthttp.ConnWriteTimeout)
-	return peerConnection{connection}, nil
+	return tls.Server(peerConnection{connection}, l.tlsConfig), nil
 }
 
 // peerConnection ignores the error of setting a deadline, because the transfer reports a closed socket.
