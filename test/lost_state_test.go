@@ -228,6 +228,10 @@ func TestControllerWithTruncatedLogExitsAndThenRejoins(t *testing.T) {
 	directory := filepath.Join(c.GetProcess(follower).DataDirectory, "etcd")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(image, "etcd"))))
+	positionsPath := filepath.Join(c.GetProcess(follower).DataDirectory, "positions.json")
+	positions, err := os.ReadFile(positionsPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(positionsPath, []byte(strings.Replace(string(positions), "applied_index", "ignored", 1)), 0o600))
 
 	c.Run("dev", "start", "--dir", c.Directory, follower)
 	waitUntilTrue(t, "the controller exits", func() bool { return !c.GetProcess(follower).IsRunning() })

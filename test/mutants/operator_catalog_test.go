@@ -22,16 +22,16 @@ var _ = registerMutants([]mutant{
 		{"controlplane/server/group_records.go", "slices.DeleteFunc(delta.Groups, isWithheld)", "slices.Clone(delta.Groups)"},
 	}},
 	{"empty-disks-verify", "internal/controlplane/server.TestEmptyDisksAloneDoNotVerifyAState", []edit{
-		{historyFile, "maxEmptyVerifiers = 2", "maxEmptyVerifiers = 6"},
+		{verificationFile, "maxEmptyVerifiers = 2", "maxEmptyVerifiers = 6"},
 	}},
 	{"foreign-controller-directory", "internal/controlplane/server.TestControllerRefusesTheDirectoryOfAnother", []edit{
 		{"controlplane/server/positions.go", "hasOtherOwner && stored.hasGeneration()", "hasOtherOwner && false"},
 	}},
 	{"forced-record-prevails", "internal/controlplane/server.TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord", []edit{
-		{controllerRecoveryFile, "(group)) < cluster.MemberCount {", "(group)) <= cluster.MemberCount {"},
+		{controllerRecoveryFile, "t.base.hasHeardQuorum(group)", "true"},
 	}},
-	{"forced-record-erases", "internal/controlplane/server.TestMemberThatAForcedRecoveryDidNotHearKeepsItsDataUntilDiscarded", []edit{
-		{controllerRecoveryFile, "if !hasQuorum {", "if false {"},
+	{"forced-record-erases", "internal/controlplane/server.TestForcedRecoveryLeavesAGroupToItsLaterMembers", []edit{
+		{controllerRecoveryFile, "t.base.hasHeardQuorum(group)", "len(t.base.listUnheardMembers(group)) < cluster.MemberCount"},
 	}},
 	{"forced-record-reassigns-slot", "internal/controlplane/server.TestConflictingNodeGetsNoOtherSlot", []edit{
 		{"controlplane/server/group_records.go", " || slices.Contains(group.ConflictingNodes, from.Name)", ""},

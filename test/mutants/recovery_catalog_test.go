@@ -5,6 +5,7 @@ package mutants
 const (
 	historyFile            = "controlplane/server/history.go"
 	controllerRecoveryFile = "controlplane/server/recovery.go"
+	verificationFile       = "controlplane/server/verification.go"
 	mergeFile              = "controlplane/server/recovery_merge.go"
 
 	oldControllerTest = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
@@ -23,6 +24,12 @@ var _ = registerMutants([]mutant{
 	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
 	{"five-members-confirm", confirmationTest, []edit{
 		{controllerRecoveryFile, "(group)) <= cluster.MemberCount-cluster.DataCount", "(group)) <= cluster.MemberCount-5"},
+	}},
+	{"write-quorum-unheard", "internal/controlplane/server.TestNameIsNotDeniedWhileAWriteQuorumIsUnheard", []edit{
+		{verificationFile, "cluster.WriteQuorum - 1", "cluster.WriteQuorum"},
+	}},
+	{"recovery-quorum-is-six", "internal/controlplane/server.TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnheard", []edit{
+		{controllerRecoveryFile, "s.countExpectedNodes()-maxUnheardNodes", "0"},
 	}},
 	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += restoredEpochGap", "confirmed.Epoch++"}}},
 	{"forgotten-member-votes", confirmationTest, []edit{{mergeFile, "t.putGroup(demoted)", ""}}},
