@@ -41,9 +41,9 @@ func rewriteFile(t *testing.T, path string, change func([]byte) []byte) {
 	require.NoError(t, os.WriteFile(path, change(content), 0o600))
 }
 
-func (c *testCluster) requireRejoined(index int, key security.AccessKey) {
-	c.connectKey(key, c.addresses[index])
-	require.DirExists(c.t, getEtcdDirectory(&c.configs[index])+".unusable")
+func (c *testCluster) requireThirdRejoined(key security.AccessKey) {
+	c.connectKey(key, c.addresses[2])
+	require.DirExists(c.t, getEtcdDirectory(&c.configs[2])+".unusable")
 }
 
 func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
@@ -70,7 +70,7 @@ func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
 			later := c.createWitnessedKeys(keyCounts[1], 0, 1)
 
 			c.startController(2)
-			c.requireRejoined(2, later)
+			c.requireThirdRejoined(later)
 			waitUntil(t, func() bool { return !c.hasFinding(findingControllerDown) })
 			c.restartControllersWithout(nil)
 		})
@@ -89,7 +89,7 @@ func TestControllerWithADamagedRecordRejoins(t *testing.T) {
 				return bytes.ReplaceAll(content, []byte(`"editor-0"`), []byte(damaged))
 			})
 			c.startController(2)
-			c.requireRejoined(2, key)
+			c.requireThirdRejoined(key)
 		})
 	}
 }
@@ -117,7 +117,7 @@ func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 	c.startController(2)
 	waitUntil(t, func() bool { return len(log.findLines("its Raft log ends at index")) > 0 })
 	c.startController(0)
-	c.requireRejoined(2, key)
+	c.requireThirdRejoined(key)
 }
 
 func TestProcessWithACopiedNameEvictsNoController(t *testing.T) {
@@ -146,7 +146,7 @@ func TestControllerWhoseRejoinWasInterruptedRejoinsAgain(t *testing.T) {
 	waitUntil(t, func() bool { return getError(port.requestRejoin(t.Context())) == nil })
 	port.close()
 	c.startController(2)
-	c.requireRejoined(2, key)
+	c.requireThirdRejoined(key)
 }
 
 func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {

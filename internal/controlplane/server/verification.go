@@ -22,7 +22,7 @@ const (
 )
 
 var errIncomplete = api.NewError(api.ErrUnavailable,
-	"more than %d nodes have not been heard since the controllers started, and may have further allocations; `ostraka status` has the next step",
+	"more than %d nodes are unheard since the controllers started, and may have further allocations; `ostraka status` has the next step",
 	maxUnheardNodes)
 
 // countExpectedNodes includes those of which a recovery knows only the number.
