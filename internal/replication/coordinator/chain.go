@@ -53,6 +53,11 @@ func getGroupHealth(transport wire.Transport, group *cluster.Group) (health grou
 func (c *Coordinator) advanceChain(t *term) {
 	c.decideBatches(t)
 	t.assertOrder()
+	if c.failRefusedSubmissions(t) {
+		c.sendCommits(t, getGroupHealth(c.env.Transport, t.group))
+		c.endTerm()
+		return
+	}
 	if len(t.chain) == 0 && len(c.queue) == 0 {
 		return
 	}

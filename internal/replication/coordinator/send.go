@@ -88,7 +88,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 // isPermanentlyRejected reports whether a member has not stored an Accept, and cannot store that message later.
 func isPermanentlyRejected(status wire.Status, err error) bool {
 	return errors.Is(err, wire.ErrNotSent) || errors.Is(wire.GetReplyError(status, err), wire.ErrPermission) ||
-		(err == nil && status == wire.StatusPreempted)
+		(err == nil && (status == wire.StatusPreempted || status == wire.StatusNoSpace))
 }
 
 // handleAcceptReply handles a reply to Accept or Certify, and reports whether the member stored the request.
