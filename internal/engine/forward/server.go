@@ -2,7 +2,6 @@
 package forward
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,29 +58,31 @@ func authenticatePeer(ctx context.Context, peer security.Peer, authorizer Author
 }
 
 func (c *connection) handleRequest(kind wire.Kind, payload []byte, responder rpc.Responder) {
-	request, err := wire.DecodeRequest(kind, payload, responder.GetVersion())
-	switch request := request.(type) {
-	case *wire.Probe:
+	switch kind {
+	case wire.KindProbe:
 		responder.Reply(c.router.AnswerProbe())
-	case *wire.WriteRequest:
-		c.handleWrite(request, responder)
+	case wire.KindWrite:
+		c.handleWrite(payload, responder)
 	default:
-		responder.Fail(cmp.Or(err, fmt.Errorf("%w: a home does not serve request kind %d", codec.ErrMalformed, kind)))
+		responder.Fail(fmt.Errorf("%w: a home does not serve request kind %d", codec.ErrMalformed, kind))
 	}
 }
 
-func (c *connection) handleWrite(request *wire.WriteRequest, responder rpc.Responder) {
-	if c.peer.Role == security.RoleAccessKey {
-		request.Operation.Author = c.peer.Name
+// handleWrite checks the grant before it decodes the operation, which is much larger in memory than in payload.
+func (c *connection) handleWrite(payload []byte, responder rpc.Responder) {
+	var request wire.WriteHeader
+	if err := codec.Decode(payload, &request); err != nil {
+		responder.Fail(err)
+		return
 	}
 	if c.authorizer.HasCachedGrant(c.peer, request.Allocation, api.AccessWrite) {
-		c.serveGrantedWrite(request, responder)
+		c.serveGrantedWrite(payload, responder)
 		return
 	}
 	go func() {
 		switch err := c.authorizer.AuthorizePeer(c.ctx, c.peer, request.Allocation, api.AccessWrite); {
 		case err == nil:
-			c.serveGrantedWrite(request, responder)
+			c.serveGrantedWrite(payload, responder)
 		case errors.Is(err, api.ErrPermission):
 			responder.Reply(c.router.RefuseWrite(wire.ErrPermission))
 		default:
@@ -90,7 +91,16 @@ func (c *connection) handleWrite(request *wire.WriteRequest, responder rpc.Respo
 	}()
 }
 
-func (c *connection) serveGrantedWrite(request *wire.WriteRequest, responder rpc.Responder) {
+func (c *connection) serveGrantedWrite(payload []byte, responder rpc.Responder) {
+	decoded, err := wire.DecodeRequest(wire.KindWrite, payload, responder.GetVersion())
+	if err != nil {
+		responder.Fail(err)
+		return
+	}
+	request := decoded.(*wire.WriteRequest)
+	if c.peer.Role == security.RoleAccessKey {
+		request.Operation.Author = c.peer.Name
+	}
 	if c.authorizer.GetCachedRights(c.peer, request.Allocation).Permits(&request.Operation) {
 		c.router.ServeWrite(request, responder.Reply)
 	} else {

@@ -58,7 +58,7 @@ func (b *Batch) Code(c *codec.Codec) {
 	b.Ballot.Code(c)
 	codec.Int(c, &b.Time)
 	codec.Slice(c, &b.Undone, (*cluster.UniqueID).Code)
-	codeBoundedSlice(c, &b.Operations, (*Operation).Code, (*Operation).GetEncodedSize)
+	codeBoundedSlice(c, &b.Operations, MaxBatchOperations, (*Operation).Code, (*Operation).GetEncodedSize)
 }
 
 // storedBatch is the encoding that a Hash covers. It adds the trailing fields, which a Batch inside another value cannot have.

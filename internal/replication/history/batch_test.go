@@ -58,7 +58,7 @@ func TestParseBatchRejectsInvalidBatches(t *testing.T) {
 	encoded := (&Batch{Version: 1, Operations: []Operation{{}}}).Seal().Encoded
 	encoded = slices.Concat(encoded[:len(encoded)-1], []byte{0xff, 0xff, 0xff, 0x7f}, make([]byte, MaxBatchBytes))
 	_, err := ParseBatch(encoded)
-	require.ErrorContains(t, err, "size exceeds the limit")
+	require.ErrorContains(t, err, "elements exceed the limit")
 }
 
 func TestAssignInlineBlobsKeepsEarlierCopies(t *testing.T) {

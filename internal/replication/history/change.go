@@ -134,7 +134,7 @@ func (t *Content) IsInline() bool { return t.Size > 0 && len(t.Staged) == 0 }
 func (t *Content) Code(c *codec.Codec) {
 	codec.Int(c, &t.Size)
 	t.ETag.Code(c)
-	codeBoundedSlice(c, &t.Staged, (*Blob).Code, func(*Blob) int { return blobEncodedSize })
+	codeBoundedSlice(c, &t.Staged, MaxExtents, (*Blob).Code, func(*Blob) int { return blobEncodedSize })
 	if t.IsInline() {
 		t.Inline.Code(c)
 	}
@@ -195,6 +195,9 @@ type Change struct {
 // Code implements codec.Value.
 func (h *Change) Code(c *codec.Codec) {
 	codec.Uint(c, &h.Kind)
+	if c.IsDecoding() && !h.Kind.isValid() {
+		c.Fail("unknown %s", h.Kind)
+	}
 	h.codeFileFields(c)
 	h.codeUploadFields(c)
 	if h.Kind.hasField(fieldFlags) {
@@ -225,7 +228,7 @@ func (h *Change) codeFileFields(c *codec.Codec) {
 		h.Content.Code(c)
 	}
 	if h.Kind.hasField(fieldAttributes) {
-		codeBoundedSlice(c, &h.Attributes, (*Attribute).Code, (*Attribute).getEncodedSize)
+		codeBoundedSlice(c, &h.Attributes, MaxAttributes, (*Attribute).Code, (*Attribute).getEncodedSize)
 	}
 }
 
@@ -241,7 +244,7 @@ func (h *Change) codeUploadFields(c *codec.Codec) {
 		codec.Int(c, &h.Length)
 	}
 	if h.Kind.hasField(fieldParts) {
-		codeBoundedSlice(c, &h.Parts, (*CompletedPart).Code, func(*CompletedPart) int { return partEncodedSize })
+		codeBoundedSlice(c, &h.Parts, MaxParts, (*CompletedPart).Code, func(*CompletedPart) int { return partEncodedSize })
 	}
 }
 

@@ -27,10 +27,10 @@ func codeFlags(c *codec.Codec, flags ...*bool) {
 }
 
 // codeBoundedSlice is codec.Slice for untrusted input. A short encoding can
-// expand to a large struct, so decoding stops once the sizes exceed MaxBatchBytes.
-func codeBoundedSlice[T any](c *codec.Codec, field *[]T, codeElement func(*T, *codec.Codec), getSize func(*T) int) {
+// expand to a large struct, so decoding stops above maxCount elements, or once the sizes exceed MaxBatchBytes.
+func codeBoundedSlice[T any](c *codec.Codec, field *[]T, maxCount uint64, codeElement func(*T, *codec.Codec), getSize func(*T) int) {
 	totalSize := 0
-	codec.Slice(c, field, func(element *T, c *codec.Codec) {
+	codec.LimitedSlice(c, field, maxCount, func(element *T, c *codec.Codec) {
 		codeElement(element, c)
 		if !c.IsDecoding() {
 			return

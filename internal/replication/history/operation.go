@@ -81,8 +81,8 @@ func (o *Operation) Code(c *codec.Codec) {
 	codec.Uint(c, &o.KnownVersion)
 	codec.Uint(c, &o.BaseVersion)
 	c.String(&o.Author)
-	codeBoundedSlice(c, &o.Conditions, (*Condition).Code, (*Condition).getEncodedSize)
-	codeBoundedSlice(c, &o.Changes, (*Change).Code, (*Change).getEncodedSize)
+	codeBoundedSlice(c, &o.Conditions, MaxChanges, (*Condition).Code, (*Condition).getEncodedSize)
+	codeBoundedSlice(c, &o.Changes, MaxChanges, (*Change).Code, (*Change).getEncodedSize)
 }
 
 // GetEncodedSize returns an upper bound of the encoded size of a valid operation.

@@ -57,8 +57,17 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Timeout)
 	c.Bool(&m.BaseVersionFixed)
 	m.Operation.Code(c)
-	c.ByteSlices(&m.Payloads)
+	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
 	codec.Uint(c, &m.ConfirmedEpoch)
+}
+
+// WriteHeader decodes only the start of a WriteRequest.
+type WriteHeader struct{ Allocation cluster.AllocationID }
+
+// Code implements codec.Value.
+func (h *WriteHeader) Code(c *codec.Codec) {
+	h.Allocation.Code(c)
+	c.SkipRemainder()
 }
 
 // validate establishes what the coordinator assumes of a submission.
