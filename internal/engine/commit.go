@@ -105,8 +105,6 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	result, err := c.commitWrite(ctx, c.engine.router, m.makeWrite())
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
 		err = ConvertStatus(history.Status(status))
-	} else if errors.Is(err, staging.ErrTooManySources) {
-		err = MakeInvalidError("%v", err)
 	} else if err == nil && result.Status != history.StatusOK {
 		err = convertResult(&m.Operation, &result)
 	}

@@ -18,7 +18,7 @@ const maxSourceChanges = 64
 
 var (
 	errSourceChanged   = fmt.Errorf("%w: a rename replaced the source in each of %d attempts", wire.ErrUnavailable, maxSourceChanges)
-	errCopyUnconfirmed = fmt.Errorf("%w: an earlier attempt copied a source that has changed, and its content could not be confirmed",
+	errCopyUnconfirmed = fmt.Errorf("%w: the write shared content that may have changed since its check, and that could not be confirmed",
 		wire.ErrOutcomeUnknown)
 )
 
@@ -52,6 +52,8 @@ type confirmedWrite struct {
 	operationCount  int
 	// hasNewSource is that of the last confirmation, which sets it before its attempt begins.
 	hasNewSource bool
+	// hasListedPrefix means that the restore of a prefix may have restored a file which was superseded after its confirmation.
+	hasListedPrefix bool
 }
 
 // Commit is router.Router.Commit for any write, whose Confirm it sets. The uploads of its staged blobs must have finished.
@@ -111,9 +113,10 @@ func (w *confirmedWrite) commitOperation() {
 // handleResult repeats an operation that failed a condition of its confirmation. That one is decided and had no effect.
 // The recorded result of an earlier attempt is acknowledged only once a confirmation has covered what that attempt copied.
 func (w *confirmedWrite) handleResult(result history.Result, err error) {
+	isApplied := err == nil && result.Status == history.StatusOK
 	isSourceChanged := result.Status == history.StatusConditionFailed && int(result.Index) >= len(w.Submission.Operation.Conditions)
 	switch {
-	case result.Duplicate && result.Status == history.StatusOK && w.hasNewSource:
+	case isApplied && w.hasListedPrefix, isApplied && result.Duplicate && w.hasNewSource:
 		w.confirmAppliedCopy(result)
 	case !isSourceChanged:
 		w.endWrite(result, err)

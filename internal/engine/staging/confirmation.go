@@ -11,13 +11,14 @@ import (
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // parallelLookupCount is the number of reads that a confirmation has pending at a time.
 const parallelLookupCount = 16
 
-// ErrTooManySources means that the conditions on the sources of an operation's copies exceed the limits of an operation.
-var ErrTooManySources = errors.New("too many copies in one write")
+// errTooManySources means that the conditions on the sources of an operation's copies exceed the limits of an operation.
+var errTooManySources = fmt.Errorf("%w: a write with this many sources must wait for the repair of the allocation", wire.ErrUnavailable)
 
 // confirmation precedes one attempt of a confirmedWrite.
 //
@@ -36,7 +37,8 @@ type confirmation struct {
 	pendingCount int
 	cancelCheck  func()
 	// hasNewSource means that a lookup has found a source written or removed since the write began.
-	hasNewSource bool
+	hasNewSource    bool
+	hasListedPrefix bool
 	// done is nil once the confirmation has ended.
 	done func(error)
 }
@@ -100,7 +102,7 @@ func (c *confirmation) advanceLookups() {
 		return
 	}
 	if err := c.operation.Validate(); err != nil {
-		c.endConfirmation(0, fmt.Errorf("%w: %w", ErrTooManySources, err))
+		c.endConfirmation(0, fmt.Errorf("%w: %w", errTooManySources, err))
 		return
 	}
 	c.checkContent()
@@ -128,6 +130,7 @@ func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
 	c.done = nil
 	if err == nil {
 		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
+		c.write.hasListedPrefix = c.hasListedPrefix
 		c.write.hasNewSource = c.hasNewSource
 	}
 	done(err)

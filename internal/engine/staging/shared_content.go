@@ -9,8 +9,17 @@ import (
 
 // resolveSharedContent adds the lookups of the committed extents that the operation would make current.
 func (c *confirmation) resolveSharedContent() {
+	requiredVersions, isResolved := map[string]uint64{}, map[history.Query]bool{}
+	for _, condition := range c.operation.Conditions {
+		if condition.Kind == history.ConditionVersion || condition.Kind == history.ConditionSourceVersion {
+			requiredVersions[condition.Path] = condition.Version
+		}
+	}
 	for _, query := range findCopySources(c.operation.Changes) {
-		c.resolveSource(query)
+		if !isResolved[query] {
+			isResolved[query] = true
+			c.resolveSource(query, requiredVersions[query.Path])
+		}
 	}
 	for i := range c.operation.Changes {
 		switch change := &c.operation.Changes[i]; change.Kind {
@@ -25,7 +34,7 @@ func (c *confirmation) resolveSharedContent() {
 	}
 }
 
-// resolveTargets adds the lookups of the extents that the operation's copies made current at version.
+// resolveTargets adds the lookups of the extents that the operation's copies and restored prefixes made current at version.
 // The confirmation before the last attempt has covered its other changes.
 func (c *confirmation) resolveTargets(version uint64) {
 	c.request.Staged = nil
@@ -37,6 +46,9 @@ func (c *confirmation) resolveTargets(version uint64) {
 		case history.ChangeCopyPart:
 			change.Parts = []history.CompletedPart{{Number: change.PartNumber}}
 			c.resolveParts(&change, change.PartNumber-1)
+		case history.ChangeRestorePrefix:
+			// Each restored file has a new version, so the listing now shows it as changed.
+			c.resolveRestoredPrefix(&change)
 		default:
 		}
 	}
@@ -87,14 +99,17 @@ func findCopySources(changes []history.Change) (sources []history.Query) {
 
 // resolveSource adds a condition, because a rename could put unconfirmed content at the source before the commit.
 // Any other write to it confirms its own content, and must not fail the condition: a copy of a busy file would never commit.
-func (c *confirmation) resolveSource(query history.Query) {
+// requiredVersion, unless it is 0, is the version that a condition of the caller requires of the source.
+func (c *confirmation) resolveSource(query history.Query, requiredVersion uint64) {
 	c.addLookup(query, func(answer *history.Answer) {
 		condition := history.Condition{Kind: history.ConditionNotRenamedOnto, Path: query.Path}
 		if answer.Status == history.StatusOK {
 			condition.Version = answer.File.Version
 		}
 		c.hasNewSource = c.hasNewSource || answer.Status != history.StatusOK || condition.Version > c.write.decided.Version
-		c.operation.Conditions = append(c.operation.Conditions, condition)
+		if requiredVersion == 0 || requiredVersion != condition.Version {
+			c.operation.Conditions = append(c.operation.Conditions, condition)
+		}
 		c.addFile(answer)
 	})
 }
@@ -152,6 +167,7 @@ func (c *confirmation) resolveRestoredPrefix(change *history.Change) {
 	current := listing{query: history.Query{Kind: history.QueryList, Path: change.Path, WithoutAttributes: true}}
 	r := &prefixRestore{confirmation: c, past: current, current: current}
 	r.past.query.AtVersion, r.past.query.Version = true, change.Version
+	c.hasListedPrefix = true
 	r.mergeListings()
 }
 

@@ -167,7 +167,7 @@ func TestEarlierAttemptOfACopyWithAChangedSourceNeedsItsOwnConfirmation(t *testi
 		w.done = func(_ history.Result, err error) { actual = err }
 		w.Submission.Operation.Changes = []history.Change{{Kind: history.ChangeCopy, Source: "source", Path: "target"}}
 		c := w.newConfirmation(&coordinator.Submission{}, 0, func(error) {})
-		c.resolveSource(history.Query{Kind: history.QueryFile, Path: "source"})
+		c.resolveSource(history.Query{Kind: history.QueryFile, Path: "source"}, 0)
 		c.lookups[0].handle(&test.source)
 		c.endConfirmation(1, nil)
 		w.handleResult(history.Result{Duplicate: test.isDuplicate}, nil)
@@ -184,4 +184,22 @@ func TestAppliedCopyConfirmsItsTargetAtItsVersion(t *testing.T) {
 	file := makeFile(3)
 	c.lookups[0].handle(&history.Answer{File: &file})
 	require.Equal(t, file.Extents, c.request.Shared)
+}
+
+func TestCopiesAddNoRedundantConditions(t *testing.T) {
+	c := &confirmation{write: &confirmedWrite{decided: new(history.Head)}}
+	for _, source := range []string{"repeated", "repeated", "current", "outdated"} {
+		c.operation.Changes = append(c.operation.Changes, history.Change{Kind: history.ChangeCopy, Source: source, Path: "target"})
+	}
+	c.operation.Conditions = []history.Condition{
+		{Kind: history.ConditionSourceVersion, Path: "current", Version: 7}, {Kind: history.ConditionSourceVersion, Path: "outdated", Version: 8},
+	}
+	c.resolveSharedContent()
+	for _, started := range c.lookups {
+		started.handle(&history.Answer{File: new(makeFile(7))})
+	}
+	require.Equal(t, []history.Condition{
+		{Kind: history.ConditionNotRenamedOnto, Path: "repeated", Version: 7},
+		{Kind: history.ConditionNotRenamedOnto, Path: "outdated", Version: 7},
+	}, c.operation.Conditions[2:])
 }

@@ -176,7 +176,7 @@ func (s *Stripe) checkProgress(r *stripeRound) error {
 	switch {
 	case r.isQuorumBlockedBy(wire.ErrPermission):
 		return wire.ErrPermission
-	case r.isQuorumBlockedBy(wire.ErrNoSpace):
+	case r.isQuorumBlockedBy(wire.ErrNoSpace), (isRefused || isStalled) && r.failures.FindFailed(wire.ErrNoSpace) != 0:
 		// The text alone is kept, because the error must have one class.
 		return fmt.Errorf("%w: %s", wire.ErrNoSpace, s.makeQuorumError(r).Error())
 	case isRefused, isStalled:

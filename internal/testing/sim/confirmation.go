@@ -120,7 +120,7 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 		holderCount = max(holderCount, m.countFewestHolders(e.checks, epoch, extents))
 	}
 	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart)
-	if isRepeatedCopy && holderCount < cluster.WriteQuorum {
+	if (isRepeatedCopy || kind == history.ChangeRestorePrefix) && holderCount < cluster.WriteQuorum {
 		holderCount = m.countHoldersAfterLastAttempt(e, extents)
 	}
 	if holderCount < cluster.WriteQuorum {

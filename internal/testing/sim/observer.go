@@ -149,7 +149,8 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		s.markIf(m.Status == wire.StatusSuperseded, markAcceptSuperseded)
 		s.markIf(m.Status == wire.StatusNoSpace, markAcceptOnFullDisk)
 	case *wire.CheckStripesReply:
-		if m.Status == wire.StatusOK {
+		// The writer never sees the reply to a duplicate, so that one neither confirms a stripe nor withdraws a confirmation.
+		if m.Status == wire.StatusOK && c.done != nil {
 			c.vote.check.reply = m
 		}
 	case *wire.ReadReply:

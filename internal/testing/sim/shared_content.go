@@ -14,6 +14,7 @@ var sharingKinds = []history.ChangeKind{history.ChangeCopy, history.ChangeRestor
 // sharingScenarios each store content, and then pass proceed the start of a write that shares it.
 var sharingScenarios = []func(c *client, proceed func(share func())){
 	(*client).prepareCopy, (*client).prepareCopy, (*client).prepareRestore, (*client).prepareCompletion, (*client).preparePartCopy,
+	(*client).prepareOverlappedRestore,
 }
 
 // startSharingScenario runs all steps under the schedule's faults.
@@ -104,6 +105,22 @@ func (c *client) prepareRestore(proceed func(share func())) {
 		c.submitThen(c.newOperation(history.Change{Kind: history.ChangeDelete, Path: path}), func(history.Result) {
 			proceed(func() { c.commitContent(c.newOperation(restore), nil) })
 		})
+	})
+}
+
+// prepareOverlappedRestore stores a file, and restores its prefix. After the confirmation, which
+// finds the file unchanged, a put gives it a new blob with the same bytes. That is no conflict.
+func (c *client) prepareOverlappedRestore(proceed func(share func())) {
+	path := c.sim.drawPath()
+	first := c.newInlinePut(path)
+	putAgain := func() {
+		second := c.newOperation(first.submission.Operation.Changes...)
+		second.submission.Payloads = first.submission.Payloads
+		c.submitWrite(second, nil)
+	}
+	c.submitThen(first, func(stored history.Result) {
+		restore := history.Change{Kind: history.ChangeRestorePrefix, Path: path[:len(prefixes[0])], Version: stored.Version}
+		proceed(func() { c.commitContent(c.newOperation(restore), nil).afterConfirmation = sync.OnceFunc(putAgain) })
 	})
 }
 
