@@ -61,6 +61,7 @@ type routedWrite struct {
 	// isVersionRefused means that a home has supplied the known version, so that no other may refuse it.
 	isVersionRefused                              bool
 	attemptCount, repeatCount, quorumFailureCount int
+	attemptStartedAt                              time.Duration
 	// failedHome is the last one that found no quorum, and quorumFailure its error, which names the nodes.
 	failedHome    wire.Home
 	quorumFailure error
@@ -136,7 +137,7 @@ func (w *routedWrite) startAttempt() {
 	now, s := w.router.getElapsed(), &w.Submission
 	chosen := w.chooseRoute(now)
 	w.applyOriginBase()
-	w.attemptCount++
+	w.attemptCount, w.attemptStartedAt = w.attemptCount+1, now
 	if !w.hasUnresolvedCopy {
 		s.Operation.KnownVersion = w.entry.GetKnownVersion()
 	}
@@ -168,6 +169,11 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.HasUnresolvedCopy
 	if ended.IsBaseVersionFixed {
 		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
+	}
+	isDetour := errors.Is(ended.Err, wire.ErrContended) || errors.Is(ended.Err, wire.ErrUnconfirmed)
+	if duration := now - w.attemptStartedAt; isDetour && duration > RefusalTimeout {
+		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
+		w.Deadline += duration
 	}
 	switch err := ended.Err; {
 	case err == nil:

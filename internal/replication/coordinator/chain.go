@@ -127,7 +127,7 @@ func (c *Coordinator) isBatchDue(t *term) bool {
 
 // appendBatch packs queued submissions into a new batch, and reports whether there were any.
 func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
-	writes, recoveries := c.dequeueSubmissions(t)
+	writes, recoveries := c.dequeueSubmissions(t, health)
 	if len(writes)+len(recoveries) == 0 && (len(c.queue) == 0 || !t.needsEmptyBatch()) {
 		return false
 	}
@@ -139,7 +139,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
 	}
-	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock.GetWallTime(), c.now)
+	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.Fragments, 0, len(writes))
 	for i, s := range writes {
 		if !s.KnownVersionFixed {
@@ -160,8 +160,8 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 }
 
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
-func (c *Coordinator) dequeueSubmissions(t *term) (writes, recoveries []*Submission) {
-	lacksSpace := cluster.MemberCount-t.lowSpace.Count() < cluster.WriteQuorum
+func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, recoveries []*Submission) {
+	lacksSpace := t.lowSpace != 0 && (t.lowSpace|health.getUnresponsive()).Count() > toleratedCount
 	takenCount, byteCount := 0, 0
 	var packing batchPacking
 	var deferred []*Submission
@@ -222,17 +222,20 @@ func (c *Coordinator) decideBatches(t *term) {
 	}
 	last := undecided[len(undecided)-1]
 	t.decided = last.batch.GetHead()
+	t.decidedAt = c.now
 	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)
 	c.progressAt = max(c.progressAt, last.createdAt)
 	c.contentionLevel = max(0, c.contentionLevel-1)
 	var repeated []*Submission
+	firstCompletion, expiresAt := len(c.completions), c.now+maxFlushDelay
 	for _, entry := range undecided {
 		results := entry.getResults()
 		for i, s := range entry.submissions {
 			if s == nil {
 				continue
 			}
+			expiresAt = min(expiresAt, max(s.submittedAt, c.progressAt)+s.getTimeout())
 			// The decision proves that the ballot stood when the term gave the base version.
 			s.confirmedBase = min(s.confirmedBase, s.termBase)
 			switch {
@@ -247,6 +250,7 @@ func (c *Coordinator) decideBatches(t *term) {
 		entry.submissions = nil
 	}
 	c.queue = slices.Insert(c.queue, 0, repeated...)
+	c.holdResults(t, firstCompletion, expiresAt)
 }
 
 // releaseDecided drops the decided batches that no reachable member lacks, or that exceed the limits.

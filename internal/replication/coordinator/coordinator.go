@@ -41,6 +41,8 @@ type Options struct {
 	Home wire.Home
 	// YieldsToHolder ends writes with wire.ErrContended while the members name another home. A recovery never yields.
 	YieldsToHolder bool
+	// FlushesDecisions delays a result until it survives two undetected old disks. Every coordinator that answers users sets it.
+	FlushesDecisions bool
 	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
 	MaxIdleTime time.Duration
 }
@@ -85,6 +87,7 @@ type Coordinator struct {
 	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
 	timerAt, wakeAt time.Duration
 	completions     []completion
+	held            []heldResults
 }
 
 type completion struct {
@@ -198,6 +201,7 @@ func (c *Coordinator) beginEvent() {
 func (c *Coordinator) endEvent() {
 	c.wakeAt = never
 	c.advance()
+	c.releaseResults()
 	c.sendProbes()
 	c.updateTimer()
 	completions := c.completions
@@ -274,7 +278,7 @@ func (c *Coordinator) expireSubmissions() {
 		return
 	}
 	if c.term != nil {
-		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport))
+		c.progressAt = max(c.progressAt, c.term.findProgress(c.env.Transport, c.now))
 	}
 	getExpiry := func(s *Submission) time.Duration { return max(s.submittedAt, c.progressAt) + s.getTimeout() }
 	earliestExpiry := never

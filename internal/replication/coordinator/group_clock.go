@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // maxUnnoticedSuspension is by how much the wall clock may gain on the monotonic one before a groupClock's samples are discarded.
@@ -30,13 +31,15 @@ func (g *groupClock) addSample(slot cluster.Slot, memberTime int64, sentAt, rece
 
 // chooseBatchTime returns localTime if the members' replies are consistent with it. Otherwise it returns
 // the earliest time that they allow, because a time in the future would be that of the following writes too.
-func (g *groupClock) chooseBatchTime(localTime time.Time, now time.Duration) (unixNanoseconds int64, isVerified bool) {
+func (g *groupClock) chooseBatchTime(clock wire.Clock) (unixNanoseconds int64, isVerified bool) {
+	// A delay between the readings of the two clocks must not make a correct wall clock look wrong.
+	before, localTime, now := clock.GetElapsed(), clock.GetWallTime(), clock.GetElapsed()
 	g.localOffset = localTime.UnixNano() - int64(now)
 	if g.sampled.Count() < cluster.DataCount {
 		return localTime.UnixNano(), false
 	}
 	minOffset, maxOffset := g.computeMedian(&g.minOffsets), g.computeMedian(&g.maxOffsets)
-	if minOffset <= g.localOffset && g.localOffset <= maxOffset {
+	if minOffset <= g.localOffset+int64(now-before) && g.localOffset <= maxOffset {
 		return localTime.UnixNano(), true
 	}
 	return minOffset + int64(now), true

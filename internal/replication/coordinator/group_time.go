@@ -33,7 +33,7 @@ func (r *timeRead) askMembers() {
 	case r.done == nil:
 	case group == nil:
 		r.endRead(0, makeStaleMapError(r.allocation))
-	case r.env.Clock.GetElapsed()-r.startedAt >= stallTimeout:
+	case r.env.Clock.GetElapsed()-max(r.startedAt, r.findProgress(group)) >= stallTimeout:
 		r.endRead(0, r.errors.MakeQuorumError(group, "a read", cluster.DataCount, r.clock.sampled))
 	default:
 		for slot := range (cluster.AllSlots &^ (r.pending | r.clock.sampled)).All() {
@@ -41,6 +41,10 @@ func (r *timeRead) askMembers() {
 		}
 		r.env.Clock.AfterFunc(checkRetryInterval, func() { r.events.Run(r.askMembers) })
 	}
+}
+
+func (r *timeRead) findProgress(group *cluster.Group) time.Duration {
+	return findTransferProgress(r.env.Transport, group, cluster.DataCount, r.clock.sampled, r.startedAt)
 }
 
 // askMember sends a Prepare with the zero ballot. Every promise is higher, so the member changes nothing, and reports its time.

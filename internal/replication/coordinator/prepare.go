@@ -112,7 +112,7 @@ func (c *Coordinator) yieldToHolder(holder wire.Home) {
 // getPrepareProgress returns progressAt after W members have answered. They may never have
 // been reachable at one time, so it dates from the first Prepare, but leaves time to write.
 func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
-	return max(c.progressAt, c.term.findProgress(c.env.Transport), p.startedAt, c.now+minWriteTime-stallTimeout)
+	return max(c.progressAt, c.term.findProgress(c.env.Transport, c.now), p.startedAt, c.now+minWriteTime-stallTimeout)
 }
 
 // refuseWithoutQuorum ends the submissions for which waiting for stallTimeout is pointless.
@@ -128,7 +128,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	// Requests to members that seem healthy may be lost. A write needs a further round after Prepare,
 	// so the second half of its timeout is of more use at another coordinator.
 	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
-		progressAt := t.findProgress(c.env.Transport)
+		progressAt := t.findProgress(c.env.Transport, c.now)
 		c.failQueued(func(s *Submission) error {
 			if s.ReturnsIfCutOff && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
 				return t.describeStall()

@@ -11,8 +11,11 @@ import (
 // A timeout counts from the last progress of the slowest member that the quorum needs. Counting any member
 // would delay the refusal without a quorum, and a fixed timeout would fail, and repeat, every step on a slow link.
 
-// FindQuorumProgress returns the latest time since which requiredCount members have each answered or advanced.
-func FindQuorumProgress(requiredCount int, answered cluster.SlotSet, getProgressTime func(cluster.Slot) time.Duration) time.Duration {
+// maxWorkTime is how long a busy member may need for an operation at the work limit of package history.
+const maxWorkTime = 10 * time.Second
+
+// findQuorumProgress returns the latest time since which requiredCount members have each answered or advanced.
+func findQuorumProgress(requiredCount int, answered cluster.SlotSet, getProgressTime func(cluster.Slot) time.Duration) time.Duration {
 	if answered.Count() >= requiredCount {
 		// The request waits for more than a quorum, so the answers count only from their own times.
 		answered = 0
@@ -25,11 +28,36 @@ func FindQuorumProgress(requiredCount int, answered cluster.SlotSet, getProgress
 	return times[cluster.MemberCount-requiredCount]
 }
 
-// findProgress returns the last progress of the step that the term waits for.
-func (t *term) findProgress(transport wire.Transport) time.Duration {
-	return FindQuorumProgress(cluster.WriteQuorum, t.getAnswered(), func(slot cluster.Slot) time.Duration {
-		return max(t.members[slot].caughtUpAt, transport.GetProgressTime(t.group.Members[slot].Node, t.lastSentAt))
+// findTransferProgress is findQuorumProgress for the calls that began by sentAt.
+func findTransferProgress(
+	transport wire.Transport, group *cluster.Group, requiredCount int, answered cluster.SlotSet, sentAt time.Duration,
+) time.Duration {
+	return findQuorumProgress(requiredCount, answered, func(slot cluster.Slot) time.Duration {
+		return transport.GetProgressTime(group.Members[slot].Node, sentAt)
 	})
+}
+
+// findProgress returns the last progress of the step that the term waits for.
+func (t *term) findProgress(transport wire.Transport, now time.Duration) time.Duration {
+	workEnd := min(t.findWorkEnd(), now)
+	return findQuorumProgress(cluster.WriteQuorum, t.getAnswered(), func(slot cluster.Slot) time.Duration {
+		m, node := &t.members[slot], t.group.Members[slot].Node
+		progressAt := max(m.caughtUpAt, transport.GetProgressTime(node, t.lastSentAt))
+		if workEnd > progressAt && m.callCount > 0 && transport.GetHealth(node) < wire.HealthSilent {
+			return workEnd
+		}
+		return progressAt
+	})
+}
+
+// findWorkEnd returns the time until which a responsive member may be applying an undecided operation on a prefix, or 0.
+func (t *term) findWorkEnd() time.Duration {
+	for _, entry := range t.getUndecided() {
+		if operations := entry.batch.Operations; len(operations) == 1 && estimateCost(&operations[0]) == prefixCost {
+			return max(entry.createdAt, t.decidedAt) + maxWorkTime
+		}
+	}
+	return 0
 }
 
 // getAnswered returns the members that have finished the step that the term waits for.
@@ -55,6 +83,9 @@ func (c *Coordinator) recordSend(t *term, slot cluster.Slot) {
 func (m *memberProgress) recordCatchUp(version uint64, now time.Duration) {
 	if m.isBehind && version > m.catchUpVersion {
 		m.caughtUpAt = now
+	}
+	if !m.isBehind || version > m.catchUpVersion {
+		m.relayAt = now + relayDelay
 	}
 	m.isBehind, m.catchUpVersion = true, max(m.catchUpVersion, version)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -84,4 +85,13 @@ func TestWriteThatExpiresInBackoffDoesNotBlameControllers(t *testing.T) {
 	write := client.submit(submission)
 	client.advanceClock(submission.Timeout)
 	require.ErrorIs(t, write.err, errNoBallot)
+}
+
+func TestPrefixOperationWaitsForResponsiveMembers(t *testing.T) {
+	client := newScenario(t).newClient()
+	write := client.submit(makeChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "directory/", IgnoreAbsent: true}))
+	client.prepare(allMembers)
+	client.advanceClock(maxWorkTime)
+	client.run(allMembers)
+	write.requireApplied()
 }

@@ -349,7 +349,5 @@ func (r *quorumRead) expireRead(elapsed time.Duration) {
 
 // findProgress returns the last progress of the phase.
 func (r *quorumRead) findProgress() time.Duration {
-	return FindQuorumProgress(cluster.DataCount, r.rule.replied, func(slot cluster.Slot) time.Duration {
-		return r.coordinator.env.Transport.GetProgressTime(r.group.Members[slot].Node, r.lastSentAt)
-	})
+	return findTransferProgress(r.coordinator.env.Transport, r.group, cluster.DataCount, r.rule.replied, r.lastSentAt)
 }

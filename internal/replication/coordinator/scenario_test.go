@@ -302,7 +302,10 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		request := decodeRequest[wire.Commit](t, message)
 		member.replica.Commit(request.Decided)
 		member.replica.RecordAbandonment(request.Abandoned)
-		return
+		if message.done == nil {
+			return
+		}
+		reply = new(wire.StatusReply)
 	case wire.KindRead:
 		request := decodeRequest[wire.Read](t, message)
 		if request.Decided != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -57,10 +58,13 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)
 		entry.delivery.acceptCount++
 	}
+	if relayed := m.takeRelayedBatches(entries[0].batch.Version); relayed != nil {
+		request.Batches = slices.Concat(relayed, request.Batches)
+	}
 	m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable, t.decided.Version
 	m.callCount++
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
-	first, last, certified := entries[0].batch.Version, t.head.Version, t.certifiable
+	first, last, certified := t.head.Version+1-uint64(len(request.Batches)), t.head.Version, t.certifiable
 	lastDelivery := entries[len(entries)-1].delivery
 	serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.AcceptReply)
 	c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
@@ -115,6 +119,7 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 	}
 	if err == nil && reply.Status == wire.StatusBehind {
 		m.recordCatchUp(reply.Acknowledged.Certified, c.now)
+		c.startRelayIfStuck(t, slot)
 	}
 	if !m.failed {
 		m.retryDelay = min(max(2*m.retryDelay, minRetryDelay), maxRetryDelay)

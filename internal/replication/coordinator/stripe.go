@@ -187,7 +187,7 @@ func (f *stripeFetch) askSource(source *fragmentSource) {
 
 // hasTimedOut reports whether the sources that K fragments need have made no progress for the timeout.
 func (f *stripeFetch) hasTimedOut(now time.Duration) bool {
-	return now-f.startedAt >= f.timeout && now-FindQuorumProgress(cluster.DataCount, f.present, f.getProgressTime) >= f.timeout
+	return now-f.startedAt >= f.timeout && now-findQuorumProgress(cluster.DataCount, f.present, f.getProgressTime) >= f.timeout
 }
 
 func (f *stripeFetch) getProgressTime(slot cluster.Slot) (progressAt time.Duration) {

@@ -55,7 +55,9 @@ type checkResult struct {
 type checkRound struct {
 	group     *cluster.Group
 	startedAt time.Duration
-	holders   []cluster.SlotSet
+	// lastSentAt follows the start of the last call that repeated no failed one.
+	lastSentAt time.Duration
+	holders    []cluster.SlotSet
 	// asked has the members whose CheckStripes is pending or answered, and those that failed since the last timer.
 	asked, pending, answered cluster.SlotSet
 	// errors has each member's last failure, of CheckStripes or of Stage.
@@ -182,6 +184,17 @@ func (k *stripeCheck) askMember(r *checkRound, slot cluster.Slot) {
 			}
 		}
 	})
+	k.recordSend(r, slot)
+}
+
+func (k *stripeCheck) recordSend(r *checkRound, slot cluster.Slot) {
+	if r.errors[slot] == nil {
+		r.lastSentAt = k.env.Clock.GetElapsed()
+	}
+}
+
+func (k *stripeCheck) findProgress(r *checkRound) time.Duration {
+	return findTransferProgress(k.env.Transport, r.group, cluster.WriteQuorum, r.getBlockingHolders(), r.lastSentAt)
 }
 
 func (k *stripeCheck) recordStatus(r *checkRound, slot cluster.Slot, status wire.Status, transportError error) {
@@ -214,7 +227,7 @@ func (k *stripeCheck) handleTimer() {
 		return
 	}
 	isRefused := stallDuration >= refusalDelay && k.isQuorumUnreachable(r)
-	if isRefused || stallDuration >= k.timeout {
+	if isRefused || (stallDuration >= k.timeout && k.env.Clock.GetElapsed()-k.findProgress(r) >= k.timeout) {
 		k.err = k.describeStall(r)
 		return
 	}

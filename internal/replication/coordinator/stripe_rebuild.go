@@ -64,7 +64,6 @@ func (k *stripeCheck) startRebuild(r *checkRound, item int) {
 	}
 	rebuild := &stripeRebuild{item: item, blob: ranges[0].Blob, stripe: ranges[0].First + offset, isCommitted: ranges[0].IsCommitted}
 	r.rebuilds = append(r.rebuilds, rebuild)
-	k.hasRebuilt = true
 	request := StripeRequest{Allocation: k.request.Allocation, Blob: rebuild.blob.ID, Stripe: rebuild.stripe, Class: wire.ClassBulk}
 	FetchStripe(k.env, request, func(fragments *erasure.Fragments, err error) {
 		if err == nil {
@@ -111,10 +110,13 @@ func (k *stripeCheck) stageFragment(r *checkRound, rebuild *stripeRebuild, slot 
 		k.recordStatus(r, slot, reply.Status, err)
 		switch {
 		case r.errors[slot] == nil && !k.hasReachedGoal(r, rebuild.item):
+			// A rebuild that a late holder has made unnecessary does not count, or no pass beside a slow holder would.
+			k.hasRebuilt = true
 			r.holders[rebuild.item].Add(slot)
 			k.recordProgress()
 		case r.errors[slot] != nil && k.isReplenishment:
 			r.refused.Add(slot)
 		}
 	})
+	k.recordSend(r, slot)
 }

@@ -32,6 +32,7 @@ type term struct {
 	chain []*chainEntry
 	// decided.Version <= certifiable <= head.Version.
 	head, decided history.Head
+	decidedAt     time.Duration
 	// certifiable is the version up to which each batch has had its fragments on W members.
 	certifiable uint64
 	// fastPathLimit is the last version that is kept from an earlier ballot, or has chainEntry.allowsFastPath.
@@ -74,6 +75,7 @@ type memberProgress struct {
 	sent, accepted             uint64
 	certificateSent, certified uint64
 	commitSent                 uint64
+	flushSent, flushed         uint64
 	callCount                  int
 	// failed members get nothing until their calls have ended and retryAt has passed, and then all from accepted on.
 	failed              bool
@@ -84,6 +86,9 @@ type memberProgress struct {
 	isBehind       bool
 	catchUpVersion uint64
 	caughtUpAt     time.Duration
+	// relay is nil unless the coordinator collects history for the member, which it begins no earlier than relayAt.
+	relay   *historyRelay
+	relayAt time.Duration
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }

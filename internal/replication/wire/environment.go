@@ -61,7 +61,8 @@ type Transport interface {
 	// that is down or slow prompts a rate-limited probe, so the estimate recovers.
 	GetHealth(node cluster.NodeID) Health
 	// GetProgressTime returns the last elapsed time at which a call to the node that began by sentAt advanced, or 0.
-	// Progress is the transfer of a part of its request or reply. Calls that take under 100 ms need not count.
+	// Progress is the transfer of a part of its request or reply, or the end of a pause of this process.
+	// Calls that take under 100 ms need not count.
 	GetProgressTime(node cluster.NodeID, sentAt time.Duration) time.Duration
 	// HasRepairStalled reports whether the node's ClassRepair connection had a long silence in the last seconds.
 	// Unlike GetHealth it outlasts the silence, because repair chooses its next source just after a reply.

@@ -16,6 +16,26 @@ type monitor struct {
 	mutex     sync.Mutex
 	added     []*clientConnection
 	isRunning bool
+	// dueAt is when the goroutine should end its round. resumedAt is the end of the last pause that it has noticed.
+	dueAt, resumedAt time.Duration
+}
+
+// minPause is the lateness of a monitor from which this process counts as having been suspended.
+const minPause = time.Second
+
+// getResumeTime returns the end of this process's last pause, or 0. Other timers may fire before the monitor's own.
+func (m *monitor) getResumeTime(now time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.detectPause(now)
+	return m.resumedAt
+}
+
+// detectPause requires m.mutex.
+func (m *monitor) detectPause(now time.Duration) {
+	if m.isRunning && now-m.dueAt >= minPause {
+		m.resumedAt, m.dueAt = now, now
+	}
 }
 
 func (m *monitor) addConnection(connection *clientConnection) {
@@ -23,7 +43,7 @@ func (m *monitor) addConnection(connection *clientConnection) {
 	defer m.mutex.Unlock()
 	m.added = append(m.added, connection)
 	if !m.isRunning {
-		m.isRunning = true
+		m.isRunning, m.dueAt = true, getElapsed()+m.getInterval()
 		go m.run()
 	}
 }
@@ -43,7 +63,9 @@ func (m *monitor) run() {
 
 		m.mutex.Lock()
 		isRunning = len(connections)+len(m.added) > 0
-		m.isRunning = isRunning
+		now = getElapsed()
+		m.detectPause(now)
+		m.isRunning, m.dueAt = isRunning, now+m.getInterval()
 		m.mutex.Unlock()
 	}
 }
@@ -95,7 +117,7 @@ func (c *clientConnection) expireCalls(now time.Duration) {
 		if !found {
 			continue
 		}
-		if now-call.startedAt < c.callTimeout || now-c.peer.progress.getProgressTime(call.startedAt) < c.callTimeout {
+		if now-call.startedAt < c.callTimeout || now-c.peer.getProgressTime(call.startedAt) < c.callTimeout {
 			break
 		}
 		if expired == nil {

@@ -16,7 +16,7 @@ const (
 	// handlingTimePerByte is the time for which a running handler counts as progress: 1 s for each megabyte of its request.
 	handlingTimePerByte = time.Microsecond
 	// maxBusyTime is the further time for which that handler keeps the connection from being silent.
-	maxBusyTime = 4 * time.Second
+	maxBusyTime = 10 * time.Second
 	// progressLifetime exceeds every timeout that counts from a progress.
 	progressLifetime = time.Minute
 )
@@ -65,7 +65,16 @@ func (l *progressLog) getProgressTime(sentAt time.Duration) time.Duration {
 
 // GetProgressTime implements wire.Transport.
 func (p *Pool[K]) GetProgressTime(key K, sentAt time.Duration) time.Duration {
-	return p.getPeer(key).progress.getProgressTime(sentAt)
+	return p.getPeer(key).getProgressTime(sentAt)
+}
+
+// getProgressTime counts the end of a pause of this process as progress, because the peer's replies are not read yet.
+func (p *peer) getProgressTime(sentAt time.Duration) time.Duration {
+	now, progressAt := getElapsed(), p.progress.getProgressTime(sentAt)
+	for class := range p.pool.monitors {
+		progressAt = max(progressAt, p.pool.monitors[class].getResumeTime(now))
+	}
+	return progressAt
 }
 
 // recordCallProgress requires c.mutex. A ping is no progress.

@@ -55,7 +55,9 @@ func TestSlowTransferOutlastsCallTimeout(t *testing.T) {
 			f.startThrottledRelay(&isThrottled[0], &isThrottled[1])
 			result := f.startCall(&testMessage{data: make([]byte, 4<<20)}, &testMessage{})
 			sentAt := getElapsed()
-			waitUntil(t, func() bool { return len(result) > 0 || f.pool.GetProgressTime("server", sentAt) > sentAt+callTimeout+time.Second })
+			waitUntil(t, func() bool {
+				return len(result) > 0 || f.pool.GetProgressTime("server", sentAt) > sentAt+callTimeout+time.Second
+			})
 			isThrottled[index].Store(false)
 			require.NoError(t, receiveValue(t, result))
 		})
@@ -82,4 +84,12 @@ func TestProgressOfLaterCallDoesNotCount(t *testing.T) {
 	require.Zero(t, log.getProgressTime(time.Second/2))
 	require.Equal(t, 2*time.Second, log.getProgressTime(2*time.Second))
 	require.Equal(t, 4*time.Second, log.getProgressTime(3*time.Second))
+}
+
+func TestEndOfOwnPauseCountsAsProgress(t *testing.T) {
+	pool := NewPool(PoolConfig[string]{})
+	require.Zero(t, pool.GetProgressTime("server", 0))
+	now, overdue := getElapsed(), &pool.monitors[wire.ClassBulk]
+	overdue.isRunning, overdue.dueAt = true, now-minPause
+	require.GreaterOrEqual(t, pool.GetProgressTime("server", 0), now)
 }

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// preemptedClock is correct, but 10 ms pass before each reading.
+type preemptedClock struct {
+	wire.Clock
+	now time.Duration
+}
+
+func (c *preemptedClock) GetElapsed() time.Duration {
+	c.now += 10 * time.Millisecond
+	return c.now
+}
+
+func (c *preemptedClock) GetWallTime() time.Time { return time.Unix(0, int64(c.GetElapsed())) }
+
+func TestBatchIsNotDatedBeforeItsCreation(t *testing.T) {
+	const sentAt, receivedAt = time.Second, 2 * time.Second
+	var group groupClock
+	for slot := range cluster.AllSlots.All() {
+		group.addSample(slot, int64(sentAt+time.Millisecond), sentAt, receivedAt)
+	}
+	batchTime, isVerified := group.chooseBatchTime(&preemptedClock{now: receivedAt})
+	require.True(t, isVerified)
+	require.Greater(t, batchTime, int64(receivedAt))
+}

@@ -1,0 +1,27 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+func TestCoordinatorRelaysHistoryToMemberWithoutPeers(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	allocation := c.CreateAllocation()
+	c.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return from.IsNode() && from.ID != to }
+	c.KillNodes(1, 2, 3)
+	for range 20 {
+		c.NewClient(allocation).Put("missed", "content")
+	}
+	c.RestartNodes(1, 2, 3)
+	c.KillNodes(4)
+	c.Clock.Advance(2 * time.Second)
+	client := c.NewClient(allocation)
+	client.Put("file", "content")
+	require.Equal(t, "content", client.Get("file"))
+}
