@@ -58,6 +58,8 @@ const (
 	SpaceLow
 	// SpaceReserved leaves the remainder for deletes, recovery and compaction.
 	SpaceReserved
+	// SpaceExhausted leaves the remainder for prunes, settings, deletions of allocations, recovery and compaction.
+	SpaceExhausted
 )
 
 // Errors of Store.ReadFragment.

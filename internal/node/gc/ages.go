@@ -34,7 +34,7 @@ type ageRecord struct {
 	timeline timeline
 	// uploads is the start of the present period of Timeouts.Upload.
 	uploads observation
-	// lostFile is the first time that a file which cannot be rebuilt blocked pruning.
+	// lostFile is the first time that the present set of lost files blocked pruning. Its version is a digest of that set.
 	lostFile observation
 }
 
@@ -56,18 +56,18 @@ func loadUptime(reader kv.Reader) time.Duration {
 	return stored.uptime
 }
 
-func (c *Collector) loadAgeRecords(reader kv.Reader) {
+func (c *Collector) loadAgeRecords(reader kv.Reader) (allocations []cluster.AllocationID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key, value := range kv.ScanPrefix(reader, []byte{byte(kv.SpaceCollection)}) {
 		if t := new(tracker); key[kv.PrefixLength] == tagAges && codec.Decode(bytes.Clone(value), &t.ageRecord) == nil {
 			allocation := cluster.ParseAllocationKey(key[1:])
 			c.trackers[allocation] = t
-			// The task removes a age record whose replica is gone.
-			c.prunes.Add(allocation, 0)
+			allocations = append(allocations, allocation)
 			c.flushes.Add(struct{}{}, uptimeFlushDelay)
 		}
 	}
+	return allocations
 }
 
 // scheduleFlush requires the mutex.

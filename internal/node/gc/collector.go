@@ -76,10 +76,13 @@ type Collector struct {
 	store    kv.Store
 	catalog  repair.Catalog
 	replicas repair.Replicas
+	repairer *repair.Repairer
 	logger   *slog.Logger
 	// uptimeOffset converts the clock's elapsed time to the uptime of all runs on this store.
 	uptimeOffset time.Duration
 	isReporting  atomic.Bool
+	// hasDelegations is false while delegations is empty, which spares each commit the mutex.
+	hasDelegations atomic.Bool
 
 	prunes, uploads, stagings, deletions *repair.Scheduler[cluster.AllocationID]
 	flushes                              *repair.Scheduler[struct{}]
@@ -90,10 +93,12 @@ type Collector struct {
 	unflushed   map[cluster.AllocationID]bool
 	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
 	pressures   map[cluster.GroupID]*pressure
+	// delegations has the uptime until which the node prunes a group for a full member.
+	delegations map[cluster.GroupID]time.Duration
 }
 
 // New returns a collector that has no work until Start.
-func New(config repair.Config, options Options, replicas repair.Replicas) *Collector {
+func New(config repair.Config, options Options, replicas repair.Replicas, repairer *repair.Repairer) *Collector {
 	env, timeouts := config.Environment, &options.Timeouts
 	timeouts.Staging = cmp.Or(timeouts.Staging, DefaultStagingTimeout)
 	timeouts.Upload = cmp.Or(timeouts.Upload, DefaultUploadTimeout)
@@ -104,6 +109,8 @@ func New(config repair.Config, options Options, replicas repair.Replicas) *Colle
 		unflushed:    map[cluster.AllocationID]bool{},
 		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
 		pressures:    map[cluster.GroupID]*pressure{},
+		delegations:  map[cluster.GroupID]time.Duration{},
+		repairer:     repairer,
 	}
 	if c.Submit == nil {
 		c.Submit = c.coordinateOperation
@@ -120,14 +127,19 @@ func New(config repair.Config, options Options, replicas repair.Replicas) *Colle
 func (c *Collector) Start() {
 	snapshot := c.store.NewSnapshot()
 	defer snapshot.Close()
-	c.loadAgeRecords(snapshot)
+	// A restart loses the start of each staging. So the blobs count as begun at uptime 0, before any period of Timeouts.Upload has ended.
+	for allocation, blob := range replica.ScanStagedBlobs(snapshot) {
+		c.trackStagedBlob(allocation, blob, 0)
+	}
+	tracked := c.loadAgeRecords(snapshot)
 	for allocation, header := range replica.ScanReplicas(snapshot, 0) {
 		if !header.State.Deleted || snapshot.Get(makeKey(allocation, tagCollected)) == nil {
 			c.ObserveReplica(allocation, header)
 		}
 	}
-	for allocation, blob := range replica.ScanStagedBlobs(snapshot) {
-		c.ObserveStage(allocation, blob)
+	// The task removes a tracker without a state, whose replica is gone. So it must not run before the scan has ended.
+	for _, allocation := range tracked {
+		c.prunes.Add(allocation, 0)
 	}
 	c.ObserveSpaceLevel()
 }
@@ -140,12 +152,18 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 	if header.State.Deleted {
 		c.deletions.Add(allocation, deletionDelay)
 	}
-	if header.Slot == getResponsibleSlot(allocation.Group) {
+	isResponsible := header.Slot == getResponsibleSlot(allocation.Group)
+	if c.hasDelegations.Load() {
+		c.mutex.Lock()
+		isResponsible = c.isResponsible(allocation.Group, header.Slot)
+		c.mutex.Unlock()
+	}
+	if isResponsible {
 		c.trackState(allocation, &header.State)
 	}
 }
 
-// getResponsibleSlot selects the member that prunes a group's allocations. It needs no substitute, because a
+// getResponsibleSlot selects the member that prunes a group's allocations. It needs no substitute while it is down, because a
 // prune needs every member. One member for the whole group keeps a node's connections to a few groups' peers.
 func getResponsibleSlot(group cluster.GroupID) cluster.Slot {
 	return cluster.Slot(group % cluster.MemberCount)
@@ -166,6 +184,9 @@ func (c *Collector) submitChanges(
 	allocation cluster.AllocationID, knownVersion uint64, changes []history.Change, done func(uint64, error),
 ) {
 	operation := history.Operation{KnownVersion: knownVersion, Author: Author, Changes: changes}
+	if changes[0].Kind == history.ChangePrune {
+		operation.MarkExpiry(knownVersion)
+	}
 	c.Submit(allocation, operation, func(result history.Result, err error) {
 		if err == nil && result.Status != history.StatusOK {
 			err = fmt.Errorf("operation has the status %v", result.Status)
@@ -190,7 +211,7 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 	case *wire.CheckStaging:
 		reply(c.serveCheckStaging(request))
 	case *wire.ReportLowSpace:
-		c.recordPressure(request.Group)
+		c.serveReportLowSpace(request.Group)
 		reply(&wire.StatusReply{})
 	}
 }
@@ -199,13 +220,17 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 func callPeers[Reply any, Pointer repair.ReplyPointer[Reply]](
 	c *Collector, group *cluster.Group, request wire.Request, done func([]Pointer),
 ) {
-	var peers []cluster.SlotHolder
-	for slot, member := range group.Members {
-		if member.Node != c.node {
-			peers = append(peers, cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
-		}
-	}
-	repair.CallPeers(c.env.Transport, peers, request, func(replies []Pointer) {
+	repair.CallPeers(c.env.Transport, listMembers(group, c.node), request, func(replies []Pointer) {
 		done(slices.DeleteFunc(replies, func(reply Pointer) bool { return reply == nil }))
 	})
+}
+
+// listMembers returns the members in order of slot, without the node excluded.
+func listMembers(group *cluster.Group, excluded cluster.NodeID) (members []cluster.SlotHolder) {
+	for slot, member := range group.Members {
+		if member.Node != excluded {
+			members = append(members, cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
+		}
+	}
+	return members
 }

@@ -45,6 +45,9 @@ func (c *Collector) reportLowSpace() {
 		c.isReporting.Store(false)
 		return
 	}
+	if c.store.GetSpaceLevel() >= kv.SpaceReserved {
+		c.delegatePruning()
+	}
 	if c.Timeouts.MinRetention != 0 {
 		c.sendLowSpaceReports()
 	}

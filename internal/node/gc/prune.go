@@ -2,7 +2,6 @@ package gc
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -90,60 +89,81 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire
 		done(errMemberUnavailable)
 		return
 	}
-	callPeers(c, group, request, func(replies []*wire.CheckPruneReply) {
-		own, _ := c.checkReplica(request)
-		c.mutex.Lock()
-		err := c.evaluateReplies(request.Allocation, t, append(replies, own))
-		c.mutex.Unlock()
-		if err == nil {
-			c.prunes.Add(request.Allocation, 0)
+	callPeers(c, group, request, func(peerReplies []*wire.CheckPruneReply) {
+		if len(peerReplies)+1 < cluster.MemberCount {
+			// A member that is unreachable may miss many versions before it returns.
+			c.mutex.Lock()
+			t.requiredVersion = 0
+			c.mutex.Unlock()
+			done(errMemberUnavailable)
+			return
 		}
-		done(err)
+		own, _ := c.checkReplica(request)
+		slot, _ := group.FindSlot(c.node)
+		replies := (*pruneReplies)(slices.Insert(peerReplies, int(slot), own))
+		c.omitFullMembers(request.Allocation, group, replies, c.findBlockingSlots(t, replies), func() {
+			c.finishCheck(request.Allocation, group, t, replies, done)
+		})
 	})
 }
 
-// evaluateReplies sets t.permitted, and returns an error unless the prune can advance. It requires the mutex.
-func (c *Collector) evaluateReplies(allocation cluster.AllocationID, t *tracker, replies []*wire.CheckPruneReply) error {
-	if len(replies) < cluster.MemberCount {
-		// A member that is unreachable may miss many versions before it returns.
-		t.requiredVersion = 0
-		return errMemberUnavailable
+// findBlockingSlots returns the members whose replies permit no step of the prune.
+func (c *Collector) findBlockingSlots(t *tracker, replies *pruneReplies) (blocking cluster.SlotSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for slot, reply := range replies {
+		if reply.Committed < t.requiredVersion || t.state.IsPrunedTo(reply.MaxHorizon) {
+			blocking.Add(cluster.Slot(slot))
+		}
 	}
+	return blocking
+}
+
+func (c *Collector) finishCheck(allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies *pruneReplies, done func(error)) {
+	finish := func(err error) {
+		if err == nil {
+			c.prunes.Add(allocation, 0)
+		}
+		done(err)
+	}
+	if lostVersion, err := c.evaluateReplies(t, replies); lostVersion != 0 {
+		c.checkLostFiles(allocation, group, t, lostVersion, finish)
+	} else {
+		finish(err)
+	}
+}
+
+// evaluateReplies sets t.permitted, and returns an error unless the prune can advance.
+// lostVersion is the next version if only lost files block it, and otherwise 0.
+func (c *Collector) evaluateReplies(t *tracker, replies *pruneReplies) (lostVersion uint64, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counted := slices.DeleteFunc(replies[:], func(reply *wire.CheckPruneReply) bool { return reply == nil })
 	permitted := observation{t.target, c.getUptime()}
-	for _, reply := range replies {
+	for _, reply := range counted {
 		if reply.Committed < t.requiredVersion {
-			return errNotReplicated
+			return 0, errNotReplicated
 		}
 		permitted.version = min(permitted.version, reply.MaxHorizon)
 	}
 	t.permitted, t.requiredVersion = permitted, 0
 	if !t.state.IsPrunedTo(permitted.version) {
-		return nil
+		return 0, nil
 	}
-	blockedReplies := slices.DeleteFunc(replies, func(reply *wire.CheckPruneReply) bool {
-		return !reply.IsBlocked || reply.MaxHorizon != permitted.version
-	})
-	if cluster.MemberCount-len(blockedReplies) >= cluster.DataCount {
-		return errNotReplicated
+	if slices.ContainsFunc(counted, func(reply *wire.CheckPruneReply) bool {
+		return reply.MaxHorizon == permitted.version && !reply.IsBlocked
+	}) {
+		return 0, errNotReplicated
 	}
-	return c.waiveLostFile(allocation, t, observation{permitted.version + 1, permitted.uptime})
+	if permitted.version >= t.target {
+		return 0, nil
+	}
+	return permitted.version + 1, errNotReplicated
 }
 
-// waiveLostFile lets the prune pass a version whose successor has too few fragments
-// to be rebuilt, once users have had Timeouts.LostFile to restore. It requires the mutex.
-func (c *Collector) waiveLostFile(allocation cluster.AllocationID, t *tracker, blocked observation) error {
-	if t.lostFile.version == 0 {
-		t.lostFile = blocked
-		c.scheduleFlush(allocation)
-		c.logger.Warn("pruning waits because a current file cannot be rebuilt; restore or delete it",
-			"allocation", allocation, "restorable_version", blocked.version-1)
-	}
-	if c.Timeouts.LostFile == 0 || blocked.uptime-t.lostFile.uptime < c.Timeouts.LostFile {
-		return fmt.Errorf("too many members lack a current file, whose earlier content is in version %d", blocked.version-1)
-	}
-	c.logger.Warn("pruning earlier versions of a file that cannot be rebuilt", "allocation", allocation, "version", blocked.version)
-	t.waivedVersion = blocked.version
-	return nil
+// isUsable reports whether the replica has files, and all of their keys.
+func isUsable(locked *replica.Replica) bool {
+	return !locked.GetHeader().Installing && !locked.GetHeader().State.Deleted && !locked.IsTruncated()
 }
 
 func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.CheckPruneReply)) {
@@ -161,7 +181,7 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	var horizon uint64
 	c.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
 		header := replica.GetHeader()
-		if header.Installing || header.State.Deleted || replica.IsTruncated() {
+		if !isUsable(replica) {
 			return
 		}
 		reply.Committed, horizon = header.State.Head.Version, header.State.Horizon
@@ -179,9 +199,14 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	after := max(request.After, horizon)
 	reply.MaxHorizon = min(reply.MaxHorizon, after+maxCheckedVersions)
 	for version, blob := range history.ScanSuccessorBlobs(snapshot, request.Allocation, after, reply.MaxHorizon) {
-		if replica.IsBlobMissing(snapshot, request.Allocation, blob) {
-			reply.MaxHorizon, reply.IsBlocked = version-1, true
+		if reply.IsBlocked && version > reply.MaxHorizon+1 {
 			break
+		}
+		if replica.IsBlobMissing(snapshot, request.Allocation, blob.ID) {
+			reply.MaxHorizon, reply.IsBlocked = version-1, c.repairer.IsBlobLost(request.Allocation, blob.ID)
+			if !reply.IsBlocked {
+				break
+			}
 		}
 	}
 	return reply, position

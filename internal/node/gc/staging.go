@@ -42,6 +42,11 @@ func (c *Collector) HasStagingCapacity(allocation cluster.AllocationID, blob clu
 
 // ObserveStage must be called when a fragment of an uncommitted blob is stored.
 func (c *Collector) ObserveStage(allocation cluster.AllocationID, blob cluster.UniqueID) {
+	c.trackStagedBlob(allocation, blob, c.getUptime())
+}
+
+// trackStagedBlob renews the blob. startedAt applies unless it has an entry.
+func (c *Collector) trackStagedBlob(allocation cluster.AllocationID, blob cluster.UniqueID, startedAt time.Duration) {
 	now := c.getUptime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -51,7 +56,7 @@ func (c *Collector) ObserveStage(allocation cluster.AllocationID, blob cluster.U
 	}
 	entry, isFound := c.stagedBlobs[allocation][blob]
 	if !isFound {
-		entry.startedAt = now
+		entry.startedAt = startedAt
 	}
 	entry.renewedAt = now
 	c.stagedBlobs[allocation][blob] = entry

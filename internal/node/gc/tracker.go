@@ -55,11 +55,13 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	isFirst, isReconfigured := t.state.Head.Version == 0, t.state.Settings != state.Settings
 	t.state = *state
 	latest := observation{state.Head.Version, c.getUptime()}
-	if state.UploadCount > 0 && (t.uploads.version == 0 || isFirst) {
-		if t.uploads.version == 0 {
-			t.uploads = latest
-			c.scheduleFlush(allocation)
-		}
+	startsPeriod := state.UploadCount > 0 && t.uploads.version == 0
+	if startsPeriod {
+		t.uploads = latest
+		c.scheduleFlush(allocation)
+	}
+	// A stored period needs its task even without uploads, because a later upload starts no other.
+	if startsPeriod || (isFirst && t.uploads.version != 0) {
 		c.uploads.Add(allocation, t.uploads.uptime+c.Timeouts.Upload-latest.uptime)
 	}
 	if t.awaitedVersion != 0 && t.awaitedVersion <= latest.version {
@@ -94,7 +96,7 @@ func (c *Collector) removeTracker(allocation cluster.AllocationID) {
 // findTracker returns nil, and removes the tracker, unless the node is still the responsible member. It requires the mutex.
 func (c *Collector) findTracker(allocation cluster.AllocationID) (*tracker, *cluster.Group) {
 	group, slot := c.findMembership(allocation.Group)
-	if t := c.trackers[allocation]; t != nil && t.state.Head.Version > 0 && group != nil && slot == getResponsibleSlot(group.ID) {
+	if t := c.trackers[allocation]; t != nil && t.state.Head.Version > 0 && group != nil && c.isResponsible(group.ID, slot) {
 		return t, group
 	}
 	c.removeTracker(allocation)

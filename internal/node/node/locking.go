@@ -120,7 +120,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		if a < blockingAttempt {
 			return statusDeferred
 		}
-		entry.replica = replica.LoadReplica(n.store, entry.allocation, membership)
+		entry.replica = replica.LoadStoredReplica(n.store, entry.allocation, membership.Slot)
 	}
 	entry.replica.SetTruncated(n.repairer.IsTruncated(entry.allocation))
 	// A parked read must not be answered from a replica that the new membership has erased.
@@ -132,9 +132,10 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		entry.replica.SetMembership(membership)
 	} else {
 		entry.runRewrite(func() { entry.replica.SetMembership(membership) })
+		n.repairer.ObserveSlotChange(entry.allocation)
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)
-	// A change of slot erases the replica, also while it loads.
+	// A change of slot rewrites the replica, also while it loads.
 	entry.group, entry.summary = group, repair.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
 	n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())

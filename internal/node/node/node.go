@@ -76,7 +76,7 @@ func Start(config Config) *Node {
 	}
 	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)
-	n.collector = gc.New(config.Config, config.Collection, n)
+	n.collector = gc.New(config.Config, config.Collection, n, n.repairer)
 	n.handovers = handover.New(config.Config, n, n.repairer)
 	n.collector.Start()
 	n.repairer.Start()

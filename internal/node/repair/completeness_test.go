@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -18,7 +19,7 @@ import (
 func writeEveryKeyKind(c *nodetest.Cluster, client *nodetest.Client) {
 	client.Put("a", "old")
 	client.Put("a", "new")
-	client.PutStaged("b", []byte("staged"), cluster.AllSlots)
+	client.PutStaged("b", make([]byte, erasure.InlineLimit+1), cluster.AllSlots)
 	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCopy, Path: "c", Source: "a"}))
 	upload := client.Environment.IDs.NewID()
 	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCreateUpload, Path: "u", Upload: upload}))

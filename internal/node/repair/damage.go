@@ -31,8 +31,10 @@ func (r *Repairer) ReadFragments(request *wire.FetchFragments) wire.FetchFragmen
 // ReadFragmentsFrom is ReadFragments from store, which is the node's or its cached view.
 func (r *Repairer) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragments) wire.FetchFragmentsReply {
 	reply, byteCount := wire.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
+	isSalvaging := r.salvageCount.Load() > 0
 	for i, address := range request.Addresses {
 		fragment, err := replica.ReadFragment(store, request.Allocation, address)
+		reply.HasUnreadable = reply.HasUnreadable || (isSalvaging && err != nil)
 		if errors.Is(err, kv.ErrFragmentDamaged) {
 			r.reportDamage(request.Allocation, address)
 			reply.HasUnreadable = reply.HasUnreadable || kv.MayBeIntact(err)

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -21,6 +22,13 @@ type lossProof struct {
 	// silent has the slots of the members that did not answer as members.
 	silent          cluster.SlotSet
 	requiredVersion uint64
+}
+
+// SuspendLossProofs makes the node's absent fragments count as possibly intact, here and on its peers, until the
+// first call of resume. It is for a store that is set aside, and may have them.
+func (r *Repairer) SuspendLossProofs() (resume func()) {
+	r.salvageCount.Add(1)
+	return sync.OnceFunc(func() { r.salvageCount.Add(-1) })
 }
 
 // isRemoved reports whether a node has left the cluster for good, and with it its fragments.

@@ -21,7 +21,7 @@ func GetMembership(group *cluster.Group, node cluster.NodeID) (replica.Membershi
 	return replica.Membership{Slot: slot, JoinEpoch: member.JoinEpoch, HandoverEpoch: member.HandoverEpoch}, true
 }
 
-// loadReplicas applies the node's membership to each stored replica of the group. That erases those
+// loadReplicas applies the node's membership to each stored replica of the group. That converts those
 // of another slot, and shows the others to the collector.
 func (r *Repairer) loadReplicas(id cluster.GroupID) {
 	for _, entry := range r.inventory.getGroup(id).copyEntries() {

@@ -163,7 +163,7 @@ func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe
 // getPossibleSlots returns, after the last round, the slots whose fragments of stripe exist or may exist.
 func (f *fragmentFetch) getPossibleSlots(stripe *missingStripe) cluster.SlotSet {
 	possible := f.silent
-	if stripe.isUnreadable {
+	if stripe.isUnreadable || f.repairer.salvageCount.Load() > 0 {
 		possible.Add(f.slot)
 	}
 	for slot, fragment := range stripe.fragments {

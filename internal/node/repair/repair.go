@@ -88,6 +88,7 @@ type Repairer struct {
 	isRanking atomic.Bool
 	// admissionCatchUpCount is the number of admissions that wait for their catch-up.
 	admissionCatchUpCount atomic.Int64
+	salvageCount          atomic.Int32
 	readFailures          readFailures
 	truncations           truncationSet
 
@@ -102,6 +103,7 @@ type Repairer struct {
 	admissions     *queue[cluster.AllocationID]
 	audits         *queue[cluster.AllocationID]
 	damageSearches *queue[cluster.AllocationID]
+	releases       *queue[cluster.AllocationID]
 	// hintedComparisons do not make a group unverified. An announcement may arrive maxBackoff after the
 	// node has caught up, and if the node does lag, its digest shows that.
 	hintedComparisons  *queue[cluster.GroupID]
@@ -151,6 +153,7 @@ func New(config Config, replicas Replicas) *Repairer {
 	r.audits = newQueue(env, auditConcurrency, maxBackoff, r.runAudit)
 	r.damageSearches = newQueue(env, 1, maxBackoff, r.runDamageSearch)
 	r.completenessChecks = newQueue(env, 1, maxBackoff, r.runCompletenessCheck)
+	r.releases = newQueue(env, auditConcurrency, maxBackoff, r.runRelease)
 	r.scrubber.tasks = newQueue(env, 1, maxBackoff, r.runScrub)
 	r.installGates()
 	r.progress.latest.time = env.Clock.GetElapsed()
@@ -166,6 +169,9 @@ func New(config Config, replicas Replicas) *Repairer {
 // Start resumes the work that the stored replicas call for, and compares all groups with peers.
 func (r *Repairer) Start() {
 	r.loadScrubState()
+	for _, allocation := range replica.ListReplicasWithEarlierSlots(r.Store) {
+		r.ObserveSlotChange(allocation)
+	}
 	r.SetMaintenance(r.Maintenance)
 	r.HandleMapChange()
 	r.CompareAll()

@@ -13,6 +13,9 @@ import (
 // MaxUnrebuildableFiles bounds the files that are named, for each allocation and for the node.
 const MaxUnrebuildableFiles = 100
 
+// maxLostBlobs bounds the blobs of one allocation whose loss a pass proves.
+const maxLostBlobs = 1 << 16
+
 // UnrebuildableFile has a stripe of which fewer than cluster.DataCount fragments exist, even if each unreachable member has one.
 type UnrebuildableFile struct {
 	Allocation cluster.AllocationID
@@ -34,6 +37,7 @@ type suspectBlob struct {
 
 // stalledRebuild describes an allocation whose last two complete passes have failed.
 type stalledRebuild struct {
+	// blobs is sorted by ID.
 	blobs []lostBlob
 	files []UnrebuildableFile
 	since time.Duration
@@ -52,6 +56,16 @@ func (r *Repairer) GetUnrebuildableFiles() (files []UnrebuildableFile) {
 		}
 	}
 	return files
+}
+
+// IsBlobLost reports whether the last pass of repair has proved that a stripe of blob cannot be rebuilt.
+func (r *Repairer) IsBlobLost(allocation cluster.AllocationID, blob cluster.UniqueID) (isLost bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stalled := r.stalledRebuilds[allocation]; stalled != nil {
+		_, isLost = slices.BinarySearchFunc(stalled.blobs, blob, func(lost lostBlob, id cluster.UniqueID) int { return lost.id.Compare(id) })
+	}
+	return isLost
 }
 
 func (r *Repairer) isStalled(allocation cluster.AllocationID) bool {
@@ -79,8 +93,9 @@ func (r *Repairer) invalidateStalls() {
 }
 
 func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.SlotSet) {
-	isListed := slices.ContainsFunc(p.suspects, func(suspect suspectBlob) bool { return suspect.id == blob.ID })
-	if len(p.suspects) < MaxUnrebuildableFiles && !isListed {
+	// The stripes of one blob are consecutive.
+	isListed := len(p.suspects) > 0 && p.suspects[len(p.suspects)-1].id == blob.ID
+	if len(p.suspects) < maxLostBlobs && !isListed {
 		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded}, possible})
 	}
 }
@@ -88,6 +103,7 @@ func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.Slo
 // recordFailures takes the result of a complete pass. failureCount includes that pass.
 func (r *Repairer) recordFailures(allocation cluster.AllocationID, pass *rebuildPass, failureCount int) {
 	lostBlobs := pass.lostBlobs
+	slices.SortFunc(lostBlobs, func(a, b lostBlob) int { return a.id.Compare(b.id) })
 	r.mutex.Lock()
 	previous := r.stalledRebuilds[allocation]
 	if failureCount < 2 {

@@ -3,13 +3,17 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
@@ -39,13 +43,14 @@ func (s *server) runErasures(ctx context.Context) {
 	}
 }
 
-// eraseLeftGroups deletes the replicas of each group that the controllers say is deleted, or goes on without this node.
-// A group's absence from the map proves neither. The controllers keep a former member in a group until that is back at 10 of 10.
+// eraseLeftGroups deletes the replicas of each group that the controllers say is deleted, or goes on without this node,
+// as far as checkRelease confirms it. A group's absence from the map proves nothing.
 func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 	stored := listStoredGroups(s.disk.store)
 	candidates := slices.Concat(stored, s.control.ListWitnessedGroups())
 	slices.Sort(candidates)
 	var unknown []cluster.GroupID
+	isFinished = true
 	for _, id := range slices.Compact(candidates) {
 		if !s.node.HasLeft(id) {
 			continue
@@ -56,42 +61,59 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 			return false
 		}
 		if verdict.PermitsErasure(s.getID()) {
-			s.catalog.eraseGroup(id)
-			s.eraseGroup(ctx, id)
+			err = s.eraseGroup(ctx, id, verdict)
 		} else if verdict.Group == nil && slices.Contains(stored, id) {
+			err = repair.ErrHistoryUnknown
+		}
+		if errors.Is(err, repair.ErrHistoryUnknown) {
 			unknown = append(unknown, id)
+		}
+		if err != nil {
+			s.config.Logger.Debug("keeping replicas of a group that the node has left", "group", id, "error", err)
+			isFinished = false
 		}
 	}
 	s.unknownGroups.Store(&unknown)
-	return len(unknown) == 0
+	return isFinished
 }
 
 func (s *server) listUnknownGroupFindings() (findings []api.Finding) {
 	for _, id := range *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID)) {
 		findings = append(findings, api.Finding{
 			Kind: findingUnknownGroup, Severity: api.HealthDegraded,
-			Description: fmt.Sprintf("keeps data of group %d, which the controllers do not know", id),
+			Description: fmt.Sprintf("keeps data of group %d, which the controllers do not know, or the group's members lack", id),
 			NextStep:    fmt.Sprintf("restore controllers that know it, or erase it with `ostraka cluster discard-group %d --force`", id),
 		})
 	}
 	return findings
 }
 
-func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID) {
-	slots := map[cluster.AllocationID]cluster.Slot{}
+// eraseGroup stops at the first replica that must stay. The others would mostly wait for the same cause.
+func (s *server) eraseGroup(ctx context.Context, id cluster.GroupID, verdict *api.GroupVerdict) error {
+	checker := s.newReleaseChecker(verdict)
+	defer checker.close()
+	headers := map[cluster.AllocationID]*replica.Header{}
 	snapshot := s.disk.store.NewSnapshot()
-	for allocation, header := range replica.ScanReplicas(snapshot, id) {
-		slots[allocation] = header.Slot
-	}
+	maps.Insert(headers, replica.ScanReplicas(snapshot, id))
 	snapshot.Close()
-	for allocation, slot := range slots {
-		for ctx.Err() == nil && !s.node.EraseReplica(allocation, slot) {
-			time.Sleep(erasureRetryDelay)
+	for allocation, header := range headers {
+		if err := checker.checkReplica(ctx, allocation, header); err != nil {
+			return err
+		}
+		for !s.node.EraseReplica(allocation, header.Slot) {
+			if !wait.Sleep(ctx, erasureRetryDelay) {
+				return ctx.Err()
+			}
 		}
 	}
-	if ctx.Err() == nil && len(slots) > 0 {
-		s.config.Logger.Info("erased the replicas of a group that the node has left", "group", id, "replica_count", len(slots))
+	if !s.node.HasLeft(id) {
+		return nil
 	}
+	s.catalog.eraseGroup(id)
+	if len(headers) > 0 {
+		s.config.Logger.Info("erased the replicas of a group that the node has left", "group", id, "replica_count", len(headers))
+	}
+	return nil
 }
 
 // listStoredGroups takes one seek for each group.

@@ -12,6 +12,7 @@ import (
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -31,6 +32,12 @@ type salvage struct {
 	isOwn bool
 	// caughtUp has the groups whose history the node has obtained. There, a fragment that it does not record as missing is not needed.
 	caughtUp map[cluster.GroupID]bool
+	// released caches the positive results of isReleased.
+	released map[replicaSlot]bool
+	// isCaughtUp means that caughtUp has all groups in the node's map.
+	isCaughtUp bool
+	// allowLossProofs is called after the first pass that began with isCaughtUp.
+	allowLossProofs func()
 	// isRebuilt means that the node lacks nothing of the groups in its map.
 	isRebuilt bool
 	// allowHandovers is called once the store can supply nothing more.
@@ -43,13 +50,15 @@ func (s *server) startSalvages(ctx context.Context) {
 	for _, store := range s.directory.setAside {
 		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
 			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
-			v.allowHandovers = s.node.BeginSalvage()
+			v.released = map[replicaSlot]bool{}
+			v.allowHandovers, v.allowLossProofs = s.node.BeginSalvage(), s.node.GetRepairer().SuspendLossProofs()
 			go v.run(ctx)
 		}
 	}
 }
 
 func (v *salvage) run(ctx context.Context) {
+	defer v.allowLossProofs()
 	logger := v.server.config.Logger.With("path", v.path)
 	delay, nextPassTime := rebuildPollInterval, time.Now()
 	// passProgress is the progress at the start of the last pass. Further progress ends the delay.
@@ -64,7 +73,11 @@ func (v *salvage) run(ctx context.Context) {
 			continue
 		}
 		passProgress = progress
+		wasCaughtUp := v.isCaughtUp
 		keptCount, err := v.runPass(ctx)
+		if wasCaughtUp {
+			v.allowLossProofs()
+		}
 		if err == nil && keptCount == 0 && v.isRebuilt && v.isOwn {
 			if err = v.deletePath(v.path); err == nil {
 				logger.Info("deleted a store that was set aside")
@@ -92,11 +105,13 @@ func (v *salvage) updateProgress() {
 	s.gate.run(func() {
 		groups := s.control.GetMap().Groups
 		completeCount := 0
+		v.isCaughtUp = true
 		// A former member has no status of its group, which is not yet complete without it.
 		for _, status := range s.node.GetRepairer().GetStatus() {
 			if !status.IsUnverified && status.LaggingCount == 0 && status.JoiningCount == 0 {
 				v.caughtUp[status.Group] = true
 			}
+			v.isCaughtUp = v.isCaughtUp && v.caughtUp[status.Group]
 			if v.caughtUp[status.Group] && status.LaggingCount == 0 && status.MissingFragmentCount == 0 {
 				completeCount++
 			}
@@ -131,34 +146,36 @@ func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 	return keptCount, err
 }
 
+// replicaSlot names the fragments of one slot of an allocation.
+type replicaSlot struct {
+	allocation cluster.AllocationID
+	slot       cluster.Slot
+}
+
 // copySegment reports whether the node now has each fragment of the segment that anyone needs from it.
 func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) (isDispensable bool) {
 	s, hasSpace, hasDamage := v.server, false, false
 	s.gate.run(func() { hasSpace = s.disk.store.GetUsage().Available > segment.Size })
-	// unsettled has the groups of the fragments that may be needed, and are not in the active store.
-	unsettled := map[cluster.GroupID]bool{}
+	// unsettled has the fragments that may be needed, and are not in the active store.
+	unsettled := map[replicaSlot]bool{}
 	start := time.Now()
-	isIntact := segment.ScanFragments(func(key, fragment []byte) {
+	isIntact := segment.ScanFragments(func(key, fragment []byte, isFrameValid bool) {
 		if !verifyFragment(key, fragment) {
 			hasDamage = true
 			return
 		}
 		allocation, address := replica.ParseFragmentKey(key)
-		isSettled := false
-		s.gate.run(func() {
-			if hasSpace || !replica.IsBlobMissing(s.disk.store, allocation, address.Blob) {
-				isSettled = repair.ApplyToReplica(s.node, allocation, false, func(replica *replica.Replica) bool {
-					return replica.StoreSalvaged(address, fragment)
-				})
-			}
-		})
-		if !isSettled || !v.caughtUp[allocation.Group] {
-			unsettled[allocation.Group] = true
+		if !isFrameValid && s.node.HasLeft(allocation.Group) {
+			// The fragment's checksum does not cover the allocation, so the group may never have existed.
+			return
+		}
+		if !v.storeFragment(allocation, address, fragment, hasSpace, isFrameValid) || !v.caughtUp[allocation.Group] {
+			unsettled[replicaSlot{allocation, address.Slot}] = true
 		}
 	})
 	wait.Sleep(ctx, time.Since(start)*salvagePauseFactor)
-	for group := range unsettled {
-		if !v.isReleased(ctx, group) {
+	for fragments := range unsettled {
+		if !v.isReleased(ctx, fragments) {
 			return false
 		}
 	}
@@ -166,14 +183,49 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 	return (isIntact && !hasDamage) || v.isRebuilt
 }
 
-// isReleased reports whether the controllers confirm that the group needs nothing from the node. Its absence from the map is no proof.
-func (v *salvage) isReleased(ctx context.Context, group cluster.GroupID) bool {
+// storeFragment reports whether the active store has the fragment, or its history does not need it.
+func (v *salvage) storeFragment(
+	allocation cluster.AllocationID, address wire.FragmentAddress, fragment []byte, hasSpace, isKeyVerified bool,
+) (isSettled bool) {
 	s := v.server
-	if !s.node.HasLeft(group) {
+	s.gate.run(func() {
+		// Only a current history can tell the blob of a running upload from one that was released.
+		mayBeStaged, isStaged := isKeyVerified && v.caughtUp[allocation.Group], false
+		isSettled = repair.ApplyToReplica(s.node, allocation, false, func(locked *replica.Replica) bool {
+			isStaged = mayBeStaged && locked.LacksStagedFragment(address)
+			switch {
+			case !hasSpace && (isStaged || replica.IsBlobMissing(locked.GetReader(), allocation, address.Blob)):
+				return false
+			case isStaged:
+				locked.StoreSalvagedAsStaged(address, fragment)
+				return true
+			}
+			return locked.StoreSalvaged(address, fragment)
+		})
+		if isSettled && isStaged {
+			s.node.ObserveStage(allocation, address.Blob)
+		}
+	})
+	return isSettled
+}
+
+// isReleased reports whether the node has left the group, and checkRelease confirms that the fragments are not needed.
+func (v *salvage) isReleased(ctx context.Context, fragments replicaSlot) bool {
+	s := v.server
+	if !s.node.HasLeft(fragments.allocation.Group) {
 		return false
 	}
-	verdict, err := s.control.LookUpGroup(ctx, group)
-	return err == nil && verdict.PermitsErasure(s.getID())
+	if v.released[fragments] {
+		return true
+	}
+	verdict, err := s.control.LookUpGroup(ctx, fragments.allocation.Group)
+	if err != nil || !verdict.PermitsErasure(s.getID()) {
+		return false
+	}
+	checker := s.newReleaseChecker(verdict)
+	defer checker.close()
+	v.released[fragments] = checker.checkRelease(ctx, repair.Release{Allocation: fragments.allocation, Slot: fragments.slot}) == nil
+	return v.released[fragments]
 }
 
 // deletePath first syncs the copies.

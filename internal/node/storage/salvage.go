@@ -39,8 +39,8 @@ func ListSegmentFiles(path string) (files []SegmentFile, err error) {
 }
 
 // ScanFragments calls visit for each record that looks like a fragment, also in damaged frames, so the caller verifies
-// both arguments. It needs neither the index nor the format file. isIntact means that it has missed no record.
-func (f SegmentFile) ScanFragments(visit func(key, fragment []byte)) (isIntact bool) {
+// key and fragment. It needs neither the index nor the format file. isIntact means that it has missed no record.
+func (f SegmentFile) ScanFragments(visit func(key, fragment []byte, isFrameValid bool)) (isIntact bool) {
 	content, isIntact := f.readContent()
 	for start := 0; start+frameHeaderSize <= len(content); {
 		end, isValid := f.findFrameEnd(content, start)
@@ -48,7 +48,7 @@ func (f SegmentFile) ScanFragments(visit func(key, fragment []byte)) (isIntact b
 		isPadding := !isValid && !slices.ContainsFunc(candidate.data, func(value byte) bool { return value != 0 })
 		err := candidate.visitRecords(func(key, value []byte, _ location) {
 			if kv.IsFragmentKey(key) && len(value) > 0 {
-				visit(key, value)
+				visit(key, value, isValid)
 			}
 		})
 		isFinalPadding := isPadding && end == len(content)

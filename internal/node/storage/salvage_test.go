@@ -30,7 +30,7 @@ func makeSegmentFile(t testing.TB) (SegmentFile, []byte, kvtest.Model) {
 
 func countSalvagedFragments(t testing.TB, file SegmentFile, content []byte, model kvtest.Model) (count int, isIntact bool) {
 	require.NoError(t, os.WriteFile(file.Path, content, 0o600))
-	isIntact = file.ScanFragments(func(key, fragment []byte) {
+	isIntact = file.ScanFragments(func(key, fragment []byte, _ bool) {
 		if model[string(key)] == string(fragment) {
 			count++
 		}

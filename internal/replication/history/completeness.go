@@ -7,18 +7,18 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
 // CheckCompleteness returns an error if reader lacks replicated keys that the committed state implies. It reads all keys
-// of the allocation. Only abort records and time steps are implied by nothing, so their absence is not detected.
+// of the allocation. Nothing implies abort records, time steps, or the record of a small blob with one reference.
 func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state *State) error {
 	if state.Deleted {
 		return nil
 	}
 	keys := keyBuilder{allocation}
 	references, records := countReferences(reader, allocation), countRecords(reader, keys, state)
-	stagedCount, sharedCount := countBlobRecords(reader, allocation)
 	var uploadCount int64
 	for range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
 		uploadCount++
@@ -30,8 +30,8 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount),
 		checkCount("uploads", uploadCount, state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
-		checkCount("records of staged blobs", stagedCount, references.stagedCount),
-		checkCount("recorded references to shared blobs", sharedCount, references.sharedCount),
+		checkCount("records of staged blobs", references.recordedCount, references.stagedCount),
+		checkCount("recorded references to shared blobs", countSharedReferences(reader, allocation), references.sharedCount),
 	)
 }
 
@@ -45,8 +45,10 @@ func checkCount(subject string, storedCount, expectedCount int64) error {
 type referenceCounts struct {
 	fileCounts [ReferenceSuperseded + 1]int64
 	partBytes  int64
-	// stagedCount counts distinct staged blobs. sharedCount counts the references to each blob after its first.
-	stagedCount, sharedCount int64
+	// stagedCount counts the references to blobs that are too large to be inline, and recordedCount those of them with a record.
+	stagedCount, recordedCount int64
+	// sharedCount counts the references to each blob after its first.
+	sharedCount int64
 }
 
 func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts referenceCounts) {
@@ -55,6 +57,12 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts 
 		counts.fileCounts[reference.Kind]++
 		for _, extent := range reference.Extents {
 			blobs = append(blobs, extent.Blob.ID)
+			if extent.Blob.Size > erasure.InlineLimit {
+				counts.stagedCount++
+				if reader.Get(keyBuilder{allocation}.makeBlobKey(extent.Blob.ID)) != nil {
+					counts.recordedCount++
+				}
+			}
 			if reference.Kind == ReferencePart {
 				counts.partBytes += extent.Length
 			}
@@ -64,27 +72,19 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts 
 	for index, blob := range blobs {
 		if index > 0 && blob == blobs[index-1] {
 			counts.sharedCount++
-		} else if !blob.IsInline() {
-			counts.stagedCount++
 		}
 	}
 	return counts
 }
 
-// countBlobRecords returns the stagedCount and sharedCount of referenceCounts, as the blob records state them.
-func countBlobRecords(reader kv.Reader, allocation cluster.AllocationID) (stagedCount, sharedCount int64) {
+// countSharedReferences returns referenceCounts.sharedCount, as the blob records state it.
+func countSharedReferences(reader kv.Reader, allocation cluster.AllocationID) (sharedCount int64) {
 	for _, value := range kv.ScanPrefix(reader, kv.MakeKey(kv.SpaceBlob, allocation, 0)) {
 		var record blobRecord
 		decodeStored(value, &record)
-		if record.referenceCount == 0 {
-			continue
-		}
-		sharedCount += int64(record.referenceCount - 1)
-		if record.isStaged {
-			stagedCount++
-		}
+		sharedCount += int64(max(record.referenceCount, 1) - 1)
 	}
-	return stagedCount, sharedCount
+	return sharedCount
 }
 
 type recordCounts struct {

@@ -9,9 +9,9 @@ import (
 
 // ScanSuccessorBlobs iterates over the blobs of the current files whose paths a version in (after, last]
 // superseded, each with the first such version. The versions must be committed and above the horizon.
-func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID, after, last uint64) iter.Seq2[uint64, cluster.UniqueID] {
+func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID, after, last uint64) iter.Seq2[uint64, Blob] {
 	keys := keyBuilder{allocation}
-	return func(yield func(uint64, cluster.UniqueID) bool) {
+	return func(yield func(uint64, Blob) bool) {
 		isVisited := map[string]bool{}
 		for version := after + 1; version <= last; version++ {
 			for _, path := range listSupersededPaths(reader, keys, version) {
@@ -21,7 +21,7 @@ func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID, after
 				isVisited[path] = true
 				file := decodeFile(reader.Get(keys.makeFileKey(path)))
 				for i := 0; file != nil && i < len(file.Extents); i++ {
-					if !yield(version, file.Extents[i].Blob.ID) {
+					if !yield(version, file.Extents[i].Blob) {
 						return
 					}
 				}

@@ -80,3 +80,20 @@ func (r *Replica) StoreSalvaged(address wire.FragmentAddress, fragment []byte) b
 	}
 	return true
 }
+
+// LacksStagedFragment reports whether address is absent, and belongs to a staged blob that the history has neither named nor aborted.
+func (r *Replica) LacksStagedFragment(address wire.FragmentAddress) bool {
+	if r.header.Installing || r.header.State.Deleted || address.Slot != r.header.Slot || address.Blob.IsInline() {
+		return false
+	}
+	return r.store.Get(MakeFragmentKey(r.allocation, address)) == nil && !IsBlobMissing(r.store, r.allocation, address.Blob) &&
+		!history.IsBlobReleased(r.store, r.allocation, address.Blob)
+}
+
+// StoreSalvagedAsStaged is StoreSalvaged for LacksStagedFragment. The upload may still be running.
+func (r *Replica) StoreSalvagedAsStaged(address wire.FragmentAddress, fragment []byte) {
+	t := r.beginTransaction()
+	t.setKey(makeBlobKey(kv.SpaceStaged, r.allocation, address.Blob), []byte{1})
+	t.setKey(MakeFragmentKey(r.allocation, address), fragment)
+	r.writeTransaction(t)
+}

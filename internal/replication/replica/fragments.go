@@ -197,8 +197,10 @@ func (r *Replica) storeMissingFragment(t *transaction, blob cluster.UniqueID, st
 	if missing.IsLacking(t.getReader(), r.allocation, wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}) {
 		missing.DamagedStripes = slices.DeleteFunc(missing.DamagedStripes, func(damaged uint32) bool { return damaged == stripe })
 		r.updateMissing(t, missing, missing.FragmentCount-1)
+		t.setKey(r.makeFragmentKey(blob, stripe), fragment)
+	} else {
+		r.storeUnlessIntact(t, blob, stripe, fragment)
 	}
-	t.setKey(r.makeFragmentKey(blob, stripe), fragment)
 	return true
 }
 
@@ -211,11 +213,11 @@ func (r *Replica) Stage(request *wire.Stage) wire.Status {
 		return wire.StatusNotMember
 	case address.Slot != r.header.Slot || !erasure.Verify(address.Blob, address.Stripe, address.Slot, request.Fragment):
 		return wire.StatusInvalid
-	case r.header.Installing:
-		return wire.StatusNotReady
-	case r.store.GetSpaceLevel() == kv.SpaceReserved, r.isLowOnSpace() && !request.Committed:
+	case r.store.GetSpaceLevel() >= kv.SpaceReserved, r.isLowOnSpace() && !request.Committed:
 		// Repair may continue while space is low, because a missing fragment keeps earlier versions from being pruned.
 		return wire.StatusNoSpace
+	case r.header.Installing:
+		return wire.StatusNotReady
 	}
 	t := r.beginTransaction()
 	if !r.storeMissingFragment(t, address.Blob, address.Stripe, request.Fragment) {
@@ -229,7 +231,7 @@ func (r *Replica) Stage(request *wire.Stage) wire.Status {
 			}
 			t.setKey(makeBlobKey(kv.SpaceStaged, r.allocation, address.Blob), []byte{1})
 		}
-		t.setKey(key, request.Fragment)
+		r.storeUnlessIntact(t, address.Blob, address.Stripe, request.Fragment)
 	}
 	r.writeTransaction(t)
 	return wire.StatusOK

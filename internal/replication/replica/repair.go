@@ -27,7 +27,7 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, i
 		return wire.StatusNotMember
 	case r.header.Installing:
 		return wire.StatusNotReady
-	case r.store.GetSpaceLevel() == kv.SpaceReserved:
+	case r.store.GetSpaceLevel() >= kv.SpaceReserved:
 		return wire.StatusNoSpace
 	}
 	t := r.beginTransaction()

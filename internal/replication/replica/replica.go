@@ -80,9 +80,15 @@ type Replica struct {
 
 // LoadReplica reads a replica from store. One that was never written is empty.
 func LoadReplica(store kv.Store, allocation cluster.AllocationID, membership Membership) *Replica {
-	r := newReplica(store, allocation, membership.Slot)
-	r.loadState()
+	r := LoadStoredReplica(store, allocation, membership.Slot)
 	r.SetMembership(membership)
+	return r
+}
+
+// LoadStoredReplica is LoadReplica without SetMembership. slot applies to a replica that was never written.
+func LoadStoredReplica(store kv.Store, allocation cluster.AllocationID, slot cluster.Slot) *Replica {
+	r := newReplica(store, allocation, slot)
+	r.loadState()
 	return r
 }
 
@@ -145,11 +151,10 @@ func ScanReplicasFrom(reader kv.Reader, start cluster.AllocationID) iter.Seq2[cl
 	}
 }
 
-// SetMembership applies a change of the map. Fragments of another slot are useless, so a new slot starts empty.
+// SetMembership applies a change of the map. A new slot starts without votes and fragments.
 func (r *Replica) SetMembership(membership Membership) {
 	if membership.Slot != r.header.Slot {
-		r.Erase()
-		r.header.Slot = membership.Slot
+		r.changeSlot(membership.Slot)
 	}
 	r.joinEpoch = membership.JoinEpoch
 	r.RaisePromiseToEpoch(max(membership.JoinEpoch, membership.HandoverEpoch))

@@ -204,7 +204,10 @@ func (r *Replica) FinishSnapshot() error {
 func (r *Replica) Erase() {
 	// A crash in between leaves an incomplete replica, which must not answer.
 	r.header, r.tail = Header{Slot: r.header.Slot, Installing: true}, nil
-	r.writeTransaction(r.beginTransaction())
+	t := r.beginTransaction()
+	r.setEarlierSlots(t, 0)
+	t.deleteKey(MakeDivergenceKey(r.allocation))
+	r.writeTransaction(t)
 	for _, space := range slices.Concat(kv.ReplicatedSpaces, []kv.Space{kv.SpaceFragment, kv.SpaceMissing, kv.SpaceStaged, kv.SpaceReplica}) {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}

@@ -136,7 +136,11 @@ func (r *Replica) checkAccept(request *wire.Accept, batches []*history.SealedBat
 	}
 	hasFragments := slices.ContainsFunc(request.Batches, func(payload wire.BatchPayload) bool { return len(payload.Fragments) > 0 })
 	switch {
-	case hasFragments && !request.Recovery && r.store.GetSpaceLevel() == kv.SpaceReserved:
+	case r.hasOutdatedExpiry(request, batches):
+		return wire.StatusSuperseded
+	case slices.ContainsFunc(batches, r.reusesBlobID):
+		return wire.StatusInvalid
+	case hasFragments && !request.Recovery && r.store.GetSpaceLevel() >= kv.SpaceReserved:
 		return wire.StatusNoSpace
 	case hasFragments && r.exceedsUndoneLimit(request), r.exceedsTailLimit(batches, request.Decided):
 		return wire.StatusBacklogged
@@ -159,8 +163,13 @@ func (r *Replica) storeBatch(t *transaction, batch *history.SealedBatch, fragmen
 		return record.Outcome
 	}
 	entry := r.mergeBatch(t, batch)
+	isRepeated := !entry.withoutFragments
 	for i, fragment := range fragments {
-		t.setKey(r.makeFragmentKey(batch.InlineBlobs[i].ID, 0), fragment)
+		if blob := batch.InlineBlobs[i].ID; isRepeated {
+			r.storeUnlessIntact(t, blob, 0, fragment)
+		} else {
+			t.setKey(r.makeFragmentKey(blob, 0), fragment)
+		}
 		entry.withoutFragments = false
 	}
 	return entry.effects.Outcome

@@ -29,7 +29,8 @@ func (m *CheckPrune) Code(c *codec.Codec) {
 type CheckPruneReply struct {
 	Committed  uint64
 	MaxHorizon uint64
-	// IsBlocked means that the version after MaxHorizon superseded a path whose current file lacks fragments.
+	// IsBlocked means that the version after MaxHorizon superseded paths whose current files lack fragments,
+	// and that repair has proved all of those files lost.
 	IsBlocked bool
 }
 
@@ -55,7 +56,7 @@ func (m *CheckStaging) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
 }
 
-// ReportLowSpace asks the group's responsible member to shorten the retention. It has no reply.
+// ReportLowSpace asks the group's responsible member to shorten the retention, and any other member to prune too. It has no reply.
 type ReportLowSpace struct{ Group cluster.GroupID }
 
 // GetKind implements Request.

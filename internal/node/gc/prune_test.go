@@ -1,0 +1,122 @@
+package gc_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+func (f *fixture) setRetention(retention time.Duration) {
+	f.applyChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: &retention}})
+}
+
+func isFragmentFetch(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+	batch, isBatch := request.(*wire.FetchBatch)
+	return (isBatch && len(batch.Fragments) > 0) || request.GetKind() == wire.KindRebuildStripes
+}
+
+func TestPruneWithOutdatedRetentionIsRefused(t *testing.T) {
+	f := newFixture(t, 20*time.Second)
+	f.overwriteFile("a", 2)
+	f.Clock.Advance(time.Second)
+	f.Nodes[responsibleNode].Node.GetRepairer().SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+	f.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return !from.IsNode() && to == responsibleNode }
+	f.setRetention(time.Hour)
+	f.requireFragmentCount(50*time.Minute, 2)
+	f.requireFragmentCount(30*time.Minute, 1)
+}
+
+func TestRefusedPruneDoesNotDelayWritesOfItsBatch(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.overwriteFile("a", 2)
+	prune := f.client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 3})
+	prune.Operation.MarkExpiry(3)
+	f.setRetention(2 * time.Hour)
+	startTime := f.Clock.GetElapsed()
+	var pruneErr error
+	f.client.Coordinator.Submit(prune, func(_ history.Result, err error) { pruneErr = err })
+	f.client.Put("b", "content")
+	require.Error(t, pruneErr)
+	require.Less(t, f.Clock.GetElapsed()-startTime, 100*time.Millisecond)
+	f.requireFragmentCount(time.Minute, 3)
+}
+
+func TestEachLostFileHasItsOwnTimeout(t *testing.T) {
+	for _, paths := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		f := newFixture(t, time.Minute)
+		f.Collection.Timeouts.LostFile = time.Hour
+		f.RestartNodes(responsibleNode)
+		f.client.Put("a", "old")
+		f.client.Put("b", "old")
+		both := f.client.MakePut("a", "new")
+		other := f.client.MakePut("b", "new")
+		both.Operation.Changes = append(both.Operation.Changes, other.Operation.Changes...)
+		both.Payloads = append(both.Payloads, other.Payloads...)
+		f.client.RequireApplied(both)
+		overwriteVersion := f.getState().Head.Version
+		f.loseFile(paths[0])
+		f.Clock.Advance(50 * time.Minute)
+		f.loseFile(paths[1])
+		f.Clock.Advance(55 * time.Minute)
+		require.Less(t, f.getState().Horizon, overwriteVersion)
+		f.requireFragmentCount(10*time.Minute, 2)
+	}
+}
+
+func TestFileWhoseStripesLackDifferentMembersIsNotLost(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.Collection.Timeouts.LostFile = time.Second
+	f.RestartNodes(responsibleNode)
+	f.Clock.Advance(time.Second)
+	f.client.Put("a", "old")
+	f.DropRequest = isFragmentFetch
+	blobs := []history.Blob{
+		f.client.StageBlob([]byte("first"), cluster.AllSlots&^0b1110), f.client.StageBlob([]byte("other"), cluster.AllSlots&^0b110000),
+	}
+	f.applyChange(history.Change{Kind: history.ChangePut, Path: "a", Content: history.Content{Size: 10, Staged: blobs}})
+	f.requireFragmentCount(5*time.Minute, 3)
+}
+
+func TestFullMembersDoNotBlockPruning(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("a", "old")
+	for _, id := range []cluster.NodeID{responsibleNode, responsibleNode + 1, 9} {
+		f.Nodes[id].Store.SetSpaceLevel(kv.SpaceExhausted)
+	}
+	f.overwriteFile("a", 3)
+	f.requireFragmentCount(time.Minute, 1)
+}
+
+func TestUploadExpiresAfterRestartWithoutUploads(t *testing.T) {
+	f := newFixture(t, history.DefaultRetention)
+	f.Collection.Timeouts.Upload = time.Hour
+	f.overwriteFile("a", 2)
+	upload := f.client.Environment.IDs.NewID()
+	f.applyChange(history.Change{Kind: history.ChangeCreateUpload, Path: "aborted", Upload: upload})
+	f.applyChange(history.Change{Kind: history.ChangeAbortUpload, Path: "aborted", Upload: upload})
+	f.Clock.Advance(2 * time.Minute)
+	f.RestartNodes(responsibleNode)
+	f.applyChange(history.Change{Kind: history.ChangeCreateUpload, Path: "idle", Upload: upload})
+	f.Clock.Advance(3 * time.Hour)
+	require.Zero(t, f.getState().UploadCount)
+}
+
+func TestRunningPartKeepsItsUploadAcrossRestart(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.Collection.Timeouts.Upload = 5 * time.Minute
+	f.RestartNodes(responsibleNode)
+	f.Clock.Advance(time.Second)
+	f.applyChange(history.Change{Kind: history.ChangeCreateUpload, Path: "a", Upload: f.client.Environment.IDs.NewID()})
+	f.client.StageBlob([]byte("part"), cluster.AllSlots)
+	f.Clock.Advance(15 * time.Minute)
+	f.RestartNodes(responsibleNode)
+	f.Clock.Advance(15 * time.Minute)
+	require.EqualValues(t, 1, f.getState().UploadCount)
+}

@@ -1,0 +1,200 @@
+package repair
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// A node erases the data of a slot that it has left only on evidence from the group's members.
+// The controllers' state may be outdated, and the node may have run on an empty disk when its slot was moved.
+
+// ErrHistoryUnknown means that the group's members lack a version that this node has committed, or have another.
+var ErrHistoryUnknown = errors.New("the members lack a version that this node has committed")
+
+// Release asks the members of Group whether they have what the node stores of Slot.
+type Release struct {
+	Transport  wire.Transport
+	Group      *cluster.Group
+	Allocation cluster.AllocationID
+	Slot       cluster.Slot
+	// Committed is the node's head. It is zero if that is unknown.
+	Committed history.Head
+	// Store has the fragments, of which the slot's member gets those that it lacks. If it is nil, that member must lack none.
+	Store kv.Store
+}
+
+// Check calls done with nil if a write quorum has the history, and the slot's member has synced each fragment that is still needed.
+func (l *Release) Check(done func(error)) {
+	members := make([]cluster.SlotHolder, cluster.MemberCount)
+	for slot, member := range l.Group.Members {
+		members[slot] = cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)}
+	}
+	CallPeers(l.Transport, members, &wire.Inspect{Allocation: l.Allocation}, func(replies []*wire.InspectReply) {
+		if err := l.checkVersions(replies); err != nil {
+			done(err)
+			return
+		}
+		l.checkHash(func(err error) {
+			if err != nil {
+				done(err)
+			} else {
+				l.checkFragments(done)
+			}
+		})
+	})
+}
+
+func (l *Release) checkVersions(replies []*wire.InspectReply) error {
+	var current, behind cluster.SlotSet
+	for slot, reply := range replies {
+		switch {
+		case reply == nil || reply.Status != wire.StatusOK:
+		case reply.Committed.Version >= l.Committed.Version:
+			current.Add(cluster.Slot(slot))
+		case reply.Voting && reply.TentativeBatches == 0:
+			behind.Add(cluster.Slot(slot))
+		}
+	}
+	if behind.Count() >= cluster.DataCount {
+		return fmt.Errorf("%w: version %d of allocation %v", ErrHistoryUnknown, l.Committed.Version, l.Allocation)
+	}
+	if current.Count() < cluster.WriteQuorum || !current.Has(l.Slot) {
+		return fmt.Errorf("only the slots %010b confirm version %d of allocation %v", current, l.Committed.Version, l.Allocation)
+	}
+	return nil
+}
+
+func (l *Release) callSuccessor(request wire.Request, reply codec.Value, status *wire.Status, done func(error)) {
+	l.Transport.Call(l.Group.Members[l.Slot].Node, wire.ClassRepair, request, reply, func(err error) { done(wire.GetReplyError(*status, err)) })
+}
+
+// checkHash detects members that have written other batches up to the node's version. It stores that
+// finding, because it cannot be repeated once they have pruned the version.
+func (l *Release) checkHash(done func(error)) {
+	if l.Committed.Version == 0 {
+		done(nil)
+		return
+	}
+	request, reply := &wire.FetchHistory{Allocation: l.Allocation, After: l.Committed.Version - 1, MaxBatches: 1}, &wire.FetchHistoryReply{}
+	l.callSuccessor(request, reply, &reply.Status, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		key := replica.MakeDivergenceKey(l.Allocation)
+		isRecorded := bytes.Equal(l.Store.Get(key), l.Committed.Hash[:])
+		hasBatch := len(reply.Batches) > 0
+		if (hasBatch && sha256.Sum256(reply.Batches[0]) == l.Committed.Hash) || (reply.Pruned && !isRecorded) {
+			done(nil)
+			return
+		}
+		if hasBatch && !isRecorded {
+			l.Store.Write([]kv.Mutation{{Key: key, Value: l.Committed.Hash[:]}})
+		}
+		done(fmt.Errorf("%w: version %d of allocation %v", ErrHistoryUnknown, l.Committed.Version, l.Allocation))
+	})
+}
+
+func (l *Release) checkFragments(done func(error)) {
+	request, reply := &wire.CheckStripes{Allocation: l.Allocation, Epoch: l.Group.Epoch, Decided: l.Committed}, &wire.CheckStripesReply{}
+	l.callSuccessor(request, reply, &reply.Status, func(err error) {
+		switch {
+		case err != nil || reply.IsHeld(0):
+			done(err)
+		case l.Store == nil:
+			done(fmt.Errorf("the member of slot %d lacks fragments of allocation %v", l.Slot, l.Allocation))
+		default:
+			l.offerFragments(kv.MakeKey(kv.SpaceFragment, l.Allocation, 0), done)
+		}
+	})
+}
+
+// offerFragments gives the slot's member the fragments that it lacks, from the key start on.
+func (l *Release) offerFragments(start []byte, done func(error)) {
+	request, reply := &wire.CheckStripes{Allocation: l.Allocation, Epoch: l.Group.Epoch}, &wire.CheckStripesReply{}
+	for key := range kv.ScanRange(l.Store, start, kv.GetPrefixEnd(kv.MakeKey(kv.SpaceFragment, l.Allocation, 0))) {
+		if _, address := replica.ParseFragmentKey(key); address.Slot == l.Slot {
+			request.Ranges = append(request.Ranges, wire.StripeRange{Blob: history.Blob{ID: address.Blob}, First: address.Stripe, Count: 1})
+			start = append(bytes.Clone(key), 0)
+		}
+		if len(request.Ranges) == wire.MaxCheckedRanges {
+			break
+		}
+	}
+	if len(request.Ranges) == 0 {
+		done(nil)
+		return
+	}
+	var sendFrom func(index int, err error)
+	sendFrom = func(index int, err error) {
+		for index < len(request.Ranges) && reply.IsHeld(index) {
+			index++
+		}
+		switch {
+		case err != nil:
+			done(err)
+		case index == len(request.Ranges):
+			l.offerFragments(start, done)
+		default:
+			l.sendFragment(request.Ranges[index], func(err error) { sendFrom(index+1, err) })
+		}
+	}
+	l.callSuccessor(request, reply, &reply.Status, func(err error) { sendFrom(0, err) })
+}
+
+func (l *Release) sendFragment(stripe wire.StripeRange, done func(error)) {
+	address := wire.FragmentAddress{Blob: stripe.Blob.ID, Stripe: stripe.First, Slot: l.Slot}
+	fragment, err := replica.ReadFragment(l.Store, l.Allocation, address)
+	if err != nil {
+		if !kv.MayBeIntact(err) {
+			err = nil
+		}
+		done(err)
+		return
+	}
+	request := &wire.Stage{Allocation: l.Allocation, Epoch: l.Group.Epoch, Address: address, Fragment: fragment, Committed: true}
+	reply := &wire.StatusReply{}
+	l.callSuccessor(request, reply, &reply.Status, func(err error) {
+		if reply.Status == wire.StatusBehind {
+			// The history has released the blob, or has never named it.
+			err = nil
+		}
+		done(err)
+	})
+}
+
+// ObserveSlotChange schedules the erasure of the fragments that a replica has of its earlier slots.
+func (r *Repairer) ObserveSlotChange(allocation cluster.AllocationID) { r.releases.add(allocation, 0) }
+
+// runRelease erases the fragments of one earlier slot.
+func (r *Repairer) runRelease(allocation cluster.AllocationID, done func(outcome)) {
+	group, _ := r.findMembership(allocation.Group)
+	slots := slices.Collect(replica.LoadEarlierSlots(r.Store, allocation).All())
+	if len(slots) == 0 {
+		done(outcomeFinished)
+		return
+	}
+	release := &Release{Transport: r.Environment.Transport, Group: group, Allocation: allocation, Slot: slots[0], Store: r.Store}
+	r.replicas.WithReplica(allocation, func(locked *replica.Replica) { release.Committed = Summarize(locked.GetHeader()).Committed })
+	if group == nil || release.Committed.Version == 0 {
+		done(outcomeFailed)
+		return
+	}
+	release.Check(func(err error) {
+		if err != nil || !r.replicas.RewriteReplica(allocation, func(locked *replica.Replica) { locked.EraseEarlierSlot(slots[0]) }) {
+			done(outcomeFailed)
+		} else {
+			done(repeatAfter(0))
+		}
+	})
+}

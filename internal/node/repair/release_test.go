@@ -1,0 +1,106 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+// checkRelease asks the present members about the data that node id has of slot.
+func checkRelease(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID, head history.Head) (err error) {
+	node, isDone := c.Nodes[id], false
+	release := repair.Release{
+		Transport: node.Process, Group: c.Group, Allocation: allocation, Slot: cluster.Slot(id - 1), Committed: head, Store: node.Store,
+	}
+	release.Check(func(result error) { err, isDone = result, true })
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
+	return err
+}
+
+func TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease(t *testing.T) {
+	c, client := startCluster(t)
+	dropKinds(c, wire.KindFetchBatch)
+	content := []byte("content")
+	blob := client.PutStaged("file", content, 0b111111)
+	c.Clock.Advance(time.Second)
+	head := c.Inspect(1, client.Allocation).Committed
+	c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
+	c.ChangeGroup(func(group *cluster.Group) { group.Former = nil })
+	require.Error(t, checkRelease(t, c, 1, client.Allocation, head), "the successor has no history yet")
+
+	c.DropRequest = nil
+	c.Clock.Advance(time.Minute)
+	require.NotEmpty(t, c.Nodes[11].Node.GetRepairer().GetUnrebuildableFiles())
+	require.NoError(t, checkRelease(t, c, 1, client.Allocation, head))
+	client.RequireFragments(0, blob, content)
+	c.RequireConverged(time.Minute)
+}
+
+func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.Clock.Advance(time.Second)
+	head := history.Head{Version: 3, Hash: history.Hash{1}}
+	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members are behind")
+	for range 3 {
+		client.Put("file", "other")
+	}
+	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members have another batch")
+	pruneWithoutNode(c, client)
+	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members have pruned that batch")
+}
+
+func TestChangeOfEverySlotKeepsFiles(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	blob := client.GetBlob("file")
+	c.RequireConverged(time.Second)
+	// Controllers with an outdated state can issue the group's ID again, with the nodes in another order.
+	c.ChangeGroup(func(group *cluster.Group) { slices.Reverse(group.Members[:]) })
+	for id := cluster.NodeID(1); id <= cluster.MemberCount; id++ {
+		c.Inspect(id, client.Allocation)
+	}
+	c.RequireConverged(time.Minute)
+	require.Equal(t, "content", c.NewClient(client.Allocation).Get("file"))
+	require.Nil(t, c.Nodes[1].Store.Get(replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: blob.ID})))
+}
+
+func TestNoFileIsNamedAsLostDuringSalvage(t *testing.T) {
+	c, client := startCluster(t)
+	resume := c.Nodes[10].Node.GetRepairer().SuspendLossProofs()
+	client.PutStaged("file", []byte("content"), 0b11111)
+	c.Clock.Advance(time.Minute)
+	for id, node := range c.Nodes {
+		require.Empty(t, node.Node.GetRepairer().GetUnrebuildableFiles(), "node ID %d", id)
+	}
+	resume()
+	c.Clock.Advance(time.Minute)
+	require.Len(t, c.Nodes[9].Node.GetRepairer().GetUnrebuildableFiles(), 1)
+}
+
+func TestSalvagedFragmentOfRunningUploadIsStaged(t *testing.T) {
+	c, client := startCluster(t)
+	content := []byte("content")
+	blob := client.StageBlob(content, 0b111110)
+	address := wire.FragmentAddress{Blob: blob.ID}
+	c.Nodes[1].Node.WithReplica(client.Allocation, func(locked *replica.Replica) {
+		require.True(t, locked.LacksStagedFragment(address))
+		locked.StoreSalvagedAsStaged(address, erasure.Encode(blob.ID, 0, content)[0])
+	})
+	require.True(t, replica.IsBlobStaged(c.Nodes[1].Store, client.Allocation, blob.ID))
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeAbortBlob, Blob: blob.ID}))
+	c.Clock.Advance(time.Second)
+	require.Nil(t, c.Nodes[1].Store.Get(replica.MakeFragmentKey(client.Allocation, address)))
+	c.Nodes[1].Node.WithReplica(client.Allocation, func(locked *replica.Replica) { require.False(t, locked.LacksStagedFragment(address)) })
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
+
+// The last bytes of the keys in kv.SpaceCollection that belong to the replica.
+const (
+	tagEarlierSlots = 's'
+	tagDivergence   = 'd'
+)
+
+func makeCollectionKey(allocation cluster.AllocationID, tag byte) []byte {
+	return append(kv.MakeKey(kv.SpaceCollection, allocation, 1), tag)
+}
+
+// MakeDivergenceKey returns the key for the hash of a committed head that the group's members are known to lack. Erase deletes it.
+func MakeDivergenceKey(allocation cluster.AllocationID) []byte {
+	return makeCollectionKey(allocation, tagDivergence)
+}
+
+// LoadEarlierSlots returns the slots, other than the replica's own, of which it may still store fragments.
+func LoadEarlierSlots(reader kv.Reader, allocation cluster.AllocationID) cluster.SlotSet {
+	if value := reader.Get(makeCollectionKey(allocation, tagEarlierSlots)); value != nil {
+		return cluster.SlotSet(binary.BigEndian.Uint16(value))
+	}
+	return 0
+}
+
+// ListReplicasWithEarlierSlots returns the allocations for which LoadEarlierSlots is not empty.
+func ListReplicasWithEarlierSlots(reader kv.Reader) (allocations []cluster.AllocationID) {
+	for key := range kv.ScanPrefix(reader, []byte{byte(kv.SpaceCollection)}) {
+		if key[kv.PrefixLength] == tagEarlierSlots {
+			allocations = append(allocations, cluster.ParseAllocationKey(key[1:]))
+		}
+	}
+	return allocations
+}
+
+func (r *Replica) setEarlierSlots(t *transaction, slots cluster.SlotSet) {
+	var value []byte
+	if slots != 0 {
+		value = binary.BigEndian.AppendUint16(nil, uint16(slots))
+	}
+	t.setKey(makeCollectionKey(r.allocation, tagEarlierSlots), value)
+}
+
+// changeSlot drops the votes of the earlier slot. It keeps the committed history and that slot's
+// fragments, because only the map says that another node has them.
+func (r *Replica) changeSlot(slot cluster.Slot) {
+	if r.GetCommitted().Version == 0 {
+		r.Erase()
+		r.header.Slot = slot
+		return
+	}
+	t, wasInstalling := r.beginTransaction(), r.header.Installing
+	r.setEarlierSlots(t, (LoadEarlierSlots(r.store, r.allocation)|1<<r.header.Slot)&^(1<<slot))
+	r.undoTail(t, r.GetCommitted().Version+1)
+	// The records of missing fragments are incomplete until FinishSnapshot, also after a crash.
+	r.header = Header{Slot: slot, Promised: r.header.Promised, State: r.header.State, Installing: true}
+	r.isTruncated = false
+	r.writeTransaction(t)
+	for _, space := range []kv.Space{kv.SpaceMissing, kv.SpaceStaged} {
+		r.deleteKeys(space, func([]byte) bool { return true })
+	}
+	if !wasInstalling {
+		_ = r.FinishSnapshot() // A truncated replica stays incomplete, and gets a snapshot.
+	}
+}
+
+// EraseEarlierSlot deletes the fragments of one of LoadEarlierSlots.
+func (r *Replica) EraseEarlierSlot(slot cluster.Slot) {
+	slots := LoadEarlierSlots(r.store, r.allocation)
+	if !slots.Has(slot) {
+		return
+	}
+	r.deleteKeys(kv.SpaceFragment, func(key []byte) bool {
+		_, address := ParseFragmentKey(key)
+		return address.Slot == slot
+	})
+	t := r.beginTransaction()
+	r.setEarlierSlots(t, slots&^(1<<slot))
+	r.writeTransaction(t)
+}
