@@ -43,6 +43,8 @@ func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 		state = pausedDescription
 	} else if status.CountItems() > 0 {
 		state = "running"
+	} else if len(status.DownNodes) > 0 {
+		state = "unknown, because some nodes are not counted"
 	}
 	fmt.Fprintf(output, "repair:\t%s\n", state)
 	fmt.Fprintf(output, "backlog:\t%d lagging allocations, %d joining allocations, %d missing fragments\n",

@@ -20,7 +20,7 @@ func newScrubCommand() *cobra.Command {
 		Use:   "scrub",
 		Short: "Verify every stored fragment now, and replace the damaged ones",
 		Long: "Verify every stored fragment now, and replace the damaged ones. 'ostraka repair status' shows the progress.\n" +
-			"With --wait, the exit code is 1 if a file cannot be rebuilt, a node is down or cannot open its files, or repair is paused.",
+			"With --wait, the exit code is 1 if a fragment cannot be rebuilt, a node is down or cannot open its files, or repair is paused.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return useClient(command, func(connection *client.Client) error {
@@ -51,6 +51,8 @@ func checkScrubResult(status *client.RepairStatus) error {
 		return fmt.Errorf("these nodes are down, and scrub when they return: %s", strings.Join(status.DownNodes, " "))
 	case len(status.NodesWithMissingFiles) > 0:
 		return fmt.Errorf("these nodes have deleted or inaccessible files: %s", strings.Join(status.NodesWithMissingFiles, " "))
+	case status.Scrub.UnreplacedFragments > 0:
+		return fmt.Errorf("fragments that could not be replaced: %d; `ostraka status` names the cause", status.Scrub.UnreplacedFragments)
 	default:
 		return nil
 	}

@@ -6,6 +6,7 @@ package pebblestore
 import (
 	"bytes"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -179,3 +180,6 @@ func (i iterator) Close() { checkError(i.Iterator.Close()) }
 type snapshot struct{ reader }
 
 func (s snapshot) Close() { checkError(s.source.Close()) }
+
+// GetMetadataBudget implements kv.Store.
+func (*Store) GetMetadataBudget() int64 { return math.MaxInt64 }

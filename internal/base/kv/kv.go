@@ -58,7 +58,7 @@ const (
 	SpaceLow
 	// SpaceReserved leaves the remainder for deletes, recovery and compaction.
 	SpaceReserved
-	// SpaceExhausted leaves the remainder for prunes, settings, deletions of allocations, recovery and compaction.
+	// SpaceExhausted also refuses the records of new files, so the member falls behind.
 	SpaceExhausted
 )
 
@@ -102,6 +102,8 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// GetSpaceLevel is cheap enough to call for each request.
 	GetSpaceLevel() SpaceLevel
+	// GetMetadataBudget returns the bytes of keys and values that can be written while enough remains to free space. It is as cheap.
+	GetMetadataBudget() int64
 	// GetCachedView returns the same store, except that a read panics with ErrUncached instead of waiting
 	// for the disk. So do the reads of its iterators and snapshots. Use it inside TryCached.
 	GetCachedView() Store

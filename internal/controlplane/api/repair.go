@@ -21,11 +21,13 @@ type RepairBacklog struct {
 	JoiningAllocations int `json:"joining_allocations"`
 	// MissingFragments rises while lagging allocations catch up, because their history names the fragments.
 	MissingFragments int `json:"missing_fragments"`
+	// UnverifiedGroups counts the groups that a node has yet to compare with their other members.
+	UnverifiedGroups int `json:"unverified_groups,omitempty"`
 }
 
 // CountItems returns the sum of the fields.
 func (b *RepairBacklog) CountItems() int {
-	return b.LaggingAllocations + b.JoiningAllocations + b.MissingFragments
+	return b.LaggingAllocations + b.JoiningAllocations + b.MissingFragments + b.UnverifiedGroups
 }
 
 // RepairReport is the background work of one node.
@@ -49,6 +51,8 @@ type ScrubReport struct {
 type ScrubCounts struct {
 	CheckedFragments uint64 `json:"checked_fragments"`
 	DamagedFragments uint64 `json:"damaged_fragments"`
+	// UnreplacedFragments are damaged or absent, and their rebuild keeps failing.
+	UnreplacedFragments uint64 `json:"unreplaced_fragments,omitempty"`
 }
 
 // ScrubStatus sums the running pass, or else the last one, of each node.

@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -14,8 +17,8 @@ const (
 	comparisonRetryDelay = time.Second
 	// loadedPageLength bounds the batches of a background page under load, and so the length of a burst.
 	loadedPageLength = 32
-	// maxCopyLength batches are copied under one lock of the replica. A request that waits for it delays its whole connection.
-	maxCopyLength = 16
+	// maxCopyLength batches are copied under one lock of the replica. A small batch may rename 100,000 files, while requests wait.
+	maxCopyLength = 1
 	// metadataBacklogLength is the number of pending catch-ups above which comparisons wait.
 	metadataBacklogLength = 256
 )
@@ -197,7 +200,11 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 	if err != nil {
 		return err
 	}
+	freesSpace := sync.OnceValue(func() bool { return hasPrune(reply.Batches) })
 	for batches := range slices.Chunk(reply.Batches, maxCopyLength) {
+		if c.repairer.Store.GetSpaceLevel() == kv.SpaceExhausted && !freesSpace() {
+			return wire.ErrNoSpace
+		}
 		err = ApplyToReplica(c.repairer.replicas, c.allocation, nil, func(replica *replica.Replica) error {
 			if replica.GetHeader().Installing {
 				return nil
@@ -205,7 +212,9 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 			return replica.CopyCommitted(batches)
 		})
 		if err != nil {
-			c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
+			if !errors.Is(err, wire.ErrNoSpace) {
+				c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
+			}
 			return err
 		}
 	}
@@ -218,6 +227,8 @@ func (c *catchUp) handlePage(reply *wire.FetchHistoryReply, err error) {
 	switch {
 	case err == nil && len(reply.Batches) > 0:
 		c.takeStep(reply.Committed)
+	case errors.Is(err, wire.ErrNoSpace):
+		c.skipToDeletion()
 	case err == nil && reply.Pruned:
 		c.awaitSnapshot(c.peers[0].Node)
 	default:

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +11,10 @@ import (
 // Backlog is a node's pending background work.
 type Backlog struct {
 	LaggingCount, JoiningCount, MissingFragmentCount int
+	// UnverifiedGroupCount groups may have further work that the node does not know yet.
+	UnverifiedGroupCount int
+	// StalledFragmentCount of the missing fragments are in allocations whose rebuild keeps failing.
+	StalledFragmentCount uint64
 	// ItemRate is the recent number of finished catch-ups, admissions and fragments each second.
 	ItemRate float64
 	// Share is the part of one core that the throttle allows, or 0 if it does not limit the work.
@@ -17,11 +23,25 @@ type Backlog struct {
 
 // GetBacklog reads only memory.
 func (r *Repairer) GetBacklog() Backlog {
+	// Work moves from the group queues to the allocation queues and then into the inventory, so this order overlooks none.
+	unverifiedCount := 0
+	for _, group := range r.Catalog.GetGroups() {
+		if !r.isStarted(group) || r.listings.hasTask(group.ID) || r.comparisons.hasTask(group.ID) {
+			unverifiedCount++
+		}
+	}
 	backlog := Backlog{
-		JoiningCount: r.admissions.countTasks(), LaggingCount: len(r.findLaggingAllocations()),
+		UnverifiedGroupCount: unverifiedCount,
+		JoiningCount:         r.admissions.countTasks(), LaggingCount: len(r.findLaggingAllocations()),
 		ItemRate: r.progress.getRate(r.Environment.Clock.GetElapsed()), Share: r.throttle.getShare(),
 	}
 	r.visitAllEntries(func(entry *inventoryEntry) { backlog.MissingFragmentCount += int(entry.missingFragments) })
+	r.mutex.Lock()
+	stalled := slices.Collect(maps.Keys(r.stalledRebuilds))
+	r.mutex.Unlock()
+	for _, allocation := range stalled {
+		backlog.StalledFragmentCount += r.inventory.getEntry(allocation).missingFragments
+	}
 	return backlog
 }
 

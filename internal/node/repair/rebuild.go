@@ -40,7 +40,7 @@ type rebuildState struct {
 	hasSeenLoss bool
 	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
 	hasNewWork bool
-	// hasFailedPass is the result of the last pass, for other tasks to read.
+	// hasFailedPass is the result of the last pass, for other tasks to read. A pass that ended for lack of sources does not count.
 	hasFailedPass atomic.Bool
 }
 
@@ -56,6 +56,8 @@ type rebuildPass struct {
 	// suspects are the blobs that seem lost. After a complete pass, a lossProof turns them into lostBlobs.
 	suspects  []suspectBlob
 	lostBlobs []lostBlob
+	// lacksSources means that the pass has ended early, because too many sources are down.
+	lacksSources bool
 	// isUndecided means that the proof failed, because the node could not catch up.
 	isUndecided bool
 }
@@ -138,7 +140,9 @@ func (r *Repairer) loadRebuildState(allocation cluster.AllocationID, isNeeded bo
 func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState, version uint64, now time.Duration) time.Duration {
 	pass, isComplete := state.pass, state.pass.minVersion == 0
 	state.pass = nil
-	state.hasFailedPass.Store(pass.hasFailed || !isComplete)
+	if isComplete {
+		state.hasFailedPass.Store(pass.hasFailed && !pass.lacksSources)
+	}
 	if len(pass.lostBlobs) > 0 && !state.hasSeenLoss {
 		// Earlier failures had other causes. A file is named only if a further pass agrees, since fragments may be in transit.
 		state.failureCount, state.hasSeenLoss = 0, true
@@ -180,7 +184,7 @@ func (r *Repairer) rebuildNextStripes(
 		})
 	}
 	if snapshot == nil {
-		pass.isScanned, pass.hasFailed = true, true
+		pass.isScanned, pass.hasFailed, pass.lacksSources = true, true, true
 	} else {
 		fetch.stripes, byteCount = pass.scanStripes(snapshot, allocation, slot, limits)
 		snapshot.Close()

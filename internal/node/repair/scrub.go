@@ -146,6 +146,12 @@ func (r *Repairer) runScrub(_ struct{}, done func(outcome)) {
 	}
 	if state.IsRunning && s.allocations == nil {
 		s.allocations = r.listAllocationsFrom(state.cursor.allocation)
+		// A pass that a restart has interrupted still waits for the repairs that it requested before.
+		r.visitAllEntries(func(entry *inventoryEntry) {
+			if entry.missingFragments > 0 && entry.allocation.Compare(state.cursor.allocation) < 0 {
+				s.incomplete = append(s.incomplete, entry.allocation)
+			}
+		})
 	}
 	switch {
 	case !state.IsRunning:

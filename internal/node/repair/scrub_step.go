@@ -82,7 +82,9 @@ func (s *scrubStep) scrubAllocation() bool {
 
 func (s *scrubStep) scrubExtents(extents []history.Extent) bool {
 	for cursor := &s.cursor; int(cursor.extent) < len(extents); cursor.extent, cursor.stripe = cursor.extent+1, 0 {
-		for blob := extents[cursor.extent].Blob; cursor.stripe < erasure.CountStripes(blob.Size); cursor.stripe++ {
+		extent := &extents[cursor.extent]
+		cursor.stripe = max(cursor.stripe, erasure.CountStripes(extent.Offset+1)-1)
+		for blob := extent.Blob; cursor.stripe < erasure.CountStripes(extent.Offset+extent.Length); cursor.stripe++ {
 			if s.cost >= burstCost {
 				return false
 			}

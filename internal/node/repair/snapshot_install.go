@@ -171,6 +171,9 @@ func getPageCost(reply *wire.FetchSnapshotReply) time.Duration {
 }
 
 func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, isFirst bool) error {
+	if err := replica.CheckPageFits(&reply.State, reply.Page, isFirst); err != nil {
+		return err
+	}
 	if isFirst && !replica.BeginSnapshot(reply.State) {
 		return errSnapshotRefused
 	}

@@ -40,6 +40,12 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 	handleBulkFetch := newBulkFetchHandler(s.node, sender)
 	return func(kind wire.Kind, payload []byte, responder rpc.Responder) {
 		s.requestCounts[kind].Add(1)
+		// A vote or a fragment would wait for its sync, and its sender would see only a timeout.
+		needsSync := kind == wire.KindPrepare || kind == wire.KindAccept || kind == wire.KindStage
+		if needsSync && s.disk.store.GetLogStall() != nil {
+			responder.Reply(wire.GetMessage(kind).MakeRefusal(wire.StatusNoSpace))
+			return
+		}
 		// These two waits are the backpressure of bulk transfers, which have their own connections.
 		if kind == wire.KindStage {
 			s.disk.store.WaitForUploadCapacity(len(payload))

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -13,6 +15,8 @@ var (
 	incarnationKey    = append([]byte{byte(kv.SpaceNode)}, "incarnation"...)
 	fragmentKeyLength = len(replica.MakeFragmentKey(cluster.AllocationID{}, wire.FragmentAddress{}))
 )
+
+const stallCheckInterval = 100 * time.Millisecond
 
 // disk owns the node's active store, and implements api.Disk.
 type disk struct {
@@ -43,12 +47,32 @@ func (d *disk) close() error {
 	return store.Close()
 }
 
-// flush returns once all earlier writes are durable.
-func (d *disk) flush() {
+// startFlush returns a channel that is closed once all earlier writes are durable.
+func (d *disk) startFlush() <-chan struct{} {
 	synced := make(chan struct{})
 	// An empty write stores nothing, and returns the position of the last write.
 	d.store.AfterSync(d.store.Write(nil), func() { close(synced) })
-	<-synced
+	return synced
+}
+
+// flush returns once all earlier writes are durable.
+func (d *disk) flush() { <-d.startFlush() }
+
+// tryFlush is flush, but returns the cause as soon as the log waits for an exhausted resource.
+func (d *disk) tryFlush() error {
+	if err := d.store.GetLogStall(); err != nil {
+		return err
+	}
+	for synced := d.startFlush(); ; {
+		select {
+		case <-synced:
+			return nil
+		case <-time.After(stallCheckInterval):
+		}
+		if err := d.store.GetLogStall(); err != nil {
+			return err
+		}
+	}
 }
 
 // GetSyncedPosition implements api.Disk.

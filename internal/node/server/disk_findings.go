@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	findingStoreSetAside    api.FindingKind = "store_set_aside"
-	findingForeignStore     api.FindingKind = "foreign_store"
-	findingFragmentsDamaged api.FindingKind = "fragments_damaged"
-	findingReadsFailing     api.FindingKind = "reads_failing"
+	findingStoreSetAside     api.FindingKind = "store_set_aside"
+	findingForeignStore      api.FindingKind = "foreign_store"
+	findingFragmentsDamaged  api.FindingKind = "fragments_damaged"
+	findingReadsFailing      api.FindingKind = "reads_failing"
+	findingResourceExhausted api.FindingKind = "resource_exhausted"
 
 	// The status names a failed read for this long.
 	damageReportDuration    = 24 * time.Hour
@@ -28,6 +29,13 @@ func (s *server) listDiskFindings(filesErr error) (findings []api.Finding) {
 			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("files of its store are deleted or inaccessible, so it does not count toward redundancy: %q", filesErr),
 			NextStep:    "restore the mount or the permissions; if the files are deleted, drain it, or restart one such node at a time",
+		})
+	}
+	if err := s.disk.store.GetExhaustion(); err != nil {
+		findings = append(findings, api.Finding{
+			Kind: findingResourceExhausted, Severity: api.HealthDegraded,
+			Description: fmt.Sprintf("its store waits for a resource: %q", err),
+			NextStep:    "free space or inodes on its filesystem, or raise its descriptor limit; it then continues by itself",
 		})
 	}
 	failures := s.node.GetRepairer().GetReadFailures()

@@ -24,6 +24,9 @@ func (s *server) register(ctx context.Context) (err error) {
 	for {
 		hasBetterStore, err := s.openAndConnect(ctx)
 		if !hasBetterStore {
+			if err == nil {
+				s.disk.store.FinishStartup()
+			}
 			if err == nil && s.control.LostState {
 				config.Logger.Warn("the data directory is empty or old; the node rejoins its groups and rebuilds its data")
 			}

@@ -15,11 +15,14 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 	scrub, backlog := repairer.GetScrubStatus(), repairer.GetBacklog()
 	report.Scrub = api.ScrubReport{
 		IsRunning: scrub.IsRunning, Serial: scrub.Serial,
-		ScrubCounts: api.ScrubCounts{CheckedFragments: scrub.CheckedCount, DamagedFragments: scrub.DamagedCount},
+		ScrubCounts: api.ScrubCounts{
+			CheckedFragments: scrub.CheckedCount, DamagedFragments: scrub.DamagedCount, UnreplacedFragments: backlog.StalledFragmentCount,
+		},
 	}
 	report.Repair = api.RepairReport{
 		RepairBacklog: api.RepairBacklog{
 			LaggingAllocations: backlog.LaggingCount, JoiningAllocations: backlog.JoiningCount, MissingFragments: backlog.MissingFragmentCount,
+			UnverifiedGroups: backlog.UnverifiedGroupCount,
 		},
 		ItemsPerSecond: backlog.ItemRate,
 		ThrottleShare:  backlog.Share,

@@ -154,7 +154,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.node.GetRepairer().Close()
 	s.node.GetCollector().Flush()
 	// The final report makes a copy of the disk from just before the shutdown count as old.
-	s.disk.flush()
+	_ = s.disk.tryFlush() // A log that waits for space has acknowledged none of these writes.
 	s.control.NotifyPosition(s.disk.GetSyncedPosition())
 	return err
 }

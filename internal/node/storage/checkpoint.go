@@ -128,7 +128,7 @@ func (s *Store) ingestFrozenMemtable() error {
 		return err
 	}
 	changes := s.computeLiveByteChanges(frozen)
-	err := retryWhileDiskFull(s.waitForSpace, func() error {
+	err := s.indexStall.retryOperation(func() error {
 		return s.index.ingestTable(func(add func(key, value []byte)) {
 			c.addStateEntries(changes, add)
 			for item := range frozen.scanEntries(nil, nil) {
@@ -143,10 +143,12 @@ func (s *Store) ingestFrozenMemtable() error {
 	}
 	c.advanceState(changes)
 	s.publishKeys(frozen)
+	s.GetUsage() // The samples must count the new table before they stop counting its memtable.
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memtables = memtableStack{s.memtables[0]}
+	s.sampleMemtableSize()
 	s.generation++
 	return nil
 }

@@ -85,12 +85,12 @@ func (l *commitLog) commitPending() {
 // commitTaken commits l.committing with blocking system calls. next is the address of the following frame.
 func (l *commitLog) commitTaken(next address, segmentSize int64) {
 	f := &l.committing
-	err := l.writer.zeroFillAfter(f, segmentSize)
+	err := l.writer.prepareFrame(f, segmentSize)
 	if err == nil {
 		err = l.writer.commitFrame(f)
 	}
 	if err == nil && next != f.getEnd() {
-		err = l.writer.createSegment(next.getSegment())
+		err = l.writer.rotateSegment(next.getSegment())
 	}
 	l.finishCommit(0, err)
 }

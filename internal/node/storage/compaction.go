@@ -30,7 +30,12 @@ var (
 	busyPolicy     = compactionPolicy{maxLiveFraction: 0.35, pauseFactor: 3}
 	quietPolicy    = compactionPolicy{maxLiveFraction: 0.8, pauseFactor: 1, includesActive: true}
 	lowSpacePolicy = compactionPolicy{maxLiveFraction: 0.9, includesActive: true}
+	// fullPolicy copies up to 49 bytes for each that it frees.
+	fullPolicy = compactionPolicy{maxLiveFraction: 0.98, includesActive: true}
 )
+
+// lowSpaceReserveCount is the available space, in reserves, from which lowSpacePolicy applies. Saves are refused only at two.
+const lowSpaceReserveCount = 4
 
 type compactor struct {
 	wakeup    chan struct{}
@@ -56,6 +61,8 @@ func (u segmentUsage) getLiveFraction() float64 {
 func (s *Store) choosePolicy() compactionPolicy {
 	switch {
 	case s.GetSpaceLevel() != kv.SpaceAvailable:
+		return fullPolicy
+	case s.getSampledUsage().Available < lowSpaceReserveCount*s.getReserveSize():
 		return lowSpacePolicy
 	case s.isQuiet.Load():
 		return quietPolicy
@@ -80,6 +87,10 @@ func (s *Store) compactSegments(getPolicy func() compactionPolicy) error {
 		return time.Since(attemptTime) >= s.options.limits.relocationRetryDelay
 	})
 	if getPolicy().includesActive {
+		// The rotation and its checkpoint may need the space of the segments that are dead already.
+		if _, err := s.removeDeadSegments(getPolicy()); err != nil {
+			return err
+		}
 		if err := s.rotateSparseSegment(getPolicy()); err != nil {
 			return err
 		}
@@ -118,7 +129,7 @@ func (s *Store) getMinReclaimedBytes() int64 {
 // rotateSparseSegment closes the active log segment if it is worth rewriting.
 func (s *Store) rotateSparseSegment(policy compactionPolicy) error {
 	// A rotation raises the synced position, which must not move before the first write.
-	if _, end := s.log.getPendingRange(); end == s.openedPosition {
+	if _, end := s.log.getPendingRange(); end == s.openedPosition || s.isFilesystemFull() {
 		return nil
 	}
 	s.checkpointer.stateMutex.Lock()
@@ -177,11 +188,15 @@ func (s *Store) chooseVictims(closed []segmentUsage, policy compactionPolicy) (v
 		return isDense || !s.compactor.attempted[usage.id].IsZero()
 	})
 	slices.SortFunc(closed, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
+	if policy == fullPolicy {
+		// The free space may hold only one victim.
+		minReclaimedBytes /= 16
+	}
 	var liveBytes, deadBytes int64
 	for _, usage := range closed {
 		isFull := deadBytes > minReclaimedBytes && (liveBytes >= packSize || len(victims) >= maxVictimCount)
 		// The pack must leave disk space for the checkpoint that makes the victims dead.
-		if isFull || liveBytes+usage.liveBytes > s.space.freeBytes.Load()/2 {
+		if isFull || liveBytes+usage.liveBytes > s.getFilesystemFreeBytes()/2 {
 			break
 		}
 		victims = append(victims, usage.segment)

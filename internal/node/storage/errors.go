@@ -48,9 +48,12 @@ func classifyFragmentError(err error) error {
 // IsDamage reports whether err is about the stored state or its device, and not about the process's environment.
 func IsDamage(err error) bool { return errors.Is(err, ErrLostState) || errors.Is(err, ErrUnreadable) }
 
-// isDeviceError includes EBADMSG, which ext4 and XFS return for a wrong checksum.
+// errnoUnclean is Linux's EUCLEAN, which package syscall lacks on other systems.
+const errnoUnclean syscall.Errno = 117
+
+// isDeviceError includes the errors of damaged filesystem metadata: EBADMSG on ext4, and EUCLEAN on ext4 and XFS.
 func isDeviceError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errnoUnclean)
 }
 
 // isEnvironmentError reports whether a read failed on something other than the data or the device, such as permissions or descriptors.

@@ -13,11 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/picoleta/ostraka/internal/base/resource"
 )
 
 const (
 	blockCacheSize  = 96 << 20
 	bloomBitsPerKey = 10
+	maxOpenTables   = 1000
 	// maxLevel0Sublevels bounds read amplification. Pebble stalls writes, but not ingestion.
 	maxLevel0Sublevels = 24
 )
@@ -48,6 +51,7 @@ func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, fail 
 		DisableWAL:                 true,
 		MemTableSize:               64 << 10,
 		CacheSize:                  blockCacheSize,
+		MaxOpenFiles:               min(maxOpenTables, resource.ShareFileCache.CountDescriptors()),
 		L0CompactionThreshold:      8,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              128 << 20,
@@ -79,9 +83,10 @@ func (x *index) newPebbleOptions(filesystem *indexFS, logger *slog.Logger, fail 
 }
 
 // openIndex opens the index. Pebble calls fail, which must not return, if it cannot continue.
-func openIndex(d *directory, mode indexMode, options *Options, fail func(error)) (*index, error) {
+func openIndex(d *directory, mode indexMode, options *Options, waiting *stall, fail func(error)) (*index, error) {
 	x := &index{directory: d}
 	filesystem := &indexFS{FS: d.fs, directory: d, isServing: &x.isServing, readRetryTimeout: options.limits.readRetryTimeout}
+	filesystem.metadata.stall, filesystem.metadata.isServing = waiting, &x.isServing
 	x.options = x.newPebbleOptions(filesystem, options.Logger, fail)
 	x.options.ReadOnly, x.options.ErrorIfNotExists = mode == indexReadOnly, mode != indexCreate
 	var err error

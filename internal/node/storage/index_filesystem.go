@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ const (
 type indexFS struct {
 	vfs.FS
 	directory *directory
+	metadata  metadataQueue
 	hasFailed atomic.Bool
 	// While isServing is set, a read that the device fails is repeated for readRetryTimeout.
 	isServing        *atomic.Bool
@@ -28,22 +28,24 @@ type indexFS struct {
 }
 
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !isTable(name) {
+		return f.createMetadataFile(name, category)
+	}
 	// Pebble retries a failed compaction at once.
 	if f.hasFailed.Swap(false) {
 		time.Sleep(indexRetryDelay)
 	}
-	// Pebble creates the marker that names a new manifest before the manifest's
-	// directory entry is synced. A power cut could keep only the marker.
-	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
-		if err := f.directory.syncDirectory(f.PathDir(name)); err != nil {
+	// The table would take the space for which the queue waits.
+	if f.metadata.hasDeferredChanges.Load() {
+		if err := f.metadata.applyWrite(func() error { return nil }); err != nil {
 			return nil, err
 		}
 	}
 	file, err := f.FS.Create(name, category)
-	if err == nil && strings.HasSuffix(name, ".sst") {
-		file = newBufferedFile(file)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	return newBufferedFile(file), nil
 }
 
 func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -52,7 +54,15 @@ func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if !slices.Contains(options, vfs.SequentialReadsOption) {
 		setReportsMisses(false)
 	}
-	file, err := f.FS.Open(name, options...)
+	var file vfs.File
+	var waiting *stall
+	if f.isServing.Load() {
+		waiting = f.metadata.stall // A failed read of the index would stop the store.
+	}
+	err := waiting.retryOperation(func() (err error) {
+		file, err = f.FS.Open(name, options...)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

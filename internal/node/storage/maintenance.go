@@ -65,9 +65,14 @@ func (s *Store) runCheckpointer() {
 			return
 		}
 		wait.SendSignal(s.compactor.wakeup)
-		for s.sampleIndexSize().Levels[0].Sublevels > maxLevel0Sublevels && s.sleep(indexStallDelay) == nil {
+		for s.mustWaitForIndex() && s.sleep(indexStallDelay) == nil {
 		}
 	}
+}
+
+// mustWaitForIndex is false without space, because the index's compaction may then need what only a checkpoint can free.
+func (s *Store) mustWaitForIndex() bool {
+	return s.sampleIndexSize().Levels[0].Sublevels > maxLevel0Sublevels && s.GetSpaceLevel() == kv.SpaceAvailable
 }
 
 // finishInterval returns how far the log grew since previousEnd, and updates that.

@@ -130,7 +130,11 @@ func (r *relocation) flushFrame() error {
 		return nil
 	}
 	if err := r.writer.commitFrame(&r.frame); err != nil {
-		return fmt.Errorf("write a pack at %v: %w", r.frame.address, err)
+		err = fmt.Errorf("write a pack at %v: %w", r.frame.address, err)
+		if isDeviceError(err) {
+			r.store.fail(err)
+		}
+		return err
 	}
 	for batch := range slices.Chunk(r.moves, installBatchSize) {
 		for len(batch) > 0 {

@@ -104,7 +104,7 @@ func (s *Store) reopenTail(tail logTail) (*segmentWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	writer.waitForSpace = s.waitForSpace
+	writer.stall = &s.logStall
 	return writer, nil
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,8 +28,11 @@ type segmentWriter struct {
 	segment  *segment
 	file     vfs.File
 	salt     uint64
-	// waitForSpace, if set, makes writes wait on a full disk instead of failing.
-	waitForSpace func() error
+	// stall, if set, makes writes wait for an exhausted resource instead of failing.
+	stall *stall
+	// These fields belong to the log's writer, and headroom.go describes them.
+	headroom, allocatedEnd int64
+	isStarted              atomic.Bool
 	// smallFrameBytes counts the bytes since the last bulk frame.
 	smallFrameBytes int64
 	sealBuffer      [frameHeaderSize]byte
@@ -41,7 +45,7 @@ func (w *segmentWriter) createSegment(id segmentID) error {
 	if err := w.closeSegment(); err != nil {
 		return err
 	}
-	return retryWhileDiskFull(w.waitForSpace, func() error {
+	return w.stall.retryOperation(func() error {
 		file, err := w.segments.directory.createSegmentFile(id)
 		if err == nil {
 			w.file, w.segment = file, w.segments.addSegment(id)
@@ -61,7 +65,7 @@ func (w *segmentWriter) closeSegment() error {
 }
 
 func (w *segmentWriter) writeAt(data []byte, offset int64) error {
-	err := retryWhileDiskFull(w.waitForSpace, func() error {
+	err := w.stall.retryOperation(func() error {
 		_, err := w.file.WriteAt(data, offset)
 		return err
 	})
@@ -119,9 +123,10 @@ func (w *segmentWriter) commitFrame(f *frame) error {
 	return w.writeSeal(f.getEnd())
 }
 
-// canWriteInline reports whether f is small, and needs no zeros after it.
+// canWriteInline reports whether f is small, and needs neither zeros nor further headroom after it.
 func (w *segmentWriter) canWriteInline(f *frame, sizeLimit int64) bool {
-	return len(f.data) < bulkSize && w.getZeroFillLength(f, sizeLimit) == 0
+	hasHeadroom := f.getEnd().getOffset()+w.headroom/recoveryDivisor <= w.allocatedEnd
+	return len(f.data) < bulkSize && hasHeadroom && w.getZeroFillLength(f, sizeLimit) == 0
 }
 
 // submitFrame writes f and starts its sync, after which w belongs to receiver. If it returns false, commitFrame must follow.

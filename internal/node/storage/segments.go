@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/picoleta/ostraka/internal/base/resource"
 )
 
 const (
@@ -136,7 +138,8 @@ func (s *segmentSet) findLastID(first segmentID) segmentID {
 
 // removeSegment needs no directory sync: a segment that reappears is still dead.
 func (s *segmentSet) removeSegment(target *segment) error {
-	if err := errors.Join(target.closeFile(true), s.directory.fs.Remove(s.directory.getSegmentPath(target.id))); err != nil {
+	_ = target.closeFile(true) // The descriptor was only read.
+	if err := s.directory.fs.Remove(s.directory.getSegmentPath(target.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	s.mutex.Lock()
@@ -191,7 +194,7 @@ func (s *segmentSet) openSegment(target *segment) error {
 	s.mutex.Lock()
 	s.openOrder = append(s.openOrder, target)
 	var evicted *segment
-	if len(s.openOrder) > maxOpenSegments {
+	if len(s.openOrder) > min(maxOpenSegments, resource.ShareFileCache.CountDescriptors()) {
 		evicted, s.openOrder = s.openOrder[0], s.openOrder[1:]
 	}
 	s.mutex.Unlock()

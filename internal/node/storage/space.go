@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +18,13 @@ const (
 	// The reserve is 1/reserveDivisor of the capacity, up to maxReserveSize. Space is low below twice the reserve.
 	reserveDivisor = 16
 	maxReserveSize = 2 << 30
-	// reserveFileSize is enough to reopen the index and log deletes after another program has filled the disk.
+	// minScaledReserveSize bounds the frequency of a tiny store's checkpoints.
+	minScaledReserveSize = 1 << 20
+	// maxIndexWorkspace is about the largest output of one compaction of the index.
+	maxIndexWorkspace = 256 << 20
+	// minFreeInodeCount is enough for a checkpoint and a round of compaction.
+	minFreeInodeCount = 16
+	// reserveFileSize lets a checkpoint record deletes on a full disk, unless another program takes the space first.
 	reserveFileSize = 2 << 20
 
 	maxSegmentSize = 256 << 20
@@ -30,16 +37,24 @@ const (
 	spaceSampleInterval    = 100 * time.Millisecond
 	bytesPerSpaceSample    = 4 << 30
 	maxSpaceSampleInterval = time.Second
-	diskFullRetryDelay     = time.Second
+
+	// unlimitedSize leaves room for sums.
+	unlimitedSize = math.MaxInt64 / 4
 )
 
 var processStart = time.Now()
 
 // spaceSample caches the measurements that need a system call or Pebble's mutex.
 type spaceSample struct {
-	time                 atomic.Int64 // since processStart
-	totalBytes           atomic.Int64
-	freeBytes, indexSize atomic.Int64
+	time       atomic.Int64 // since processStart
+	totalBytes atomic.Int64
+	// segmentLimit is the filesystem's free space plus the size of the segments, so the store's own writes do not outdate it.
+	segmentLimit atomic.Int64
+	indexSize    atomic.Int64
+	// memtableBytes bounds the tables of the next checkpoints.
+	memtableBytes atomic.Int64
+	// writtenBytes counts the keys and values since Open. overdraftStart is its value when the metadata budget was last positive.
+	writtenBytes, overdraftStart atomic.Int64
 }
 
 // Usage is the disk space of a store, in bytes.
@@ -55,82 +70,123 @@ type Usage struct {
 // GetUsage measures the store's disk space.
 func (s *Store) GetUsage() Usage {
 	s.sampleFreeSpace()
-	s.sampleIndexSize()
+	// Pebble's metrics would wait for a stalled write of its manifest.
+	if s.indexStall.getCause() == nil {
+		s.sampleIndexSize()
+	}
+	return s.getSampledUsage()
+}
+
+// getRecentUsage is getSampledUsage, after a new sample if that is due.
+func (s *Store) getRecentUsage() Usage {
+	now, sampleTime := int64(time.Since(processStart)), s.space.time.Load()
+	interval := min(spaceSampleInterval*time.Duration(1+s.getFilesystemFreeBytes()/bytesPerSpaceSample), maxSpaceSampleInterval)
+	if now-sampleTime > int64(interval) && s.space.time.CompareAndSwap(sampleTime, now) {
+		s.sampleFreeSpace()
+	}
 	return s.getSampledUsage()
 }
 
 // GetSpaceLevel implements kv.Store.
 func (s *Store) GetSpaceLevel() kv.SpaceLevel {
-	now, sampleTime := int64(time.Since(processStart)), s.space.time.Load()
-	interval := min(spaceSampleInterval*time.Duration(1+s.space.freeBytes.Load()/bytesPerSpaceSample), maxSpaceSampleInterval)
-	if now-sampleTime > int64(interval) && s.space.time.CompareAndSwap(sampleTime, now) {
-		s.sampleFreeSpace()
-	}
-	usage := s.getSampledUsage()
-	switch reserve := min(usage.Capacity/reserveDivisor, maxReserveSize); {
-	case usage.Available < reserve:
+	available, reserve := s.getRecentUsage().Available, s.getReserveSize()
+	// A compaction of the index removes its inputs only at its end, and rewrites a small index as a whole.
+	workspace := max(reserve, min(s.space.indexSize.Load(), maxIndexWorkspace))
+	switch {
+	case available < reserve/2:
+		return kv.SpaceExhausted
+	case available < workspace:
 		return kv.SpaceReserved
-	case usage.Available < 2*reserve:
+	case available < workspace+reserve:
 		return kv.SpaceLow
 	}
 	return kv.SpaceAvailable
 }
 
-func (s *Store) getSampledUsage() Usage {
-	usage := Usage{
-		Capacity:  s.space.totalBytes.Load(),
-		Used:      s.segments.totalSize.Load() + s.space.indexSize.Load(),
-		Available: s.space.freeBytes.Load(),
+// GetMetadataBudget implements kv.Store. It leaves a quarter of the reserve. Below that, as when
+// another program has filled the filesystem, a few further deletions fit in the log's headroom.
+func (s *Store) GetMetadataBudget() int64 {
+	// Each byte is written to the log and to the index.
+	budget, writtenBytes := (s.getRecentUsage().Available-s.getReserveSize()/4)/2, s.space.writtenBytes.Load()
+	if budget > 0 {
+		s.space.overdraftStart.Store(writtenBytes)
 	}
+	if s.isLogFull() {
+		return 0
+	}
+	return max(budget, s.getHeadroom()-(writtenBytes-s.space.overdraftStart.Load()))
+}
+
+func (s *Store) getReserveSize() int64 { return min(s.getCapacity()/reserveDivisor, maxReserveSize) }
+
+func (s *Store) getCapacity() int64 {
 	if quota := s.options.Capacity; quota > 0 {
-		usage.Capacity = min(usage.Capacity, quota)
-		usage.Available = min(usage.Available, max(quota-usage.Used, 0))
+		return min(s.space.totalBytes.Load(), quota)
 	}
+	return s.space.totalBytes.Load()
+}
+
+func (s *Store) getSampledUsage() Usage {
+	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load(), Available: s.getFilesystemFreeBytes()}
+	if quota := s.options.Capacity; quota > 0 {
+		usage.Available = min(usage.Available, quota-usage.Used)
+	}
+	usage.Available = max(usage.Available-s.space.memtableBytes.Load(), 0)
 	return usage
 }
 
-// sampleFreeSpace treats a filesystem that cannot report its size as unlimited.
-func (s *Store) sampleFreeSpace() {
-	usage, err := s.directory.fs.GetDiskUsage(s.directory.path)
-	if err != nil {
-		usage = vfs.DiskUsage{AvailBytes: math.MaxInt64, TotalBytes: math.MaxInt64}
-	}
-	s.space.totalBytes.Store(int64(usage.TotalBytes))
-	s.space.freeBytes.Store(int64(usage.AvailBytes))
+// getFilesystemFreeBytes ignores Options.Capacity.
+func (s *Store) getFilesystemFreeBytes() int64 {
+	return max(s.space.segmentLimit.Load()-s.segments.totalSize.Load(), 0)
 }
 
+// sampleFreeSpace treats a filesystem that cannot report its size as unlimited, and one without inodes as full.
+func (s *Store) sampleFreeSpace() {
+	segmentBytes := s.segments.totalSize.Load()
+	usage, err := s.directory.fs.GetDiskUsage(s.directory.path)
+	if err != nil || usage.TotalBytes == 0 {
+		usage = vfs.DiskUsage{AvailBytes: unlimitedSize, TotalBytes: unlimitedSize}
+	} else if s.directory.lacksInodes() {
+		usage.AvailBytes = 0
+	}
+	s.space.totalBytes.Store(int64(usage.TotalBytes))
+	// A segment may have grown or gone during the call. The lower size errs toward less space.
+	s.space.segmentLimit.Store(int64(usage.AvailBytes) + min(segmentBytes, s.segments.totalSize.Load()))
+}
+
+// lacksInodes is false for a filesystem that allocates them dynamically, which reports a total of 0.
+func (d *directory) lacksInodes() bool {
+	var status syscall.Statfs_t
+	return d.fs == vfs.Default && syscall.Statfs(d.path, &status) == nil && status.Files > 0 && status.Ffree < minFreeInodeCount
+}
+
+// sampleIndexSize leaves out the tables that exist only during a compaction of the index, which can double a small one.
 func (s *Store) sampleIndexSize() *pebble.Metrics {
 	metrics := s.index.db.Metrics()
-	s.space.indexSize.Store(int64(metrics.DiskSpaceUsage()))
+	transientBytes := metrics.Compact.InProgressBytes + int64(metrics.Table.Local.ObsoleteSize+metrics.Table.Local.ZombieSize)
+	s.space.indexSize.Store(int64(metrics.DiskSpaceUsage()) - transientBytes)
 	return metrics
+}
+
+// sampleMemtableSize requires the mutex.
+func (s *Store) sampleMemtableSize() {
+	var byteCount int64
+	for _, table := range s.memtables {
+		byteCount += table.appliedBytes
+	}
+	s.space.memtableBytes.Store(byteCount)
+}
+
+// fitLimitsToReserve makes a small store checkpoint often enough for each checkpoint to fit, and to free its garbage in time.
+func (s *Store) fitLimitsToReserve() {
+	limits, reserve := &s.options.limits, max(s.getReserveSize(), minScaledReserveSize)
+	limits.memtableSize, limits.replaySize = min(limits.memtableSize, reserve/8), min(limits.replaySize, reserve/4)
 }
 
 // getSegmentSize returns the size after which a segment is closed.
 func (s *Store) getSegmentSize() int64 {
 	usage := s.getSampledUsage()
 	return min(max(usage.Used/segmentGrowthDivisor, s.options.limits.minSegmentSize), maxSegmentSize, usage.Capacity/minSegmentCount)
-}
-
-// retryWhileDiskFull runs write and, unless waitForSpace is nil, repeats it until the disk has room.
-func retryWhileDiskFull(waitForSpace, write func() error) error {
-	for {
-		err := write()
-		if waitForSpace == nil || !isDiskFull(err) {
-			return err
-		}
-		if closed := waitForSpace(); closed != nil {
-			return errors.Join(closed, err)
-		}
-	}
-}
-
-// waitForSpace frees the reserve file, or else pauses. Meanwhile reads work, and writes stay unacknowledged.
-func (s *Store) waitForSpace() error {
-	if s.directory.releaseReserve() {
-		return nil
-	}
-	s.options.Logger.Warn("writes are stalled until the disk has free space")
-	return s.sleep(diskFullRetryDelay)
 }
 
 // releaseReserve reports whether it removed the reserve file.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,10 @@ type Store struct {
 	log       *commitLog
 	space     spaceSample
 	failOnce  sync.Once
+
+	logStall, indexStall stall
+	// isHeadroomLow describes the last commit of the log.
+	isHeadroomLow atomic.Bool
 	// openedPosition is where the log ended when the store was opened.
 	openedPosition address
 
@@ -82,7 +87,7 @@ func lockStore(path string, options Options) (*Store, error) {
 		cache:     make(entryCache, options.limits.cacheSlotCount),
 		closing:   make(chan struct{}),
 	}
-	s.memtableFrozen.L = &s.mutex
+	s.memtableFrozen.L, s.logStall.store, s.indexStall.store = &s.mutex, s, s
 	return s, nil
 }
 
@@ -91,7 +96,7 @@ func (s *Store) loadState(mode indexMode) (tail logTail, err error) {
 	if s.segments, err = loadSegments(s.directory); err != nil {
 		return tail, classifyReadError(err)
 	}
-	if s.index, err = openIndex(s.directory, mode, &s.options, s.fail); err != nil {
+	if s.index, err = openIndex(s.directory, mode, &s.options, &s.indexStall, s.fail); err != nil {
 		return tail, err
 	}
 	if err := s.checkpointer.loadState(s.index, s.segments); err != nil {
@@ -135,7 +140,11 @@ func (s *Store) recoverState() error {
 		}
 	}
 	s.sampleFreeSpace()
-	s.log = &commitLog{writer: writer, getSegmentSize: s.getSegmentSize, fail: s.fail, lazySyncDelay: s.options.limits.lazySyncDelay}
+	s.sampleMemtableSize()
+	s.fitLimitsToReserve()
+	writer.headroom = s.getHeadroom()
+	_ = writer.allocateBlocks(tail.end.getOffset() + 2*writer.headroom) // The first commit tries again.
+	s.log = &commitLog{writer: writer, getSegmentSize: s.getLogSegmentSize, fail: s.fail, lazySyncDelay: s.options.limits.lazySyncDelay}
 	s.openedPosition = tail.end
 	s.log.start(tail.end, s.options.Logger)
 	return nil
@@ -143,11 +152,13 @@ func (s *Store) recoverState() error {
 
 // Close syncs and checkpoints all writes, and unlocks the directory. No other
 // call may be running or follow, and every iterator and snapshot must be closed.
+// On an exhausted resource it skips what would wait, as a crash does.
 func (s *Store) Close() error {
 	close(s.closing)
 	s.background.Wait()
 	s.maintenanceTimer.Stop()
-	return errors.Join(s.Checkpoint(), s.log.stop(), s.releaseResources())
+	results := []error{s.Checkpoint(), s.log.stop(), s.releaseResources()}
+	return errors.Join(slices.DeleteFunc(results, func(err error) bool { return errors.Is(err, errClosed) })...)
 }
 
 func (s *Store) releaseResources() (err error) {
@@ -187,6 +198,8 @@ func (s *Store) Write(mutations []kv.Mutation) kv.Position {
 	for i, mutation := range mutations {
 		s.applyRecord(mutation.Key, mutation.Value, s.locationBuffer[i])
 	}
+	s.space.writtenBytes.Add(int64(size))
+	s.sampleMemtableSize()
 	return kv.Position(end)
 }
 

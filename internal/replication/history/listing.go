@@ -91,10 +91,18 @@ func (q *Query) findCommonPrefix(path string) (string, bool) {
 	return path[:len(path)-len(remainder)], found
 }
 
+// ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound.
+func (q *Query) ScansOldFiles(state *State) bool {
+	return q.Kind == QueryList && q.AtVersion && q.Version < state.LastChangeVersion
+}
+
 func (q *queryContext) listFiles() Status {
 	version, status := q.resolveVersion()
 	if status != StatusOK {
 		return status
+	}
+	if !q.query.ScansOldFiles(q.state) {
+		version = latestVersion
 	}
 	cursor := newFileCursor(q.reader, q.keys, q.query.Path, version)
 	defer cursor.close()

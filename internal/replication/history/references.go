@@ -12,10 +12,10 @@ import (
 // ReferenceKind says what refers to blobs.
 type ReferenceKind uint8
 
-// The kinds, in the order of ScanReferences.
+// The kinds, in the order of ScanReferences. A blob passes through them in this order, so a scan in several steps does not miss it.
 const (
-	ReferenceCurrent ReferenceKind = iota
-	ReferencePart
+	ReferencePart ReferenceKind = iota
+	ReferenceCurrent
 	ReferenceSuperseded
 )
 
@@ -42,7 +42,7 @@ func (r *Reference) GetPath() string {
 // ScanReferences iterates over the references of an allocation. start is nil, or the Key of the one to begin with.
 func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []byte) iter.Seq[Reference] {
 	keys := keyBuilder{allocation}
-	prefixes := [][]byte{keys.makeFileKey(""), keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeOldFilePrefix("")}
+	prefixes := [][]byte{keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeFileKey(""), keys.makeOldFilePrefix("")}
 	return func(yield func(Reference) bool) {
 		first := slices.IndexFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(start, prefix) })
 		for kind := max(first, 0); kind < len(prefixes); kind++ {

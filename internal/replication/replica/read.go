@@ -36,12 +36,7 @@ func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
 // FinishRead adds the answer from the present committed state. It returns the error of a fragment that it cannot add.
 // A damaged one is returned only when it is first recorded for replacement.
 func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
-	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
-		reply.Status = wire.StatusNotReady
-	}
-	reply.AnswerVersion = r.GetCommitted().Version
-	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
-	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
+	if !r.beginAnswer(request, reply) {
 		return nil
 	}
 	answer := r.answerQuery(&request.Query)
@@ -69,6 +64,34 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 		}
 	}
 	return err
+}
+
+// beginAnswer sets the fields of reply other than the answer, and reports whether it needs one.
+func (r *Replica) beginAnswer(request *wire.Read, reply *wire.ReadReply) bool {
+	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
+		reply.Status = wire.StatusNotReady
+	}
+	reply.AnswerVersion = r.GetCommitted().Version
+	// A member that lags behind the sender's grant still votes, but its state has files that the sender may not see.
+	if reply.Status != wire.StatusOK || !request.WithAnswer || reply.AnswerVersion < request.Query.OldestVersion {
+		return false
+	}
+	return true
+}
+
+// DetachRead is FinishRead for a listing. The caller must call finish, which evaluates the query and needs no lock.
+func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish func()) {
+	if r.isTruncated {
+		reply.Status = wire.StatusNotReady
+	}
+	if !r.beginAnswer(request, reply) {
+		return func() {}
+	}
+	snapshot := r.OpenSnapshot()
+	return func() {
+		defer snapshot.Close()
+		reply.Answer = codec.Encode(history.AnswerQuery(snapshot.base, snapshot.allocation, &snapshot.State, &request.Query))
+	}
 }
 
 // answerQuery returns nil if the replica is truncated, unless it has the current file that query names.

@@ -66,9 +66,16 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	}
 	if reply.Status == wire.StatusOK {
 		reply.Outcomes = make([]history.Outcome, len(batches))
-		for i, batch := range batches {
-			reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
+		fits := r.extendTailWithinBudget(t, r.hasRefusableBatch(request, batches, needsSpace), func() {
+			for i, batch := range batches {
+				reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
+			}
+		})
+		if !fits {
+			reply.Status, reply.Outcomes = wire.StatusNoSpace, nil
 		}
+	}
+	if reply.Status == wire.StatusOK {
 		r.storeCertificate(wire.Certificate{Ballot: request.Ballot, Version: request.Certified})
 		r.recordFastPathLimit(request, batches[len(batches)-1].GetHead())
 		if batches[len(batches)-1].Ballot.Epoch >= r.joinEpoch {
@@ -141,6 +148,8 @@ func (r *Replica) checkAccept(request *wire.Accept, batches []*history.SealedBat
 	case slices.ContainsFunc(batches, r.reusesBlobID):
 		return wire.StatusInvalid
 	case hasFragments && !request.Recovery && r.store.GetSpaceLevel() >= kv.SpaceReserved:
+		return wire.StatusNoSpace
+	case r.store.GetSpaceLevel() == kv.SpaceExhausted && r.hasRefusableBatch(request, batches, addsData):
 		return wire.StatusNoSpace
 	case hasFragments && r.exceedsUndoneLimit(request), r.exceedsTailLimit(batches, request.Decided):
 		return wire.StatusBacklogged
@@ -224,7 +233,10 @@ func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
 				r.allocation, batch.Version, committed.Version)
 		}
 		t := r.beginTransaction()
-		r.mergeBatch(t, batch)
+		isRefusable := needsSpace(batch) && !r.hasBatch(batch.GetHead())
+		if !r.extendTailWithinBudget(t, isRefusable, func() { r.mergeBatch(t, batch) }) {
+			return fmt.Errorf("%w: version %d of allocation %v does not fit", wire.ErrNoSpace, batch.Version, r.allocation)
+		}
 		r.commitTail(t, batch.GetHead())
 		r.writeTransaction(t)
 	}

@@ -3,6 +3,7 @@ package memstore
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 
@@ -342,3 +343,14 @@ func (i *memoryIterator) moveTo(key []byte, inclusive bool) bool {
 func (i *memoryIterator) Key() []byte   { return i.entry.key }
 func (i *memoryIterator) Value() []byte { return i.entry.getVisibleValue() }
 func (i *memoryIterator) Close()        {}
+
+// exhaustedMetadataBudget is GetMetadataBudget at kv.SpaceExhausted.
+const exhaustedMetadataBudget = 16 << 10
+
+// GetMetadataBudget implements kv.Store.
+func (s *Store) GetMetadataBudget() int64 {
+	if s.GetSpaceLevel() == kv.SpaceExhausted {
+		return exhaustedMetadataBudget
+	}
+	return math.MaxInt64
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/transport/netio"
 )
@@ -41,7 +42,7 @@ type ServerConfig struct {
 	// IdleTimeout is the time without a request after which the client is asked to close.
 	// After a second such period, the server closes the connection itself.
 	IdleTimeout time.Duration
-	// MaxConnections is the number of connections beyond which a new one is closed at once.
+	// MaxConnections is the number of connections beyond which a new one is closed at once. It is at most half of the descriptor limit.
 	MaxConnections int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -110,7 +111,8 @@ func (s *Server) Close() {
 func (s *Server) startConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.accepting.Err() != nil || s.connectionCount.Load() >= int64(s.config.MaxConnections) {
+	maxCount := min(s.config.MaxConnections, resource.ShareMainPort.CountDescriptors())
+	if s.accepting.Err() != nil || s.connectionCount.Load() >= int64(maxCount) {
 		_ = connection.Close()
 		return
 	}

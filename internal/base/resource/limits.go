@@ -1,0 +1,40 @@
+// Package resource reads the process's descriptor limit, and recognizes the errors of an exhausted resource.
+package resource
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+)
+
+// exhaustionErrors end without any action of the process, once another connection, program or operator frees the resource.
+var exhaustionErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS}
+
+// IsExhausted reports whether err means a lack of disk space, inodes, descriptors or kernel memory.
+func IsExhausted(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && slices.Contains(exhaustionErrors, errno)
+}
+
+// DescriptorShare is the divisor of the descriptor limit that one use may hold. The shares of a process sum to less than 1,
+// so no use can starve another, and the remainder is left for outgoing connections and for files that are being written.
+type DescriptorShare int
+
+// A node has one port and two file caches.
+const (
+	ShareMainPort  DescriptorShare = 2
+	ShareFileCache DescriptorShare = 8
+)
+
+// minDescriptorCount keeps each use working under a very low limit.
+const minDescriptorCount = 16
+
+// CountDescriptors returns the size of the share under the present limit, which prlimit can change at any time.
+func (s DescriptorShare) CountDescriptors() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return max(int(min(limit.Cur, math.MaxInt32))/int(s), minDescriptorCount)
+}

@@ -1,0 +1,83 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
+)
+
+func scrubNode(c *nodetest.Cluster, id cluster.NodeID) repair.ScrubStatus {
+	repairer := c.Nodes[id].Node.GetRepairer()
+	repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+	c.Clock.Advance(time.Minute)
+	return repairer.GetScrubStatus()
+}
+
+func TestScrubReadsOnlyTheStripesOfACopiedRange(t *testing.T) {
+	const stripeCount = 4
+	c, client := startCluster(t)
+	client.PutStaged("source", make([]byte, stripeCount*erasure.StripeSize), cluster.AllSlots)
+	upload := client.Environment.IDs.NewID()
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCreateUpload, Path: "copy", Upload: upload}))
+	client.RequireApplied(client.MakeChange(history.Change{
+		Kind: history.ChangeCopyPart, Path: "copy", Upload: upload, PartNumber: 1, Source: "source",
+		Offset: 2*erasure.StripeSize - 1, Length: 2,
+	}))
+	c.Clock.Advance(time.Second)
+	require.EqualValues(t, stripeCount+2, scrubNode(c, 1).CheckedCount)
+}
+
+func TestScrubCoversUploadThatIsCompletedDuringThePass(t *testing.T) {
+	const fileCount = 1000
+	c, client := startCluster(t)
+	c.RepairOptions.FixedShare = 0.001
+	c.RestartNodes(1)
+	c.Clock.Advance(2 * time.Second)
+	upload, part := client.Environment.IDs.NewID(), client.MakePut("a", "part")
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeCreateUpload, Path: "a", Upload: upload}))
+	change := &part.Operation.Changes[0]
+	change.Kind, change.Upload, change.PartNumber = history.ChangePutPart, upload, 1
+	client.RequireApplied(part)
+	for index := range fileCount {
+		client.Put(fmt.Sprint("b", index), "content")
+	}
+	c.Clock.Advance(time.Second)
+	repairer := c.Nodes[1].Node.GetRepairer()
+	repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetScrubStatus().CheckedCount > 0 }))
+	client.RequireApplied(client.MakeChange(history.Change{
+		Kind: history.ChangeCompleteUpload, Path: "a", Upload: upload, Parts: []history.CompletedPart{{Number: 1, ETag: change.Content.ETag}},
+	}))
+	require.True(t, repairer.GetScrubStatus().IsRunning)
+	require.EqualValues(t, fileCount+1, scrubNode(c, 1).CheckedCount)
+}
+
+func TestBacklogCountsStalledFragmentsAndUnverifiedGroups(t *testing.T) {
+	c, client := startCluster(t)
+	dropKinds(c, wire.KindFetchBatch, wire.KindCompare)
+	client.PutStaged("file", []byte("content"), cluster.AllSlots&^1)
+	c.Clock.Advance(2 * time.Minute)
+	require.EqualValues(t, 1, c.Nodes[1].Node.GetRepairer().GetBacklog().StalledFragmentCount)
+	c.RestartNodes(2)
+	require.Equal(t, 1, c.Nodes[2].Node.GetRepairer().GetBacklog().UnverifiedGroupCount)
+}
+
+func TestCopyWithoutSourcesIsNotFinished(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.Clock.Advance(time.Second)
+	c.StartCopy(cluster.SlotHolder{Node: 11, Slot: 0})
+	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.GetStatus(11).MissingFragmentCount > 0 && !c.GetStatus(11).IsUnverified }))
+	c.KillNodes(1, 2, 3, 4, 5)
+	c.Clock.Advance(10 * time.Second)
+	require.False(t, c.Nodes[11].Node.GetRepairer().HasFinishedCopy(c.Group))
+}

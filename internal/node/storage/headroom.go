@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/picoleta/ostraka/internal/base/resource"
+)
+
+// The log keeps allocated blocks after its end. They stay in its own file, because a program that
+// fills the filesystem would take any block that the store frees. journal/bug-exhausted-resources.md has the alternatives.
+const (
+	// The headroom takes deletes, and the promises that reads need, while the filesystem is full.
+	// It is 1/headroomDivisor of the capacity, up to maxHeadroom, and is extended to twice that.
+	headroomDivisor = 512
+	maxHeadroom     = 512 << 10
+	// The last 1/recoveryDivisor of it is for the recoveries that reads need: see isLogFull.
+	recoveryDivisor = 2
+	// Only the writes before FinishStartup may use the last 1/restartDivisor of it.
+	restartDivisor = 4
+)
+
+func (s *Store) getHeadroom() int64 {
+	return min(s.getCapacity()/headroomDivisor, maxHeadroom)
+}
+
+// isLogFull reports whether the log has only the headroom for recoveries and starts left.
+func (s *Store) isLogFull() bool { return s.isHeadroomLow.Load() && s.isFilesystemFull() }
+
+// FinishStartup makes writes wait for a full filesystem while enough of the log's headroom remains for further starts.
+func (s *Store) FinishStartup() { s.log.writer.isStarted.Store(true) }
+
+// getLogSegmentSize keeps the log in its segment while the filesystem is full, because the headroom is there.
+func (s *Store) getLogSegmentSize() int64 {
+	if s.isFilesystemFull() {
+		return 2 * maxSegmentSize
+	}
+	return s.getSegmentSize()
+}
+
+// prepareFrame allocates the blocks of f and the headroom, and writes the zeros that follow f unless the filesystem is full.
+func (w *segmentWriter) prepareFrame(f *frame, sizeLimit int64) error {
+	end := f.getEnd().getOffset()
+	filledEnd := end + w.getZeroFillLength(f, sizeLimit)
+	if filledEnd+w.headroom <= w.allocatedEnd || w.allocateBlocks(filledEnd+2*w.headroom) == nil {
+		w.stall.store.isHeadroomLow.Store(false)
+		return w.zeroFillAfter(f, sizeLimit)
+	}
+	// If the store itself has filled the filesystem, only deletes and their checkpoint can free it.
+	w.segments.directory.releaseReserve()
+	w.stall.store.isHeadroomLow.Store(w.allocateBlocks(end+w.headroom/recoveryDivisor) != nil)
+	if !w.isStarted.Load() {
+		return nil
+	}
+	return w.stall.retryOperation(func() error { return w.allocateBlocks(end + w.headroom/restartDivisor) })
+}
+
+// allocateBlocks fails only on a full filesystem, and succeeds there for blocks that an earlier process has allocated.
+// A filesystem that cannot preallocate gives the log no headroom.
+func (w *segmentWriter) allocateBlocks(end int64) error {
+	start := max(w.allocatedEnd, w.segment.size.Load())
+	if end > start {
+		if err := w.file.Preallocate(start, end-start); resource.IsExhausted(err) {
+			return &os.PathError{Op: "extend", Path: w.segments.directory.getSegmentPath(w.segment.id), Err: err}
+		}
+	}
+	w.allocatedEnd = max(w.allocatedEnd, end)
+	return nil
+}
+
+// rotateSegment moves the log and its headroom to a new segment. A failure to free or to allocate the headroom loses no data.
+func (w *segmentWriter) rotateSegment(id segmentID) error {
+	if descriptor := w.file.Fd(); descriptor != vfs.InvalidFd {
+		_ = syscall.Ftruncate(int(descriptor), w.segment.size.Load())
+	}
+	w.allocatedEnd = 0
+	if err := w.createSegment(id); err != nil {
+		return err
+	}
+	_ = w.allocateBlocks(2 * w.headroom)
+	return nil
+}
