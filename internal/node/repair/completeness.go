@@ -15,6 +15,9 @@ import (
 // completenessKey exists while every stored replica has passed history.CheckCompleteness.
 var completenessKey = append([]byte{byte(kv.SpaceNode)}, "complete"...)
 
+// MakeCompletenessReset returns the mutation after which the next start checks every replica again.
+func MakeCompletenessReset() kv.Mutation { return kv.Mutation{Key: completenessKey} }
+
 // truncationSet has the replicas that are not known to be complete.
 type truncationSet struct {
 	// mutex also orders the writes of completenessKey. It is taken after a replica's lock.

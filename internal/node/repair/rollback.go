@@ -5,6 +5,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
 const (
@@ -12,6 +13,9 @@ const (
 	tailTimeout = 2 * time.Second
 	// takeoverTimeout replaces tailTimeout once another recovery has begun. It is as long as that recovery may stall.
 	takeoverTimeout = 4 * time.Second
+	// Each byte of the tail extends those timeouts by tailByteTime, and after a takeover by up to maxTakeoverFactor times more.
+	tailByteTime      = time.Microsecond
+	maxTakeoverFactor = 10
 	// recoveryBallotLimit lets a recovery replace a first ballot that was too low. Whoever preempts the second one finishes the work.
 	recoveryBallotLimit = 2
 	// staggerInterval separates the members' attempts, so that one recovery usually serves all.
@@ -62,9 +66,22 @@ func (r *Repairer) getRollbackDelay(allocation cluster.AllocationID) (delay time
 	if entry.takeoverTime != 0 {
 		deadline = entry.takeoverTime + takeoverTimeout
 	}
+	if deadline <= r.Environment.Clock.GetElapsed() {
+		deadline += r.getTransferAllowance(&entry)
+	}
 	// The order of the members rotates with the coordinator, to spread the recoveries and to pass over a member whose own have failed.
 	rank := (entry.coordinator + uint64(slot)) % cluster.MemberCount
 	return deadline + time.Duration(rank)*staggerInterval - r.Environment.Clock.GetElapsed(), true
+}
+
+// getTransferAllowance keeps the members from preempting a recovery that is still transferring a large tail.
+// It grows with the age of the tail, so successive attempts back off.
+func (r *Repairer) getTransferAllowance(entry *inventoryEntry) (allowance time.Duration) {
+	r.replicas.WithReplica(entry.allocation, func(locked *replica.Replica) { allowance = time.Duration(locked.CountTailBytes()) * tailByteTime })
+	if entry.takeoverTime != 0 {
+		allowance += min(entry.takeoverTime-entry.progressTime, maxTakeoverFactor*allowance)
+	}
+	return allowance
 }
 
 // HasStalledTail reports whether the allocation has had a tail, and no commit, for duration.

@@ -46,7 +46,7 @@ func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done 
 	for _, extent := range request.Shared {
 		ranges = append(ranges, makeStripeRange(extent, true))
 	}
-	c := &confirmation{env: env, done: done}
+	c := &confirmation{env: env, done: done, unverified: ranges[:len(request.Staged)]}
 	if request.Decided != nil {
 		c.pages = append(c.pages, wire.CheckStripes{Allocation: request.Allocation, Decided: *request.Decided})
 	}
@@ -71,6 +71,8 @@ type confirmation struct {
 	events     taskqueue.Serial
 	check      *stripeCheck
 	isCanceled bool
+	// unverified has the staged stripes, until pages has their verification.
+	unverified []wire.StripeRange
 	passCount  int
 	// pageIndex is that of check. epoch is that of the pass's first page.
 	pageIndex int
@@ -112,6 +114,9 @@ func (c *confirmation) finishPage(result checkResult) (isFinished bool, err erro
 		c.passCount++
 	}
 	c.mustRepeat = c.mustRepeat || result.hasRebuilt || result.group.Epoch != c.epoch
+	if getGroupHealth(c.env.Transport, result.group).getUnresponsive().Count() >= toleratedCount {
+		c.addVerification()
+	}
 	c.pageIndex = (c.pageIndex + 1) % len(c.pages)
 	switch isPassComplete := c.pageIndex == 0; {
 	case c.isCanceled:
@@ -125,18 +130,33 @@ func (c *confirmation) finishPage(result checkResult) (isFinished bool, err erro
 	}
 }
 
+// addVerification makes the members read the staged fragments. With only a write quorum of holders, one that is
+// damaged would leave the file unable to survive a loss. No scrub has covered them, unlike committed ones.
+func (c *confirmation) addVerification() {
+	for _, ranges := range splitRanges(c.unverified, wire.MaxVerifiedStripes) {
+		page := wire.CheckStripes{Allocation: c.pages[0].Allocation, Ranges: ranges}
+		page.RequestVerification()
+		c.pages = append(c.pages, page)
+	}
+	c.unverified = nil
+}
+
 func makeStripeRange(extent history.Extent, isCommitted bool) wire.StripeRange {
 	first, end := erasure.GetStripeIndex(extent.Offset), erasure.CountStripes(extent.Offset+extent.Length)
 	return wire.StripeRange{Blob: extent.Blob, First: first, Count: end - first, IsCommitted: isCommitted}
 }
 
 // splitIntoPages returns ranges as lists that each fit one CheckStripes.
-func splitIntoPages(ranges []wire.StripeRange) (pages [][]wire.StripeRange) {
+func splitIntoPages(ranges []wire.StripeRange) [][]wire.StripeRange {
+	return splitRanges(ranges, wire.MaxCheckedStripes)
+}
+
+func splitRanges(ranges []wire.StripeRange, maxStripeCount uint32) (pages [][]wire.StripeRange) {
 	var capacity uint32
 	for _, remainder := range ranges {
 		for remainder.Count > 0 {
 			if capacity == 0 || len(pages[len(pages)-1]) == wire.MaxCheckedRanges {
-				pages, capacity = append(pages, nil), wire.MaxCheckedStripes
+				pages, capacity = append(pages, nil), maxStripeCount
 			}
 			taken := remainder
 			taken.Count = min(remainder.Count, capacity)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/picoleta/ostraka/internal/base/bufferpool"
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -9,6 +10,7 @@ import (
 
 // StripeInventory is a replica's fragments at one instant. It is read without the replica's lock.
 type StripeInventory struct {
+	source     kv.Store
 	snapshot   kv.Snapshot
 	allocation cluster.AllocationID
 	slot       cluster.Slot
@@ -30,7 +32,7 @@ func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 		r.writeTransaction(r.beginTransaction())
 	}
 	return &StripeInventory{
-		snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
+		source: source, snapshot: source.NewSnapshot(), allocation: r.allocation, slot: r.header.Slot, committed: r.GetCommitted().Version,
 		isComplete: r.header.MissingFragments == 0 && !r.isTruncated, isDeleted: r.header.State.Deleted, SyncPosition: r.syncPosition,
 	}
 }
@@ -38,7 +40,7 @@ func (r *Replica) OpenInventory(source kv.Store) *StripeInventory {
 // Close releases the inventory.
 func (i *StripeInventory) Close() { i.snapshot.Close() }
 
-// CheckStripes reads only the index.
+// CheckStripes reads only the index, except for a verification.
 //
 // The stripes of a released blob or a deleted allocation count as held. No operation can
 // make them current, so the write gets its proper result from the history, and nothing is rebuilt.
@@ -47,9 +49,12 @@ func (i *StripeInventory) CheckStripes(request *wire.CheckStripes) *wire.CheckSt
 	if len(request.Ranges) == 0 && i.isComplete && i.committed >= request.Decided.Version {
 		reply.MarkHeld(0)
 	}
-	firstItem := 0
+	firstItem, markStripes := 0, i.markStoredStripes
+	if request.IsVerification() {
+		markStripes = i.markIntactStripes
+	}
 	for _, stripes := range request.Ranges {
-		heldCount := i.markStoredStripes(reply, firstItem, stripes)
+		heldCount := markStripes(reply, firstItem, stripes)
 		if heldCount < stripes.Count && i.isReleased(stripes.Blob.ID) {
 			for offset := range int(stripes.Count) {
 				reply.MarkHeld(firstItem + offset)
@@ -86,6 +91,22 @@ func (i *StripeInventory) markStoredStripes(reply *wire.CheckStripesReply, first
 			break
 		}
 		if address.Slot == i.slot && !missing.IsDamaged(address.Stripe) {
+			reply.MarkHeld(firstItem + int(offset))
+			heldCount++
+		}
+	}
+	return heldCount
+}
+
+func (i *StripeInventory) markIntactStripes(reply *wire.CheckStripesReply, firstItem int, stripes wire.StripeRange) (heldCount uint32) {
+	for offset := range stripes.Count {
+		address := wire.FragmentAddress{Blob: stripes.Blob.ID, Stripe: stripes.First + offset, Slot: i.slot}
+		// The snapshot decides what SyncPosition covers.
+		if i.snapshot.Get(MakeFragmentKey(i.allocation, address)) == nil {
+			continue
+		}
+		if fragment, err := ReadFragment(i.source, i.allocation, address); err == nil {
+			bufferpool.Release(fragment)
 			reply.MarkHeld(firstItem + int(offset))
 			heldCount++
 		}

@@ -141,3 +141,11 @@ func (r *Replica) collectUndone(t *transaction, committed history.Head) {
 
 // CountUndone returns the number of undone batches whose fragments the replica retains.
 func (h *Header) CountUndone() int { return len(h.undone) }
+
+// CountTailBytes estimates what a recovery transfers to and from the member.
+func (r *Replica) CountTailBytes() (byteCount int) {
+	for _, entry := range r.tail {
+		byteCount += wire.EstimateBatchBytes(entry.batch)
+	}
+	return byteCount
+}
