@@ -12,10 +12,10 @@ import (
 // ReferenceKind says what refers to blobs.
 type ReferenceKind uint8
 
-// The kinds, in the order of ScanReferences. A blob passes through them in this order, so a scan in several steps does not miss it.
+// The kinds of reference.
 const (
-	ReferencePart ReferenceKind = iota
-	ReferenceCurrent
+	ReferenceCurrent ReferenceKind = iota
+	ReferencePart
 	ReferenceSuperseded
 )
 
@@ -42,6 +42,8 @@ func (r *Reference) GetPath() string {
 // ScanReferences iterates over the references of an allocation. start is nil, or the Key of the one to begin with.
 func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []byte) iter.Seq[Reference] {
 	keys := keyBuilder{allocation}
+	// A blob passes through the kinds in this order, so a scan in several steps does not miss it.
+	kinds := []ReferenceKind{ReferencePart, ReferenceCurrent, ReferenceSuperseded}
 	prefixes := [][]byte{keys.makeEscapedPrefix(kv.SpaceUpload, tagPart, ""), keys.makeFileKey(""), keys.makeOldFilePrefix("")}
 	return func(yield func(Reference) bool) {
 		first := slices.IndexFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(start, prefix) })
@@ -51,7 +53,7 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 				lower = start
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
-				if !yield(Reference{Kind: ReferenceKind(kind), Key: key, Extents: decodeFile(value).Extents}) {
+				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: decodeFile(value).Extents}) {
 					return
 				}
 			}
