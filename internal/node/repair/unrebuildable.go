@@ -27,6 +27,8 @@ type UnrebuildableFile struct {
 type lostBlob struct {
 	id           cluster.UniqueID
 	isSuperseded bool
+	// fragmentCount is the number that this node lacks.
+	fragmentCount uint32
 }
 
 // suspectBlob has a stripe that the fragments of the possible slots cannot rebuild.
@@ -96,7 +98,7 @@ func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.Slo
 	// The stripes of one blob are consecutive.
 	isListed := len(p.suspects) > 0 && p.suspects[len(p.suspects)-1].id == blob.ID
 	if len(p.suspects) < maxLostBlobs && !isListed {
-		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded}, possible})
+		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded, blob.FragmentCount}, possible})
 	}
 }
 
