@@ -8,8 +8,10 @@ Found by an independent test of space and memory, by a model (`space_stalled_dow
 
 **Cause.** A download requested 8 stripes at once, and kept them until its receiver took them.
 
-**Fix.** The read-ahead starts at 2 stripes, and all downloads share 128 beyond their first. A timer drops it after 250 to 500 ms without progress. The download
+**Fix.** The read-ahead starts at 2 stripes, and all downloads share 64 beyond their first. A timer drops it after 250 to 500 ms without progress. The download
 then fetches two shards at a time until 6 MiB have passed without a stall.
+
+**Alternatives.** With 128 shared stripes, 300 downloads that started in quick succession took the gateway to 596 MiB; with 64, to 479 MiB (one run each).
 
 **Test.** `TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes`.
 

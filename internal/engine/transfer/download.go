@@ -27,7 +27,7 @@ const (
 
 // maxSharedReadAhead is the number of stripes, in transit or fetched, from which the process's downloads read no further ahead.
 // It bounds what receivers that have stalled hold until their timers notice.
-const maxSharedReadAhead = 2 * staging.SharedWindow
+const maxSharedReadAhead = staging.SharedWindow
 
 // fetchCount is the number of stripes in transit for all downloads of the process. readAheadCount is the sum of their len(inFlight).
 var fetchCount, readAheadCount atomic.Int64
