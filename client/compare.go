@@ -39,6 +39,8 @@ type BatchSummary struct {
 	FirstKind   string `json:"first_kind,omitempty"`
 	FirstPath   string `json:"first_path,omitempty"`
 	ChangeCount int    `json:"change_count"`
+	// RefusedCount is the number of those changes that were not applied. It is known only for the newest versions, and with a quorum.
+	RefusedCount int `json:"refused_count,omitempty"`
 	// RollbackCount is the number of unacknowledged batches that this one undid.
 	RollbackCount int `json:"rollback_count"`
 }
@@ -72,8 +74,31 @@ func (a *Allocation) CompareHistories(ctx context.Context) (HistoryComparison, e
 			}
 		})
 	}
+	refusedCounts := a.countRefusedChanges(fetchContext)
 	fetches.Wait()
+	for _, row := range comparison.Versions {
+		if row.Batch != nil {
+			row.Batch.RefusedCount = refusedCounts[row.Version]
+		}
+	}
 	return comparison, a.wrapError("compare the histories of", "", ctx.Err())
+}
+
+// countRefusedChanges returns a count for each of the newest versions, or nil if no quorum answers.
+func (a *Allocation) countRefusedChanges(ctx context.Context) map[uint64]int {
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryLog, Descending: true, Limit: comparedVersionCount})
+	if err != nil {
+		return nil
+	}
+	counts := map[uint64]int{}
+	for _, entry := range answer.Log {
+		for index := range min(len(entry.Batch.Operations), len(entry.Results)) {
+			if entry.Results[index].Status != history.StatusOK {
+				counts[entry.Batch.Version] += len(entry.Batch.Operations[index].Changes)
+			}
+		}
+	}
+	return counts
 }
 
 func selectVersions(members []MemberReport) []ComparedVersion {

@@ -13,13 +13,19 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "Redundancy has not recovered: {{ $labels.kind }}" }
+      - alert: OstrakaUnstable
+        # A crash loop alternates between kinds of finding, and so restarts the time of each alert above.
+        expr: avg_over_time(max(ostraka_cluster_health{health="healthy"})[30m:]) < 0.5 unless on () ALERTS{alertname="OstrakaDegraded", alertstate="firing"}
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "The cluster is mostly not healthy, with changing findings" }
       - alert: OstrakaNotice
         expr: max by (kind) (ostraka_cluster_findings{severity="notice"}) > 0
         for: 1h
         labels: { severity: info }
         annotations: { summary: "The cluster needs attention: {{ $labels.kind }}" }
       - alert: OstrakaDataAtRisk
-        expr: max by (kind) (ostraka_cluster_findings{kind=~"file_lost|mass_outage"}) > 0
+        expr: max by (kind) (ostraka_cluster_findings{kind=~"file_lost|mass_outage", severity!="notice"}) > 0
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The cluster cannot restore redundancy by itself: {{ $labels.kind }}" }

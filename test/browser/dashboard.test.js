@@ -2,23 +2,26 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync, renameSync } from "node:fs";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const { CHROMIUM, CLUSTER_DIRECTORY = "", PROGRAM = "", SCREENSHOT_DIRECTORY } = process.env;
 const MARKUP_PATH = `<img src=x onerror="document.title='injected'">.txt`;
 
-/** @returns {{dashboard: string, access_key: string, secret_key: string, processes: {name: string, pid: number}[]}} */
+/** @returns {{dashboard: string, access_key: string, secret_key: string, processes: {name: string, pid: number, data_dir: string}[]}} */
 const readManifest = () => JSON.parse(readFileSync(`${CLUSTER_DIRECTORY}/cluster.json`, "utf8"));
 
 /** @param {string[]} commandArguments */
 const runCommand = (...commandArguments) => execFileSync(PROGRAM, commandArguments, { input: "content", encoding: "utf8" });
 
-/** @param {string[]} names */
-function killProcesses(...names) {
-  for (const { pid } of readManifest().processes.filter(({ name }) => names.includes(name))) process.kill(pid, "SIGKILL");
+/** @type {(signal: string, ...names: string[]) => void} */
+function signalProcesses(signal, ...names) {
+  for (const { pid } of readManifest().processes.filter(({ name }) => names.includes(name))) process.kill(pid, signal);
 }
+
+/** @param {string[]} names */
+const killProcesses = (...names) => signalProcesses("SIGKILL", ...names);
 
 const manifest = readManifest();
 const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-quic"] });
@@ -61,6 +64,8 @@ test("a wrong secret and a user's key are refused", async () => {
   await page.goto(manifest.dashboard);
   await signIn({ ...manifest, secret_key: "x".repeat(40) });
   await waitForText("#sign-in-error", "secret is wrong");
+  await signIn({ ...manifest, secret_key: "x".repeat(39) });
+  await waitForText("#sign-in-error", "has 39 bytes, and must be 40 letters");
   await signIn(JSON.parse(runCommand("key", "create", "user", "--json")));
   await waitForText("#sign-in-error", "not an admin key");
   await saveScreenshot("sign-in");
@@ -92,6 +97,21 @@ test("the histories are equal, and a path stays text", async () => {
   await saveScreenshot("healthy");
 });
 
+test("a refused put is marked", async () => {
+  assert.throws(() => runCommand("put", "--if-absent", "-", "film/scene-1.exr"));
+  await selectAllocation("film");
+  await waitForText("#histories", "put scene-1.exr, 1 refused");
+  runCommand("status", "--wait-healthy");
+});
+
+test("the title of a hidden page has no health", async () => {
+  const title = await page.evaluate(() => {
+    document.dispatchEvent(new Event("visibilitychange"));
+    return document.title;
+  });
+  assert.equal(title, "Ostraka");
+});
+
 test("nodes that are down show in the map, the redundancy and the histories", async () => {
   killProcesses("node-2", "node-7");
   await waitForText("#findings li.warning", /node node-2: is down.*Next step: start it/);
@@ -102,6 +122,10 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await waitForText("#history-summary", "8 of 10 members");
   await page.getByRole("img", { name: "node-7: down" }).hover();
   await waitForText("#node-detail", "node-7: down");
+  await page.mouse.move(0, 0);
+  await page.getByRole("img", { name: "node-2: down" }).focus();
+  await waitForText("#node-detail", "node-2: down");
+  await waitForText("#figures", /Disk use.*on the nodes that are up/);
   await page.getByLabel("Color the nodes by").selectOption("Disk use");
   await waitForText("#map-legend", "< 50%: 8");
   await saveScreenshot("degraded");
@@ -128,6 +152,55 @@ test("different hashes for one version are flagged", async () => {
   await selectAllocation("film");
   await waitForText("#history-summary", "different hashes");
   await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a member is not called current if too few answer", async () => {
+  await page.route("**/api/histories?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const member of json.members) if (member.node !== "node-0") member.state = "down";
+    await route.fulfill({ json });
+  });
+  await selectAllocation("film");
+  await waitForText("#history-summary", "too few members answered");
+  await waitForText("#histories th", "node-0may be behind");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a node that a finding names is marked, and full disks show in the figures", async () => {
+  await page.getByLabel("Color the nodes by").selectOption("State");
+  const { data_dir = "" } = readManifest().processes.find(({ name }) => name === "node-2") ?? {};
+  const segment = readdirSync(data_dir, { recursive: true, encoding: "utf8" }).find((path) => /^store\/(?!index).*\.log$/.test(path));
+  renameSync(`${data_dir}/${segment}`, `${data_dir}/moved-segment`);
+  await page.route("**/api/overview", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.status?.findings.push({ kind: "no_space", severity: "unavailable", subject: "group 1", description: "", next_step: "" });
+    await route.fulfill({ json });
+  });
+  await page.getByRole("img", { name: "node-2: has a finding" }).waitFor();
+  await waitForText("#figures", "not writable for lack of space");
+  renameSync(`${data_dir}/moved-segment`, `${data_dir}/${segment}`);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a controller that hangs withdraws the health, and does not block a sign-out", async () => {
+  signalProcesses("SIGSTOP", "controller-0");
+  try {
+    await waitForText("#overview-error", new RegExp(`controller at ${new URL(manifest.dashboard).host}.*none for 6 s`));
+    await waitForText("#health", "unknown");
+    await page.getByRole("button", { name: "Sign out" }).click();
+    assert.ok(await page.getByLabel("Secret key").isVisible());
+    await waitForText("#sign-in-error", "may stay valid");
+  } finally {
+    signalProcesses("SIGCONT", "controller-0");
+  }
+  runCommand("status");
+  await signIn(manifest);
+  await waitForText("#health", "degraded");
+});
+
+test("a chart has a gap where a request failed", async () => {
+  await page.route("**/api/overview", (route) => route.abort(), { times: 1 });
+  await page.locator('#backlog-chart path[d*="h0M"]').waitFor({ state: "attached" });
 });
 
 test("a session outlasts a reload, and ends at sign-out or revocation", async () => {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"regexp"
 )
@@ -34,10 +35,10 @@ func IsAccessKeyID(id string) bool { return accessKeyIDPattern.MatchString(id) }
 func (k AccessKey) Validate() error {
 	if !IsAccessKeyID(k.ID) {
 		// The value is not quoted, because it may be a secret in the wrong field.
-		return fmt.Errorf("access_key must match %s", accessKeyIDPattern)
+		return errors.New("access_key must be OSK and 17 capital letters or digits, without quotation marks")
 	}
 	if !secretPattern.MatchString(k.Secret.Reveal()) {
-		return fmt.Errorf("secret_key must match %s", secretPattern)
+		return fmt.Errorf("secret_key has %d bytes, and must be 40 letters, digits, '-' or '_', without quotation marks", len(k.Secret))
 	}
 	return nil
 }

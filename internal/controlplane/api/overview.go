@@ -32,6 +32,8 @@ type NodeOverview struct {
 	NodeInfo
 	UsedBytes    int64           `json:"used_bytes"`
 	WriteLatency latency.Summary `json:"write_latency"`
+	// HasFinding is set if the node is the subject of a finding that is no notice, even one that Status does not list.
+	HasFinding bool `json:"has_finding,omitempty"`
 }
 
 // GetOverview may share a survey that began up to a few seconds earlier. It needs an admin key.

@@ -62,11 +62,18 @@ type GroupReport struct {
 	Active Versions `json:"active,omitempty"`
 	// Reached has, for each target, a version that the member has committed with every fragment.
 	Reached Versions `json:"reached,omitempty"`
+	// Expiring has the committed version of each allocation that lacks only fragments of lost earlier versions of files.
+	// ExpiringFragments is their part of MissingFragments.
+	Expiring          Versions `json:"expiring,omitempty"`
+	ExpiringFragments int      `json:"expiring_fragments,omitempty"`
 	// IncompleteStaging has the members that lack stripes of a running upload, as its uploader has told this member.
 	IncompleteStaging cluster.SlotSet `json:"incomplete_staging,omitempty"`
 	// Copy is set by the incoming node.
 	Copy CopyReport `json:"copy,omitzero"`
 }
+
+// KindEarlierVersion is the UnrebuildableFile.Kind of content that only the history retains.
+const KindEarlierVersion = "earlier version"
 
 // NodeReport is a node's answer to a status request.
 type NodeReport struct {
@@ -76,6 +83,9 @@ type NodeReport struct {
 	Scrub              ScrubReport         `json:"scrub,omitzero"`
 	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
 	UsedBytes          int64               `json:"used_bytes"`
+	// CapacityBytes is 0 from a release that reports neither it nor AvailableBytes.
+	CapacityBytes  int64 `json:"capacity_bytes,omitempty"`
+	AvailableBytes int64 `json:"available_bytes,omitempty"`
 	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
 	// IsLowOnSpace means that the node refuses writes that add data.

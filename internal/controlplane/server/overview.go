@@ -77,8 +77,12 @@ func (c *controller) buildOverview(ctx context.Context) (*api.Overview, error) {
 		return nil, err
 	}
 	view, evidence := inputs.view, inputs.evidence
+	summary, hasFinding := c.summarizeStatus(inputs), map[string]bool{}
+	for _, finding := range summary.Findings {
+		hasFinding[finding.Subject] = hasFinding[finding.Subject] || !finding.IsNotice()
+	}
 	overview := &api.Overview{
-		Status: c.summarizeStatus(inputs), Repair: c.summarizeRepair(view.nodes, c.getMaintenance(), evidence.first),
+		Status: summary.finishStatus(), Repair: c.summarizeRepair(view.nodes, c.getMaintenance(), evidence.first),
 		Nodes: []api.NodeOverview{}, S3Latency: c.summarizeS3Latency(),
 	}
 	for id, group := range evidence.groups {
@@ -89,7 +93,7 @@ func (c *controller) buildOverview(ctx context.Context) (*api.Overview, error) {
 		if info.State == cluster.NodeRemoved || view.nodes[info.ID] == nil {
 			continue
 		}
-		node := api.NodeOverview{NodeInfo: info}
+		node := api.NodeOverview{NodeInfo: info, HasFinding: hasFinding["node "+info.Name]}
 		if report := evidence.first.reports[info.ID].NodeReport; report != nil {
 			rates := c.overview.getHeartbeat(process{security.RoleNode, uint32(info.ID)}).Latencies[api.NodeWriteLatency]
 			node.UsedBytes, node.WriteLatency, total = report.UsedBytes, rates.Summarize(), total.AddRates(rates)

@@ -46,7 +46,8 @@ func (c *controller) getRepairStatus(ctx context.Context, _ caller, _ *api.Empty
 			requests[id] = &api.ReportRequest{IsRepairOnly: true}
 		}
 	}
-	return c.summarizeRepair(nodes, maintenance, c.reports.collectReports(ctx, requests)), nil
+	answers := c.reports.collectReports(ctx, requests)
+	return c.summarizeRepair(nodes, maintenance, answers), checkRoundsCompleted(ctx)
 }
 
 func (c *controller) summarizeRepair(

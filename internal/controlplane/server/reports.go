@@ -142,7 +142,7 @@ func (c *controller) recordReport(ctx context.Context, from caller, submission *
 		return nil, err
 	}
 	c.reports.addReport(cluster.NodeID(from.ID), submission)
-	return &api.Empty{}, nil
+	return &api.Empty{}, c.updateCapacity(ctx, cluster.NodeID(from.ID), submission.Report.CapacityBytes)
 }
 
 func (r *round) getMedian(getValue func(timedReport) time.Duration) time.Duration {

@@ -34,7 +34,7 @@ func (c *controller) getStatus(ctx context.Context, _ caller, _ *api.Empty) (*ap
 	if err != nil {
 		return nil, err
 	}
-	return c.summarizeStatus(inputs), nil
+	return c.summarizeStatus(inputs).finishStatus(), nil
 }
 
 // gatherStatusInputs gives the other controllers as long to answer as it gives the nodes.
@@ -52,6 +52,7 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	if err != nil {
 		return nil, err
 	}
+	inputs.evidence.excludeExpiringFragments()
 	inputs.gateways, inputs.refusals = c.listHeardGateways(), c.refusals.listCauses()
 	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
 	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
@@ -59,10 +60,11 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 
 	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	inputs.controllerReports = <-controllerReports
-	return inputs, nil
+	return inputs, checkRoundsCompleted(ctx)
 }
 
-func (c *controller) summarizeStatus(inputs *statusInputs) *api.Status {
+// summarizeStatus returns a builder with all findings, which finishStatus then bounds.
+func (c *controller) summarizeStatus(inputs *statusInputs) *statusBuilder {
 	view, evidence := inputs.view, inputs.evidence
 	b := &statusBuilder{&api.Status{Groups: len(view.groups)}, inputs}
 	b.UnrebuildableFiles, b.IsRepairPaused = c.listUnrebuildableFiles(evidence.first), c.getMaintenance().IsRepairPaused
@@ -72,7 +74,7 @@ func (c *controller) summarizeStatus(inputs *statusInputs) *api.Status {
 	b.summarizeNodes(c.liveness.isConnected)
 	b.summarizeGroups()
 	b.addFindings(c.listFindings(inputs)...)
-	return b.finishStatus()
+	return b
 }
 
 // listFindings gathers the findings of the other components. The order does not matter, and finishStatus bounds their number.

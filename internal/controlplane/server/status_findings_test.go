@@ -20,6 +20,8 @@ type statusScenario struct {
 	confirmation   *round
 	gateways       []*cluster.Gateway
 	gatewayReports map[string]api.GatewayReport
+	// groupReports has what each slot reports, in every group.
+	groupReports [cluster.MemberCount]api.GroupReport
 }
 
 // newStatusScenario places allocations on failure domains of equal size, each of which has consecutive node IDs.
@@ -91,10 +93,13 @@ func (s *statusScenario) buildStatus() *api.Status {
 		for slot, member := range group.Members {
 			if s.view.nodes[member.Node].Up {
 				evidence.groups[id].up.Add(cluster.Slot(slot))
-				evidence.groups[id].members[slot] = &api.GroupReport{Group: id, Epoch: group.Epoch}
+				report := s.groupReports[slot]
+				report.Group, report.Epoch = id, group.Epoch
+				evidence.groups[id].members[slot] = &report
 			}
 		}
 	}
+	evidence.excludeExpiringFragments()
 	b := &statusBuilder{&api.Status{}, &statusInputs{
 		view: s.view, evidence: evidence, gateways: s.gateways, gatewayReports: s.gatewayReports,
 		reachability: newReachability(s.view, s.confirmation, s.gatewayReports),

@@ -112,32 +112,59 @@ func (b *statusBuilder) checkBacklog(totals *groupTotals) {
 	})
 }
 
-// checkQuorums counts a member toward a save only if clients reach it, and it has space.
-func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary, allocationCount int) {
-	selectUsable := func(candidates cluster.SlotSet) (worst, best cluster.SlotSet) {
-		return b.reachability.selectUsable(b.view, group, candidates)
-	}
-	up := b.evidence.groups[group.ID].up
-	full := up & b.view.selectSlots(group, func(node *cluster.Node) bool {
+// findFullMembers returns the members that refuse new data.
+func (b *statusBuilder) findFullMembers(group *cluster.Group) cluster.SlotSet {
+	return b.view.selectSlots(group, func(node *cluster.Node) bool {
 		report := b.evidence.first.reports[node.ID].NodeReport
 		return report != nil && report.IsLowOnSpace
 	})
-	readable, _ := selectUsable(summary.complete)
-	writable, _ := selectUsable(summary.voting &^ full)
+}
+
+// findServingMembers returns the members that count toward a read, and toward a save, from the gateway that reaches the fewest.
+func (b *statusBuilder) findServingMembers(group *cluster.Group, summary *groupSummary) (readable, writable cluster.SlotSet) {
+	readable, _ = b.reachability.selectUsable(b.view, group, summary.complete)
+	writable, _ = b.reachability.selectUsable(b.view, group, summary.voting&^b.findFullMembers(group))
+	return readable, writable
+}
+
+// needsSeventhVote reports whether a recovery waits: 6 voters cannot decide a batch that 5 of them hold, unless all others are joining.
+func (e *groupEvidence) needsSeventhVote(reachable, voting cluster.SlotSet) bool {
+	holderCount := 0
+	for slot := range voting.All() {
+		if report := e.members[slot]; report != nil && report.Tentative > 0 {
+			holderCount++
+		}
+	}
+	return voting.Count() == cluster.DataCount && reachable != cluster.AllSlots && holderCount >= cluster.DataCount-1
+}
+
+// checkQuorums counts a member toward a save only if clients reach it, and it has space.
+func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary, allocationCount int) {
+	evidence, full := b.evidence.groups[group.ID], b.findFullMembers(group)
+	readable, writable := b.findServingMembers(group, summary)
 	b.TolerableLosses = min(b.TolerableLosses, max(readable.Count()-cluster.DataCount, 0))
 	b.TolerableWriteLosses = min(b.TolerableWriteLosses, max(writable.Count()-cluster.WriteQuorum, 0))
 
 	// A joining member counts toward a save, because 6 voting members admit it on demand.
-	_, reachable := selectUsable(up)
+	_, reachable := b.reachability.selectUsable(b.view, group, evidence.up)
 	voting := reachable & summary.voting
 	finding := api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
 	refusal := "refuses saves to its " + formatCount(allocationCount, "allocation")
+	if voting.Count() < cluster.DataCount {
+		refusal += ", and reads too"
+	}
 	switch {
 	case reachable.Count() < cluster.WriteQuorum || voting.Count() < cluster.DataCount:
 		b.UnavailableAllocations += allocationCount
 		finding.Kind, finding.NextStep = findingNoQuorum, "make more of these nodes available"
 		finding.Description = fmt.Sprintf("%s, because these members are down, unreachable or do not vote: %s",
 			refusal, b.view.formatMembers(group, cluster.AllSlots&^voting))
+		b.addFindings(finding)
+	case evidence.needsSeventhVote(reachable, voting):
+		b.UnavailableAllocations += min(summary.tentativeCount, allocationCount)
+		finding.Kind, finding.NextStep = findingNoQuorum, "start or replace "+b.view.formatMembers(group, cluster.AllSlots&^reachable)
+		finding.Description = fmt.Sprintf("refuses saves to %s with an undecided write, because only %d members vote",
+			formatCount(summary.tentativeCount, "allocation"), cluster.DataCount)
 		b.addFindings(finding)
 	case (reachable &^ full).Count() < cluster.WriteQuorum:
 		finding.Kind, finding.NextStep = findingNoSpace, "free space on these nodes"
@@ -181,8 +208,9 @@ func (t *topology) formatMembers(group *cluster.Group, slots cluster.SlotSet) st
 
 func (b *statusBuilder) addDomains(totals *groupTotals, group *cluster.Group, summary *groupSummary, allocationCount int) {
 	for domain, slots := range b.view.partitionByDomain(group) {
+		readable, writable := b.findServingMembers(group, &groupSummary{complete: summary.complete &^ slots, voting: summary.voting &^ slots})
 		b.MaxMembersPerDomain = max(b.MaxMembersPerDomain, slots.Count())
-		totals.costs[domain] = summary.addDomainCost(totals.costs[domain], slots, allocationCount)
+		totals.costs[domain] = addDomainCost(totals.costs[domain], readable, writable, allocationCount)
 		if slots.Count() > totals.minDomainMemberCount {
 			previous := totals.overloads[domain]
 			totals.overloads[domain] = domainOverload{max(previous.maxMemberCount, slots.Count()), previous.allocationCount + allocationCount}
@@ -221,12 +249,12 @@ func (t *topology) getMinDomainMemberCount() int {
 	return cluster.MemberCount
 }
 
-// addDomainCost adds the allocations of a group that would lack a quorum without the members in lost.
-func (s *groupSummary) addDomainCost(cost api.DomainCost, lost cluster.SlotSet, allocationCount int) api.DomainCost {
-	if (s.voting &^ lost).Count() < cluster.WriteQuorum {
+// addDomainCost adds the allocations of a group that would lack a quorum with only these members.
+func addDomainCost(cost api.DomainCost, readable, writable cluster.SlotSet, allocationCount int) api.DomainCost {
+	if writable.Count() < cluster.WriteQuorum {
 		cost.UnwritableAllocations += allocationCount
 	}
-	if (s.complete &^ lost).Count() < cluster.DataCount {
+	if readable.Count() < cluster.DataCount {
 		cost.UnreadableAllocations += allocationCount
 	}
 	return cost

@@ -105,7 +105,7 @@ func (b *statusBuilder) addReportingNode(node *cluster.Node, report *api.NodeRep
 			Kind: findingNodeUnreachable, Severity: api.HealthDegraded, Subject: "node " + node.Name,
 			Description: fmt.Sprintf("runs, but %s cannot connect to it at %s (%s)",
 				formatNames(observers), node.Address, failures[observers[0]]),
-			NextStep: "check its --advertise address, and the network between them",
+			NextStep: "check its --advertise address, and the network between them, including its MTU",
 		})
 	}
 }
@@ -155,8 +155,12 @@ func (b *statusBuilder) checkRepair() {
 		if file.Kind != api.KindCurrentFile {
 			nextStep = "no current file needs this content; the finding ends when it expires, which a shorter --retention brings forward"
 		}
+		severity := api.HealthDegraded
+		if file.Kind == api.KindEarlierVersion {
+			severity = api.HealthHealthy
+		}
 		b.addFindings(api.Finding{
-			Kind: findingFileLost, Severity: api.HealthDegraded, Subject: "file " + file.Allocation + "/" + file.Path,
+			Kind: findingFileLost, Severity: severity, Subject: "file " + file.Allocation + "/" + file.Path,
 			Description: fmt.Sprintf("the %s cannot be rebuilt, because fewer than %d of its fragments exist", file.Kind, cluster.DataCount),
 			NextStep:    nextStep,
 		})

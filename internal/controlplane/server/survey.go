@@ -56,8 +56,19 @@ func (c *controller) surveyGroups(
 	case <-leaderChanged:
 		return nil, api.NewError(api.ErrUnavailable, "leader changed while nodes reported")
 	default:
-		return result, nil
 	}
+	if err := checkRoundsCompleted(ctx); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// checkRoundsCompleted follows collectReports, which returns without the remaining reports when ctx ends, as at a shutdown.
+func checkRoundsCompleted(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return api.NewError(api.ErrUnavailable, "the request ended while nodes reported: %v", ctx.Err())
+	}
+	return nil
 }
 
 // surveySubset asks only the nodes of groups, and only about those.

@@ -56,7 +56,8 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		}
 		s.disk.flush()
 		s.diskProbe.waitForProbe()
-		report.UsedBytes = s.disk.store.GetUsage().Used
+		usage := s.disk.store.GetUsage()
+		report.UsedBytes, report.CapacityBytes, report.AvailableBytes = usage.Used, usage.Capacity, usage.Available
 		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
 	})
 	report.Probes = <-probes

@@ -5,9 +5,9 @@
  * @typedef {{lagging_allocations: number, joining_allocations: number, missing_fragments: number}} Backlog
  * @typedef {Backlog & {paused: boolean, estimated_seconds: number | null, nodes: (Backlog & {node: string})[]}} Repair
  * @typedef {{name: string, address: string, failure_domain: string, state?: string, capacity_bytes: number, used_bytes: number,
- *   allocations: number, incoming_groups: number, write_latency: Latency}} StorageNode
+ *   allocations: number, incoming_groups: number, write_latency: Latency, has_finding?: boolean}} StorageNode
  * @typedef {"healthy" | "degraded" | "unavailable"} Health
- * @typedef {{severity: Health, subject: string, description: string, next_step: string}} Finding
+ * @typedef {{kind: string, severity: Health, subject: string, description: string, next_step: string}} Finding
  * @typedef {{name: string, up: boolean, leader?: boolean}} Controller
  * @typedef {{health: Health, findings?: Finding[], controllers: Controller[], nodes_up: number, nodes_total: number, gateways_up: number,
  *   gateways_total: number, allocations: number, groups: number, unavailable_allocations: number, used_bytes: number, capacity_bytes: number,
@@ -16,13 +16,15 @@
  *   s3_latency: Record<string, Latency | undefined>, node_latency: Latency}} Overview
  * @typedef {{node: string, state: string, version: number, history_hash: string, tentative_batches: number, missing_fragments: number,
  *   error?: string}} Member
- * @typedef {{time: string, first_kind?: string, first_path?: string, change_count: number, rollback_count: number}} Batch
+ * @typedef {{time: string, first_kind?: string, first_path?: string, change_count: number, refused_count?: number,
+ *   rollback_count: number}} Batch
  * @typedef {{version: number, hashes: string[], batch?: Batch}} ComparedVersion
  * @typedef {{members: Member[], versions: ComparedVersion[]}} Comparison
  */
 
 const TOKEN_ITEM = "token";
 const REQUEST_TIMEOUT_MS = 20_000;
+const SIGN_OUT_TIMEOUT_MS = 3000;
 
 /** The key was refused, or the session has ended. */
 export class AuthenticationError extends Error {}
@@ -32,7 +34,7 @@ export class AuthenticationError extends Error {}
  * @param {RequestInit} [options]
  */
 async function fetchJSON(path, options) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM) ?? ""}` };
+  const headers = { Authorization: `Bearer ${getToken() ?? ""}` };
   const response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), ...options });
   const body = await response.json();
   if (!response.ok) {
@@ -41,7 +43,8 @@ async function fetchJSON(path, options) {
   return body;
 }
 
-export const hasSession = () => sessionStorage.getItem(TOKEN_ITEM) !== null;
+export const getToken = () => sessionStorage.getItem(TOKEN_ITEM);
+export const hasSession = () => getToken() !== null;
 
 /**
  * Stores only the session's token, never the key.
@@ -53,10 +56,11 @@ export async function signIn(accessKey, secretKey) {
   sessionStorage.setItem(TOKEN_ITEM, token);
 }
 
+/** Forgets the token at once, and fails unless the controller confirms that the session has ended. */
 export async function signOut() {
-  const request = fetchJSON("session", { method: "DELETE" });
+  const request = fetchJSON("session", { method: "DELETE", signal: AbortSignal.timeout(SIGN_OUT_TIMEOUT_MS) });
   sessionStorage.removeItem(TOKEN_ITEM);
-  await request.catch(() => {}); // A session that cannot be reached expires.
+  await request;
 }
 
 /** @returns {Promise<Overview>} */

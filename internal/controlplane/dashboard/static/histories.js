@@ -6,18 +6,24 @@ import { formatCount, formatQuantity, formatTime } from "./format.js";
 /** @import {Batch, ComparedVersion, Comparison, Member} from "./api.js" */
 
 const SHOWN_HASH_LENGTH = 8;
+/** Any 4 voting members include one of the 7 that hold an acknowledged write. */
+const MIN_WITNESS_COUNT = 4;
+
+/** @param {Member[]} members */
+const isNewestKnown = (members) => members.filter(({ state }) => state === "voting").length >= MIN_WITNESS_COUNT;
 
 /** @param {ComparedVersion} row */
 const isDivergent = (row) => new Set(row.hashes.filter(Boolean)).size > 1;
 
-/** @type {(member: Member, newestVersion: number) => HTMLElement} */
-function createMemberHeading(member, newestVersion) {
+/** @type {(member: Member, newestVersion: number, isKnown: boolean) => HTMLElement} */
+function createMemberHeading(member, newestVersion, isKnown) {
   const lag = newestVersion - member.version;
   /** @type {[boolean, string, string][]} */
   const notes = [
     [member.state === "down", "critical", "down"],
     [member.state === "joining", "info", "joining"],
     [member.state !== "down" && lag > 0, "warning", `${formatCount(lag)} behind`],
+    [member.state !== "down" && lag === 0 && !isKnown, "warning", "may be behind"],
     [member.tentative_batches > 0, "neutral", `${formatCount(member.tentative_batches)} tentative`],
     [member.missing_fragments > 0, "info", `${formatCount(member.missing_fragments)} to rebuild`],
   ];
@@ -46,6 +52,7 @@ function createBatchCell(batch) {
   if (batch.rollback_count > 0) parts.push(`rollback of ${formatQuantity(batch.rollback_count, "batch")}`);
   if (batch.first_kind) parts.push(`${batch.first_kind} ${batch.first_path ?? ""}`);
   if (batch.change_count > 1) parts.push(`${formatCount(batch.change_count - 1)} more`);
+  if (batch.refused_count) parts.push(`${formatCount(batch.refused_count)} refused`);
   const description = parts.join(", ");
   // bdi keeps a right-to-left path from reordering the text around it.
   const cell = createElement(
@@ -63,6 +70,7 @@ function summarizeComparison(name, { members, versions }, newestVersion) {
   if (divergent) return `${name}: the members have different hashes for version ${formatCount(divergent.version)}.`;
   const currentCount = members.filter((member) => member.state !== "down" && member.version === newestVersion).length;
   if (currentCount === 0) return `${name}: no member answered.`;
+  if (!isNewestKnown(members)) return `${name}: too few members answered to tell the newest version.`;
   const time = formatTime(new Date());
   return `${name}: ${currentCount} of ${members.length} members have version ${formatCount(newestVersion)}, and no hashes differ, at ${time}.`;
 }
@@ -71,7 +79,7 @@ function summarizeComparison(name, { members, versions }, newestVersion) {
 export function renderHistories(name, comparison) {
   const { members, versions } = comparison;
   const newestVersion = versions[0]?.version ?? 0;
-  const headings = members.map((member) => createMemberHeading(member, newestVersion));
+  const headings = members.map((member) => createMemberHeading(member, newestVersion, isNewestKnown(members)));
   const rows = [createElement("tr", "", createElement("th", "", "Version"), ...headings, createElement("th", "", "Requested changes"))];
   for (const [index, row] of versions.entries()) {
     if (index > 0 && versions[index - 1].version > row.version + 1) {

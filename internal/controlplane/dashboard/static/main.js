@@ -1,22 +1,27 @@
-import { AuthenticationError, fetchAllocations, fetchComparison, fetchOverview, hasSession, signIn, signOut } from "./api.js";
+import { AuthenticationError, fetchAllocations, fetchComparison, fetchOverview, getToken, hasSession, signIn, signOut } from "./api.js";
 import { getElement, getTypedElement, setChildren } from "./dom.js";
 import { renderHistories, renderHistoryMessage } from "./histories.js";
-import { renderOverview, renderOverviewError } from "./overview.js";
+import { clearOverview, renderOverview, renderOverviewError } from "./overview.js";
 
 const POLL_INTERVAL_MS = 3000;
+/** The health is withdrawn if a request for it takes longer than a survey can. */
+const OVERDUE_MS = 6000;
 
 const allocationInput = getTypedElement("allocation", HTMLInputElement);
 let comparedName = "";
+let isPolling = false;
 
 /**
- * Runs action. If the session has ended, the reload drops the cluster's data and shows the sign-in form.
+ * Runs action. If the session has ended, it drops the cluster's data and shows the sign-in form.
  * @param {() => Promise<void>} action
  * @param {(message: string) => void} renderError
  */
 async function runRequest(action, renderError) {
+  const token = getToken();
   try {
     await action();
   } catch (error) {
+    if (token !== getToken()) return; // The request belongs to an earlier session.
     if (error instanceof AuthenticationError && hasSession()) {
       await endSession();
     } else {
@@ -25,9 +30,25 @@ async function runRequest(action, renderError) {
   }
 }
 
+/** Needs no answer to show the form, because the controller may hang. */
 async function endSession() {
-  await signOut();
-  location.reload();
+  const request = signOut();
+  comparedName = allocationInput.value = allocationInput.placeholder = "";
+  clearOverview();
+  renderHistoryMessage("");
+  setChildren("allocation-names");
+  setChildren("sign-in-error");
+  getElement("dashboard").hidden = true;
+  getElement("sign-in").hidden = false;
+  await request.catch(() =>
+    setChildren("sign-in-error", "The controller did not confirm the sign-out, so the session's token may stay valid for an hour."),
+  );
+}
+
+async function refreshOverview() {
+  const timer = setTimeout(() => hasSession() && renderOverviewError(`none for ${OVERDUE_MS / 1000} s`), OVERDUE_MS);
+  const overview = await fetchOverview().finally(() => clearTimeout(timer));
+  if (hasSession()) renderOverview(overview);
 }
 
 /**
@@ -36,7 +57,7 @@ async function endSession() {
  */
 async function pollWhileVisible(refresh) {
   for (;;) {
-    if (!document.hidden) await refresh();
+    if (!document.hidden && hasSession()) await refresh();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
@@ -63,8 +84,9 @@ async function refreshHistories() {
 function showDashboard() {
   getElement("sign-in").hidden = true;
   getElement("dashboard").hidden = false;
-  pollWhileVisible(() => runRequest(async () => renderOverview(await fetchOverview()), renderOverviewError));
-  pollWhileVisible(() => runRequest(refreshHistories, renderHistoryMessage));
+  const refreshes = [() => runRequest(refreshOverview, renderOverviewError), () => runRequest(refreshHistories, renderHistoryMessage)];
+  refreshes.forEach(isPolling ? (refresh) => refresh() : pollWhileVisible);
+  isPolling = true;
 }
 
 async function submitKey() {
@@ -88,6 +110,8 @@ getElement("allocation-form").addEventListener("submit", (event) => {
 // The overview reports an outage, so a failed suggestion needs no message.
 allocationInput.addEventListener("input", () => suggestAllocations().catch(() => {}));
 getElement("sign-out").addEventListener("click", endSession);
+// A hidden page does not poll, so its title must not claim a health.
+document.addEventListener("visibilitychange", () => (document.title = "Ostraka"));
 
 if (hasSession()) {
   showDashboard();

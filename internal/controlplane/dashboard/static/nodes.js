@@ -20,6 +20,7 @@ const DOWN = { label: "down", tone: "critical", symbol: "×", matches: (node) =>
 /** @type {Category[]} */
 const STATES = [
   DOWN,
+  { label: "has a finding", tone: "critical", symbol: "?", matches: (node) => node.has_finding === true },
   { label: "slow", tone: "warning", symbol: "!", matches: (node) => node.isSlow },
   { label: "draining", tone: "special", symbol: "↓", matches: (node) => node.state === "draining" },
   { label: "repairing", tone: "info", symbol: "↑", matches: (node) => node.backlog > 0 || node.incoming_groups > 0 },
@@ -87,11 +88,14 @@ function renderDetail() {
 function createCell(node) {
   const { tone, label, symbol = "" } = findCategory(MODES[modeSelect.value], node);
   const cell = createElement("div", `node ${tone}`, createElement("span", "", node.name), createElement("small", "", label));
-  Object.assign(cell, { role: "img", ariaLabel: `${node.name}: ${label}` }).dataset.symbol = symbol;
-  cell.addEventListener("pointerenter", () => {
-    selectedName = node.name;
-    renderDetail();
-  });
+  Object.assign(cell, { role: "img", ariaLabel: `${node.name}: ${label}`, tabIndex: 0 }).dataset.symbol = symbol;
+  cell.id = `node-cell-${node.name}`;
+  for (const eventName of ["pointerenter", "focus"]) {
+    cell.addEventListener(eventName, () => {
+      selectedName = node.name;
+      renderDetail();
+    });
+  }
   return cell;
 }
 
@@ -115,7 +119,9 @@ function renderMap() {
   });
   setChildren("map-legend", ...legend);
   getElement("node-map").classList.toggle("compact", nodes.length > MAX_LABELED_COUNT);
+  const focusedID = document.activeElement?.closest(".node")?.id;
   setChildren("node-map", ...[...new Set(nodes.map((node) => node.failure_domain))].sort(nameOrder.compare).map(createDomain));
+  if (focusedID) document.getElementById(focusedID)?.focus({ preventScroll: true });
   renderDetail();
 }
 
@@ -126,6 +132,11 @@ export function renderNodes({ status, repair, nodes: reported }) {
   nodes = reported
     .map((node) => ({ ...node, isDown: downNames.has(node.name), isSlow: slowNames.has(node.name), backlog: backlogs.get(node.name) ?? 0 }))
     .sort((a, b) => nameOrder.compare(a.name, b.name));
+  renderMap();
+}
+
+export function clearNodes() {
+  nodes = [];
   renderMap();
 }
 

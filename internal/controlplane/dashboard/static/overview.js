@@ -3,12 +3,14 @@
 import { createChart, makeLinearAxis, makeLogarithmicAxis } from "./chart.js";
 import { createElement, createRow, getElement, setChildren } from "./dom.js";
 import { formatBytes, formatCompactCount, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
-import { countItems, renderNodes } from "./nodes.js";
+import { clearNodes, countItems, renderNodes } from "./nodes.js";
 
 /** @import {Controller, Finding, Latency, Overview, Repair, Status} from "./api.js" */
 
 const HEALTH_TONES = { healthy: "good", degraded: "warning", unavailable: "critical" };
 const CHART_SPAN_MS = 10 * 60_000;
+/** Samples that are further apart are not joined by a line. */
+const MAX_SAMPLE_INTERVAL_MS = 9000;
 
 /** @type {{label: string, tone: string, getLatency: (overview: Overview) => Latency | undefined}[]} */
 const LATENCY_ROWS = [
@@ -19,7 +21,7 @@ const LATENCY_ROWS = [
   { label: "Node write", tone: "neutral", getLatency: (overview) => overview.node_latency },
 ];
 
-/** @type {{time: number, backlog: number, p99s: (number | null)[]}[]} */
+/** @type {{time: number, backlog: number | null, p99s: (number | null)[]}[]} */
 let samples = [];
 
 /** @param {Finding} finding */
@@ -41,7 +43,7 @@ function createFinding({ severity, subject, description, next_step }) {
 
 /** @param {Status} status */
 function renderHealth(status) {
-  document.title = `Ostraka: ${status.health}`;
+  document.title = document.hidden ? "Ostraka" : `Ostraka: ${status.health}`;
   Object.assign(getElement("health"), { className: `badge ${HEALTH_TONES[status.health]}`, textContent: status.health });
   setChildren("findings", ...(status.findings ?? []).map(createFinding));
 }
@@ -61,10 +63,15 @@ function describeProgress(repair) {
 }
 
 /** @param {Overview} overview */
-function renderFigures({ status, repair }) {
+function renderFigures({ status, repair, nodes }) {
   const getTone = (/** @type {boolean} */ isNormal, tone = "warning") => (isNormal ? "plain" : tone);
   const { nodes_up, nodes_total, gateways_up, gateways_total, unavailable_allocations, tolerable_losses, tolerable_write_losses } = status;
   const controllersUp = status.controllers.filter(({ up }) => up).length;
+  const downNames = new Set(status.down_nodes);
+  const reportedCapacity = nodes.reduce((sum, node) => sum + (downNames.has(node.name) ? 0 : node.capacity_bytes), 0);
+  const refusals = [];
+  if (unavailable_allocations > 0) refusals.push(`${formatCount(unavailable_allocations)} not writable`);
+  if (status.findings?.some(({ kind }) => kind === "no_space")) refusals.push("some not writable for lack of space");
   const figures = [
     ["Nodes up", `${nodes_up} / ${nodes_total}`, `${nodes_total - nodes_up} down`, getTone(nodes_up === nodes_total)],
     ["Gateways up", `${gateways_up} / ${gateways_total}`, `${gateways_total - gateways_up} down`, getTone(gateways_up === gateways_total)],
@@ -77,8 +84,8 @@ function renderFigures({ status, repair }) {
     [
       "Allocations",
       formatCount(status.allocations),
-      unavailable_allocations > 0 ? `${formatCount(unavailable_allocations)} not writable` : `in ${formatQuantity(status.groups, "group")}`,
-      getTone(unavailable_allocations === 0, "critical"),
+      refusals.join("; ") || `in ${formatQuantity(status.groups, "group")}`,
+      getTone(refusals.length === 0, "critical"),
     ],
     [
       "Further losses tolerated",
@@ -92,7 +99,12 @@ function renderFigures({ status, repair }) {
       describeProgress(repair),
       getTone(countItems(repair) === 0 && !repair.paused, "info"),
     ],
-    ["Disk use", formatBytes(status.used_bytes), `of ${formatBytes(status.capacity_bytes)}`, "plain"],
+    [
+      "Disk use",
+      formatBytes(status.used_bytes),
+      `of ${formatBytes(reportedCapacity)}${downNames.size > 0 ? " on the nodes that are up" : ""}`,
+      "plain",
+    ],
   ];
   const cards = figures.map(([label, value, note, tone]) =>
     createElement(
@@ -172,10 +184,25 @@ function renderLatency(overview) {
   setChildren("latency", createRow("th", ["Operation", "per second", "p50", "p99"]), ...rows);
 }
 
+function addGap() {
+  const last = samples.at(-1);
+  if (last && last.backlog !== null) samples.push({ time: last.time, backlog: null, p99s: LATENCY_ROWS.map(() => null) });
+}
+
+/** Removes the cluster's data from the page. */
+export function clearOverview() {
+  samples = [];
+  document.title = "Ostraka";
+  clearNodes();
+  const cardIDs = ["findings", "figures", "redundancy", "backlog-chart", "backlog", "latency-chart", "latency"];
+  for (const id of ["health", "update-time", "overview-error", ...cardIDs]) setChildren(id);
+}
+
 /** @param {Overview} overview */
 export function renderOverview(overview) {
   const time = Date.now();
   samples = samples.filter((sample) => sample.time > time - CHART_SPAN_MS);
+  if (time - (samples.at(-1)?.time ?? time) > MAX_SAMPLE_INTERVAL_MS) addGap();
   samples.push({ time, backlog: countItems(overview.repair), p99s: LATENCY_ROWS.map((row) => row.getLatency(overview)?.p99 || null) });
   renderHealth(overview.status);
   renderFigures(overview);
@@ -196,5 +223,6 @@ export function renderOverviewError(message) {
   document.title = "Ostraka: unknown";
   Object.assign(getElement("health"), { className: "badge neutral", textContent: "unknown" });
   getElement("overview").classList.add("stale");
-  setChildren("overview-error", `No answer from the controllers, so the figures below are out of date: ${message}`);
+  addGap();
+  setChildren("overview-error", `No status from the controller at ${location.host}, so the figures below are out of date: ${message}`);
 }

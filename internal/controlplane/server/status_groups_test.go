@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func TestUndecidableWriteAmongSixVotersIsUnavailable(t *testing.T) {
+	for holderCount, expected := range map[int]api.Health{0: api.HealthDegraded, 4: api.HealthDegraded, 5: api.HealthUnavailable} {
+		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+		for _, group := range s.view.groups {
+			s.stopNodes(group.Members[9].Node, group.Members[9].Node)
+			for slot := cluster.Slot(6); slot < 9; slot++ {
+				group.Joining.Add(slot)
+				s.groupReports[slot].Joining = 1
+			}
+		}
+		for slot := range holderCount {
+			s.groupReports[slot].Tentative = 1
+		}
+		require.Equal(t, expected, s.buildStatus().Health, "%d holders", holderCount)
+	}
+}
+
+func TestWorstDomainCountsUnreachableAndFullNodes(t *testing.T) {
+	for name, addFault := range map[string]func(*statusScenario){
+		"Unreachable": func(s *statusScenario) {
+			s.probeAllNodes(func(_, to cluster.NodeID) api.Probe { return failIf(to <= 2) })
+		},
+		"Full": func(s *statusScenario) {
+			s.reports.reports[1].IsLowOnSpace, s.reports.reports[2].IsLowOnSpace = true, true
+		},
+	} {
+		s := newStatusScenario(t, 5, 2, 1)
+		require.Zero(t, s.buildStatus().WorstDomain)
+		addFault(s)
+		require.Equal(t, api.DomainCost{Name: "host-1", UnwritableAllocations: 1}, s.buildStatus().WorstDomain, name)
+	}
+}
+
+func TestOnlyFragmentsOfLostEarlierVersionsLeaveTheClusterHealthy(t *testing.T) {
+	for missingCount, expected := range map[int]api.Health{2: api.HealthHealthy, 3: api.HealthDegraded} {
+		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+		for slot := range s.groupReports {
+			s.groupReports[slot] = api.GroupReport{
+				MissingFragments: missingCount, ExpiringFragments: 2, Active: api.Versions{1: 7}, Expiring: api.Versions{1: 7},
+			}
+		}
+		require.Equal(t, expected, s.buildStatus().Health)
+	}
+}
+
+func TestCanceledRoundIsAnError(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	require.NoError(t, checkRoundsCompleted(ctx))
+	cancel()
+	require.Empty(t, newReportCollector().collectReports(ctx, map[cluster.NodeID]*api.ReportRequest{1: {}}).reports)
+	require.ErrorIs(t, checkRoundsCompleted(ctx), api.ErrUnavailable)
+}
