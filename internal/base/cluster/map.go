@@ -22,6 +22,8 @@ type Node struct {
 	State NodeState `json:"state,omitempty"`
 	// StateSerial is the controllers' change serial at the last change of State, so that their recovery can order two records.
 	StateSerial uint64 `json:"state_serial,omitempty"`
+	// Incarnation identifies the process of the last registration. It is 0 if that was with an earlier build.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Build is that of the last registration. It is zero if that was with FirstBuild.
 	Build Build `json:"build,omitzero"`
 }
