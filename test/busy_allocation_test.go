@@ -94,10 +94,13 @@ func TestStarvedGatewayReportsItsDelayWithoutAFailedWrite(t *testing.T) {
 	starvedPattern := regexp.MustCompile(`\nostraka_gateway_scheduling_delay_seconds 0\.0[1-9]`)
 	for deadline, starvedCount := time.Now().Add(clustertest.ConvergenceTimeout), 0; starvedCount < 5; {
 		require.True(t, time.Now().Before(deadline), "gateway-0 did not report a delay")
-		c.Pause("gateway-0")
-		time.Sleep(pauseDuration)
-		c.Resume("gateway-0")
-		time.Sleep(pollInterval)
+		// A pause delays one tick of a moving average. A slow scrape after each one would dilute that below the pattern.
+		for range 8 {
+			c.Pause("gateway-0")
+			time.Sleep(pauseDuration)
+			c.Resume("gateway-0")
+			time.Sleep(pollInterval)
+		}
 		if _, metrics := fetchMonitoring(c.GetProcess("gateway-0"), "/metrics"); starvedPattern.MatchString(metrics) {
 			starvedCount++
 		}

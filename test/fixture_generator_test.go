@@ -38,7 +38,11 @@ func TestGenerateFixture(t *testing.T) {
 	c.WaitHealthy()
 	writeFixtureLogTail(t, c)
 	c.MustRun("dev", "down", "--dir", c.Directory)
+	writeArchive(t, c, outputPath)
+}
 
+// writeArchive takes a stopped cluster.
+func writeArchive(t *testing.T, c *clustertest.Cluster, outputPath string) {
 	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, "THROW-AWAY-CREDENTIALS.txt"), []byte(fixtureNotice), 0o600))
 	output, err := exec.Command("tar", "-czf", outputPath, "-C", c.Directory,
 		"THROW-AWAY-CREDENTIALS.txt", "credentials", "data").CombinedOutput()

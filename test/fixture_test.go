@@ -29,6 +29,8 @@ const (
 	fixtureRetention = 100 * 365 * 24 * time.Hour
 )
 
+var fixtureReleases = []string{"0.1.0", "format-2"}
+
 var fixtureAttributes = map[string]string{"content-type": "text/plain", "x-amz-meta-owner": "Zoë"}
 
 // makePeriodicContent repeats 31 bytes. Its fragments compress well, and the prime period makes the shards of a stripe differ.
@@ -56,7 +58,7 @@ func makeFixtureFiles() map[string]map[string][]byte {
 
 func TestDataOfEachReleaseOpens(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.1.0"} {
+	for _, release := range fixtureReleases {
 		t.Run(release, func(t *testing.T) {
 			c := startFixture(t, filepath.Join("testdata", "release-"+release+".tar.gz"))
 			requireNoStateWasReplaced(t, c)
@@ -72,11 +74,8 @@ func TestDataOfEachReleaseOpens(t *testing.T) {
 
 // startFixture runs the archive's cluster on free ports, without the data directories of wipedProcesses.
 func startFixture(t *testing.T, archivePath string, wipedProcesses ...string) *clustertest.Cluster {
-	_, err := os.Stat(archivePath) // This also makes the archive an input of the test cache.
-	require.NoError(t, err)
 	return clustertest.Start(t, clustertest.Options{Controllers: 1, PrepareDirectory: func(directory string, settings devcluster.Settings) {
-		output, err := exec.Command("tar", "-xzf", archivePath, "-C", directory).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		extractFixture(t, archivePath, directory, settings)
 		for _, name := range wipedProcesses {
 			require.DirExists(t, filepath.Join(directory, "data", name))
 			require.NoError(t, os.RemoveAll(filepath.Join(directory, "data", name)))
@@ -84,14 +83,22 @@ func startFixture(t *testing.T, archivePath string, wipedProcesses ...string) *c
 		manifest, err := json.Marshal(devcluster.Manifest{FormatVersion: 1, Settings: settings})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), manifest, 0o600))
-		for _, name := range []string{"client.toml", "granted.toml", "revoked.toml"} {
-			path := filepath.Join(directory, "credentials", name)
-			config, err := os.ReadFile(path)
-			require.NoError(t, err)
-			config = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllLiteral(config, []byte(settings.GetControllerAddresses()[0]))
-			require.NoError(t, os.WriteFile(path, config, 0o600))
-		}
 	}})
+}
+
+// extractFixture gives the archive's client configurations the controller of settings.
+func extractFixture(t *testing.T, archivePath, directory string, settings devcluster.Settings) {
+	_, err := os.Stat(archivePath) // This also makes the archive an input of the test cache.
+	require.NoError(t, err)
+	output, err := exec.Command("tar", "-xzf", archivePath, "-C", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	paths, _ := filepath.Glob(filepath.Join(directory, "credentials", "*.toml")) // The pattern is valid.
+	for _, path := range paths {
+		config, err := os.ReadFile(path)
+		require.NoError(t, err)
+		config = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllLiteral(config, []byte(settings.GetControllerAddresses()[0]))
+		require.NoError(t, os.WriteFile(path, config, 0o600))
+	}
 }
 
 func requireFixtureListings(t *testing.T, c *clustertest.Cluster) {

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -49,6 +50,7 @@ func RunCommand(t testing.TB, command *exec.Cmd) Result {
 func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	c.t.Helper()
 	command := NewCommand(c.t, arguments...)
+	command.Path = cmp.Or(c.binary, command.Path)
 	command.Env = append(append(command.Env, c.environment...), "OSTRAKA_CONFIG="+c.configPath)
 	return command
 }

@@ -138,7 +138,8 @@ class S3Client:
         """Upload part 1, and return the body of the request that completes the upload."""
         status, _, headers = self.send("PUT", path, body, {"partNumber": 1, "uploadId": upload_id})
         require(status == 200, f"UploadPart {path}: status={status}")
-        return f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{headers['ETag']}</ETag></Part></CompleteMultipartUpload>".encode()
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{headers['ETag']}</ETag></Part>"
+        return f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
 
     def complete_upload(self, path: str, upload_id: str, document: bytes) -> int:
         status, body, _ = self.send("POST", path, document, {"uploadId": upload_id})
@@ -170,7 +171,7 @@ class S3Client:
             if find_all_text(body, "IsTruncated") != ["true"]:
                 return keys
             cursor = {"continuation-token": find_all_text(body, "NextContinuationToken")[0]} if version == 2 else {"marker": keys[-1]}
-        require(False, f"list {bucket} does not terminate")
+        raise RuntimeError(f"list {bucket} does not terminate")
 
 
 class Cluster:
