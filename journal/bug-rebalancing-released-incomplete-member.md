@@ -9,7 +9,10 @@ Found by an independent test of membership, by a model. Scripts: `membership_reb
 
 **Fix.** The handover of a rebalancing begins only if the slot's member is complete. Such a waiting move yields to a drain of the same group.
 
-**Test.** `TestRebalancingKeepsAMemberThatLacksFragments`.
+**Failed attempt.** The first fix exempted drains, because an operator requests them. An independent test
+(`membership_drain_erases_unmounted_fragments`) let the mounts fail during the drain. A drain now waits too, if the slot has ever lost its state and
+its successor lacks fragments.
 
-**Cost.** A file that cannot be rebuilt stops the rebalancing of the slots that lack it. A drain, which an operator requests, still releases such a
-member.
+**Test.** `TestRebalancingKeepsAMemberThatLacksFragments`, `TestDrainKeepsAMemberWhosePreviousDiskMayHaveMissingFragments`.
+
+**Cost.** A file that cannot be rebuilt stops those moves until it is deleted and pruned.

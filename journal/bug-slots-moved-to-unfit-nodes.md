@@ -10,8 +10,9 @@ nodes made 11 to 19 of 24 allocations refuse saves.
 **Fix.** A step that chooses a node asks all available nodes for a report, and plans again without the unfit ones. A full node takes only a vacant
 slot that no other can take, because deletions need its vote. No handover begins to a full node, and a volatile successor loses its copy.
 
-**Other options.** Canceling the copy to a node that fills up would free its space, and so select it again without end. That move waits, and the
-status says why.
+**Failed attempt.** At first a copy that filled its node just waited, because a canceled one frees the space, and so selects the node again. An
+independent test (`membership_small_node_blocks_drain`) showed that this blocks the group's other moves. The copy is now canceled, and the leader
+counts the node as full for `--replace-after`, or until it restarts.
 
 **Test.** `TestVolatileSuccessorLosesItsCopy`, `TestNoHandoverBeginsToAFullNode`, `TestFullNodeTakesOnlyAVacantSlotAndAVolatileOneNone`.
 

@@ -8,7 +8,10 @@ pause` and a later lost disk.
 **Cause.** The guard of a registration with lost state counted members that were down as voters. The pause stopped admissions, so a group kept exactly
 six voters for as long as it lasted.
 
-**Fix.** Lost state registers only while six other voting members send heartbeats. No pause stops an admission or its catch-up.
+**Fix.** Lost state registers only while six other voting members answer a new request for a report. No pause stops an admission or its catch-up.
+
+**Failed attempt.** The first fix counted heartbeats. An independent test (`membership_failed_mounts_after_power_loss`) lost the allocation again,
+because a lease outlasts a power cut by up to 8 s. `TestPeerWithHeartbeatsAndAHungDiskDoesNotCountAsRunning` covers that.
 
 **Other options.** Letting a previous disk resume a slot whose replacement "has not voted" is unsafe, because votes are per allocation and the
 controllers learn of them late. Suspending only the automatic replacement during a pause would miss failed mounts. Neither was built.

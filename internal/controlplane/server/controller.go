@@ -112,7 +112,9 @@ type controller struct {
 	removalMutex sync.Mutex
 	// failedNodes marks the nodes that the reconciler found to be removed or past the timeout in its last step.
 	failedNodes atomic.Pointer[map[cluster.NodeID]bool]
-	overview    overviewState
+	// overfilledNodes marks the nodes that a recent copy has filled.
+	overfilledNodes atomic.Pointer[map[cluster.NodeID]bool]
+	overview        overviewState
 }
 
 // Run serves until ctx is canceled, and then returns nil.

@@ -120,7 +120,8 @@ func (s *membershipStep) cancelObsoleteCopy(group *cluster.Group, evidence *grou
 	}
 	node := s.view.nodes[group.Incoming.Node]
 	isSlotVacant := !node.Up && s.failed[group.Members[group.Incoming.Slot].Node]
-	if s.isFailed(node) || isDraining(node) || isSlotVacant || evidence.isSuccessorVolatile() {
+	isUnfit := evidence.isSuccessorVolatile() || (!group.IsHandingOver() && s.evidence.isLowOnSpace(node.ID))
+	if s.isFailed(node) || isDraining(node) || isSlotVacant || isUnfit {
 		s.cancelCopy(group)
 	}
 }
@@ -140,13 +141,13 @@ func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEviden
 		s.startDrainCopy(group, summary.complete)
 		return
 	}
-	predecessor, successor := s.view.nodes[group.Members[group.Incoming.Slot].Node], group.Incoming.Node
-	isReady := evidence.getCopyReport().IsReady && predecessor.Up && !s.unreachable[successor] && !s.evidence.isLowOnSpace(successor)
+	predecessor := s.view.nodes[group.Members[group.Incoming.Slot].Node]
+	isReady := evidence.getCopyReport().IsReady && predecessor.Up && !s.unreachable[group.Incoming.Node]
 	switch {
 	case group.IsHandingOver():
-	case s.view.isRebalancingIncompleteSlot(group, summary):
+	case s.view.mustKeepPredecessor(group, evidence, summary):
 		// A group moves one slot at a time, and this wait may last.
-		if s.view.selectSlots(group, isDraining) != 0 {
+		if s.view.selectSlots(group, isDraining) != 0 && !isDraining(predecessor) {
 			s.cancelCopy(group)
 		}
 	case isReady && countOtherVoters(group, summary) >= minVotersForMove:
@@ -155,10 +156,19 @@ func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEviden
 	}
 }
 
-// isRebalancingIncompleteSlot reports whether a move that no operator requested would release a member that lacks data.
-// The last copy of that data may be on the member's previous disk, which has merely failed to mount.
-func (t *topology) isRebalancingIncompleteSlot(group *cluster.Group, summary groupSummary) bool {
-	return !(summary.complete | t.selectSlots(group, isDraining)).Has(group.Incoming.Slot)
+// mustKeepPredecessor reports whether the member that is to leave lacks data, whose last copy may be on its previous disk.
+// That disk may merely have failed to mount.
+func (t *topology) mustKeepPredecessor(group *cluster.Group, evidence *groupEvidence, summary groupSummary) bool {
+	slot := group.Incoming.Slot
+	if summary.complete.Has(slot) {
+		return false
+	}
+	if !isDraining(t.nodes[group.Members[slot].Node]) {
+		return true
+	}
+	// A drain must also end for a member whose reports are late, so it relies on the successor's.
+	hasLostDisk := group.Members[slot].JoinEpoch > 1
+	return hasLostDisk && (group.Joining.Has(slot) || evidence.incoming == nil || evidence.incoming.MissingFragments > 0)
 }
 
 func countOtherVoters(group *cluster.Group, summary groupSummary) int {

@@ -239,6 +239,15 @@ func TestRebalancingKeepsAMemberThatLacksFragments(t *testing.T) {
 	require.Zero(t, step.planGroup().Incoming, "the blocked move yields to a drain")
 }
 
+func TestDrainKeepsAMemberWhosePreviousDiskMayHaveMissingFragments(t *testing.T) {
+	step, evidence := newMoveStep(api.CopyReport{IsReady: true})
+	step.view.nodes[predecessorID].State, evidence.members[movedSlot] = cluster.NodeDraining, nil
+	evidence.group.Members[movedSlot].JoinEpoch, evidence.incoming.MissingFragments = 2, 1
+	require.Zero(t, step.planGroup().StopEpoch)
+	evidence.incoming.MissingFragments = 0
+	require.NotZero(t, step.planGroup().StopEpoch)
+}
+
 func TestDrainNeedsNoReportOfThePredecessor(t *testing.T) {
 	step, evidence := newMoveStep(api.CopyReport{IsReady: true})
 	step.view.nodes[predecessorID].State, evidence.members[movedSlot] = cluster.NodeDraining, nil

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -40,6 +41,8 @@ type reconciler struct {
 type livenessPeriod struct {
 	isUp  bool
 	start time.Time
+	// overfilledAt is the last time at which the node was low on space while it copied a slot.
+	overfilledAt time.Time
 }
 
 func (c *controller) runReconciler(ctx context.Context) error {
@@ -89,9 +92,12 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	}
 	step.unreachable = r.findUnreachableSuccessors(ctx, view, step.evidence)
 	r.logUnreachableSuccessors(step)
+	overfilled := r.updateOverfilledNodes(step.evidence, now)
+	r.overfilledNodes.Store(&overfilled)
 	step.plan()
 	if step.hasChosenNode() {
 		step.unfit = r.findUnfitNodes(ctx, view)
+		maps.Copy(step.unfit.lowOnSpace, overfilled)
 		step.plan()
 	}
 	if len(step.updated) == 0 {
@@ -128,7 +134,7 @@ func (r *reconciler) updatePeriods(view *topology, now time.Time) {
 	isMassOutage := view.isMassOutage()
 	for id, node := range view.nodes {
 		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || (isMassOutage && !node.Up) {
-			r.periods[id] = livenessPeriod{node.Up, now}
+			r.periods[id] = livenessPeriod{isUp: node.Up, start: now}
 		}
 	}
 }

@@ -37,14 +37,15 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		return nil, err
 	}
 	node := cluster.Node{
-		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address,
+		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address, Incarnation: request.Proof.Incarnation,
 		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true, Build: from.build,
 	}
+	isRunning := c.findRunningPeers(ctx, node.ID, request.Proof)
 	reply, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.RegistrationReply, error) {
 		if err := t.checkJoined(from.Peer); err != nil {
 			return api.RegistrationReply{}, err
 		}
-		lostState, err := t.startIncarnation(node, request.Proof, c.liveness.isConnected)
+		lostState, err := t.startIncarnation(node, request.Proof, isRunning)
 		if err == nil {
 			c.liveness.recordHeartbeat(ctx, getProcess(from))
 			c.repairing.addNode(node.ID)
@@ -69,10 +70,39 @@ func validateRegistration(request *api.NodeRegistration) error {
 	return validateAddress(request.Address)
 }
 
+// hasLostState takes the disk's record. After a recovery, that is the latest that the node or any of its peers has witnessed.
+func hasLostState(recorded *api.DiskPosition, proof api.StartupProof) bool {
+	if recorded == nil {
+		return false
+	}
+	isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
+	return !isSameDisk || proof.Position < recorded.Position
+}
+
+// findRunningPeers asks the peers of a node with lost state for a report, which includes a sync.
+// A heartbeat is no proof: its lease outlasts a power cut, and it continues on a hung disk.
+func (c *controller) findRunningPeers(ctx context.Context, id cluster.NodeID, proof api.StartupProof) func(cluster.NodeID) bool {
+	reports := c.reports.collectReports(ctx, readState(c.mirror, func(s *state) map[cluster.NodeID]*api.ReportRequest {
+		if !hasLostState(s.disks[id], proof) {
+			return nil
+		}
+		requests := map[cluster.NodeID]*api.ReportRequest{}
+		for _, group := range s.groupsByNode[id] {
+			for _, member := range group.Members {
+				if member.Node != id && c.liveness.isConnected(member.Node) {
+					requests[member.Node] = &api.ReportRequest{IsRepairOnly: true}
+				}
+			}
+		}
+		return requests
+	})).reports
+	return func(peer cluster.NodeID) bool { return reports[peer].NodeReport != nil }
+}
+
 // startIncarnation judges the proof. New epochs are committed together with the
 // incarnation, so no crash can leave lost state recorded as current without them.
 func (t *transaction) startIncarnation(
-	node cluster.Node, proof api.StartupProof, isConnected func(cluster.NodeID) bool,
+	node cluster.Node, proof api.StartupProof, isRunning func(cluster.NodeID) bool,
 ) (lostState bool, err error) {
 	if t.isRemoved(node.ID) {
 		return false, newRemovedError(security.RoleNode, node.Name)
@@ -87,11 +117,7 @@ func (t *transaction) startIncarnation(
 	if stored != nil {
 		node.State = stored.State
 	}
-	// After a recovery, the record is the latest that the node or any of its peers has witnessed.
-	if recorded := t.disks.get(node.ID); recorded != nil {
-		isSameDisk := recorded.Incarnation == proof.Previous || recorded.Incarnation == proof.Incarnation
-		lostState = !isSameDisk || proof.Position < recorded.Position
-	}
+	lostState = hasLostState(t.disks.get(node.ID), proof)
 	if lostState {
 		// Two machines that were given one name must not take turns resetting its slots.
 		if stored.Up && stored.Address != node.Address {
@@ -100,7 +126,7 @@ func (t *transaction) startIncarnation(
 		if err := t.checkGroupsAreConfirmed(node.ID); err != nil {
 			return false, err
 		}
-		if err := t.checkVoteIsDispensable(node, isConnected); err != nil {
+		if err := t.checkVoteIsDispensable(node, isRunning); err != nil {
 			return false, err
 		}
 		t.raiseJoinEpochs(node.ID)
@@ -116,7 +142,7 @@ func (t *transaction) startIncarnation(
 // checkVoteIsDispensable makes a node with lost state wait until DataCount other members of each of its groups run and vote.
 // Five voters can admit nobody, and a registration makes the node's previous disk old, although that may merely be unmounted.
 // A member that is down does not count, because its disk may be lost.
-func (t *transaction) checkVoteIsDispensable(node cluster.Node, isConnected func(cluster.NodeID) bool) error {
+func (t *transaction) checkVoteIsDispensable(node cluster.Node, isRunning func(cluster.NodeID) bool) error {
 	for group := range t.groups.scan(t.base.groupsByNode[node.ID]) {
 		nonVoting := t.getNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
@@ -126,7 +152,7 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node, isConnected func
 		}
 		voterCount := 0
 		for other := range (cluster.AllSlots &^ nonVoting).All() {
-			if other != slot && isConnected(group.Members[other].Node) {
+			if other != slot && isRunning(group.Members[other].Node) {
 				voterCount++
 			}
 		}

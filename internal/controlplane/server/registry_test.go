@@ -167,6 +167,22 @@ func TestMapFollowsLiveness(t *testing.T) {
 	waitUntil(t, func() bool { return c.admin.GetMap().Gateways[0].Up })
 }
 
+func (c *testCluster) registerEmptyDisk(node *testNode) error {
+	config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	// The first warning is that of a refused registration, which ConnectNode would repeat.
+	config.Logger = slog.New(slog.NewTextHandler(cancelingWriter(cancel), nil))
+	client, err := api.ConnectNode(ctx, config, api.NodeConfig{
+		Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &memoryDisk{},
+	})
+	if err == nil {
+		client.Close()
+	}
+	return err
+}
+
 // A filesystem that fails to mount on every machine makes each node start with an empty data directory.
 func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	t.Parallel()
@@ -176,62 +192,64 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	for _, node := range nodes[:4] {
 		node.Close()
 	}
-	registerEmptyDisk := func(node *testNode) error {
-		config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
-		require.NoError(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		// The first warning is that of a refused registration, which ConnectNode would repeat.
-		config.Logger = slog.New(slog.NewTextHandler(cancelingWriter(cancel), nil))
-		client, err := api.ConnectNode(ctx, config, api.NodeConfig{
-			Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &memoryDisk{},
-		})
-		if err == nil {
-			client.Close()
-		}
-		return err
-	}
 	for _, node := range nodes[:4] {
-		require.NoError(t, registerEmptyDisk(node))
+		require.NoError(t, c.registerEmptyDisk(node))
 	}
-	for _, node := range nodes[4:] {
-		node.Close()
-	}
-	require.ErrorIs(t, registerEmptyDisk(nodes[4]), context.Canceled)
-	require.NoError(t, registerEmptyDisk(nodes[0]), "a joining member loses no further vote")
+	nodes[4].Close()
+	require.ErrorIs(t, c.registerEmptyDisk(nodes[4]), context.Canceled)
+	require.NoError(t, c.registerEmptyDisk(nodes[0]), "a joining member loses no further vote")
 
 	require.NoError(t, c.startNode(t.Context(), nodes[4]))
 	require.False(t, nodes[4].LostState)
 	require.Equal(t, 4, nodes[4].GetGroup(groupID).Joining.Count())
 
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: nodes[5].name, Force: true}))
-	require.NoError(t, registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
+	require.NoError(t, c.registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
 }
 
 // registerFirstNode registers node 1 of newStateWithRemovedMember, whose disk has incarnation 1.
-func registerFirstNode(t *testing.T, address string, previous uint64, lastConnected cluster.NodeID) (group *cluster.Group, err error) {
-	s := newStateWithRemovedMember(t, 0)
+func registerFirstNode(t *testing.T, s *state, address string, previous uint64, lastRunning cluster.NodeID) (_ *cluster.Group, err error) {
 	applyTransaction(t, s, func(pending *transaction) {
 		node := *pending.nodes.get(1)
 		node.Address = address
 		pending.disks.put(node.ID, api.DiskPosition{Incarnation: 1})
 		proof := api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: 2}, Previous: previous}
-		_, err = pending.startIncarnation(node, proof, func(id cluster.NodeID) bool { return id <= lastConnected })
+		_, err = pending.startIncarnation(node, proof, func(id cluster.NodeID) bool { return id <= lastRunning })
 	})
 	return s.groups[1], err
 }
 
 func TestEmptyDiskWaitsForSixRunningVoters(t *testing.T) {
-	group, err := registerFirstNode(t, "", 0, 6)
+	group, err := registerFirstNode(t, newStateWithRemovedMember(t, 0), "", 0, 6)
 	require.ErrorContains(t, err, "4 other members of group 1 do not vote")
 	require.Zero(t, group.Joining)
-	group, err = registerFirstNode(t, "", 0, 7)
+	group, err = registerFirstNode(t, newStateWithRemovedMember(t, 0), "", 0, 7)
 	require.NoError(t, err)
 	require.True(t, group.Joining.Has(0))
 }
 
+func TestRunningMembersThatAreJoiningDoNotAdmitAnEmptyDisk(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	s.groups[1].Joining = 0b1110
+	_, err := registerFirstNode(t, s, "", 0, cluster.MemberCount)
+	require.ErrorContains(t, err, "4 other members of group 1 do not vote")
+}
+
+func TestPeerWithHeartbeatsAndAHungDiskDoesNotCountAsRunning(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	c.createAllocation("film")
+	for _, hung := range nodes[1:5] {
+		hung.mutex.Lock() // This blocks its reports.
+		t.Cleanup(hung.mutex.Unlock)
+	}
+	nodes[0].Close()
+	require.ErrorIs(t, c.registerEmptyDisk(nodes[0]), context.Canceled)
+}
+
 func TestRegistrationAtANewAddressFencesTheEarlierProcess(t *testing.T) {
-	group, err := registerFirstNode(t, "moved.invalid:1", 1, 0)
+	group, err := registerFirstNode(t, newStateWithRemovedMember(t, 0), "moved.invalid:1", 1, 0)
 	require.NoError(t, err)
 	require.Equal(t, cluster.Member{Node: 1, JoinEpoch: 5, HandoverEpoch: 6}, group.Members[0])
 }

@@ -27,9 +27,9 @@ type membershipWaits struct {
 	view         *topology
 	evidence     *survey
 	reachability reachability
-	// failed is that of the reconciler's last step.
-	failed         map[cluster.NodeID]bool
-	isRepairPaused bool
+	// failed and overfilled are those of the reconciler's last step.
+	failed, overfilled map[cluster.NodeID]bool
+	isRepairPaused     bool
 }
 
 func (c *controller) listMembershipFindings(inputs *statusInputs) []api.Finding {
@@ -39,6 +39,9 @@ func (c *controller) listMembershipFindings(inputs *statusInputs) []api.Finding 
 	}
 	if failed := c.failedNodes.Load(); failed != nil {
 		waits.failed = *failed
+	}
+	if overfilled := c.overfilledNodes.Load(); overfilled != nil {
+		waits.overfilled = *overfilled
 	}
 	return waits.listFindings()
 }
@@ -121,8 +124,8 @@ func (w *membershipWaits) findSpareWait(group *cluster.Group, summary groupSumma
 	for id, spare := range spares {
 		switch report := w.evidence.first.reports[id]; {
 		case !isAvailable(spare):
-		case report.isVolatile() || report.isLowOnSpace():
-			wait = makeBlockedWait("a spare node has free space and an intact store", "add a node, or resolve the spare nodes' findings")
+		case report.isVolatile() || report.isLowOnSpace() || w.overfilled[id]:
+			wait = makeBlockedWait("a spare node has free space and an intact store", "add a node, or free space on a spare and restart it")
 		default:
 			return makeRunningWait("the controller has chosen a spare node")
 		}
@@ -153,13 +156,11 @@ func (w *membershipWaits) findMoveWait(evidence *groupEvidence, summary groupSum
 	case w.reachability.isIsolated(group.Incoming.Node) || w.reachability.isCutOffFromGateways(group.Incoming.Node):
 		return makeBlockedWait("the incoming node "+successor+" is reachable",
 			"check its --advertise address and the network, or drain it to have another node chosen")
-	case w.evidence.isLowOnSpace(group.Incoming.Node):
-		return makeBlockedWait("the incoming node "+successor+" has free space", "free space on it, or drain it to have another node chosen")
 	case w.isRepairPaused:
 		return makeBlockedWait("repair is resumed", "run `ostraka repair resume`")
 	case countOtherVoters(group, summary) < minVotersForMove:
 		return w.makeVoterWait(group, minVotersForMove, cluster.AllSlots&^summary.voting)
-	case progress.IsReady && w.view.isRebalancingIncompleteSlot(group, summary):
+	case progress.IsReady && w.view.mustKeepPredecessor(group, evidence, summary):
 		return makeBlockedWait("it has all fragments", "repair ends this, once its previous disk is mounted or lost files are deleted")
 	default:
 		return makeRunningWait("the copy to the incoming node")

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -22,6 +23,25 @@ func (c *controller) findUnfitNodes(ctx context.Context, view *topology) unfitNo
 		}
 	}
 	return c.reports.collectReports(ctx, requests).listUnfitNodes()
+}
+
+// updateOverfilledNodes returns the nodes that a copy has filled within replaceAfter, and since their last start.
+// Each has free space again once its copy is canceled, and would otherwise be chosen for the same slot at once.
+func (r *reconciler) updateOverfilledNodes(evidence *survey, now time.Time) map[cluster.NodeID]bool {
+	for _, e := range evidence.groups {
+		if id := e.group.Incoming.Node; id != 0 && evidence.isLowOnSpace(id) {
+			period := r.periods[id]
+			period.overfilledAt = now
+			r.periods[id] = period
+		}
+	}
+	overfilled := map[cluster.NodeID]bool{}
+	for id, period := range r.periods {
+		if now.Sub(period.overfilledAt) < r.replaceAfter {
+			overfilled[id] = true
+		}
+	}
+	return overfilled
 }
 
 func (r *round) listUnfitNodes() unfitNodes {

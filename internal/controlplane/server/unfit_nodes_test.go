@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,11 @@ func TestVolatileSuccessorLosesItsCopy(t *testing.T) {
 func TestNoHandoverBeginsToAFullNode(t *testing.T) {
 	step, _ := newMoveStep(api.CopyReport{IsReady: true})
 	step.evidence.first.reports[successorID] = timedReport{NodeReport: &api.NodeReport{IsLowOnSpace: true}}
-	require.Zero(t, step.planGroup().StopEpoch)
+	r, now := &reconciler{controller: &controller{replaceAfter: time.Hour}, periods: map[cluster.NodeID]livenessPeriod{}}, time.Now()
+	require.Equal(t, map[cluster.NodeID]bool{successorID: true}, r.updateOverfilledNodes(step.evidence, now))
+	require.Zero(t, step.planGroup().Incoming)
+	require.Len(t, r.updateOverfilledNodes(step.evidence, now.Add(time.Minute)), 1)
+	require.Empty(t, r.updateOverfilledNodes(step.evidence, now.Add(time.Hour)))
 }
 
 func TestFullNodeTakesOnlyAVacantSlotAndAVolatileOneNone(t *testing.T) {
