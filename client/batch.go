@@ -17,6 +17,7 @@ var errBatchEnded = engine.MakeInvalidError("batch is already committed or abort
 // their calls returned. Its methods are safe for concurrent use. End it with Commit or Abort.
 //
 // Commit returns ErrConcurrentWrite if, after NewBatch, another write changes one of its paths that has no condition.
+// docs/guarantees.md, "Conflicts", has the exact rule.
 type Batch struct {
 	allocation *Allocation
 

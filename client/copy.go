@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
@@ -96,6 +98,10 @@ func (a *Allocation) openIf(
 	ctx context.Context, call engine.Call, path string, offset, length int64, condition Condition,
 ) (*File, error) {
 	file, err := a.openRange(ctx, call, path, offset, length)
+	isAbsent := errors.Is(err, ErrNotFound) && !errors.Is(err, ErrAllocationNotFound) && !errors.Is(err, ErrVersionPruned)
+	if isAbsent && (condition.IfExists || condition.IfVersion != 0 || condition.IfETag != "") {
+		return nil, a.wrapError("open", path, ErrPathAbsent)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +118,11 @@ func putCopy(ctx context.Context, call engine.Call, file *File, target string, o
 	putOptions := PutOptions{Attributes: file.info.Attributes, Size: file.info.Size}
 	if options.ReplaceAttributes {
 		putOptions.Attributes = options.Attributes
+	}
+	// The content is the same, so the attributes that describe it stay.
+	putOptions.BeforeCommit = func(content *Content) error {
+		maps.Copy(content.Attributes, putOptions.Attributes)
+		return nil
 	}
 	prepared, err := receiveBody(ctx, call, target, file, &putOptions, findFileSize(target))
 	if err != nil {

@@ -52,7 +52,7 @@ type Upload struct {
 
 // CreateUpload begins a multipart upload to path. End it with Complete or Abort: its parts count towards the quota.
 func (a *Allocation) CreateUpload(ctx context.Context, path string, attributes map[string]string) (*Upload, error) {
-	stored := a.getHandle().NewUpload(path, encodeAttributes(attributes))
+	stored := a.getHandle().NewUpload(path, encodeAttributes(omitContentAttributes(attributes)))
 	u := &Upload{allocation: a, id: stored.ID, info: UploadInfo{Path: path}}
 	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateCheckedUpload, Attributes: stored.Attributes})
 	if err != nil {
@@ -175,7 +175,7 @@ type CompleteOptions struct {
 }
 
 // Complete makes the concatenation of parts the file's content, atomically, and discards all other parts.
-// It uses only Number, which must ascend, and ETag. After an error, the upload still exists.
+// It uses only Number, which must ascend, and ETag. After any error but ErrOutcomeUnknown, the upload still exists.
 //
 // Without a condition, Complete returns ErrConcurrentWrite if another write has changed the path since CreateUpload began.
 func (u *Upload) Complete(ctx context.Context, parts []PartInfo, options CompleteOptions) (WriteResult, error) {

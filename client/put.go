@@ -15,7 +15,7 @@ import (
 // PutOptions are the optional parameters of a put.
 type PutOptions struct {
 	Condition Condition
-	// Attributes are stored with the file, and not interpreted.
+	// Attributes are stored with the file, and not interpreted. Those that the S3 gateway derived from earlier content are omitted.
 	Attributes map[string]string
 	// Size, if positive, is the exact length of the body; any other is ErrSizeMismatch. The body is still read until io.EOF.
 	Size int64
@@ -48,6 +48,7 @@ type WriteResult struct {
 // Any error of body but io.EOF cancels the put, and is wrapped in the result.
 //
 // Without a condition, Put returns ErrConcurrentWrite if another write changes path after Put began.
+// docs/guarantees.md, "Conflicts", has the exact rule.
 func (a *Allocation) Put(ctx context.Context, path string, body io.Reader, options PutOptions) (WriteResult, error) {
 	call := a.beginCall()
 	prepared, err := receiveBody(ctx, call, path, body, &options, findFileSize(path))
@@ -98,11 +99,12 @@ func commitPut(ctx context.Context, call engine.Call, path string, condition Con
 
 // makeAttributes is the engine.AttributeFunc that runs BeforeCommit.
 func (o *PutOptions) makeAttributes(stored history.Content) ([]history.Attribute, error) {
+	attributes := omitContentAttributes(o.Attributes)
 	if o.BeforeCommit == nil {
-		return encodeAttributes(o.Attributes), nil
+		return encodeAttributes(attributes), nil
 	}
-	content := Content{Size: stored.Size, Attributes: make(map[string]string, len(o.Attributes))}
-	maps.Copy(content.Attributes, o.Attributes)
+	content := Content{Size: stored.Size, Attributes: make(map[string]string, len(attributes))}
+	maps.Copy(content.Attributes, attributes)
 	if etag := stored.ETag; etag.PartCount == 0 {
 		content.MD5 = etag.MD5[:]
 	}
