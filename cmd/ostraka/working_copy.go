@@ -176,9 +176,7 @@ func (w *workingCopy) newStoredFile(info *client.FileInfo) *workingcopy.File {
 // planFiles sorts files so that a directory precedes its content, and sets their actions. It reports those that transfer nothing.
 func (w *workingCopy) planFiles(ctx context.Context, files []*workingcopy.File) error {
 	slices.SortFunc(files, func(a, b *workingcopy.File) int { return strings.Compare(a.Name, b.Name) })
-	for _, file := range files {
-		w.record.AttachBase(file)
-	}
+	w.record.AttachBases(files...)
 	w.policy.Checksum = w.policy.Checksum || workingcopy.IsInMemory(w.directory)
 	if err := w.readUncertainFiles(ctx, files); err != nil {
 		return err

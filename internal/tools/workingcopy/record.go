@@ -154,15 +154,30 @@ func (r *Record) makeKey(f *File) string {
 	return r.prefix + f.Name + keySuffixes[f.Type]
 }
 
-// AttachBase sets f.Base, and binds f to the mount that has its path now.
-func (r *Record) AttachBase(f *File) {
-	key := r.makeKey(f)
+// AttachBases sets the Base of each file, and binds the file to the mount that has its path now.
+// A subdirectory that an older one has replaced loses the Bases of its older files, and of those that it lacks.
+func (r *Record) AttachBases(files ...*File) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.findScope(key)
-	f.Base = r.bases[key]
-	if f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local) {
-		f.Base, r.updates[key] = nil, nil
+	isReplaced := map[string]bool{}
+	for _, f := range files {
+		key := r.makeKey(f)
+		r.findScope(key)
+		f.Base = r.bases[key]
+		if f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local) {
+			f.Base, r.updates[key], isReplaced[getDirectoryKey(key)] = nil, nil, true
+		}
+	}
+	for _, f := range files {
+		if f.Base == nil || f.Local != nil {
+			continue
+		}
+		key := r.makeKey(f)
+		for parent := range IterateParents(key) {
+			if isReplaced[parent+"/"] {
+				f.Base, r.updates[key] = nil, nil
+			}
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ func makeSyncedFile(name string, version uint64) *File {
 
 func findFile(record *Record, name string, fileType fs.FileMode) *File {
 	f := &File{Name: name, Type: fileType}
-	record.AttachBase(f)
+	record.AttachBases(f)
 	return f
 }
 

@@ -121,3 +121,29 @@ func TestRecordOfTheFirstFormatDoesNotServeALaterDirectory(t *testing.T) {
 	require.NoError(t, os.Symlink("sub/scene", location.Directory+"/link"))
 	require.False(t, hasBase(t, records, location, "sub/scene"))
 }
+
+func TestOlderSubdirectoryInheritsNoBase(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	files := []*File{{Name: "sub/older", Local: &Local{ChangeTime: 1}}, {Name: "sub/absent"}, {Name: "deleted"}}
+	for _, f := range files {
+		saveBase(t, records, location, f.Name)
+	}
+	loadRecord(t, records, location).AttachBases(files...)
+	for _, f := range files {
+		require.Equal(t, f.Name == "deleted", f.Base != nil, f.Name)
+	}
+}
+
+func TestUndoAfterAnUnrecordedUploadIsAnEdit(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	saveBase(t, records, location, "file")
+	record := loadRecord(t, records, location)
+	record.BeginUpload(findFile(record, "file", 0))
+	require.NoError(t, record.Save())
+
+	undone := makeSyncedFile("file", 2)
+	undone.Stored.ETag = "uploaded"
+	undone.Local.ChangeTime++
+	loadRecord(t, records, location).AttachBases(undone)
+	require.Equal(t, Conflict, Policy{}.DecideFile(undone))
+}
