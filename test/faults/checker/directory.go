@@ -52,6 +52,7 @@ func checkDirectory(operations []*record.Operation, options Options, faults *fau
 		c.checkFreshness(operation)
 		c.checkRetention(operation)
 		c.checkMissedConflict(operation)
+		c.checkLongOverlap(operation)
 		c.checkRedundancy(operation)
 	}
 	// The search is exponential on an illegal history, and would add nothing to a violation of the rules above.
