@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 				request.Certified = 0
 			}
 			m.sent, m.certificateSent, m.commitSent = t.head.Version, request.Certified,`},
-		{sendFile, "entries[0].batch.Version, t.head.Version, t.certifiable", "entries[0].batch.Version, t.head.Version, request.Certified"},
+		{sendFile, "(request.Batches)), t.head.Version, t.certifiable", "(request.Batches)), t.head.Version, request.Certified"},
 	}},
 	{"missing-is-not-covered", "TestMissingIsNotCovered", []edit{{recoveryFile, "if held.withoutFragments {", "if false {"}}},
 	{

@@ -114,6 +114,14 @@ func TestHomesWithDifferentMapsDoNotDuel(t *testing.T) {
 	scenario.requireBounds(t, loadOutcome{slowestWrite: 150 * time.Millisecond, ballotCount: 5, homeCount: 3})
 }
 
+func TestHomesWithSlowRoundsDoNotDuel(t *testing.T) {
+	scenario := makeDuel(func(s *simulation, p *process) {
+		p.unlistedGateways, s.profile.jitter = s.gateways, 100*time.Millisecond
+	})
+	scenario.latency = 10 * time.Millisecond
+	scenario.requireBounds(t, loadOutcome{slowestWrite: refusalTimeout, ballotCount: 12, homeCount: 3})
+}
+
 // The writes wait until their homes count as hung, because no connection is reset.
 func TestHomesThatCannotReachEachOtherDoNotDuel(t *testing.T) {
 	scenario := makeDuel(func(s *simulation, p *process) {
