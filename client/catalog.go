@@ -12,7 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // AllocationInfo is an entry of the catalog.
@@ -103,7 +102,7 @@ func (c *Client) deleteAllocation(ctx context.Context, name string, options Dele
 	if err == nil {
 		_, err = call.CommitTo(ctx, entry.ID, &m)
 	}
-	isLost := options.Force && errors.Is(err, wire.ErrUnavailable) && c.Allocation(name).isLost(ctx, entry.ID)
+	isLost := options.Force && c.Allocation(name).isBeyondRepair(ctx, entry.ID, err)
 	if err != nil && !errors.Is(err, ErrAllocationNotFound) && !isLost {
 		return err
 	}
