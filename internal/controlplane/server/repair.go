@@ -66,6 +66,7 @@ func (c *controller) summarizeRepair(
 			addNodeRepair(status, api.NodeRepair{Node: node.Name, RepairReport: report.Repair})
 			status.Scrub.CheckedFragments += report.Scrub.CheckedFragments
 			status.Scrub.DamagedFragments += report.Scrub.DamagedFragments
+			status.Scrub.UnreplacedFragments += report.Scrub.UnreplacedFragments
 			if slices.ContainsFunc(report.Findings, func(finding api.Finding) bool { return finding.Kind == api.FindingStoreFilesMissing }) {
 				status.NodesWithMissingFiles = append(status.NodesWithMissingFiles, node.Name)
 			}
@@ -88,6 +89,7 @@ func addNodeRepair(status *api.RepairStatus, node api.NodeRepair) {
 	status.Nodes = append(status.Nodes, node)
 	status.LaggingAllocations += node.LaggingAllocations
 	status.JoiningAllocations += node.JoiningAllocations
+	status.UnverifiedGroups += node.UnverifiedGroups
 	status.MissingFragments += node.MissingFragments
 	if status.IsPaused || node.ItemsPerSecond == 0 {
 		status.EstimatedSeconds = nil

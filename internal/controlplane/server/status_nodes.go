@@ -92,6 +92,7 @@ func (b *statusBuilder) addSlowNode(node *cluster.Node) {
 func (b *statusBuilder) addReportingNode(node *cluster.Node, report *api.NodeReport) {
 	b.NodesUp++
 	b.UsedBytes += report.UsedBytes
+	b.checkRemainingSpace(node, report)
 	if report.IsLowOnSpace {
 		b.addFindings(api.Finding{
 			Kind: findingNodeFull, Severity: api.HealthDegraded, Subject: "node " + node.Name,

@@ -49,16 +49,17 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		} else {
 			report.Groups = s.verifyTargets(request)
 		}
+		isDurable := s.disk.tryFlush() == nil
 		for i := range report.Groups {
-			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady
+			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady || !isDurable
 			report.Groups[i].IsVolatile = filesErr != nil
+			report.Groups[i].Expiring, report.Groups[i].ExpiringFragments = s.node.GetRepairer().FindExpiring(report.Groups[i].Group)
 			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
 		}
-		s.disk.flush()
 		s.diskProbe.waitForProbe()
 		usage := s.disk.store.GetUsage()
 		report.UsedBytes, report.CapacityBytes, report.AvailableBytes = usage.Used, usage.Capacity, usage.Available
-		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable
+		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable || !isDurable
 	})
 	report.Probes = <-probes
 	return report
