@@ -14,10 +14,12 @@ The snapshot's page then continued with the next key space. Witnesses had the sa
 - A node checks each replica once after the upgrade, and in each scrub. An unchecked or truncated replica supplies and confirms no copy, and counts as lagging. A truncated one answers only for files that it has, and is replaced by a snapshot.
   It keeps its keys until two complete members confirm that snapshot. In a busy allocation no snapshot is recent enough, so it discards them if 7 complete members vote.
 
+A second independent test (`operator_second_upgrade_skips_completeness_check`) found that the marker of the check survived a return to the earlier release. A copy of the incarnation record now reveals such a run.
+
 Comparing digests of the content between members would not do: the truncated members can be the majority.
 
 **Tests.** `TestSnapshotScanContinuesAfterMissOfValueBlock`, `TestTruncatedReplicasAreReplacedAfterUpgrade`, `TestTruncatedReplicaDeniesNoFile`, `TestConfirmedSnapshotWithoutAllFilesIsRefused`.
 
-**Cost.** One unthrottled scan of the index on one core after the upgrade, one more for each snapshot and scrub, and 16 bytes of memory for each extent of the allocation during it. One new local key.
+**Cost.** One unthrottled scan of the index on one core after the upgrade, one more for each snapshot and scrub, and 16 bytes of memory for each extent of the allocation during it. Two new local keys.
 
-**Limits.** Absent abort records and time steps are not detected; a batch that reads one makes the digests differ, and the audit then replaces the replica. A truncated replica answers reads until its check has run.
+**Limits.** Absent abort records, time steps and records of small unshared blobs are not detected; a batch that reads one makes the digests differ, and the audit then replaces the replica. A truncated replica answers reads until its check has run.

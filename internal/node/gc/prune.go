@@ -119,7 +119,9 @@ func (c *Collector) findBlockingSlots(t *tracker, replies *pruneReplies) (blocki
 	return blocking
 }
 
-func (c *Collector) finishCheck(allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies *pruneReplies, done func(error)) {
+func (c *Collector) finishCheck(
+	allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies *pruneReplies, done func(error),
+) {
 	finish := func(err error) {
 		if err == nil {
 			c.prunes.Add(allocation, 0)

@@ -1,6 +1,7 @@
 package gc_test
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -8,9 +9,12 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
+	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
 
 func (f *fixture) setRetention(retention time.Duration) {
@@ -119,4 +123,41 @@ func TestRunningPartKeepsItsUploadAcrossRestart(t *testing.T) {
 	f.RestartNodes(responsibleNode)
 	f.Clock.Advance(15 * time.Minute)
 	require.EqualValues(t, 1, f.getState().UploadCount)
+}
+
+// timerRunningStore lets the due timers run before each scan of a snapshot, as other goroutines would.
+type timerRunningStore struct {
+	kv.Store
+	clock *virtualtime.Clock
+}
+
+type timerRunningSnapshot struct {
+	kv.Snapshot
+	clock *virtualtime.Clock
+}
+
+func (s timerRunningStore) NewSnapshot() kv.Snapshot {
+	return timerRunningSnapshot{s.Store.NewSnapshot(), s.clock}
+}
+
+func (s timerRunningSnapshot) NewIterator(lower, upper []byte) kv.Iterator {
+	s.clock.Advance(time.Millisecond)
+	return s.Snapshot.NewIterator(lower, upper)
+}
+
+func TestAgesSurviveTimersThatRunDuringTheStart(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.overwriteFile("a", 2)
+	f.Clock.Advance(55 * time.Minute)
+	responsible := f.Nodes[responsibleNode]
+	config := repair.Config{
+		Node: responsibleNode, Environment: responsible.Environment, Store: timerRunningStore{responsible.Store, f.Clock},
+		Catalog: responsible.Process, Logger: slog.Default(),
+	}
+	collector := gc.New(config, gc.Options{}, responsible.Node, responsible.Node.GetRepairer())
+	collector.Start()
+	collector.Flush()
+	responsible.Store.Sync()
+	f.RestartNodes(responsibleNode)
+	f.requireFragmentCount(30*time.Minute, 1)
 }

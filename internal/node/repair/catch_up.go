@@ -17,8 +17,6 @@ const (
 	comparisonRetryDelay = time.Second
 	// loadedPageLength bounds the batches of a background page under load, and so the length of a burst.
 	loadedPageLength = 32
-	// maxCopyLength batches are copied under one lock of the replica. A small batch may rename 100,000 files, while requests wait.
-	maxCopyLength = 1
 	// metadataBacklogLength is the number of pending catch-ups above which comparisons wait.
 	metadataBacklogLength = 256
 )
@@ -201,7 +199,8 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 		return err
 	}
 	freesSpace := sync.OnceValue(func() bool { return hasPrune(reply.Batches) })
-	for batches := range slices.Chunk(reply.Batches, maxCopyLength) {
+	// The lock is released after each batch, because a small one may rename 100,000 files while requests wait.
+	for batches := range slices.Chunk(reply.Batches, 1) {
 		if c.repairer.Store.GetSpaceLevel() == kv.SpaceExhausted && !freesSpace() {
 			return wire.ErrNoSpace
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
@@ -96,4 +97,21 @@ func TestConfirmedSnapshotWithoutAllFilesIsRefused(t *testing.T) {
 	c.RequireConverged(time.Minute)
 	require.Equal(t, readReplicatedKeys(c, 9), readReplicatedKeys(c, 10))
 	require.Equal(t, readReplicatedKeys(c, 9), readReplicatedKeys(c, 1))
+}
+
+func TestSnapshotKeepsTheRecordsOfDamagedFragments(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("damaged", "content")
+	blob := client.GetBlob("damaged")
+	c.Clock.Advance(time.Second)
+	dropKinds(c, wire.KindFetchBatch)
+	key := replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: blob.ID, Slot: 9})
+	c.Nodes[10].Store.Write([]kv.Mutation{{Key: key, Value: []byte("other bytes")}})
+	c.Nodes[10].Node.WithReplica(client.Allocation, func(locked *replica.Replica) { locked.RequestReplacement(blob, 0) })
+	c.Clock.Advance(time.Second)
+	pruneWithoutNode(c, client)
+	c.DropRequest = nil
+	c.RestartNodes(10)
+	c.RequireConverged(time.Minute)
+	client.RequireFragments(9, blob, []byte("content"))
 }

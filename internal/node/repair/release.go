@@ -29,6 +29,8 @@ type Release struct {
 	Slot       cluster.Slot
 	// Committed is the node's head. It is zero if that is unknown.
 	Committed history.Head
+	// HasTail means that the node has a further batch, which may be acknowledged. The members must have decided its version.
+	HasTail bool
 	// Store has the fragments, of which the slot's member gets those that it lacks. If it is nil, that member must lack none.
 	Store kv.Store
 }
@@ -59,6 +61,7 @@ func (l *Release) checkVersions(replies []*wire.InspectReply) error {
 	for slot, reply := range replies {
 		switch {
 		case reply == nil || reply.Status != wire.StatusOK:
+		case reply.Committed.Version == l.Committed.Version && l.HasTail:
 		case reply.Committed.Version >= l.Committed.Version:
 			current.Add(cluster.Slot(slot))
 		case reply.Voting && reply.TentativeBatches == 0:
@@ -75,7 +78,9 @@ func (l *Release) checkVersions(replies []*wire.InspectReply) error {
 }
 
 func (l *Release) callSuccessor(request wire.Request, reply codec.Value, status *wire.Status, done func(error)) {
-	l.Transport.Call(l.Group.Members[l.Slot].Node, wire.ClassRepair, request, reply, func(err error) { done(wire.GetReplyError(*status, err)) })
+	l.Transport.Call(l.Group.Members[l.Slot].Node, wire.ClassRepair, request, reply, func(err error) {
+		done(wire.GetReplyError(*status, err))
+	})
 }
 
 // checkHash detects members that have written other batches up to the node's version. It stores that

@@ -17,11 +17,11 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-// checkRelease asks the present members about the data that node id has of slot.
-func checkRelease(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, allocation cluster.AllocationID, head history.Head) (err error) {
-	node, isDone := c.Nodes[id], false
+// checkRelease asks the present members about the data that node 1 has of slot 0.
+func checkRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID, head history.Head) (err error) {
+	node, isDone := c.Nodes[1], false
 	release := repair.Release{
-		Transport: node.Process, Group: c.Group, Allocation: allocation, Slot: cluster.Slot(id - 1), Committed: head, Store: node.Store,
+		Transport: node.Process, Group: c.Group, Allocation: allocation, Committed: head, Store: node.Store,
 	}
 	release.Check(func(result error) { err, isDone = result, true })
 	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
@@ -37,12 +37,12 @@ func TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease(t *testing.T) {
 	head := c.Inspect(1, client.Allocation).Committed
 	c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
 	c.ChangeGroup(func(group *cluster.Group) { group.Former = nil })
-	require.Error(t, checkRelease(t, c, 1, client.Allocation, head), "the successor has no history yet")
+	require.Error(t, checkRelease(t, c, client.Allocation, head), "the successor has no history yet")
 
 	c.DropRequest = nil
 	c.Clock.Advance(time.Minute)
 	require.NotEmpty(t, c.Nodes[11].Node.GetRepairer().GetUnrebuildableFiles())
-	require.NoError(t, checkRelease(t, c, 1, client.Allocation, head))
+	require.NoError(t, checkRelease(t, c, client.Allocation, head))
 	client.RequireFragments(0, blob, content)
 	c.RequireConverged(time.Minute)
 }
@@ -52,13 +52,13 @@ func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	client.Put("file", "content")
 	c.Clock.Advance(time.Second)
 	head := history.Head{Version: 3, Hash: history.Hash{1}}
-	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members are behind")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members are behind")
 	for range 3 {
 		client.Put("file", "other")
 	}
-	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members have another batch")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members have another batch")
 	pruneWithoutNode(c, client)
-	require.ErrorIs(t, checkRelease(t, c, 1, client.Allocation, head), repair.ErrHistoryUnknown, "the members have pruned that batch")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members have pruned that batch")
 }
 
 func TestChangeOfEverySlotKeepsFiles(t *testing.T) {

@@ -77,7 +77,9 @@ func (r *Repairer) getRollbackDelay(allocation cluster.AllocationID) (delay time
 // getTransferAllowance keeps the members from preempting a recovery that is still transferring a large tail.
 // It grows with the age of the tail, so successive attempts back off.
 func (r *Repairer) getTransferAllowance(entry *inventoryEntry) (allowance time.Duration) {
-	r.replicas.WithReplica(entry.allocation, func(locked *replica.Replica) { allowance = time.Duration(locked.CountTailBytes()) * tailByteTime })
+	r.replicas.WithReplica(entry.allocation, func(locked *replica.Replica) {
+		allowance = time.Duration(locked.CountTailBytes()) * tailByteTime
+	})
 	if entry.takeoverTime != 0 {
 		allowance += min(entry.takeoverTime-entry.progressTime, maxTakeoverFactor*allowance)
 	}

@@ -157,8 +157,10 @@ func (r *Repairer) runScrub(_ struct{}, done func(outcome)) {
 	case !state.IsRunning:
 		done(outcomeFinished)
 	case len(s.allocations) > 0:
+		damagedCount := state.DamagedCount
 		r.scrubNextFragments(&state)
-		r.updateScrubState(state, false)
+		// A repeated step would not count damage that is already recorded.
+		r.updateScrubState(state, state.DamagedCount > damagedCount)
 		done(repeatAfter(0))
 	case r.isScrubAwaitingRepair():
 		done(repeatAfter(backlogPollInterval))

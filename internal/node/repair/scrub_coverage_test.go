@@ -9,8 +9,10 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
@@ -76,8 +78,42 @@ func TestCopyWithoutSourcesIsNotFinished(t *testing.T) {
 	client.Put("file", "content")
 	c.Clock.Advance(time.Second)
 	c.StartCopy(cluster.SlotHolder{Node: 11, Slot: 0})
-	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.GetStatus(11).MissingFragmentCount > 0 && !c.GetStatus(11).IsUnverified }))
+	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool {
+		return c.GetStatus(11).MissingFragmentCount > 0 && !c.GetStatus(11).IsUnverified
+	}))
 	c.KillNodes(1, 2, 3, 4, 5)
 	c.Clock.Advance(10 * time.Second)
 	require.False(t, c.Nodes[11].Node.GetRepairer().HasFinishedCopy(c.Group))
+}
+
+func TestNodeThatIsDownWhenItsFirstScrubIsDueScrubsAtItsStart(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.Clock.Advance(time.Second)
+	c.RepairOptions.ScrubInterval = time.Hour
+	c.RestartNodes(1)
+	c.Nodes[1].Node.GetRepairer().StoreInitialState()
+	c.Nodes[1].Store.Sync()
+	c.KillNodes(1)
+	c.Clock.Advance(time.Hour)
+	c.RestartNodes(1)
+	c.Clock.Advance(time.Second)
+	require.EqualValues(t, 1, c.Nodes[1].Node.GetRepairer().GetScrubStatus().CheckedCount)
+}
+
+func TestScrubAwaitsItsRepairsAfterARestart(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.NewClient(c.CreateAllocation()).Put("file", "content")
+	key := replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: client.GetBlob("file").ID})
+	c.Clock.Advance(time.Second)
+	c.Nodes[1].Store.Write([]kv.Mutation{{Key: key}})
+	c.Clock.Advance(5 * time.Second)
+	c.Nodes[1].Node.GetRepairer().SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+	c.Clock.Advance(50 * time.Millisecond)
+	c.RestartNodes(1)
+	repairer := c.Nodes[1].Node.GetRepairer()
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return !repairer.GetScrubStatus().IsRunning }))
+	require.EqualValues(t, 1, repairer.GetScrubStatus().DamagedCount)
+	require.NotNil(t, c.Nodes[1].Store.Get(key))
 }

@@ -43,6 +43,7 @@ func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.Al
 	store := c.server.disk.store
 	for slot := range (replica.LoadEarlierSlots(store, allocation) | 1<<header.Slot).All() {
 		release := repair.Release{Allocation: allocation, Slot: slot, Committed: repair.Summarize(header).Committed, Store: store}
+		release.HasTail = len(header.TailWithoutFragments) > 0
 		if err := c.checkRelease(ctx, release); err != nil {
 			return err
 		}

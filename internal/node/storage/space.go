@@ -127,7 +127,8 @@ func (s *Store) getCapacity() int64 {
 }
 
 func (s *Store) getSampledUsage() Usage {
-	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load(), Available: s.getFilesystemFreeBytes()}
+	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load()}
+	usage.Available = s.getFilesystemFreeBytes()
 	if quota := s.options.Capacity; quota > 0 {
 		usage.Available = min(usage.Available, quota-usage.Used)
 	}

@@ -13,7 +13,8 @@ import (
 
 // storeUnlessIntact stores fragment if the member's is absent, damaged or unreadable.
 func (r *Replica) storeUnlessIntact(t *transaction, blob cluster.UniqueID, stripe uint32, fragment []byte) {
-	if _, err := ReadFragment(r.store, r.allocation, wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}); kv.NeedsReplacement(err) {
+	address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: r.header.Slot}
+	if _, err := ReadFragment(r.store, r.allocation, address); kv.NeedsReplacement(err) {
 		t.setKey(r.makeFragmentKey(blob, stripe), fragment)
 	}
 }

@@ -160,7 +160,8 @@ func (r *Replica) SetMembership(membership Membership) {
 	r.RaisePromiseToEpoch(max(membership.JoinEpoch, membership.HandoverEpoch))
 }
 
-// RaisePromiseToEpoch fences the ballots of earlier epochs, as a Prepare would. A sender with an earlier map may count superseded processes.
+// RaisePromiseToEpoch fences the ballots of earlier epochs, as a Prepare would.
+// A sender with an earlier map may count superseded processes.
 func (r *Replica) RaisePromiseToEpoch(epoch cluster.Epoch) {
 	if floor := (cluster.Ballot{Epoch: epoch}); r.header.Promised.IsBelow(floor) {
 		r.header.Promised = floor

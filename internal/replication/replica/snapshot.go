@@ -125,7 +125,8 @@ func (r *Replica) beginInstallation(state history.State) {
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 	r.writeTransaction(t)
-	for _, space := range append([]kv.Space{kv.SpaceMissing}, kv.ReplicatedSpaces...) {
+	// The records of missing blobs stay until FinishSnapshot, because only they know the damaged fragments.
+	for _, space := range kv.ReplicatedSpaces {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
 }
@@ -185,13 +186,19 @@ func (r *Replica) FinishSnapshot() error {
 		blob := cluster.ParseUniqueKey(key[kv.PrefixLength:])
 		return !isNamed[blob] && !isRetained[blob]
 	})
+	damagedStripes := map[cluster.UniqueID][]uint32{}
+	for missing := range ScanMissingBlobs(r.store, r.allocation, cluster.UniqueID{}) {
+		if len(missing.DamagedStripes) > 0 {
+			damagedStripes[missing.ID] = missing.DamagedStripes
+		}
+	}
+	r.deleteKeys(kv.SpaceMissing, func([]byte) bool { return true })
 	for blobs := range slices.Chunk(named, bulkWriteLength) {
 		t := r.beginTransaction()
 		for _, blob := range blobs {
-			r.recordMissing(t, blob)
-			if isSuperseded[blob.ID] {
-				r.markSuperseded(t, blob.ID)
-			}
+			missing := MissingBlob{Blob: blob, Version: r.GetCommitted().Version, IsSuperseded: isSuperseded[blob.ID]}
+			missing.DamagedStripes = damagedStripes[blob.ID]
+			r.updateMissing(t, missing, r.countAbsentFragments(t, blob)+uint32(len(missing.DamagedStripes)))
 		}
 		r.writeTransaction(t)
 	}
