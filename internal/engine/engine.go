@@ -77,7 +77,8 @@ func New(config Config) *Engine {
 	e := &Engine{
 		control: control, ownsControl: config.OwnsControl, credentials: config.Credentials, logger: logger,
 		nodes: rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
-			Resolve: control.ResolveNode, Directory: control, MaxQueuedBytes: maxQueuedBytes, Logger: logger,
+			Resolve: control.ResolveNode, Directory: control, GetIncarnation: control.GetNodeIncarnation,
+			MaxQueuedBytes: maxQueuedBytes, Logger: logger,
 		}),
 		gateways: rpc.NewPool(rpc.PoolConfig[cluster.GatewayID]{
 			Resolve: control.ResolveGateway, Directory: control, MaxQueuedBytes: maxQueuedBytes, Logger: logger,

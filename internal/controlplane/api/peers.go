@@ -19,6 +19,14 @@ func (c *Client) ResolveNode(id cluster.NodeID) (string, *tls.Config, error) {
 	return node.Address, c.credentials.NewNodeClientConfig(id), nil
 }
 
+// GetNodeIncarnation returns the incarnation that the cached map has for a node, or 0.
+func (c *Client) GetNodeIncarnation(id cluster.NodeID) uint64 {
+	if node := c.GetMap().Nodes[id]; node != nil {
+		return node.Incarnation
+	}
+	return 0
+}
+
 // ResolveGateway is ResolveNode for the port on which a gateway accepts forwarded writes.
 func (c *Client) ResolveGateway(id cluster.GatewayID) (string, *tls.Config, error) {
 	address, isFound := c.GetMap().FindGatewayAddress(id)

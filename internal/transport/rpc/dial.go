@@ -16,6 +16,7 @@ const connectTimeout = 2 * time.Second
 
 // dial returns a stream that the server has admitted. The end of ctx closes it, also during the handshake.
 func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, error) {
+	incarnation := p.getIncarnation()
 	address, config, err := p.resolve()
 	if err != nil {
 		return nil, fmt.Errorf("resolve address: %w", err)
@@ -33,7 +34,7 @@ func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, erro
 	if class == wire.ClassRepair {
 		s.initialSize = initialRepairReplySize
 	}
-	s.isPooled, s.dialedAddress = class == wire.ClassBulk, address
+	s.isPooled, s.dialedAddress, s.dialedIncarnation = class == wire.ClassBulk, address, incarnation
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, p.pool.build))

@@ -39,9 +39,10 @@ type peerFailure struct {
 
 // peer holds the connections to one server and its health.
 type peer struct {
-	pool    *poolState
-	name    string
-	resolve func() (string, *tls.Config, error)
+	pool           *poolState
+	name           string
+	resolve        func() (string, *tls.Config, error)
+	getIncarnation func() uint64
 
 	// mutex serializes changes to connections. It is never held together with the mutex of a connection.
 	mutex sync.Mutex

@@ -34,6 +34,8 @@ type PoolConfig[K comparable] struct {
 	Resolve func(peer K) (address string, config *tls.Config, err error)
 	// Directory, if set, restricts the pool to the current process of each peer. Resolve must then not block.
 	Directory PeerDirectory
+	// GetIncarnation, if set, returns a value that changes with each process of a peer. Directory must signal those changes.
+	GetIncarnation func(peer K) uint64
 	// CallTimeout limits a foreground call, and a third of any other call. A connection
 	// that has calls outstanding and receives nothing for half of their timeout is closed.
 	CallTimeout time.Duration
@@ -52,7 +54,8 @@ type PoolConfig[K comparable] struct {
 // A Pool[cluster.NodeID] is a wire.Transport.
 type Pool[K comparable] struct {
 	poolState
-	resolve func(K) (string, *tls.Config, error)
+	resolve        func(K) (string, *tls.Config, error)
+	getIncarnation func(K) uint64
 	// peers is replaced, under mutex, for each addition, so a lookup takes no lock.
 	peers atomic.Pointer[map[K]*peer]
 	mutex sync.Mutex
@@ -78,7 +81,10 @@ type poolState struct {
 
 // NewPool returns a pool without connections.
 func NewPool[K comparable](config PoolConfig[K]) *Pool[K] {
-	p := &Pool[K]{resolve: config.Resolve}
+	p := &Pool[K]{resolve: config.Resolve, getIncarnation: config.GetIncarnation}
+	if p.getIncarnation == nil {
+		p.getIncarnation = func(K) uint64 { return 0 }
+	}
 	p.build = cmp.Or(config.build, wire.GetBuild())
 	p.callTimeout = cmp.Or(config.CallTimeout, defaultCallTimeout)
 	p.idleTimeout = cmp.Or(config.IdleTimeout, defaultPoolIdleTimeout)
@@ -166,9 +172,10 @@ func (p *Pool[K]) getPeer(key K) *peer {
 	if peers[key] == nil {
 		peers = maps.Clone(peers)
 		peers[key] = &peer{
-			pool:    &p.poolState,
-			name:    fmt.Sprint(key),
-			resolve: func() (string, *tls.Config, error) { return p.resolve(key) },
+			pool:           &p.poolState,
+			name:           fmt.Sprint(key),
+			resolve:        func() (string, *tls.Config, error) { return p.resolve(key) },
+			getIncarnation: func() uint64 { return p.getIncarnation(key) },
 		}
 		p.peers.Store(&peers)
 	}

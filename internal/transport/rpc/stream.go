@@ -22,8 +22,9 @@ type stream struct {
 	tls    *tls.Conn
 	// version is set at the end of the handshake.
 	version wire.Version
-	// dialedAddress is empty in a server.
-	dialedAddress string
+	// dialedAddress and dialedIncarnation are zero in a server.
+	dialedAddress     string
+	dialedIncarnation uint64
 }
 
 // newStream wraps connection with tls.Client or tls.Server.

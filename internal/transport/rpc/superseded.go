@@ -48,7 +48,7 @@ func (c *clientConnection) closeIfSuperseded() {
 	}
 }
 
-// checkProcess returns errSuperseded unless s has the peer's current address and certificate.
+// checkProcess returns errSuperseded unless s has the peer's current address, incarnation and certificate.
 func (p *peer) checkProcess(s *stream) error {
 	if p.pool.directory == nil {
 		return nil
@@ -58,6 +58,8 @@ func (p *peer) checkProcess(s *stream) error {
 		return fmt.Errorf("%w: %w", errSuperseded, err)
 	case address != s.dialedAddress:
 		return fmt.Errorf("%w: the address changed from %s to %s", errSuperseded, s.dialedAddress, address)
+	case p.getIncarnation() != s.dialedIncarnation:
+		return fmt.Errorf("%w: another process has registered for %s", errSuperseded, address)
 	case p.pool.directory.IsCertificateReplaced(s.tls.ConnectionState().PeerCertificates[0]):
 		return fmt.Errorf("%w: %s has a replaced certificate", errSuperseded, address)
 	}

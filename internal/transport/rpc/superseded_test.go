@@ -13,6 +13,7 @@ import (
 type fakeDirectory struct {
 	changes               chan struct{}
 	isReplaced, isRemoved atomic.Bool
+	incarnation           atomic.Uint64
 }
 
 func (d *fakeDirectory) WatchPeers() <-chan struct{}                  { return d.changes }
@@ -21,12 +22,14 @@ func (d *fakeDirectory) IsCertificateReplaced(*x509.Certificate) bool { return d
 // startFixtureWithDirectory returns a fixture that has one open connection.
 func startFixtureWithDirectory(t *testing.T) (*fixture, *fakeDirectory) {
 	f, directory := startFixture(t, serveEcho), &fakeDirectory{changes: make(chan struct{}, 1)}
-	f.pool = NewPool(PoolConfig[string]{Directory: directory, Resolve: func(string) (string, *tls.Config, error) {
+	resolve := func(string) (string, *tls.Config, error) {
 		if directory.isRemoved.Load() {
 			return "", nil, errors.New("peer was removed")
 		}
 		return *f.address.Load(), f.tlsConfig, nil
-	}})
+	}
+	getIncarnation := func(string) uint64 { return directory.incarnation.Load() }
+	f.pool = NewPool(PoolConfig[string]{Directory: directory, Resolve: resolve, GetIncarnation: getIncarnation})
 	t.Cleanup(f.pool.Close)
 	require.NoError(t, f.callServer(nil))
 	return f, directory
@@ -55,4 +58,12 @@ func TestPoolClosesConnectionToRemovedPeer(t *testing.T) {
 	directory.changes <- struct{}{}
 	waitUntil(t, func() bool { return f.openCount.Load() == 0 })
 	require.ErrorContains(t, f.callServer(nil), "peer was removed")
+}
+
+func TestPoolRedialsNewIncarnationAtSameAddress(t *testing.T) {
+	f, directory := startFixtureWithDirectory(t)
+	directory.incarnation.Add(1)
+	directory.changes <- struct{}{}
+	waitUntil(t, func() bool { return f.openCount.Load() == 0 })
+	require.NoError(t, f.callServer(nil))
 }
