@@ -66,7 +66,10 @@ func (h *Handle) CanShareContent(source *Handle) bool {
 
 // NewUpload returns a multipart upload with a new ID and the handle's author.
 func (h *Handle) NewUpload(path string, attributes []history.Attribute) history.Upload {
-	return history.Upload{Path: path, ID: h.engine.env.IDs.NewID(), Author: h.author, Attributes: attributes}
+	// Uploads of one path are listed in order of ID, which S3 requires to be the order of creation.
+	id := h.engine.env.IDs.NewBlobID()
+	id.Origin = uint64(time.Now().UnixNano())
+	return history.Upload{Path: path, ID: id, Author: h.author, Attributes: attributes}
 }
 
 // Call is one call of a user on a handle. Every step that waits for a quorum is a method of Call, so none can miss the deadline.
