@@ -88,7 +88,7 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
-		err = c.checkPrunedDeletion(ctx, m)
+		err = c.checkHiddenConflict(ctx, m)
 	}
 	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)

@@ -13,8 +13,6 @@ const (
 	// maxBaseDelay is the time from the start of a write within which a read or a coordinator may give it its base version.
 	// A longer wait, as for the controllers, could hide a complete write of another process.
 	maxBaseDelay = 25 * time.Millisecond
-	// minPrunableAge is the age of a write from which a concurrent deletion may be pruned before its commit.
-	minPrunableAge = 100 * time.Millisecond
 )
 
 // WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
@@ -50,25 +48,6 @@ func (c Call) backdateBase(ctx context.Context, base *BaseVersion) error {
 	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryVersionAtTime, Time: startTime})
 	if err == nil {
 		base.version = min(base.version, answer.FoundVersion)
-	}
-	return err
-}
-
-// checkPrunedDeletion returns ErrConcurrentWrite if the file that a put began to replace was deleted, and its tombstone may be pruned.
-// The members would take the path for one that had no file.
-func (c Call) checkPrunedDeletion(ctx context.Context, m *Mutation) error {
-	base, change := &m.Base, &m.Operation.Changes[0]
-	isReplacement := change.Kind == history.ChangePut && change.Path == base.existingPath && len(m.Operation.Conditions) == 0
-	if !isReplacement || time.Since(base.startedAt) < minPrunableAge {
-		return nil
-	}
-	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryFile, Path: change.Path, HasRange: true})
-	if err != nil || answer.Status != history.StatusNotFound {
-		return err
-	}
-	answer, err = c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryState})
-	if err == nil && !answer.State.Settings.LastWriterWins {
-		return ErrConcurrentWrite
 	}
 	return err
 }

@@ -18,6 +18,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
+		"equal-md5": testEqualMD5,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -70,4 +71,22 @@ func testPrunedDeletion(t *testing.T, f *clienttest.Fixture) {
 	}, time.Minute, 100*time.Millisecond)
 	require.ErrorIs(t, commitWrite(), client.ErrConcurrentWrite)
 	f.RequireAbsent("file")
+}
+
+func testEqualMD5(t *testing.T, f *clienttest.Fixture) {
+	// These are a published MD5 collision.
+	const first = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"
+	second, large := strings.Replace(first, "4hAcK", "4hEcK", 1), strings.Repeat("x", clienttest.StagedSize)
+	for _, test := range []struct {
+		slow, concurrent string
+		expected         error
+	}{{first, second, client.ErrConcurrentWrite}, {first, first, nil}, {large, large, nil}} {
+		_, err := f.Put(t.Context(), "file", strings.NewReader(test.slow), client.PutOptions{BeforeCommit: func(*client.Content) error {
+			time.Sleep(time.Second)
+			f.PutFile("file", []byte(test.concurrent))
+			return nil
+		}})
+		require.ErrorIs(t, err, test.expected)
+		f.RequireFile("file", []byte(test.concurrent))
+	}
 }
