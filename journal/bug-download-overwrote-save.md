@@ -1,0 +1,19 @@
+# A download replaced a save that it had not seen
+
+Found by an independent test of the clients, by a model (`client_get_overwrites_save_before_rename`, `client_mapped_edit_is_missed_and_overwritten`).
+
+**Symptom.** `get -r` destroyed 1 to 4 of 1,500 concurrent saves, and an edit through a shared memory mapping.
+
+**Cause.** The rename followed the check unconditionally, and can wait for the directory's lock. A write to a mapped page that is already dirty changes no time.
+
+**Fix.**
+
+- The download is exchanged with the file, the displaced file is checked, and a changed one is exchanged back. A new file is renamed without replacement.
+- An upload calls `fdatasync` before it reads the file's state, which makes the next mapped write change the times. tmpfs has no writeback, so its files are always hashed.
+- `get -r` hashes each file before it replaces it.
+
+**Tests.** `TestRenameKeepsASaveAfterTheCheck`, `TestDownloadVerifiesTheContentThatItReplaces`, `TestWorkingCopyRecords/memory-mapping`. Without the fix, the last failed in 4 of 5 runs; a sync by any process hides the bug.
+
+**Cost.** One read of each replaced file. For 10,000 new files of 4 KiB, with all fixes of the working copies, in alternating runs at a load average of 54 to 72 on 32 cores: `put -r` took 0.67, 0.68 and 1.02 s instead of 0.46, 0.63 and 0.67 s, and `get -r` 1.1, 1.1 and 1.6 s instead of 1.4, 1.6 and 12.8 s.
+
+**Limits.** NFS has no atomic exchange, so the window remains there. A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.
