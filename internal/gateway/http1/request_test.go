@@ -70,7 +70,7 @@ var acceptedRequests = map[string]Request{
 		Header: Header{{"connection", "a, Close"}, {"expect", "100-Continue"}, {"host", "h"}, {"transfer-encoding", "Chunked"}},
 	},
 	"PUT / HTTP/1.0\r\nContent-Length: 07\r\n\r\n": {
-		Method: "PUT", Path: "/", ContentLength: 7, isLast: true, Header: Header{{"content-length", "07"}},
+		Method: "PUT", Path: "/", ContentLength: 7, isLast: true, isLegacy: true, Header: Header{{"content-length", "07"}},
 	},
 }
 
