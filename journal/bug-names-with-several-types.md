@@ -6,7 +6,7 @@ Found by an independent test of the clients, by a model (`client_recursive_copy_
 
 **Cause.** `NAME`, `NAME/` and `NAME.rclonelink` are independent paths, and each command looked at one of them.
 
-**Fix.** `cp -r` copies the file too, and `get -r` names it as skipped. `--if-absent` looks for all three. `restore` refuses, and names the entry that has taken the name.
+**Fix.** `cp -r` copies the file too, and `get -r` names it as skipped. `--if-absent` looks for all three. `restore` finds a link by its name, and refuses if an entry of another type has taken that name.
 
 **Tests.** `TestCommandsChangeOnlyTheirEntries/both-types`, `TestCommandsChangeOnlyTheirEntries/if-absent`, `TestCommandsChangeOnlyTheirEntries/restore`.
 

@@ -119,7 +119,9 @@ func checkExistingTargetsAreRefused(p *copyPair) {
 	p.runCommand(exitConflict, "mv", "--if-absent", p.remote+"/sub", p.remote+"/a")
 	p.runCommand(exitConflict, "cp", "-r", "--if-absent", p.remote+"/sub", p.remote+"/other")
 	p.runCommand(exitUsage, "rm", p.remote+"/sub/")
-	require.Contains(p, p.put(exitConflict, p.first, "--if-absent", "--dry-run", "--json").Stdout, `"action": "conflict"`)
+	for _, flag := range []string{"--atomic=false", "--atomic"} {
+		require.Contains(p, p.put(exitConflict, p.first, flag, "--if-absent", "--dry-run", "--json").Stdout, `"action": "conflict"`)
+	}
 	require.Equal(p, version, p.getVersion())
 }
 
@@ -134,6 +136,11 @@ func checkRestoreGuards(p *copyPair) {
 	p.runCommand(exitUsage, "restore", p.remote+"/renders", original)
 	require.Contains(p, p.runCommand(exitConflict, "restore", p.remote+"/sub", original).Stderr, "sub.rclonelink")
 	require.Equal(p, version, p.getVersion())
+
+	linked := p.makeRestoreFlag()
+	p.runCommand(0, "rm", p.remote+"/sub.rclonelink")
+	p.runCommand(0, "restore", p.remote+"/sub", linked)
+	require.Equal(p, "a", p.readStored("sub.rclonelink"))
 }
 
 func checkRecursiveCopyKeepsLaterSave(p *copyPair) {

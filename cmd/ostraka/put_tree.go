@@ -84,6 +84,13 @@ func (u *treeUpload) checkPlan(files []*workingcopy.File) error {
 			u.directory)
 	case !u.isAtomic:
 		return nil
+	case u.group.conflictCount > 0 && u.isDryRun:
+		for _, file := range files {
+			if needsWrite(file) {
+				file.Action = workingcopy.Ignore // The result lists only the conflicts, because nothing would be stored.
+			}
+		}
+		return nil
 	case u.group.conflictCount > 0:
 		return fmt.Errorf("nothing was stored, because --atomic cannot leave out %d files: %w", u.group.conflictCount, errWorkingCopyConflict)
 	default:

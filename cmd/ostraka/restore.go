@@ -126,7 +126,7 @@ func (r *restoreRequest) deletesEveryFile(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
-// findPath sets isFile and hasExisted.
+// findPath sets isFile and hasExisted, and gives the name of a symbolic link its suffix.
 func (r *restoreRequest) findPath(ctx context.Context) (err error) {
 	for _, view := range []*client.Allocation{r.allocation.AtVersion(r.version), r.allocation} {
 		if r.isFile, err = hasFile(ctx, view, r.path); err != nil {
@@ -136,6 +136,14 @@ func (r *restoreRequest) findPath(ctx context.Context) (err error) {
 		if !exists {
 			if exists, err = hasDirectory(ctx, view, r.path); err != nil {
 				return err
+			}
+		}
+		if !exists {
+			if _, exists, err = findEntryTypes(ctx, view, r.path); err != nil {
+				return err
+			}
+			if exists {
+				r.path, r.isFile = r.path+linkSuffix, true
 			}
 		}
 		if exists {
