@@ -6,7 +6,7 @@ import (
 )
 
 var referenceKindNames = [...]string{
-	history.ReferenceCurrent: api.KindCurrentFile, history.ReferencePart: "upload part", history.ReferenceSuperseded: "earlier version",
+	history.ReferenceCurrent: api.KindCurrentFile, history.ReferencePart: "upload part", history.ReferenceSuperseded: api.KindEarlierVersion,
 }
 
 // addRepairReport reads the scrub first, so that the report of a finished pass has all that it found.

@@ -120,6 +120,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	pool := rpc.NewPool(rpc.PoolConfig[cluster.NodeID]{
 		Resolve: s.resolvePeer, Directory: s.control, IdleTimeout: peerIdleTimeout, Logger: s.config.Logger,
+		GetIncarnation: s.control.GetNodeIncarnation,
 	})
 	s.peers = pool
 	s.startNode(ctx, pool)
