@@ -43,6 +43,8 @@ type Options struct {
 	YieldsToHolder bool
 	// FlushesDecisions delays a result until it survives two undetected old disks. Every coordinator that answers users sets it.
 	FlushesDecisions bool
+	// SkipsUndoneVersions gives empty batches the versions that a recovery rolls back.
+	SkipsUndoneVersions bool
 	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
 	MaxIdleTime time.Duration
 }

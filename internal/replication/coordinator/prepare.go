@@ -269,6 +269,9 @@ func (c *Coordinator) activateTerm(t *term) {
 		t.appendEntry(kept, c.now, true)
 	}
 	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
+	if c.options.SkipsUndoneVersions {
+		t.lastUndoneVersion = plan.lastUndoneVersion
+	}
 	for _, s := range c.queue {
 		s.termBase = t.head.Version
 		if s.firstTerm <= t.number {

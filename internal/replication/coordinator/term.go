@@ -40,8 +40,10 @@ type term struct {
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
 	// undone is the rollback record, until that batch takes it.
-	undone  []cluster.UniqueID
-	members [cluster.MemberCount]memberProgress
+	undone []cluster.UniqueID
+	// No write takes a version up to lastUndoneVersion, which another write may have as its base version.
+	lastUndoneVersion uint64
+	members           [cluster.MemberCount]memberProgress
 	// decisionTime is the moving average of the time from a batch's creation to its decision.
 	decisionTime time.Duration
 	clock        groupClock
@@ -101,8 +103,10 @@ func (t *term) isEstablished() bool {
 // getAcknowledgedVersion returns the highest version that this active term or an earlier ballot may have acknowledged.
 func (t *term) getAcknowledgedVersion() uint64 { return max(t.decided.Version, t.recoveryVersion-1) }
 
-// needsEmptyBatch reports whether the next batch must have no write, because only its commit makes a member take fragments again.
-func (t *term) needsEmptyBatch() bool { return t.isBacklogged && t.head.Version < t.recoveryVersion }
+// needsEmptyBatch reports whether the next batch must have no write. Only its commit makes a backlogged member take fragments again.
+func (t *term) needsEmptyBatch() bool {
+	return t.head.Version < t.lastUndoneVersion || (t.isBacklogged && t.head.Version < t.recoveryVersion)
+}
 
 // recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.
 func (t *term) recordDecisionTime(sample time.Duration) {
