@@ -13,7 +13,7 @@ that waited for the lookup of its key also replaced a later save.
 
 **Alternatives.** Deduplication by `amz-sdk-invocation-id` would need replicated state, and covers only AWS's SDKs.
 
-**Test.** `TestS3/abandoned-writes`.
+**Test.** `TestS3/abandoned-writes`, `TestS3/late-deletion`.
 
 **Cost.** Two system calls for each write. A client that closes its output before the response gets 400. A proxy that keeps the connection open hides the
 abandonment, and so does a lost FIN. Only Linux has the check.

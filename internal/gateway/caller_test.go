@@ -16,6 +16,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
@@ -96,6 +97,31 @@ func testAbandonedWrites(f *fixture) {
 	_, err = abandoning.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: aws.String("file")})
 	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
 	f.requireContent("file", makeData(1))
+}
+
+func testWriteCountsFromItsArrival(f *fixture) {
+	f.mustPut("file", makeData(1))
+	slow := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		var text strings.Builder
+		request.Header.Set("Expect", "100-continue")
+		require.NoError(f, request.Write(&text))
+		header, body, _ := strings.Cut(text.String(), "\r\n\r\n")
+		_, err := io.WriteString(socket, header+"\r\n\r\n")
+		require.NoError(f, err)
+		_, err = io.ReadFull(socket, make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n")))
+		require.NoError(f, err)
+		// The request has arrived. The delay puts the save far outside the window in which both may succeed.
+		time.Sleep(300 * time.Millisecond)
+		f.mustPut("file", makeData(2))
+		_, err = io.WriteString(socket, body)
+		return err
+	})
+	output, err := slow.s3.DeleteObjects(f.ctx, &s3.DeleteObjectsInput{
+		Bucket: f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("file")}}},
+	})
+	require.NoError(f, err)
+	require.Len(f, output.Errors, 1)
+	f.requireContent("file", makeData(2))
 }
 
 func testBucketActionsAreLogged(f *fixture) {

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -121,4 +122,30 @@ func testCopyOfBusySource(f *fixture) {
 		require.NoError(f, err)
 		require.Equal(f, makeData(len(data)), data)
 	}
+}
+
+func testStreamedCopyOfAnAbsentSource(f *fixture) {
+	store := f.cluster.NewClient()
+	source, target := store.Allocation(*f.withNewBucket("-source").bucket), store.Allocation(*f.bucket)
+	for condition, expected := range map[client.Condition]error{
+		{}: client.ErrNotFound, {IfExists: true}: client.ErrConditionFailed, {IfVersion: 1}: client.ErrConditionFailed,
+	} {
+		_, err := target.CopyFrom(f.ctx, source, "absent", "copy", client.CopyOptions{Source: condition})
+		require.ErrorIs(f, err, expected)
+	}
+}
+
+func testEditOmitsTheOldChecksum(f *fixture) {
+	_, err := f.put("file", makeData(1), s3.PutObjectInput{ContentType: aws.String("text/plain")})
+	require.NoError(f, err)
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	info, err := allocation.Stat(f.ctx, "file")
+	require.NoError(f, err)
+	require.Contains(f, info.Attributes, "x-amz-checksum-crc32")
+	_, err = allocation.PutBytes(f.ctx, "file", makeData(2), client.PutOptions{Attributes: info.Attributes})
+	require.NoError(f, err)
+	_, output, err := f.get("file", s3.GetObjectInput{})
+	require.NoError(f, err)
+	require.Equal(f, "text/plain", *output.ContentType)
+	require.Nil(f, output.ChecksumCRC32)
 }

@@ -44,6 +44,8 @@ func TestS3(t *testing.T) {
 		{"abandoned-writes", testAbandonedWrites}, {"misread-requests", testMisreadRequests}, {"ambiguous-hosts", testAmbiguousHosts},
 		{"rclone-listing", testListingMakesRcloneEncodeKeys}, {"deleted-bucket", testHeadBucketSeesDeletion},
 		{"equal-uploads", testEqualUploads}, {"busy-source", testCopyOfBusySource}, {"copied-parts", testMetadataCopyKeepsParts},
+		{"kept-attributes", testEditOmitsTheOldChecksum}, {"upload-order", testUploadsAreListedByCreationTime},
+		{"absent-source", testStreamedCopyOfAnAbsentSource}, {"late-deletion", testWriteCountsFromItsArrival},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

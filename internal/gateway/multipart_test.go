@@ -238,3 +238,16 @@ func testMetadataCopyKeepsParts(f *fixture) {
 	require.NoError(f, err)
 	require.Equal(f, makeData(3), data)
 }
+
+func testUploadsAreListedByCreationTime(f *fixture) {
+	var expected, actual []string
+	for _, gateway := range []*fixture{f, f.withSecondGateway(), f} {
+		expected = append(expected, *gateway.createUpload("file", s3.CreateMultipartUploadInput{}).id)
+	}
+	page, err := f.s3.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
+	require.NoError(f, err)
+	for _, upload := range page.Uploads {
+		actual = append(actual, *upload.UploadId)
+	}
+	require.Equal(f, expected, actual)
+}
