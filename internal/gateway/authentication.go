@@ -51,7 +51,7 @@ func (h *handler) verifySignature(r *request, authorization *sigv4.Authorization
 	}
 	r.accessKey, err = h.control.GetKey(r.ctx, authorization.AccessKey)
 	if errors.Is(err, api.ErrNotFound) {
-		return newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist or is revoked")
+		return errInvalidAccessKey
 	} else if err != nil {
 		return err
 	}

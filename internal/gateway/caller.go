@@ -32,6 +32,17 @@ func (r *request) checkGrants() error {
 	return nil
 }
 
+// refineDenial gives a key that was revoked during the request the same answer as one that was revoked before it.
+func (r *request) refineDenial(failure *apiError) *apiError {
+	if failure.code != "AccessDenied" || r.accessKey == nil {
+		return failure
+	}
+	if _, err := r.control.GetKey(r.ctx, r.accessKey.ID); errors.Is(err, api.ErrNotFound) {
+		return errInvalidAccessKey
+	}
+	return failure
+}
+
 // checkCaller precedes each commit. A client that has closed the connection may have
 // repeated the write at another gateway and saved again since, and this write would undo that.
 func (r *request) checkCaller() error {

@@ -35,6 +35,7 @@ var (
 	errNoSuchKey          = &apiError{http.StatusNotFound, "NoSuchKey", "the specified key does not exist"}
 	errPreconditionFailed = &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "a precondition of the request does not hold"}
 	errAdminRequired      = &apiError{http.StatusForbidden, "AccessDenied", "this call requires an admin key"}
+	errInvalidAccessKey   = &apiError{http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist or is revoked"}
 	errSignatureMismatch  = &apiError{
 		http.StatusForbidden, "SignatureDoesNotMatch", "the signature does not match; check the secret key and the signing method",
 	}

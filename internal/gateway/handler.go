@@ -59,7 +59,7 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
 	if err := h.serveRequest(r); err != nil {
-		failure := convertError(err)
+		failure := r.refineDenial(convertError(err))
 		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
 			h.logFailure(r, err)
 		}
