@@ -60,7 +60,15 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	request := &wire.CheckPrune{
 		Allocation: allocation, Epoch: group.Epoch, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target,
 	}
-	return func() { c.checkMembers(group, t, request, done) }
+	return func() {
+		c.limitToIncoming(group, t, request, func(err error) {
+			if err != nil {
+				done(err)
+			} else {
+				c.checkMembers(group, t, request, done)
+			}
+		})
+	}
 }
 
 func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head, horizon uint64, done func(error)) {

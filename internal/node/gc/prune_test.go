@@ -161,3 +161,28 @@ func TestAgesSurviveTimersThatRunDuringTheStart(t *testing.T) {
 	f.RestartNodes(responsibleNode)
 	f.requireFragmentCount(30*time.Minute, 1)
 }
+
+func TestPruneKeepsTheBatchesThatAnIncomingNodeLacks(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("a", "content")
+	f.StartCopy(cluster.SlotHolder{Node: 11, Slot: 5})
+	f.WaitUntilCopyIsReady()
+	f.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, _ wire.Request) bool { return from.ID == 11 }
+	f.overwriteFile("a", 3*history.RetainedRecords)
+	f.Clock.Advance(time.Minute)
+	f.DropRequest = nil
+	f.HandOverSlot()
+	require.Zero(t, f.RequestCounts[wire.KindFetchSnapshot])
+	f.requireFragmentCount(time.Minute, 1)
+}
+
+func TestStalledIncomingNodeDelaysPruningOnlyUntilTheTimeout(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("a", "content")
+	f.StartCopy(cluster.SlotHolder{Node: 11, Slot: 5})
+	f.WaitUntilCopyIsReady()
+	f.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, _ wire.Request) bool { return from.ID == 11 }
+	f.client.Put("a", "other")
+	f.requireFragmentCount(59*time.Minute, 2)
+	f.requireFragmentCount(2*time.Minute, 1)
+}

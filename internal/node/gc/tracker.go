@@ -34,6 +34,8 @@ type tracker struct {
 	permitted observation
 	// waivedVersion is the highest version that is pruned although it superseded a path whose current file is lost.
 	waivedVersion uint64
+	// incoming is the committed version of the group's incoming node, and when it was first seen.
+	incoming observation
 	// awaitedVersion is that of the last prune, until this member has committed it.
 	awaitedVersion uint64
 }
