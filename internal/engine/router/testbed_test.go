@@ -60,8 +60,10 @@ func newTestbedWithGateways(t *testing.T, gatewayCount cluster.GatewayID) *testb
 	b.order = slices.Collect(rankGateways(listed, 0, testAllocation))
 	random := rand.New(rand.NewPCG(1, 2)).Uint64
 	b.router = New(Config{
-		Environment: &wire.Environment{Transport: idleTransport{}, Clock: b.clock, Directory: b, IDs: cluster.NewIDSource(random), Random: random},
-		Gateways:    b, ListGateways: func() []cluster.Gateway { return listed },
+		Environment: &wire.Environment{
+			Transport: idleTransport{}, Clock: b.clock, Directory: b, IDs: cluster.NewIDSource(random), Random: random,
+		},
+		Gateways: b, ListGateways: func() []cluster.Gateway { return listed },
 		Self: wire.Home{Gateway: gatewayCount + 1}, CoordinatorCapacity: 10,
 	})
 	return b

@@ -89,6 +89,10 @@ func (c *call) recordMemberState() {
 func (c *call) recordWitness() {
 	for _, a := range c.witness.attempts {
 		slot, isMember := c.sender.sim.epochs[a.epoch].FindSlot(c.target.id)
+		// A node that lacks the map which gave it the slot may answer for an earlier membership.
+		if read, isRead := c.reply.(*wire.ReadReply); isRead && read.Promised.Epoch < c.sender.sim.epochs[a.epoch].Members[slot].GetStartEpoch() {
+			continue
+		}
 		if isMember && !a.isEnded && !a.witnesses.Has(slot) && isVotingReply(c.reply) {
 			a.witnesses.Add(slot)
 			a.states[slot] = c.witness.state
