@@ -1,0 +1,15 @@
+# Operations that must not share a batch
+
+Status: current
+
+Found by an independent test of the clients and the guards, by a model (`client_acknowledged_put_is_in_no_version`, `client_put_returns_version_zero_that_disables_condition`, `guards_repeated_prefix_delete_hangs_nodes`, `guards_copy_burst_fails_other_buckets`).
+
+**Symptom.** Acknowledged saves were in no version, and a first put could return version 0. A burst of prefix deletions or large copies failed the writes of other allocations.
+
+**Cause.** A batch could write one path twice, which releases the first file at once. Batches were limited by encoded size, which says nothing about the work of a prefix or a copy.
+
+**Fix.** The coordinator defers an operation that writes a path of an earlier one in the batch. A prefix operation has its own batch, and a batch has at most 4 operations that share content. The state machine is unchanged.
+
+**Test.** `internal/replication/coordinator/batch_packing_test.go`.
+
+**Cost.** One path takes one write in each batch, and an allocation 4 copies. The lower throughput was not measured. Coordinators of the previous release still pack as before.

@@ -1,0 +1,26 @@
+# Writes lost their conflict check during a wait
+
+Status: current
+
+Found by an independent test of the core, the S3 gateway and the clients, by a model (`core_bypassed_write_misses_conflict`, `s3_put_misses_conflict_during_name_lookup`, `client_large_put_misses_conflict_during_name_lookup`, `s3_slow_put_overwrites_file_of_recreated_bucket`).
+
+**Symptom.** A write replaced, without a conflict, a save that had begun and ended while it waited for a hung home or for the controllers. A slow put to a deleted bucket replaced a file of its successor.
+
+**Cause.** The base version was taken after the wait. One of another allocation was dropped. A base version could also name a batch that was then rolled back, and whose number another write took.
+
+**Fix.**
+- After 16 ms at a silent home, or 64 ms at any, the origin reads a base version, and keeps it. Concurrent writes share that read.
+- A base version that is read over 25 ms after the call is lowered to the last batch created before the call. The members' clocks supply that time, through a `Prepare` with the zero ballot, so the caller's wall clock has no part.
+- A write with a base version goes only to that version's allocation.
+- A writer's recovery fills the versions that it undoes with empty batches.
+
+**Alternatives.** The version that the process knew at the call would refuse most overwrites by a new process. Its own wall clock would give lasting false conflicts if it is behind.
+
+**Test.** `TestConflictCheckCoversWholeWrite`, `TestBypassedWriteConflictsWithWriteDuringItsFirstAttempt`, `TestBaseVersionOfUndoneBatchHidesNoConflict`. The fault checker now forbids any put to replace one that began over 1 s after it (`TestSmallPutsWithLongOverlap`).
+
+**Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks.
+
+**What no server can detect.** Take two runs. In the first, save A is sent and delayed before any server sees it, and save B begins and is acknowledged meanwhile. In the second, A is sent after B's acknowledgement.
+Each server receives the same bytes at the same times. A must succeed in the second run, so it does in the first. A sender's timestamp would make data depend on its clock. Only a condition separates the runs.
+
+**Open.** A number can still be reused if the recovery sees no holder of the undone batch, or if a member undoes several batches.

@@ -1,0 +1,19 @@
+# Two recent disk images rolled back an acknowledged deletion
+
+Status: current
+
+Found by an independent test of the core, by a model (`core_two_recent_images_roll_back_acknowledged_delete`).
+
+**Symptom.** With 3 nodes down, a deletion was acknowledged. All nodes crashed, and two returned with images from just before it. The file was back.
+
+**Cause.** The controllers learn disk positions up to a second late, so both images voted. Five holders without a synced `Commit` are exactly the state that a writer leaves if it crashes after five sends, and that must be rolled back. So no later check can detect these disks, and no recovery rule can help.
+
+**Fix.** Make the two states differ before the acknowledgement. A result waits until all 10 have accepted, 8 have the certificate, or 7 have synced the `Commit`. Without two of them, 6 holders or 5 committed members remain. The rules for decisions, recoveries and reads are unchanged.
+
+**Alternatives.** Three changes of the recovery rule had failed in the model. Reporting each position to the controllers before an acknowledgement would make every write depend on them.
+
+**Test.** `TestAcknowledgedDeletionSurvivesTwoOldDisks`, and the simulator's routed writes. The wait is not in the model.
+
+**Cost.** A certified write waits for the eighth reply. With 3 members down it takes two more round trips and one sync.
+
+**Open.** The promise stays at one such disk. The wait ends after 1 s. A fast-path write can still be undone by two old disks while three further members are silent. A put with 5 fragments is reported as lost.
