@@ -91,6 +91,8 @@ A node that nobody has mentioned has no finding. A node that ran through a recov
 
 ## Limits
 
+Later fixes have replaced the forced confirmation and the verification by any 6 nodes: [bug-forced-recovery-confirms-groups.md](bug-forced-recovery-confirms-groups.md), [bug-old-state-trusted-early.md](bug-old-state-trusted-early.md).
+
 - A node can forge a witness, and so revoke keys and remove nodes. It could already read and write all data.
 - A change that none of the first 6 nodes had seen is not noticed at the start. A later node that shows it still starts a recovery.
 - A creation does not end a heartbeat's wait of 3 s. If the old state is less than that older than the lost one, no recovery may start, and the nodes' catalog copies return the names.

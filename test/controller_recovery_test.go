@@ -382,7 +382,8 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	waitUntilTrue(t, "the admin vouches for the old state", func() bool {
 		return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0
 	})
-	c.MustRun("allocation", "create", "film")
+	// No node can acknowledge this. The finding below shows that it was applied.
+	c.Run("allocation", "create", "film")
 	c.Start(listNodeNames(10)...)
 	waitUntilRecovered(t, c)
 

@@ -128,11 +128,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	err := runMember(ctx, config, nil)
-	if cause, isRestart := errors.AsType[restartError](err); isRestart && len(config.Peers) > 1 {
-		config.Logger.Error("the controller's state is unusable; restarting to rejoin the others", "error", err)
-		err = runMember(ctx, config, cause.damage)
+	cause, isRestart := errors.AsType[restartError](err)
+	if !isRestart {
+		return err
 	}
-	return err
+	if len(config.Peers) == 1 {
+		return fmt.Errorf("%w; start the controller on an empty directory, with --restore-from if you have a backup", err)
+	}
+	config.Logger.Error("the controller's state is unusable; restarting to rejoin the others", "error", err)
+	return runMember(ctx, config, cause.damage)
 }
 
 // restartError ends a run that has found its state unusable, and has released the data directory.
