@@ -113,7 +113,8 @@ func (s *copySource) runOnVersion(r *request, offset, length int64, action copyA
 			err = action(source, file)
 		}
 		io.Closer(file).Close()
-		if errors.Is(err, client.ErrConditionFailed) {
+		// The opened version cannot change, so then it was the target's condition that failed.
+		if errors.Is(err, client.ErrConditionFailed) && source == s.allocation {
 			failedVersion = info.Version
 		} else if !errors.Is(err, client.ErrVersionPruned) {
 			return err

@@ -47,7 +47,7 @@ type route struct {
 var (
 	payloadHeaders = []string{"x-amz-checksum-", "x-amz-trailer"}
 	putHeaders     = slices.Concat(payloadHeaders, []string{"if-match", "if-none-match"})
-	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "range"}
+	getHeaders     = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range"}
 	getParameters  = []string{
 		"response-cache-control", "response-content-disposition", "response-content-encoding",
 		"response-content-language", "response-content-type", "response-expires", "partNumber",
@@ -191,6 +191,10 @@ func (t *route) checkCallName(r *request) error {
 }
 
 func (t *route) acceptsHeader(name string) bool {
+	// HTTP lets a read ignore Range, because the response shows that it has the whole content.
+	if name == "range" {
+		return t.method == http.MethodGet || t.method == http.MethodHead
+	}
 	return slices.ContainsFunc(t.headers, func(accepted string) bool {
 		return name == accepted || (strings.HasSuffix(accepted, "-") && strings.HasPrefix(name, accepted))
 	})
