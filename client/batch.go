@@ -122,8 +122,6 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 }
 
 // Commit applies all changes or none, and returns the version of the files that it wrote.
-// If a concurrent write replaces one of them in that same version, the result is the preceding
-// version, so that Condition.IfVersion cannot match the other write; it then matches none of the files.
 // A batch without a change, or with a Put in progress, is ErrInvalid.
 func (b *Batch) Commit(ctx context.Context) (uint64, error) {
 	call := b.allocation.beginCall()

@@ -11,3 +11,6 @@ Found by an independent test of the clients, by a model (`client_put_reverts_per
 **Tests.** `TestCommandsChangeOnlyTheirEntries/permissions`, `TestCommandsChangeOnlyTheirEntries/replacement`, `TestCommandsChangeOnlyTheirEntries/attributes`.
 
 **Cost.** One further transaction for a download into read-only directories.
+
+**Failed attempt.** The first fix transferred no permissions without a Base, or after a single `get`, even with `--force`. A test by a model showed a private directory that stayed readable.
+They now travel where the destination has none or the default ones, and always with `--force` (`TestWorkingCopyRecords/modes`).

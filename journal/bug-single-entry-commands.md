@@ -11,3 +11,7 @@ Found by an independent test of the clients, by a model (`client_recursive_trans
 **Tests.** `TestWorkingCopyRecords/one-file`, `TestWorkingCopyRecords/link-conflict`.
 
 **Cost.** With `-r`, these commands print the summary of a tree, and need `--force` to replace a file that they have no record of.
+
+**Failed attempt.** A test of the first fix, by a model, found that the `--force` implied for a link also covered a stored directory of its name: `get` overwrote files through the link, and `put` deleted the directory.
+It also missed a link against a file, and a directory against a stored file. Now one entry never forces the replacement of a directory, a working copy's link is never followed, and `put -r` refuses a `REMOTE` that is a file
+(`TestWorkingCopyRecords/link-directory`, `TestWorkingCopyRecords/type-conflict`). In a working copy, this adds three reads to a command on one file.

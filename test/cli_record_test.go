@@ -23,6 +23,9 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"resolved":       checkSingleFileCommandsUpdateTheRecord,
 		"one-file":       checkRecursiveCommandsOnOneFile,
 		"link-conflict":  checkLinkConflictIsResolved,
+		"type-conflict":  checkTypeConflictIsResolved,
+		"link-directory": checkOneEntryLeavesDirectoryOfItsName,
+		"modes":          checkPermissionsReachPartialCopies,
 		"own-upload":     checkOwnUploadIsNoConflict,
 		"waiting":        checkWaitingDownloadReadsTheLatestVersion,
 		"memory-mapping": checkMappedEditIsStored,
@@ -107,6 +110,49 @@ func checkLinkConflictIsResolved(p *copyPair) {
 		p.get(0, p.first)
 		require.Equal(p, describeTree(p.T, p.first)[name], describeTree(p.T, p.second)[name])
 		require.Equal(p, readTree(p.T, p.first), readTree(p.T, p.second))
+	}
+}
+
+func checkTypeConflictIsResolved(p *copyPair) {
+	p.writeFile(p.first, "entry", "file")
+	require.NoError(p, errors.Join(os.Symlink("a", p.first+"/link"), os.Symlink("b", p.second+"/entry")))
+	p.writeFile(p.second, "link", "file")
+	p.put(0, p.first)
+	p.get(exitConflict, p.second)
+	p.runCommand(0, "get", p.remote+"/entry", p.second+"/entry")
+	p.runCommand(0, "put", p.second+"/link", p.remote+"/link")
+	for _, directory := range []string{p.first, p.second} {
+		p.get(0, directory)
+		require.Equal(p, map[string]string{"a": "a0", "b": "b0", "sub/c": "c0", "entry": "file", "link": "file"}, readTree(p.T, directory))
+	}
+	p.runCommand(exitConflict, "put", "-r", p.first+"/sub", p.remote+"/a")
+}
+
+func checkOneEntryLeavesDirectoryOfItsName(p *copyPair) {
+	require.NoError(p, os.Symlink("sub", p.first+"/latest"))
+	p.put(0, p.first)
+	putFile(p.T, p.allocation, "tree/latest/c", []byte("stored"))
+	p.writeFile(p.first, "sub/c", "edit")
+	p.runCommand(0, "get", p.remote+"/latest", p.first+"/latest")
+	p.runCommand(0, "put", p.first+"/latest", p.remote+"/")
+	p.runCommand(exitFailure, "put", "-r", "--force", p.first+"/a", p.remote+"/sub")
+	require.Equal(p, "edit", readTree(p.T, p.first)["sub/c"])
+	require.Equal(p, "stored", p.readStored("latest/c"))
+	require.Equal(p, "c0", p.readStored("sub/c"))
+}
+
+func checkPermissionsReachPartialCopies(p *copyPair) {
+	putFile(p.T, p.allocation, "tree/script", []byte("run"))
+	require.NoError(p, errors.Join(
+		os.Mkdir(p.first+"/sub/inner", 0o755), os.Chmod(p.first+"/sub", 0o700), os.Chmod(p.first+"/a", 0o700),
+		os.WriteFile(p.first+"/script", []byte("run"), 0o700)))
+	p.put(0, p.first)
+	partial := p.TempDir()
+	p.runCommand(0, "get", "-r", p.remote+"/sub/inner", partial+"/sub/inner")
+	p.get(0, partial)
+	p.runCommand(0, "get", p.remote+"/a", p.second)
+	for _, path := range []string{partial + "/sub", partial + "/script", p.second + "/a"} {
+		require.Equal(p, os.FileMode(0o700), p.getMode(path), path)
 	}
 }
 

@@ -56,14 +56,16 @@ and the exit code is 3.`,
 				if err := checkNotDirectory(command.Context(), view, arguments[0], path); err != nil {
 					return err
 				}
-				if isSymbolicLink(local) {
-					// Following the local link would write the stored link's target, as text, into another file.
-					if isFile, isLink, err := findEntryTypes(command.Context(), view, strings.TrimSuffix(path, linkSuffix)); err != nil {
-						return err
-					} else if isLink && !isFile && filepath.Base(local) == filepath.Base(strings.TrimSuffix(path, linkSuffix)) {
-						download.policy.Force = true
-						return download.getPath(command, &selector, allocation, path, local)
-					}
+				// Following a working copy's link would overwrite another of its files.
+				name := strings.TrimSuffix(path, linkSuffix)
+				isLink, err := isLinkEntry(command.Context(), view, local, name)
+				if err != nil {
+					return err
+				}
+				if isLink {
+					download.policy.Force = true
+					download.selectEntry(local, name)
+					return download.runDownload(command, &selector, allocation, name, false)
 				}
 				return getSingleFile(command, view, path, local, !selector.isSet())
 			})
@@ -122,6 +124,13 @@ func (d *treeDownload) getPath(
 	default:
 		d.selectEntry(resolveLocalTarget(local, remotePath), remotePath)
 	}
+	return d.runDownload(command, selector, allocation, remotePath, isDirectory && isFile)
+}
+
+// runDownload fetches the selected directory or entry. skipsFile means that a file has the directory's name.
+func (d *treeDownload) runDownload(
+	command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath string, skipsFile bool,
+) error {
 	d.allocation = allocation
 	return d.runTransfer(command, "fetched", func(ctx context.Context) error {
 		// The version is chosen under the lock. An earlier one could be older than the Bases of the command that held it.
@@ -130,7 +139,7 @@ func (d *treeDownload) getPath(
 			return err
 		}
 		d.allocation, d.group.summary.Version = allocation.AtVersion(version), version
-		if isDirectory && isFile {
+		if skipsFile {
 			d.group.skipEntry(remotePath, directoryNameReason)
 		}
 		return d.fetchTree(ctx, remotePath)

@@ -51,6 +51,9 @@ func scanDownload(ctx context.Context, w *workingCopy, remotePath string) ([]*wo
 		s.files[fileKey{file.Name, file.Type}] = file
 		stored = append(stored, file)
 	}
+	if w.storedName != "" && len(stored)+w.group.skippedCount == 0 {
+		return nil, fmt.Errorf("%s: %w", formatRemote(w.allocation, remotePath), client.ErrNotFound)
+	}
 	// The output directory itself may be a symbolic link.
 	info, err := os.Stat(w.directory)
 	s.isLocalDirectory = map[string]bool{"": err == nil && info.IsDir()}

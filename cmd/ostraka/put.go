@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -78,9 +79,12 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 	case fileType.IsDir() && !isRecursive:
 		return newUsageError("%s is a directory; use -r", local)
 	case fileType.IsDir():
+		if err := checkNoFileHasName(command.Context(), u.allocation, path); err != nil {
+			return err
+		}
 		u.directory, u.prefix = local, makePrefix(path)
 	case fileType == fs.ModeSymlink && options.Condition.IfVersion != 0:
-		return newUsageError("--if-version does not apply to the symbolic link %s", local)
+		return newUsageError("--if-version does not apply to %s, which is a symbolic link on one side", local)
 	case fileType == fs.ModeSymlink && !isRecursive:
 		u.policy.Force = !u.ifAbsent
 		u.selectEntry(local, filePath)
@@ -100,22 +104,34 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 	return u.runTransfer(command, "stored", u.putTree)
 }
 
-// findSourceType follows a symbolic link that the user names, unless its name is stored as a link too, or -r meets a dangling one.
+// checkNoFileHasName refuses to create a directory beside a file or link, which downloads would then skip.
+func checkNoFileHasName(ctx context.Context, allocation *client.Allocation, path string) error {
+	paths, err := findStoredForms(ctx, allocation, path)
+	if err != nil || len(paths) == 0 || slices.Contains(paths, makePrefix(path)) {
+		return err
+	}
+	return fmt.Errorf("%w: %s is not a directory; delete it, or run put -r on the parent directory",
+		client.ErrConflict, formatRemote(allocation, paths[0]))
+}
+
+// findSourceType follows a symbolic link that the user names. It returns fs.ModeSymlink for isLinkEntry, or if -r meets a dangling link.
 func (u *treeUpload) findSourceType(ctx context.Context, local, path string, isRecursive bool) (fs.FileMode, error) {
 	if local == standardStream {
 		return fs.ModeNamedPipe, nil
 	}
-	info, statErr := os.Stat(local)
-	if isSymbolicLink(local) && filepath.Base(local) == filepath.Base(path) {
-		_, isLink, err := findEntryTypes(ctx, u.allocation, path)
-		if err != nil || isLink || (isRecursive && statErr != nil) {
-			return fs.ModeSymlink, err
-		}
+	isLink, err := isLinkEntry(ctx, u.allocation, local, path)
+	if err != nil || isLink {
+		return fs.ModeSymlink, err
 	}
-	if statErr != nil {
-		return 0, statErr
+	info, err := os.Stat(local)
+	switch {
+	case err == nil:
+		return info.Mode().Type(), nil
+	case isRecursive && isSymbolicLink(local) && filepath.Base(local) == filepath.Base(path):
+		return fs.ModeSymlink, nil
+	default:
+		return 0, err
 	}
-	return info.Mode().Type(), nil
 }
 
 func putSingleFile(command *cobra.Command, allocation *client.Allocation, local, path string, options client.PutOptions) error {

@@ -177,6 +177,10 @@ func (w *workingCopy) newStoredFile(info *client.FileInfo) *workingcopy.File {
 func (w *workingCopy) planFiles(ctx context.Context, files []*workingcopy.File) error {
 	slices.SortFunc(files, func(a, b *workingcopy.File) int { return strings.Compare(a.Name, b.Name) })
 	w.record.AttachBases(files...)
+	// A missing slash must not let one file replace a directory that the record does not show as unchanged.
+	if w.localName != "" && slices.ContainsFunc(files, func(file *workingcopy.File) bool { return strings.Contains(file.Name, "/") }) {
+		w.policy.Force = false
+	}
 	w.policy.Checksum = w.policy.Checksum || workingcopy.IsInMemory(w.directory)
 	if err := w.readUncertainFiles(ctx, files); err != nil {
 		return err
@@ -196,7 +200,7 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 	case workingcopy.Conflict:
 		w.group.reportConflict(local, describeConflict(file))
 	case workingcopy.Blocked:
-		w.group.skipEntry(local, "a name in its path is a directory on one side only; --force replaces the destination")
+		w.group.skipEntry(local, "a name in its path is a directory on one side only; --force on a parent directory replaces it")
 	case workingcopy.Adopt, workingcopy.Ignore:
 		if file.Action == workingcopy.Adopt {
 			w.record.SetBase(file)

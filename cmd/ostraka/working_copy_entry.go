@@ -66,22 +66,67 @@ func findEntryTypes(ctx context.Context, allocation *client.Allocation, remotePa
 	return isFile, isLink, nil
 }
 
+// findWorkingCopy returns the entry with its loaded record if a working copy pairs local with remotePath, and otherwise nil.
+func findWorkingCopy(ctx context.Context, allocation *client.Allocation, local, remotePath string) (*workingCopy, error) {
+	w := &workingCopy{allocation: allocation}
+	w.selectEntry(local, remotePath)
+	w.recordDirectory, _ = workingcopy.FindRecordDirectory() // Without a home directory, there is no record.
+	if _, err := os.Stat(w.recordDirectory); err != nil || w.storedName == "" {
+		return nil, nil
+	}
+	if err := w.createRecord(ctx); err != nil {
+		return nil, err
+	}
+	if err := w.record.Load(); err != nil || !w.record.IsWorkingCopy() {
+		return nil, err
+	}
+	return w, nil
+}
+
+// isLinkEntry reports whether a command on local and remotePath transfers or replaces a symbolic link itself, instead of following it.
+// It does if the name is a link on both sides, or on one side of a working copy.
+func isLinkEntry(ctx context.Context, allocation *client.Allocation, local, remotePath string) (bool, error) {
+	if filepath.Base(local) != path.Base(remotePath) {
+		return false, nil
+	}
+	isLocalLink := isSymbolicLink(local)
+	w, err := findWorkingCopy(ctx, allocation, local, remotePath)
+	if !isLocalLink && w == nil && !errors.Is(err, client.ErrUnavailable) {
+		return false, nil // The transfer, or the update of the record, reports the cause of any other error.
+	}
+	if err != nil {
+		return false, err
+	}
+	isStoredFile, isStoredLink, err := findEntryTypes(ctx, allocation, remotePath)
+	target, statErr := os.Stat(local)
+	switch {
+	case err != nil, !isLocalLink && !isStoredLink:
+		return false, err
+	case isLocalLink && isStoredLink && !isStoredFile:
+		return true, nil
+	case statErr == nil && target.IsDir() && (!isLocalLink || !isStoredFile):
+		return false, nil
+	default:
+		return w != nil, nil
+	}
+}
+
 // recordSingleFile follows a get or put without -r. If a working copy pairs the two files, it records that they are equal.
 func recordSingleFile(
 	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo,
 ) error {
-	w := workingCopy{allocation: allocation}
-	w.selectEntry(localPath, info.Path)
+	w, err := findWorkingCopy(ctx, allocation, localPath, info.Path)
+	if w == nil || !decodeMetadata(info).mode.IsRegular() {
+		return err
+	}
 	file := w.newStoredFile(info)
-	w.recordDirectory, _ = workingcopy.FindRecordDirectory() // Without a home directory, there is no record.
-	if _, err := os.Stat(w.recordDirectory); err != nil || !file.Type.IsRegular() || w.storedName == "" {
-		return nil
-	}
-	if err := w.createRecord(ctx); err != nil {
-		return err
-	}
-	if err := w.record.Load(); err != nil || !w.record.IsWorkingCopy() {
-		return err
+	w.record.AttachBases(file)
+	// With the new Base, no get -r would fetch permissions that have changed in the allocation.
+	if file.Base != nil && file.Stored.HasMode && file.Stored.Mode != file.Base.StoredMode && file.Stored.Mode != local.Mode {
+		if err := os.Chmod(localPath, file.Stored.Mode); err != nil {
+			return err
+		}
+		local.Mode = file.Stored.Mode
 	}
 	// A download that a power loss undid would differ from the new Base, and be uploaded as an edit.
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {

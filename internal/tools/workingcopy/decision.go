@@ -203,7 +203,7 @@ func (p Policy) decideWithoutBase(f *File) Action {
 	switch {
 	case isContentEqual && hasEqualMetadata(f):
 		return Adopt
-	case p.Force:
+	case p.Force, isContentEqual && p.needsSourceMode(f):
 		return Transfer
 	case f.Type.IsDir(), isContentEqual && hasEqualMode(f):
 		return Adopt
@@ -212,11 +212,28 @@ func (p Policy) decideWithoutBase(f *File) Action {
 	}
 }
 
+// needsSourceMode reports whether permissions are transferred without a Base, because that replaces none that a user has chosen.
+func (p Policy) needsSourceMode(f *File) bool {
+	// A new file gets these permissions under the usual umasks.
+	defaultPermissions := fs.ModePerm
+	if f.Type.IsRegular() {
+		defaultPermissions = 0o666
+	}
+	isLocalDefault := f.Local.Mode.Perm()|0o022 == defaultPermissions
+	if p.IsUpload {
+		return !f.Stored.HasMode && !isLocalDefault
+	}
+	// The download of a subdirectory creates its parents.
+	return f.Type.IsDir() && f.Stored.HasMode && isLocalDefault
+}
+
 func (p Policy) decideWithBase(f *File) Action {
 	source, destination := p.classifySides(f)
 	isNeitherEdited := source != edited && destination != edited
 	isContentEqual := isNeitherEdited || f.Type.IsDir() || f.Comparison == ContentEqual
 	switch {
+	case p.Force && !hasEqualMode(f):
+		return Transfer
 	case source == unchanged && destination == unchanged, isContentEqual && hasEqualMetadata(f):
 		return Adopt
 	case p.Force:

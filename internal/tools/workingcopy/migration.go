@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -13,6 +14,21 @@ import (
 
 // unscopedBucket holds the Bases of the first format, which knew a directory only by its path.
 var unscopedBucket = []byte("bases-1")
+
+// unscopedTrackedBucket has the key of each directory on which a command of the first format has succeeded.
+var unscopedTrackedBucket = []byte("tracked-1")
+
+// isTrackedWithoutScope reports whether the directory with key is, or is in, a working copy of the first format.
+func isTrackedWithoutScope(transaction *bbolt.Tx, key string) bool {
+	if bucket := transaction.Bucket(unscopedTrackedBucket); bucket != nil {
+		for tracked := range scanPrefix(bucket.Cursor(), "/") {
+			if strings.HasPrefix(key, tracked) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // unscopedBase is a Base in the first format.
 type unscopedBase struct{ Base }

@@ -43,6 +43,8 @@ type Record struct {
 	mutex sync.Mutex // guards the fields below
 	// scopes maps the key of a directory to its owner.
 	scopes map[string]*scope
+	// hiddenKeys has the Bases that a mount now covers. Save deletes them, or their files would count as deleted after an unmount.
+	hiddenKeys map[string]*scope
 	// updates has a nil value for a deletion.
 	updates        map[string][]byte
 	isNewlyTracked bool
@@ -56,7 +58,7 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 	}
 	r := &Record{
 		path: filepath.Join(recordDirectory, name), anchor: anchor, prefix: "/" + location.Prefix, name: location.Name,
-		bases: map[string]*Base{}, updates: map[string][]byte{},
+		bases: map[string]*Base{}, updates: map[string][]byte{}, hiddenKeys: map[string]*scope{},
 	}
 	r.scopes = map[string]*scope{r.prefix: r.statScope(r.prefix)}
 	return r, nil
@@ -100,6 +102,7 @@ func (r *Record) readBuckets(transaction *bbolt.Tx) error {
 		r.isSaved, r.isTracked = true, bucket.Get(trackedKey) != nil
 		saved = slices.Insert(saved, 0, top)
 	}
+	r.isNewlyTracked = !r.isTracked && isTrackedWithoutScope(transaction, top.key)
 	for _, source := range saved {
 		if err := r.readScope(source, source.findBucket(transaction)); err != nil {
 			return err
@@ -119,7 +122,11 @@ func (r *Record) readScope(source *scope, bucket *bbolt.Bucket) error {
 		r.mergedScopes = append(r.mergedScopes, source)
 	}
 	for key, value := range scanPrefix(bucket.Cursor(), r.prefix+r.name) {
-		if !r.hasKey(key) || r.findScope(key) != owner {
+		if !r.hasKey(key) {
+			continue
+		}
+		if r.findScope(key) != owner {
+			r.hiddenKeys[key] = owner
 			continue
 		}
 		r.bases[key] = new(Base)
@@ -145,7 +152,7 @@ func (r *Record) hasKey(key string) bool {
 }
 
 // IsWorkingCopy reports whether Load found an earlier recursive command that covers the Location.
-func (r *Record) IsWorkingCopy() bool { return r.isTracked || len(r.bases) > 0 }
+func (r *Record) IsWorkingCopy() bool { return r.isTracked || r.isNewlyTracked || len(r.bases) > 0 }
 
 func (r *Record) makeKey(f *File) string {
 	if f.Name == "" {
@@ -160,11 +167,14 @@ func (r *Record) AttachBases(files ...*File) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isReplaced := map[string]bool{}
+	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
 	for _, f := range files {
 		key := r.makeKey(f)
 		r.findScope(key)
 		f.Base = r.bases[key]
-		if f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local) {
+		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
+		// A file that is recorded under another name was moved within the working copy, which is an edit.
+		if isOlder && getChangeTimes()[f.Local.Inode] != f.Local.ChangeTime {
 			f.Base, r.updates[key], isReplaced[getDirectoryKey(key)] = nil, nil, true
 		}
 	}
@@ -179,6 +189,15 @@ func (r *Record) AttachBases(files ...*File) {
 			}
 		}
 	}
+}
+
+// collectChangeTimes maps the inode of each file that Load found to its recorded change time.
+func (r *Record) collectChangeTimes() map[uint64]int64 {
+	changeTimes := make(map[uint64]int64, len(r.bases))
+	for _, base := range r.bases {
+		changeTimes[base.Local.Inode] = base.Local.ChangeTime
+	}
+	return changeTimes
 }
 
 // FindDirectories returns the names of the directories that have a Base, or contain a file with one.
@@ -251,7 +270,9 @@ func (r *Record) addUpdate(key string, value []byte) {
 func (r *Record) MarkTracked() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isNewlyTracked = !r.isTracked && r.name == ""
+	if r.name == "" {
+		r.isNewlyTracked = !r.isTracked
+	}
 }
 
 // Save commits the updates since the last call. After an error, the Record must not be saved again.
@@ -288,15 +309,26 @@ func (r *Record) takeUpdates() map[*scope]map[string][]byte {
 		return nil
 	}
 	updates := map[*scope]map[string][]byte{}
-	if r.isNewlyTracked {
-		updates[top] = map[string][]byte{string(trackedKey): {1}}
-	}
-	for key, value := range r.updates {
-		owner := r.findScope(key)
+	setValue := func(owner *scope, key string, value []byte) {
 		if updates[owner] == nil {
 			updates[owner] = map[string][]byte{}
 		}
 		updates[owner][key] = value
+	}
+	for key, owner := range r.hiddenKeys {
+		setValue(owner, key, nil)
+	}
+	clear(r.hiddenKeys)
+	for key, value := range r.updates {
+		setValue(r.findScope(key), key, value)
+	}
+	if r.isNewlyTracked {
+		setValue(top, string(trackedKey), []byte{1})
+	}
+	for owner := range updates {
+		if owner != top { // A command covers the whole of each mount below it.
+			setValue(owner, string(trackedKey), []byte{1})
+		}
 	}
 	r.updates, r.isNewlyTracked, r.isSaved = map[string][]byte{}, false, r.isSaved || updates[top] != nil
 	return updates

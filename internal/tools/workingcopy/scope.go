@@ -70,12 +70,16 @@ func (r *Record) statScope(key string) *scope {
 // findTopScope returns the scope of the Location's directory: its own, or that of a working copy around it on the same mount.
 func (r *Record) findTopScope(transaction *bbolt.Tx) *scope {
 	own := r.statScope(r.prefix)
+	unsaved := own
 	for candidate := own; ; candidate = r.statScope(getDirectoryKey(candidate.key[:len(candidate.key)-1])) {
 		if bucket := candidate.findBucket(transaction); bucket != nil && (candidate == own || bucket.Get(trackedKey) != nil) {
 			return candidate
 		}
+		if isTrackedWithoutScope(transaction, candidate.key) {
+			unsaved = candidate
+		}
 		if candidate.isMountRoot || candidate.key == r.anchor.key {
-			return own
+			return unsaved
 		}
 	}
 }

@@ -147,3 +147,37 @@ func TestUndoAfterAnUnrecordedUploadIsAnEdit(t *testing.T) {
 	loadRecord(t, records, location).AttachBases(undone)
 	require.Equal(t, Conflict, Policy{}.DecideFile(undone))
 }
+
+func TestSubdirectoryThatWasRenamedWithinTheWorkingCopyIsAnEdit(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	saveBase(t, records, location, "final/frame")
+	record, older := loadRecord(t, records, location), makeSyncedFile("take/frame", 1)
+	older.Local.Inode, older.Local.ChangeTime = 9, 1
+	record.SetBase(older)
+	require.NoError(t, record.Save())
+	renamed := &File{Name: "final/frame", Local: older.Local}
+	loadRecord(t, records, location).AttachBases(renamed)
+	require.NotNil(t, renamed.Base)
+}
+
+// The working copy is the root directory, which the test only reads, because /dev is a mount point without privileges.
+func TestMountTakesOverFromTheDirectoryThatItCovers(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: "/"}
+	record := loadRecord(t, records, location)
+	record.scopes["/dev/"] = record.scopes["/"]
+	record.SetBase(makeSyncedFile("dev/file", 1))
+	require.NoError(t, record.Save())
+	saveBase(t, records, location, "dev/sub/file")
+
+	require.True(t, hasBase(t, records, Location{Prefix: "dev/sub/", Directory: "/dev/sub"}, "file"))
+	require.NoError(t, runTransaction(record.path, false, func(transaction *bbolt.Tx) error {
+		require.Nil(t, record.scopes["/"].findBucket(transaction).Get([]byte("/dev/file")))
+		return nil
+	}))
+}
+
+func TestSubdirectoryIsMigratedIntoItsWorkingCopy(t *testing.T) {
+	records, location, _ := loadUnscopedRecord(t)
+	record := loadRecord(t, records, Location{Prefix: "project/sub/", Directory: location.Directory + "/sub"})
+	require.Equal(t, "/project/", record.scopes[record.prefix].key)
+}
