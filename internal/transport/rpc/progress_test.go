@@ -93,3 +93,12 @@ func TestEndOfOwnPauseCountsAsProgress(t *testing.T) {
 	overdue.isRunning, overdue.dueAt = true, now-minPause
 	require.GreaterOrEqual(t, pool.GetProgressTime("server", 0), now)
 }
+
+// readFrameAfterNotices skips the notices that a server sends whenever a busy machine delays it.
+func readFrameAfterNotices(s *stream) (header, []byte, error) {
+	for {
+		if h, payload, err := s.readFrame(); err != nil || h != (header{frameType: frameReply}) {
+			return h, payload, err
+		}
+	}
+}

@@ -65,10 +65,10 @@ func TestMalformedFrameEndsOnlyItsConnection(t *testing.T) {
 		s := f.dialStream()
 		_, err := s.tls.Write(frame[:])
 		require.NoError(t, err, name)
-		h, payload, err := s.readFrame()
+		h, payload, err := readFrameAfterNotices(s)
 		require.NoError(t, err, name)
 		require.ErrorIs(t, decodeError(h, payload), codec.ErrMalformed, name)
-		_, _, err = s.readFrame()
+		_, _, err = readFrameAfterNotices(s)
 		require.Error(t, err, name)
 		require.NoError(t, f.callServer(nil), name)
 	}
@@ -99,7 +99,7 @@ func TestServerStopsReadingWhileRepliesAreUnread(t *testing.T) {
 	time.Sleep(settleDelay)
 	require.Less(t, servedCount.Load(), int64(requestCount/2))
 	for index := range uint64(requestCount) {
-		h, _, err := s.readFrame()
+		h, _, err := readFrameAfterNotices(s)
 		require.NoError(t, err)
 		require.Equal(t, header{frameType: frameReply, callID: index + 1}, h)
 	}
@@ -120,7 +120,7 @@ func TestDeferredRepliesToAClientThatDoesNotReadAreBounded(t *testing.T) {
 	}
 	var lastErr error
 	for range requestCount {
-		h, payload, err := s.readFrame()
+		h, payload, err := readFrameAfterNotices(s)
 		require.NoError(t, err)
 		if h.frameType == frameError {
 			lastErr = decodeError(h, payload)

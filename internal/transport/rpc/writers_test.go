@@ -49,7 +49,7 @@ func TestLoneRepliesToAClientThatDoesNotReadNeitherBlockNorReorder(t *testing.T)
 	}
 
 	for callID := uint64(1); callID <= sentCount; callID++ {
-		h, payload, err := s.readFrame()
+		h, payload, err := readFrameAfterNotices(s)
 		require.NoError(t, err)
 		require.Equal(t, callID, h.callID)
 		require.Equal(t, codec.Encode(makeReply(callID)), payload)

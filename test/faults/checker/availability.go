@@ -14,8 +14,6 @@ const (
 	ReconnectDelay = 3 * time.Second
 	// StallLimit is the time after which an operation that has a quorum counts as failed.
 	StallLimit = 15 * time.Second
-	// maxGatewayStall is the longest stall that a gateway must tolerate. It closes a transfer with too few bytes in a minute.
-	maxGatewayStall = 55 * time.Second
 	// uploadReportDelay is the time for a stalled upload to stage its stripes, plus the second for which the status ignores them.
 	uploadReportDelay = 2 * time.Second
 	// toleratedCount is the number of members that writes must work without.
@@ -55,7 +53,7 @@ func getServicePeriod(operation *record.Operation) (period interval, isServed bo
 func (f *faultIndex) mayFailWithAllNodes(operation *record.Operation, period interval) bool {
 	request, stall := &operation.Request, operation.Response.Stall
 	isGatewayStream := request.Gateway != "" && request.Kind == record.KindPut
-	if isGatewayStream && time.Duration(stall.Ended-stall.Begun) > maxGatewayStall {
+	if isGatewayStream && time.Duration(stall.Ended-stall.Begun) > record.MaxGatewayStall {
 		return true
 	}
 	// A process needs the controllers to learn of a change of members. Without them it may fail, but it may not hang.

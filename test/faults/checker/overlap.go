@@ -20,8 +20,9 @@ func (c *directoryChecker) checkLongOverlap(slow *record.Operation) {
 	}
 	change := request.Changes[0]
 	for _, write := range c.writes[change.Path] {
-		if other := write.operation; other.Invoked > start.end && isAcknowledgedPut(other) && write.valueID != change.Value.ID &&
-			c.isAppliedAfter(slow, other) {
+		other := write.operation
+		beginsDuringPut := other.Invoked > start.end && other.Invoked < slow.Returned
+		if beginsDuringPut && isAcknowledgedPut(other) && write.valueID != change.Value.ID && c.isAppliedAfter(slow, other) {
 			c.addViolation(RuleMissedConflict, slow, "it follows this write, which began over %v later\n      %s",
 				streamStartDelay, formatOperation(other))
 		}

@@ -197,3 +197,6 @@ type Operation struct {
 	Request  Request  `json:"request"`
 	Response Response `json:"response"`
 }
+
+// MaxGatewayStall is the longest stall that a gateway must tolerate. It closes a transfer with too few bytes in a minute.
+const MaxGatewayStall = 55 * time.Second
