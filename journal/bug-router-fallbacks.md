@@ -2,7 +2,7 @@
 
 Status: current
 
-Found by an independent test of the core and of a recorded load, by a model (`record_rerouted_write_starves_behind_busy_home`, `record_cli_saves_fail_behind_silent_gateways`, `core_unknown_outcome_after_4096_versions`). The simulator and the fault test found the last two rows.
+Found by an independent test of the core and of a recorded load, by a model (`record_rerouted_write_starves_behind_busy_home`, `record_cli_saves_fail_behind_silent_gateways`, `core_unknown_outcome_after_4096_versions`). The simulator and the fault test found the last three rows.
 
 **Causes and fixes.**
 
@@ -13,6 +13,7 @@ Found by an independent test of the core and of a recorded load, by a model (`re
 | Unknown outcome after a bypass | The known version was over 4,096 behind | The origin searches the log for its operation, and refreshes a version that is 10 minutes old | `internal/engine/router/versions_test.go` |
 | A home kept a write until its deadline | Its `Prepare` was lost, but the members seemed healthy | It returns the write after half of its timeout | `TestMovableWriteReturnsAfterHalfOfItsTimeoutIfPreparesAreLost` |
 | Homes preempted each other for seconds | Their rounds outlasted the hold of 30 ms | Repeated takeovers double the hold | `TestHomesWithSlowRoundsDoNotDuel` |
+| Copies failed during admissions on a saturated disk | Each lost ballot needed a new confirmation, within one timeout | A repeated confirmation restarts it, up to 7 times | `TestRepeatedConfirmationRestartsTimeout` |
 
 The simulator no longer fails a lost call to a node within 1 s.
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,16 @@ func TestGoClientTriesMemberAfterLongSearch(t *testing.T) {
 	w := &routedWrite{Write: makeTestWrite(), router: b.router, entry: b.router.coordinators.getEntry(testAllocation)}
 	w.attemptCount, w.firstBypassAt = 5, time.Second
 	require.NotZero(t, w.chooseRoute(w.firstBypassAt+idlePeriod).home.Node)
+}
+
+func TestRepeatedConfirmationRestartsTimeout(t *testing.T) {
+	b, write := newTestbed(t), makeTestWrite()
+	b.gateways[0] = fakeGateway{writeLatency: 2 * time.Second, replies: slices.Repeat([]wire.WriteReply{makeRefusal(wire.ErrUnconfirmed)}, 4)}
+	write.Confirm = func(submission *coordinator.Submission, _ time.Duration, done func(error)) func() {
+		submission.ConfirmedEpoch = 1
+		done(nil)
+		return func() {}
+	}
+	_, err := b.commitWrite(write)
+	require.NoError(t, err)
 }

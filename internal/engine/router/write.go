@@ -128,6 +128,10 @@ func (w *routedWrite) confirmContent() {
 			}
 			// A quorum has answered, and a rebuild may take long.
 			w.Deadline += w.router.getElapsed() - startedAt
+			if w.attemptCount > 0 && w.attemptCount < maxRepeatCount && w.Submission.ConfirmedEpoch != 0 {
+				// Each lost ballot costs several rounds, so with slow members the first timeout allows too few attempts.
+				w.Deadline = max(w.Deadline, startedAt+RefusalTimeout)
+			}
 			w.startAttempt()
 		})
 	})

@@ -56,7 +56,7 @@ func (c *Coordinator) releaseResults() {
 		}
 		certifiers := t.getCertifiers(version)
 		expectsCertificate := c.term == t && selectHealthy(c.env.Transport, t.group, cluster.AllSlots&^(certifiers|t.getFailed())) != 0
-		if !expectsCertificate || c.waitUntil(held.decidedAt+maxCertifyDelay) {
+		if !expectsCertificate || c.waitUntil(held.decidedAt+max(maxCertifyDelay, min(t.decisionTime/2, maxFlushDelay/4))) {
 			for slot := range certifiers.All() {
 				c.flushDecision(t, slot, held.decided)
 			}
