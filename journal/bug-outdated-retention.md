@@ -14,4 +14,4 @@ That depends only on the history, so all members refuse. The coordinator then fa
 
 **Tests.** `TestPruneWithOutdatedRetentionIsRefused`, `TestRefusedPruneDoesNotDelayWritesOfItsBatch`.
 
-**Cost.** A member reads the records since that version for each prune. A refusal costs one ballot. During an upgrade the rule holds once four members have it.
+**Cost.** A member reads the records since that version for each prune. A refusal costs one ballot. During an upgrade the rule holds once five members have it, because a recovery keeps a batch that six hold.
