@@ -31,7 +31,7 @@ func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationI
 		entry, err = c.getControl().CreateAllocation(ctx, name)
 	}
 	if err == nil {
-		c.getEngine().SendNameToMembers(ctx, entry)
+		err = c.getEngine().SendNameToMembers(ctx, entry)
 	}
 	return makeAllocationInfo(entry), c.Allocation(name).wrapError("create allocation", "", err)
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -51,19 +52,26 @@ func (h *Handle) runResolved(ctx context.Context, access api.Access, action func
 	}
 }
 
-// namingTimeout bounds the delay of a creation whose members hang. They also copy the name from the controllers, within seconds.
-const namingTimeout = time.Second
+const (
+	// namingTimeout bounds the wait for a write quorum. The members also copy the name from the controllers, within seconds.
+	namingTimeout = time.Second
+	// firstNamingTimeout bounds the wait for any member.
+	firstNamingTimeout = 4 * time.Second
+)
 
-// SendNameToMembers returns once a write quorum has stored the name, or cannot. The allocation exists either way.
-func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) {
-	ctx, cancel := context.WithTimeout(ctx, namingTimeout)
+// errNameNotStored is no success, because a loss of the controllers' disks would take the allocation with it.
+var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but no node has stored its name", wire.ErrOutcomeUnknown)
+
+// SendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if no member has.
+func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) error {
+	ctx, cancel := context.WithTimeout(ctx, firstNamingTimeout)
 	defer cancel()
 	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
-		return
+		return errNameNotStored
 	}
 	group := e.control.GetGroup(entry.ID.Group)
 	if group == nil {
-		return
+		return errNameNotStored
 	}
 	request := &wire.NameAllocation{Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli()}
 	results := make(chan error, cluster.MemberCount)
@@ -73,14 +81,22 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) {
 			results <- wire.GetReplyError(reply.Status, err)
 		})
 	}
+	failure := errNameNotStored
+	var quorumTimeout <-chan time.Time
 	for answerCount, storedCount := 0, 0; answerCount < cluster.MemberCount && storedCount < cluster.WriteQuorum; answerCount++ {
 		select {
 		case err := <-results:
-			if err == nil {
-				storedCount++
+			if err != nil {
+				continue
 			}
+			if storedCount++; storedCount == 1 {
+				failure, quorumTimeout = nil, time.After(namingTimeout)
+			}
+		case <-quorumTimeout:
+			return nil
 		case <-ctx.Done():
-			return
+			return failure
 		}
 	}
+	return failure
 }

@@ -1,0 +1,11 @@
+# A creation was acknowledged although no node had its name
+
+Found by an independent test of losses, by a model: its random recoveries lost an empty allocation.
+
+**Cause.** The client sent the name to the members, and ignored the result. With all of them down, only the controllers had it.
+
+**Fix.** If no member stores the name within 4 s, the outcome is unknown. Requiring 7 was rejected: one heard node returns a name, and creations would fail beside 4 down nodes.
+
+**Test.** `TestCreationThatNoNodeHasStoredIsNotAcknowledged`.
+
+**What remains.** The controllers keep the allocation, so a repeated creation says that it exists, although it can still be lost with them.
