@@ -16,6 +16,8 @@ Found by an independent test of the core, the S3 gateway and the clients, by a m
 
 **Alternatives.** The version that the process knew at the call would refuse most overwrites by a new process. Its own wall clock would give lasting false conflicts if it is behind.
 
+**Failed attempt.** The first version took the lower median of 6 clocks, so 3 slow ones gave false conflicts (`core_slow_member_clocks_cause_false_conflicts`, `TestGroupTimeIgnoresThreeWrongClocks`).
+
 **Test.** `TestConflictCheckCoversWholeWrite`, `TestBypassedWriteConflictsWithWriteDuringItsFirstAttempt`, `TestBaseVersionOfUndoneBatchHidesNoConflict`. The fault checker now forbids any put to replace one that began over 1 s after it (`TestSmallPutsWithLongOverlap`).
 
 **Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks.

@@ -46,12 +46,17 @@ func (g *groupClock) chooseBatchTime(clock wire.Clock) (unixNanoseconds int64, i
 }
 
 func (g *groupClock) computeMedian(offsets *[cluster.MemberCount]int64) int64 {
+	sorted := g.sortOffsets(offsets)
+	return sorted[(len(sorted)-1)/2]
+}
+
+func (g *groupClock) sortOffsets(offsets *[cluster.MemberCount]int64) []int64 {
 	sorted := make([]int64, 0, cluster.MemberCount)
 	for slot := range g.sampled.All() {
 		sorted = append(sorted, offsets[slot])
 	}
 	slices.Sort(sorted)
-	return sorted[(len(sorted)-1)/2]
+	return sorted
 }
 
 // mayHaveBeenSuspended reports whether the monotonic clock may have stood still since the last batch, as on a sleeping laptop.

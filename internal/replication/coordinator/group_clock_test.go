@@ -33,3 +33,22 @@ func TestBatchIsNotDatedBeforeItsCreation(t *testing.T) {
 	require.True(t, isVerified)
 	require.Greater(t, batchTime, int64(receivedAt))
 }
+
+func TestGroupTimeIgnoresThreeWrongClocks(t *testing.T) {
+	const correctTime = int64(24 * time.Hour)
+	for slots, clockError := range map[string]time.Duration{"012345": -time.Hour, firstSeven: -time.Hour, allMembers: time.Hour} {
+		client := newScenario(t).newClient()
+		var actual int64
+		client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
+		for index, message := range client.takeMessages(wire.KindPrepare, slots) {
+			reply := message.reply.(*wire.PrepareReply)
+			reply.WallTime = correctTime
+			if index < toleratedCount {
+				reply.WallTime += int64(clockError)
+			}
+			message.done(nil)
+		}
+		client.advanceClock(checkRetryInterval)
+		require.Equal(t, correctTime, actual, slots)
+	}
+}

@@ -31,6 +31,8 @@ func (r *timeRead) askMembers() {
 	group := r.env.Directory.GetGroup(r.allocation.Group)
 	switch {
 	case r.done == nil:
+	case r.clock.sampled.Count() >= cluster.DataCount:
+		r.endWithSamples()
 	case group == nil:
 		r.endRead(0, makeStaleMapError(r.allocation))
 	case r.env.Clock.GetElapsed()-max(r.startedAt, r.findProgress(group)) >= stallTimeout:
@@ -58,13 +60,18 @@ func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
 			if err == nil {
 				r.clock.addSample(slot, reply.WallTime, sentAt, r.env.Clock.GetElapsed())
 			}
-			if r.clock.sampled.Count() >= cluster.DataCount {
-				r.endRead(r.clock.computeMedian(&r.clock.maxOffsets)+int64(r.instant), nil)
+			if r.clock.sampled.Count() >= cluster.WriteQuorum {
+				r.endWithSamples()
 			} else if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
 				r.endRead(0, wire.ErrPermission)
 			}
 		})
 	})
+}
+
+// endWithSamples takes the fourth-lowest clock. Three wrong clocks cannot lower it, nor raise it among seven.
+func (r *timeRead) endWithSamples() {
+	r.endRead(r.clock.sortOffsets(&r.clock.maxOffsets)[toleratedCount]+int64(r.instant), nil)
 }
 
 func (r *timeRead) endRead(unixNanoseconds int64, err error) {
