@@ -101,6 +101,9 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 
 // CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
 func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
+	if err := runCommitCheck(ctx); err != nil {
+		return history.Result{}, err
+	}
 	m.allocation, m.Operation.Author = id, c.author
 	result, err := c.commitWrite(ctx, c.engine.router, m.makeWrite())
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
