@@ -12,6 +12,9 @@ controllers.
 
 **Fix.** HeadBucket confirms the cached ID by a quorum read, and so does CreateBucket for a cached name. DeleteBucket looks the name up without invalidating it.
 
-**Test.** `TestS3/deleted-bucket`, `TestS3/controller-outage`.
+**Failed attempt.** A read of the allocation's version waits for every undecided write, so with 4 nodes down HeadBucket got 503 and s5cmd hung. An independent test
+of this fix, by a model, found that (`s3_head_bucket_fails_with_four_nodes_down`). HeadBucket now reads one path.
+
+**Test.** `TestS3/deleted-bucket`, `TestS3/controller-outage`, `TestS3/outage`.
 
 **Cost.** HeadBucket, GetBucketLocation and GetBucketVersioning cost a read, and need 6 members.

@@ -12,12 +12,12 @@ failed a copy after 3 s, and its abandoned attempts all committed.
 nothing until its commit.
 
 **Fix.** An expired write is tried once more without waiting. The shutdown and the discarding continue while bytes move. A copy checks its caller at each
-stripe, and after 30 s (1 s for the SDK for C++) sends status 200 and whitespace, as S3 does.
+stripe. UploadPartCopy sends status 200 and whitespace after 30 s, as S3 does. For the SDK for C++, every copy does so after 1 s.
 
-**Alternatives.** An early header for every client would make SDKs repeat each copy that conflicts after a second, and so hide the conflict.
+**Failed attempt.** An early header for every client's CopyObject, even after 30 s, [hid conflicts](bug-early-header-hides-conflict.md).
 
 **Test.** `TestExpiredWriteFailsOnlyIfTheSendBufferIsFull`, `TestShutdownWaitsForAnUploadThatAdvances`, `TestRefusedBodyIsDiscardedWhileItAdvances`,
-`TestSlowCopySendsItsOutcomeAfterAnEarlyHeader`.
+`TestSlowCopySendsItsOutcomeAfterAnEarlyHeader`, `TestSlowPartCopySendsAnEarlyHeader`.
 
-**Cost.** A gateway stops only after its last transfer, or 2 to 4 minutes after the last progress; the systemd unit allows an hour. The error of a long copy has
+**Cost.** A gateway stops only after its last transfer, or 2 to 4 minutes after the last progress; the systemd unit allows an hour. An error after an early header has
 status 200.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 const maxBucketConfigurationSize = 16 << 10
@@ -62,7 +63,7 @@ func checkBucketConfiguration(r *request) error {
 
 // headBucket reads from a quorum, because the cache of names learns of a deletion late.
 func (h *handler) headBucket(r *request) error {
-	_, err := r.allocation.GetVersion(r.ctx)
+	_, err := (*engine.Handle)(r.allocation).BeginCall().ResolveCurrentName(r.ctx)
 	return err
 }
 

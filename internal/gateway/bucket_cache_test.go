@@ -41,3 +41,14 @@ func testBucketCallsWithoutControllers(f *fixture) {
 	_, err = f.s3.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: f.bucket})
 	f.requireError(err, http.StatusConflict, "BucketAlreadyOwnedByYou")
 }
+
+// requireHeadBucketWithFourPausedNodes leaves nodes 0 to 3 paused, and a write undecided.
+func requireHeadBucketWithFourPausedNodes(f *fixture) {
+	f.pauseProcesses("node-0", "node-1", "node-2", "node-3")
+	_, err := f.put("undecided", makeData(1), s3.PutObjectInput{})
+	require.Error(f, err)
+	require.Eventually(f, func() bool {
+		_, err := f.s3.HeadBucket(f.ctx, &s3.HeadBucketInput{Bucket: f.bucket})
+		return err == nil
+	}, 30*time.Second, 10*time.Millisecond)
+}

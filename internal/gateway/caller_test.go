@@ -82,14 +82,21 @@ func areThreadsStopped(pid int) bool {
 	})
 }
 
+// pauseProcesses returns once every thread of the processes has stopped.
+func (f *fixture) pauseProcesses(names ...string) {
+	f.cluster.Pause(names...)
+	for _, name := range names {
+		pid := f.cluster.GetProcess(name).PID
+		require.Eventually(f, func() bool { return areThreadsStopped(pid) }, 20*time.Second, time.Millisecond)
+	}
+}
+
 func testAbandonedWrites(f *fixture) {
 	f.mustPut("file", makeData(1))
 	// The client closes only its output, so that it sees the response.
 	abandoning := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
-		f.cluster.Pause("gateway-0")
+		f.pauseProcesses("gateway-0")
 		defer f.cluster.Resume("gateway-0")
-		pid := f.cluster.GetProcess("gateway-0").PID
-		require.Eventually(f, func() bool { return areThreadsStopped(pid) }, 20*time.Second, time.Millisecond)
 		return errors.Join(request.Write(socket), socket.CloseWrite())
 	})
 	_, err := abandoning.put("file", makeData(2), s3.PutObjectInput{})

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A copy that still moves data after earlyHeaderDelay sends status 200, as S3 does, and later has its result or its error in the body.
-	// The delay is long because SDKs repeat a request after any such error, also a conflict. The SDK for C++ waits only 3 s.
+	// An UploadPartCopy that still moves data after earlyHeaderDelay sends status 200, as S3 does, and later has its result or its error
+	// in the body. CopyObject does not: SDKs repeat a request after any such error, and the repetition would replace a conflicting save.
+	// The SDK for C++ reports that conflict, and times out after 3 s, so it gets the header for both calls.
 	earlyHeaderDelay    = 30 * time.Second
 	cppEarlyHeaderDelay = time.Second
 	whitespaceInterval  = 250 * time.Millisecond
@@ -20,14 +21,15 @@ const (
 // It ends the copy if the caller has lost access or closed the connection, and keeps the caller from timing out.
 func (r *request) newCopyObserver() func() error {
 	nextWriteTime := r.startTime.Add(earlyHeaderDelay)
+	allowsEarlyHeader := r.hasParameter("uploadId")
 	if strings.Contains(r.Header.Get("user-agent"), "aws-sdk-cpp") {
-		nextWriteTime = r.startTime.Add(cppEarlyHeaderDelay)
+		nextWriteTime, allowsEarlyHeader = r.startTime.Add(cppEarlyHeaderDelay), true
 	}
 	return func() error {
 		if err := r.checkCaller(); err != nil {
 			return err
 		}
-		if now := time.Now(); now.After(nextWriteTime) && r.AcceptsChunks() {
+		if now := time.Now(); allowsEarlyHeader && now.After(nextWriteTime) && r.AcceptsChunks() {
 			nextWriteTime = now.Add(whitespaceInterval)
 			r.sendKeepAlive()
 		}

@@ -15,16 +15,22 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/gateway/http1"
 )
 
-func TestSlowCopySendsItsOutcomeAfterAnEarlyHeader(t *testing.T) {
+// newSlowCopyClient returns a client of a server whose copies have outlasted earlyHeaderDelay.
+func newSlowCopyClient(t *testing.T) *s3.Client {
 	serveCopy := func(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
 		r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now().Add(-2 * earlyHeaderDelay)}
+		assert.NoError(t, r.parseTarget(nil))
 		assert.NoError(t, r.newCopyObserver()())
-		if r.Path == "/film/refused" {
+		switch r.key {
+		case "refused":
 			r.sendError(errPreconditionFailed)
-		} else {
+		case "conflicting":
+			r.sendError(convertError(client.ErrConcurrentWrite))
+		default:
 			r.sendDocument(http.StatusOK, newCopyDocument("CopyObjectResult", "0a", time.Now()))
 		}
 	}
@@ -38,10 +44,31 @@ func TestSlowCopySendsItsOutcomeAfterAnEarlyHeader(t *testing.T) {
 	go func() { result <- http1.Serve(t.Context(), listener, config) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 
-	sdk := s3.New(s3.Options{
+	return s3.New(s3.Options{
 		BaseEndpoint: aws.String("http://" + listener.Addr().String()), UsePathStyle: true, Region: "ostraka", Retryer: aws.NopRetryer{},
 		Credentials: aws.AnonymousCredentials{},
 	})
+}
+
+func TestSlowCopyReportsItsConflictInTheStatus(t *testing.T) {
+	input := &s3.CopyObjectInput{Bucket: aws.String("film"), Key: aws.String("conflicting"), CopySource: aws.String("other/source")}
+	_, err := newSlowCopyClient(t).CopyObject(t.Context(), input)
+	var response *smithyhttp.ResponseError
+	require.ErrorAs(t, err, &response)
+	require.Equal(t, http.StatusConflict, response.HTTPStatusCode())
+}
+
+func TestSlowPartCopySendsAnEarlyHeader(t *testing.T) {
+	output, err := newSlowCopyClient(t).UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
+		Bucket: aws.String("film"), Key: aws.String("copy"), CopySource: aws.String("other/source"),
+		UploadId: aws.String("0a"), PartNumber: aws.Int32(1),
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"chunked"}, middleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).TransferEncoding)
+}
+
+func TestSlowCopySendsItsOutcomeAfterAnEarlyHeader(t *testing.T) {
+	sdk := s3.New(newSlowCopyClient(t).Options(), s3.WithAPIOptions(middleware.AddUserAgentKey("aws-sdk-cpp")))
 	input := &s3.CopyObjectInput{Bucket: aws.String("film"), Key: aws.String("copy"), CopySource: aws.String("other/source")}
 	output, err := sdk.CopyObject(t.Context(), input)
 	require.NoError(t, err)

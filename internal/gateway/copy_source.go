@@ -92,8 +92,10 @@ type copyAction func(source *client.Allocation, file *client.File) error
 // runOnVersion calls action with a range of the source's current version, if that satisfies the request's conditions. A metadata-only
 // copy commits on the condition that the source still has this version, and is repeated here if it has changed.
 // The later attempts stream the opened version, which no save of the source can fail.
+// A copy onto itself never does, because with last-writer-wins it would revert such a save.
 func (s *copySource) runOnVersion(r *request, offset, length int64, action copyAction) error {
 	r.ctx = transfer.WithDownloadObserver(r.ctx, r.newCopyObserver())
+	isOwnTarget := s.bucket == r.bucket && s.key == r.key && !r.hasParameter("uploadId")
 	var failedVersion uint64
 	for attemptIndex := range maxCopyAttemptCount {
 		file, err := s.allocation.OpenRange(r.ctx, s.key, offset, length)
@@ -106,7 +108,7 @@ func (s *copySource) runOnVersion(r *request, offset, length int64, action copyA
 			return errPreconditionFailed
 		}
 		source := s.allocation
-		if attemptIndex >= maxSharingAttemptCount {
+		if attemptIndex >= maxSharingAttemptCount && !isOwnTarget {
 			source = source.AtVersion(info.Version)
 		}
 		if err = r.checkCaller(); err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -148,4 +149,35 @@ func testEditOmitsTheOldChecksum(f *fixture) {
 	require.NoError(f, err)
 	require.Equal(f, "text/plain", *output.ContentType)
 	require.Nil(f, output.ChecksumCRC32)
+}
+
+func testMetadataCopyKeepsLaterSaves(f *fixture) {
+	f.cluster.MustRun("allocation", "set", *f.bucket, "--conflict-mode", "last-writer-wins")
+	f.mustPut(sourceKey, makeData(1))
+	ctx, cancel := context.WithCancel(f.ctx)
+	var copier sync.WaitGroup
+	defer copier.Wait()
+	defer cancel()
+	copier.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := f.copyFrom(f, sourceKey, s3.CopyObjectInput{MetadataDirective: types.MetadataDirectiveReplace}); err != nil {
+				assert.ErrorContains(f, err, "SlowDown")
+			}
+		}
+	})
+	for size := 2; size < 300; size++ {
+		f.mustPut(sourceKey, makeData(size))
+	}
+	cancel()
+	copier.Wait()
+	allocation := f.cluster.NewClient().Allocation(*f.bucket)
+	info, err := allocation.Stat(f.ctx, sourceKey)
+	require.NoError(f, err)
+	for info.Size > 1 {
+		previous, err := allocation.AtVersion(info.Version-1).Stat(f.ctx, sourceKey)
+		require.NoError(f, err)
+		require.LessOrEqual(f, previous.Size, info.Size, "version %d reverts a save", info.Version)
+		require.GreaterOrEqual(f, previous.Size, info.Size-1, "version %d reverts a save of its own batch", previous.Version)
+		info = previous
+	}
 }

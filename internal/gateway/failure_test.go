@@ -61,6 +61,7 @@ func testOutage(f *fixture) {
 	download, err := f.s3.GetObject(f.ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: aws.String("file")})
 	require.NoError(f, err)
 	defer download.Body.Close()
+	requireHeadBucketWithFourPausedNodes(f)
 	f.cluster.Kill("node-0", "node-1", "node-2", "node-3", "node-4")
 
 	received, err := io.ReadAll(download.Body)

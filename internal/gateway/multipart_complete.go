@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -137,17 +136,7 @@ func (c *completion) commitFile(r *request, attributes map[string]string) (strin
 	if err := r.checkCaller(); err != nil {
 		return "", err
 	}
-	options := client.CompleteOptions{Condition: c.condition, Attributes: attributes}
-	result, err := upload.Complete(r.ctx, parts, options)
-	if !errors.Is(err, client.ErrConcurrentWrite) {
-		return result.ETag, err
-	}
-	// Equal files do not conflict, but completionAttribute differs for each upload. With the other's value, the members compare the rest.
-	if other, statError := r.allocation.Stat(r.ctx, r.key); statError == nil && other.Attributes[completionAttribute] != "" {
-		options.Attributes = maps.Clone(attributes)
-		options.Attributes[completionAttribute] = other.Attributes[completionAttribute]
-		result, err = upload.Complete(r.ctx, parts, options)
-	}
+	result, err := upload.Complete(r.ctx, parts, client.CompleteOptions{Condition: c.condition, Attributes: attributes})
 	return result.ETag, err
 }
 

@@ -211,19 +211,27 @@ func testMultipartListings(f *fixture) {
 	require.Equal(f, upload.parts, parts)
 }
 
-func testEqualUploads(f *fixture) {
+func testUploadsWithEqualMD5Conflict(f *fixture) {
+	// These are a published MD5 collision.
+	contents := []string{
+		"TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
+		"TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
+	}
 	var uploads []*testUpload
-	for _, contentType := range []string{"image/x-exr", "image/x-exr", "text/plain"} {
-		upload := f.createUpload("file", s3.CreateMultipartUploadInput{ContentType: &contentType})
-		upload.appendPart(f, makeData(100))
+	for _, content := range contents {
+		upload := f.createUpload("file", s3.CreateMultipartUploadInput{})
+		upload.appendPart(f, []byte(content))
 		uploads = append(uploads, upload)
 	}
-	for _, upload := range []*testUpload{uploads[0], uploads[1], uploads[0]} {
-		_, err := upload.complete(s3.CompleteMultipartUploadInput{}, upload.parts...)
+	require.Equal(f, uploads[0].parts[0].ETag, uploads[1].parts[0].ETag)
+	// A repeated completion has the result of the first.
+	for range 2 {
+		_, err := uploads[0].complete(s3.CompleteMultipartUploadInput{}, uploads[0].parts...)
 		require.NoError(f, err)
+		_, err = uploads[1].complete(s3.CompleteMultipartUploadInput{}, uploads[1].parts...)
+		f.requireError(err, http.StatusConflict, "OperationAborted")
 	}
-	_, err := uploads[2].complete(s3.CompleteMultipartUploadInput{}, uploads[2].parts...)
-	f.requireError(err, http.StatusConflict, "OperationAborted")
+	f.requireContent("file", []byte(contents[0]))
 }
 
 func testMetadataCopyKeepsParts(f *fixture) {
