@@ -9,11 +9,15 @@ that waited for the lookup of its key also replaced a later save.
 
 **Cause.** The gateway never checked whether the peer had closed the connection. A write took its base version only after the lookups.
 
-**Fix.** Each write polls for `POLLRDHUP` after its authorization and before its commit. A request that has waited over 3 ms counts from its arrival.
+**Fix.** Each write polls for `POLLRDHUP` after its authorization and just before its submission. A request that has waited over 3 ms counts from its arrival.
+
+**Failed attempt.** A check at the end of the body preceded an admin key's name lookup and the read of the base version. Two independent tests of this fix, by
+models, abandoned a PUT during that lookup (`s3_write_abandoned_during_lookup_is_applied`, `s3_put_abandoned_during_name_lookup_is_applied`). The engine now calls
+the check in `CommitTo`, which every write passes.
 
 **Alternatives.** Deduplication by `amz-sdk-invocation-id` would need replicated state, and covers only AWS's SDKs.
 
-**Test.** `TestS3/abandoned-writes`, `TestS3/late-deletion`.
+**Test.** `TestS3/abandoned-writes`, `TestS3/abandoned-lookup`, `TestS3/late-deletion`.
 
-**Cost.** Two system calls for each write. A client that closes its output before the response gets 400. A proxy that keeps the connection open hides the
-abandonment, and so does a lost FIN. Only Linux has the check.
+**Cost.** Up to three system calls for each write. A client that closes its output before the response gets 400. A proxy that keeps the connection open hides the
+abandonment, and so does a lost FIN. Only Linux has the check. A write that is abandoned after its submission may still be applied.

@@ -12,6 +12,9 @@ continued too.
 **Fix.** `AuthorizeKey` reads the key's current version. A request repeats it for each read of its body, each write of a download, each stripe of a copy, and
 before each commit.
 
-**Test.** `TestS3/revocation`.
+**Follow-up.** An independent test, by a model, saw an upload get 503 during restarts of the controllers, which clear the cache of keys. A read of the body now
+accepts the key's last known version, since the commit checks again. A download does not, because it cannot take its bytes back.
 
-**Cost.** One read of the cache for each step. A transfer fails if its key has left the cache and no controller answers.
+**Test.** `TestS3/revocation`, `TestS3/dropped-key`.
+
+**Cost.** One read of the cache for each step. A download, a copy or a commit fails if its key has left the cache and no controller answers.

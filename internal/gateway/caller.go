@@ -32,6 +32,17 @@ func (r *request) checkGrants() error {
 	return nil
 }
 
+// checkLastKnownGrants is checkGrants for a body, whose commit checks again. A restart of the controllers clears the cache of keys,
+// and the body must not wait for them.
+func (r *request) checkLastKnownGrants() error {
+	for _, grant := range r.grants {
+		if !r.control.HasLastKnownGrant(r.accessKey.ID, grant.allocation, grant.access) {
+			return r.checkGrants()
+		}
+	}
+	return nil
+}
+
 // refineDenial gives a key that was revoked during the request the same answer as one that was revoked before it.
 func (r *request) refineDenial(failure *apiError) *apiError {
 	if failure.code != "AccessDenied" || r.accessKey == nil {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,10 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/gateway"
 )
 
 func testRevocationEndsRunningRequests(f *fixture) {
@@ -45,6 +49,23 @@ func testRevocationEndsRunningRequests(f *fixture) {
 	f.requireAbsent("file")
 	_, err = io.Copy(io.Discard, download.Body)
 	require.ErrorIs(f, err, io.ErrUnexpectedEOF)
+}
+
+func testBodyIsReadWithoutACachedKey(f *fixture) {
+	control := (*engine.Engine)(f.cluster.NewClient()).GetControl()
+	key, err := control.GetKey(f.ctx, f.cluster.GetManifest().AccessKey)
+	require.NoError(f, err)
+	f.pauseProcesses("controller-0")
+	defer f.cluster.Resume("controller-0")
+	// Any lookup fails with this context. An update drops the key from the cache even if it fails.
+	canceled, cancel := context.WithCancel(f.ctx)
+	cancel()
+	_, err = control.UpdateKey(canceled, api.GrantUpdate{KeyID: key.ID})
+	require.Error(f, err)
+	require.ErrorIs(f, control.AuthorizeKey(canceled, key, cluster.AllocationID{}, api.AccessWrite), api.ErrUnavailable)
+	data, err := io.ReadAll(gateway.NewAdminBodyReader(canceled, control, key, strings.NewReader("content")))
+	require.NoError(f, err)
+	require.Equal(f, "content", string(data))
 }
 
 // withRawRequests lets send write each signed request to a new connection.
@@ -104,6 +125,21 @@ func testAbandonedWrites(f *fixture) {
 	_, err = abandoning.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: aws.String("file")})
 	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
 	f.requireContent("file", makeData(1))
+}
+
+// testWriteAbandonedDuringLookup sends DeleteBucket, the only write that no cache spares its lookup.
+func testWriteAbandonedDuringLookup(f *fixture) {
+	abandoning := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+		f.pauseProcesses("controller-0")
+		defer f.cluster.Resume("controller-0")
+		require.NoError(f, request.Write(socket))
+		// The delay lets the request pass the check at its arrival. The expected result does not depend on it.
+		time.Sleep(300 * time.Millisecond)
+		return socket.CloseWrite()
+	})
+	_, err := abandoning.s3.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
+	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
+	f.mustPut("file", makeData(1))
 }
 
 func testWriteCountsFromItsArrival(f *fixture) {

@@ -93,6 +93,7 @@ func (h *handler) serveRequest(r *request) error {
 		}
 	}
 	if err == nil && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		r.ctx = engine.WithCommitCheck(r.ctx, r.checkCaller)
 		err = r.checkCaller()
 		r.backdateWrites()
 	}

@@ -47,6 +47,7 @@ func TestS3(t *testing.T) {
 		{"busy-source", testCopyOfBusySource}, {"copied-parts", testMetadataCopyKeepsParts},
 		{"kept-attributes", testEditOmitsTheOldChecksum}, {"upload-order", testUploadsAreListedByCreationTime},
 		{"absent-source", testStreamedCopyOfAnAbsentSource}, {"late-deletion", testWriteCountsFromItsArrival},
+		{"abandoned-lookup", testWriteAbandonedDuringLookup}, {"dropped-key", testBodyIsReadWithoutACachedKey},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -133,9 +133,6 @@ func (c *completion) commitFile(r *request, attributes map[string]string) (strin
 	if sizes := formatPartSizes(parts); sizes != "" {
 		attributes[partSizesAttribute] = sizes
 	}
-	if err := r.checkCaller(); err != nil {
-		return "", err
-	}
 	result, err := upload.Complete(r.ctx, parts, client.CompleteOptions{Condition: c.condition, Attributes: attributes})
 	return result.ETag, err
 }

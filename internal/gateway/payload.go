@@ -161,7 +161,7 @@ func (p *payload) readAll(limit int64) (data []byte, err error) {
 type bodyReader struct{ request *request }
 
 func (b bodyReader) Read(output []byte) (int, error) {
-	if err := b.request.checkGrants(); err != nil {
+	if err := b.request.checkLastKnownGrants(); err != nil {
 		return 0, err
 	}
 	count, err := b.request.Body.Read(output)

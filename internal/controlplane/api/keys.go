@@ -105,6 +105,13 @@ func (c *Client) AuthorizeKey(ctx context.Context, key *Key, allocation cluster.
 	return c.authorize(ctx, key.ID, allocation, access, func(current *Key) bool { return current.Allows(allocation, access) })
 }
 
+// HasLastKnownGrant reports whether the last known version of the key has this access, even if the cache has dropped it. It never blocks.
+// The key may be revoked, so true only lets a request prepare a step that AuthorizeKey precedes.
+func (c *Client) HasLastKnownGrant(keyID string, allocation cluster.AllocationID, access Access) bool {
+	key := c.keys.getLastKnown(keyID)
+	return key != nil && key.Allows(allocation, access)
+}
+
 // ResolveGrantedAllocation is ResolveAllocation and AuthorizeKey for a key without admin rights. It looks up only a name that
 // the key has a grant for, so neither ErrPermission nor its delay tells whether another allocation exists.
 func (c *Client) ResolveGrantedAllocation(ctx context.Context, key *Key, name string, access Access) (Allocation, error) {
