@@ -21,30 +21,32 @@ func (c Call) checkHiddenConflict(ctx context.Context, m *Mutation) error {
 	if !isPlainPut || time.Since(base.startedAt) <= maxBaseDelay {
 		return nil
 	}
-	if isChanged, err := c.isPathChanged(ctx, m); err != nil || !isChanged {
+	put := &operation.Changes[0]
+	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryFile, Path: put.Path})
+	if err != nil {
 		return err
 	}
-	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryState})
-	if err == nil && !answer.State.Settings.LastWriterWins {
+	file := answer.File
+	isChanged := file == nil && put.Path == base.existingPath
+	hasEqualETag := file != nil && file.Version > base.version && file.ETag == put.Content.ETag && file.Size == put.Content.Size
+	if !isChanged && !hasEqualETag {
+		return nil
+	}
+	answer, err = c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryState})
+	if err != nil || answer.State.Settings.LastWriterWins {
+		return err
+	}
+	if hasEqualETag {
+		isChanged, err = c.hasOtherContent(ctx, m, file)
+	}
+	if err == nil && isChanged {
 		return ErrConcurrentWrite
 	}
 	return err
 }
 
-// isPathChanged leaves the changes that the members detect to them.
-func (c Call) isPathChanged(ctx context.Context, m *Mutation) (bool, error) {
+func (c Call) hasOtherContent(ctx context.Context, m *Mutation, file *history.File) (bool, error) {
 	base, put := &m.Base, &m.Operation.Changes[0]
-	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryFile, Path: put.Path})
-	if err != nil {
-		return false, err
-	}
-	file := answer.File
-	if file == nil {
-		return put.Path == base.existingPath, nil
-	}
-	if file.Version <= base.version || file.ETag != put.Content.ETag || file.Size != put.Content.Size {
-		return false, nil
-	}
 	storedDigest, err := c.hashContent(ctx, base.allocation, nil, file.Extents)
 	if err != nil {
 		return false, err

@@ -60,7 +60,7 @@ const (
 )
 
 // errNameNotStored is no success, because a loss of the controllers' disks would take the allocation with it.
-var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but no node has stored its name", wire.ErrOutcomeUnknown)
+var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocation, but no node has its name", wire.ErrOutcomeUnknown)
 
 // SendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if no member has.
 func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) error {
