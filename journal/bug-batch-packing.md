@@ -8,8 +8,10 @@ Found by an independent test of the clients and the guards, by a model (`client_
 
 **Cause.** A batch could write one path twice, which releases the first file at once. Batches were limited by encoded size, which says nothing about the work of a prefix or a copy.
 
-**Fix.** The coordinator defers an operation that writes a path of an earlier one in the batch. A prefix operation has its own batch, and a batch has at most 4 operations that share content. The state machine is unchanged.
+**Fix.** The coordinator defers an operation that writes a path of an earlier one in the batch, unless its condition or a conflict must then fail it. A term learns from its first conflict that the allocation checks them. A prefix operation has its own batch, and a batch has at most 4 operations that share content. The state machine is unchanged.
+
+**Failed attempt.** The first version deferred every such operation. A further test sent 1,000 failing conditional puts a second to one key, whose queue made the whole bucket answer 503 (`core_writes_of_one_path_overload_bucket`).
 
 **Test.** `internal/replication/coordinator/batch_packing_test.go`.
 
-**Cost.** One path takes one write in each batch, and an allocation 4 copies. The lower throughput was not measured. Coordinators of the previous release still pack as before.
+**Cost.** In each batch, one path takes one successful write, and an allocation 4 copies. Beyond 1,024 waiting writes of a path, further ones are refused. The lower throughput was not measured. Coordinators of the previous release still pack as before.

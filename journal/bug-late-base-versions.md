@@ -20,7 +20,7 @@ Found by an independent test of the core, the S3 gateway and the clients, by a m
 
 **Test.** `TestConflictCheckCoversWholeWrite`, `TestBypassedWriteConflictsWithWriteDuringItsFirstAttempt`, `TestBaseVersionOfUndoneBatchHidesNoConflict`. The fault checker now forbids any put to replace one that began over 1 s after it (`TestSmallPutsWithLongOverlap`).
 
-**Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks.
+**Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks, and is refused at a gateway without a read quorum (`core_forwarded_writes_need_members_at_origin`).
 
 **What no server can detect.** Take two runs. In the first, save A is sent and delayed before any server sees it, and save B begins and is acknowledged meanwhile. In the second, A is sent after B's acknowledgement.
 Each server receives the same bytes at the same times. A must succeed in the second run, so it does in the first. A sender's timestamp would make data depend on its clock. Only a condition separates the runs.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // commitConcurrently returns the version of each submission.
@@ -40,4 +41,50 @@ func TestBatchHasFewCopies(t *testing.T) {
 		submissions = append(submissions, makeChange(history.Change{Kind: history.ChangeCopy, Source: "x", Path: fmt.Sprint(index)}))
 	}
 	require.Equal(t, []uint64{1, 1, 1, 1, 2, 1}, commitConcurrently(t, append(submissions, makePut("y", "Y"))...))
+}
+
+func TestExclusiveWritesOfOnePathShareBatch(t *testing.T) {
+	first := makePut("x", "first")
+	submissions := []*Submission{first}
+	for _, condition := range []history.Condition{
+		{Kind: history.ConditionAbsent}, {Kind: history.ConditionVersion, Version: 1}, {Kind: history.ConditionETag},
+		{Kind: history.ConditionETag, ETag: first.Operation.Changes[0].Content.ETag}, {Kind: history.ConditionPresent},
+	} {
+		submission := makePut("x", "later")
+		condition.Path = "x"
+		submission.Operation.Conditions = []history.Condition{condition}
+		submissions = append(submissions, submission)
+	}
+	require.Equal(t, []uint64{1, 1, 1, 1, 2, 3}, commitConcurrently(t, submissions...))
+}
+
+func TestPlainWritesOfOnePathShareBatchOnlyIfTheyConflict(t *testing.T) {
+	const writeCount = 100
+	client := newScenario(t).newClient()
+	countBatches := func() uint64 {
+		firstVersion := client.GetKnownVersion()
+		for index := range writeCount {
+			client.put("x", fmt.Sprint(index))
+		}
+		for client.pendingCount > 0 {
+			client.deliver(0, allMembers)
+			client.advanceClock(retryInterval)
+		}
+		return client.GetKnownVersion() - firstVersion
+	}
+	require.LessOrEqual(t, countBatches(), uint64(2*maxUndecidedBatches))
+	client.submit(makeChange(history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{LastWriterWins: new(true)}}))
+	require.GreaterOrEqual(t, countBatches(), uint64(writeCount))
+}
+
+func TestOverloadedPathRefusesOnlyItsOwnWrites(t *testing.T) {
+	client := newScenario(t).newClient()
+	for range maxDeferredWrites + 1 {
+		client.put("x", "X")
+	}
+	excess, other := client.put("x", "X"), client.put("y", "Y")
+	client.prepare(allMembers)
+	client.deliver(wire.KindAccept, allMembers)
+	require.ErrorIs(t, excess.err, wire.ErrOverloaded)
+	other.requireApplied()
 }

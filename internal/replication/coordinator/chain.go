@@ -163,7 +163,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, recoveries []*Submission) {
 	lacksSpace := t.lowSpace != 0 && (t.lowSpace|health.getUnresponsive()).Count() > toleratedCount
 	takenCount, byteCount := 0, 0
-	var packing batchPacking
+	packing := batchPacking{term: t}
 	var deferred []*Submission
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
@@ -184,11 +184,13 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 				c.env.Directory.RequestRefresh()
 			}
 			c.completeSubmission(s, history.Result{}, wire.ErrUnconfirmed)
-		case !packing.tryAddOperation(&s.Operation):
-			deferred = append(deferred, s)
-		default:
+		case packing.tryAddOperation(s):
 			writes = append(writes, s)
 			byteCount += s.byteCount
+		case packing.isPathOverloaded(s) && !s.MayBeApplied():
+			c.failSubmission(s, wire.ErrOverloaded)
+		default:
+			deferred = append(deferred, s)
 		}
 	}
 	c.queue = slices.Replace(c.queue, 0, takenCount, deferred...)
@@ -244,6 +246,7 @@ func (c *Coordinator) decideBatches(t *term) {
 			case results == nil:
 				repeated = append(repeated, s)
 			default:
+				t.recordConflict(&s.Operation, &results[i])
 				c.completeSubmission(s, results[i], nil)
 			}
 		}

@@ -39,6 +39,8 @@ type term struct {
 	fastPathLimit uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
+	// conflictVersion is the last batch of the term with a conflict, and settingsVersion the last that may change the settings.
+	conflictVersion, settingsVersion uint64
 	// undone is the rollback record, until that batch takes it.
 	undone []cluster.UniqueID
 	// No write takes a version up to lastUndoneVersion, which another write may have as its base version.
