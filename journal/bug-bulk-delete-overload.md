@@ -12,6 +12,9 @@ halfway.
 **Fix.** Deletions share a limit of 4,096 among the buckets. A request waits up to 0.5 s for it before it deletes anything, and then repeats a refused key for
 up to 2 s.
 
-**Test.** `TestBulkDeletionsOfOneBucketLeaveCapacityForOthers`, `TestOnlyARefusedDeletionIsRepeated`.
+**Failed attempt.** Every list first read its base version, so a gateway that reached only 5 nodes could not forward it. An independent test of the fixes, by a
+model, found that (`core_forwarded_writes_need_members_at_origin`).
 
-**Cost.** A DeleteObjects with 2 to 250 keys takes one further read. One bucket runs 9 requests of 250 or more keys at a time on each gateway.
+**Test.** `TestImmediateDeletionListNeedsNoRead`, `TestBulkDeletionsOfOneBucketLeaveCapacityForOthers`, `TestOnlyARefusedDeletionIsRepeated`.
+
+**Cost.** A DeleteObjects with 2 to 250 keys takes one further read if it has waited for 25 ms. One bucket runs 9 requests of 250 or more keys at a time on each gateway.

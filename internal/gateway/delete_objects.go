@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/limiter"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 const (
@@ -101,14 +102,18 @@ func (l *deletionList) deleteKeys(r *request, deletionLimiter *limiter.Limiter[s
 	repeatCount := 0
 	if len(l.Objects) > 1 {
 		// Otherwise a later chunk or repetition would silently delete a file that was saved meanwhile.
-		if r.allocation, err = r.beginWrite(""); err != nil {
-			return err
-		}
+		r.allocation = (*client.Allocation)((*engine.Handle)(r.allocation).WithStartTime(r.startTime))
 		cost := int64(min(len(l.Objects), deleteConcurrency))
 		if err := admitDeletions(r, deletionLimiter, cost); err != nil {
 			return err
 		}
 		defer deletionLimiter.Release(r.bucket, cost)
+		// One read gives all late deletions their base. An immediate chunk needs none, so a gateway without a read quorum can forward it.
+		if len(l.Objects) > deleteConcurrency || time.Since(r.startTime) >= refusalDelay {
+			if r.allocation, err = r.beginWrite(""); err != nil {
+				return err
+			}
+		}
 		// From here, a refusal of one key would leave the outcome of all unknown.
 		repeatCount = maxDeletionRepeatCount
 	}

@@ -31,9 +31,10 @@ func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
 				if readCount%37 < 3 {
 					time.Sleep(2 * stallTimeout)
 					download.mutex.Lock()
-					require.Empty(t, download.inFlight)
-					require.True(t, download.current == nil || len(download.current.unread) < stalledShardCount)
+					inFlightCount, isTrimmed := len(download.inFlight), download.current == nil || len(download.current.unread) < stalledShardCount
 					download.mutex.Unlock()
+					require.Zero(t, inFlightCount)
+					require.True(t, isTrimmed)
 				}
 				require.True(t, bytes.Equal(content[offset:offset+len(data)], data), "offset %d", offset)
 				offset += len(data)
