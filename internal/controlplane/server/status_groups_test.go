@@ -55,6 +55,24 @@ func TestOnlyFragmentsOfLostEarlierVersionsLeaveTheClusterHealthy(t *testing.T) 
 	}
 }
 
+func TestCanceledSurveyIsAnError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.stops[0]()
+	port, etcdConfig := c.openStoppedPeerPort(c.configs[0])
+	defer port.close()
+	member, err := port.startMember(t.Context(), etcdConfig)
+	require.NoError(t, err)
+	defer member.close()
+	waitUntil(t, func() bool { return member.checkLeader() == nil })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	leader := &controller{member: member, reports: newReportCollector()}
+	view := &topology{nodes: map[cluster.NodeID]*cluster.Node{1: {Up: true}}}
+	_, err = leader.surveyGroups(ctx, view, nil, map[cluster.NodeID]*api.ReportRequest{1: {}})
+	require.ErrorIs(t, err, api.ErrUnavailable)
+}
+
 func TestCanceledRoundIsAnError(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	require.NoError(t, checkRoundsCompleted(ctx))
