@@ -9,7 +9,7 @@ Found by independent tests of the core, by a model (`core_catch_up_blocks_other_
 **Fix.** A catch-up holds it for one batch. A listing skips the earlier files if no file has changed since its version, and otherwise runs on a worker, from a snapshot.
 In one run of the first script on a loaded machine, the slowest other save took 1.2 s, against up to 8.5 s in the report.
 
-**Test.** `TestOnlyListingOfEarlierFilesLeavesTheConnectionReader`. The catch-up has only the script.
+**Test.** `TestOnlyListingOfEarlierFilesLeavesTheConnectionReader` and `TestCatchUpReleasesTheLockAfterEachBatch`.
 
 **Cost.** A lock for each copied batch, and a snapshot for each such page.
 

@@ -107,28 +107,12 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire
 			return
 		}
 		own, _ := c.checkReplica(request)
-		slot, _ := group.FindSlot(c.node)
-		replies := (*pruneReplies)(slices.Insert(peerReplies, int(slot), own))
-		c.omitFullMembers(request.Allocation, group, replies, c.findBlockingSlots(t, replies), func() {
-			c.finishCheck(request.Allocation, group, t, replies, done)
-		})
+		c.finishCheck(request.Allocation, group, t, append(peerReplies, own), done)
 	})
 }
 
-// findBlockingSlots returns the members whose replies permit no step of the prune.
-func (c *Collector) findBlockingSlots(t *tracker, replies *pruneReplies) (blocking cluster.SlotSet) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for slot, reply := range replies {
-		if reply.Committed < t.requiredVersion || t.state.IsPrunedTo(reply.MaxHorizon) {
-			blocking.Add(cluster.Slot(slot))
-		}
-	}
-	return blocking
-}
-
 func (c *Collector) finishCheck(
-	allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies *pruneReplies, done func(error),
+	allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies []*wire.CheckPruneReply, done func(error),
 ) {
 	finish := func(err error) {
 		if err == nil {
@@ -145,12 +129,11 @@ func (c *Collector) finishCheck(
 
 // evaluateReplies sets t.permitted, and returns an error unless the prune can advance.
 // lostVersion is the next version if only lost files block it, and otherwise 0.
-func (c *Collector) evaluateReplies(t *tracker, replies *pruneReplies) (lostVersion uint64, err error) {
+func (c *Collector) evaluateReplies(t *tracker, replies []*wire.CheckPruneReply) (lostVersion uint64, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	counted := slices.DeleteFunc(replies[:], func(reply *wire.CheckPruneReply) bool { return reply == nil })
 	permitted := observation{t.target, c.getUptime()}
-	for _, reply := range counted {
+	for _, reply := range replies {
 		if reply.Committed < t.requiredVersion {
 			return 0, errNotReplicated
 		}
@@ -160,7 +143,7 @@ func (c *Collector) evaluateReplies(t *tracker, replies *pruneReplies) (lostVers
 	if !t.state.IsPrunedTo(permitted.version) {
 		return 0, nil
 	}
-	if slices.ContainsFunc(counted, func(reply *wire.CheckPruneReply) bool {
+	if slices.ContainsFunc(replies, func(reply *wire.CheckPruneReply) bool {
 		return reply.MaxHorizon == permitted.version && !reply.IsBlocked
 	}) {
 		return 0, errNotReplicated
@@ -187,6 +170,7 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	if group, _ := c.findMembership(request.Allocation.Group); group == nil || group.Epoch != request.Epoch {
 		return reply, position
 	}
+	c.repairer.CatchUpForPrune(request.Allocation)
 	var snapshot kv.Snapshot
 	var horizon uint64
 	c.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
@@ -208,13 +192,15 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	defer snapshot.Close()
 	after := max(request.After, horizon)
 	reply.MaxHorizon = min(reply.MaxHorizon, after+maxCheckedVersions)
-	for version, blob := range history.ScanSuccessorBlobs(snapshot, request.Allocation, after, reply.MaxHorizon) {
+	lastVersion := reply.MaxHorizon
+	for version, blob := range history.ScanSuccessorBlobs(snapshot, request.Allocation, after, lastVersion) {
 		if reply.IsBlocked && version > reply.MaxHorizon+1 {
 			break
 		}
 		if replica.IsBlobMissing(snapshot, request.Allocation, blob.ID) {
 			reply.MaxHorizon, reply.IsBlocked = version-1, c.repairer.IsBlobLost(request.Allocation, blob.ID)
 			if !reply.IsBlocked {
+				c.repairer.RebuildForPrune(request.Allocation, history.ScanSuccessorBlobs(snapshot, request.Allocation, version-1, lastVersion))
 				break
 			}
 		}

@@ -2,6 +2,7 @@ package gc_test
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
@@ -88,14 +90,38 @@ func TestFileWhoseStripesLackDifferentMembersIsNotLost(t *testing.T) {
 	f.requireFragmentCount(5*time.Minute, 3)
 }
 
+// fillMembers includes the member that prunes, and the first one to which it delegates.
+func (f *fixture) fillMembers(level kv.SpaceLevel) {
+	for _, id := range []cluster.NodeID{responsibleNode, responsibleNode + 1, 9} {
+		f.Nodes[id].Store.SetSpaceLevel(level)
+	}
+}
+
 func TestFullMembersDoNotBlockPruning(t *testing.T) {
+	for _, level := range []kv.SpaceLevel{kv.SpaceReserved, kv.SpaceExhausted} {
+		f := newFixture(t, time.Second)
+		f.client.Put("a", "old")
+		f.fillMembers(level)
+		f.overwriteFile("a", 3)
+		f.requireFragmentCount(time.Minute, 1)
+	}
+}
+
+func TestPruneWaitsForSuccessorThatFullMembersCannotStore(t *testing.T) {
 	f := newFixture(t, time.Second)
 	f.client.Put("a", "old")
-	for _, id := range []cluster.NodeID{responsibleNode, responsibleNode + 1, 9} {
-		f.Nodes[id].Store.SetSpaceLevel(kv.SpaceExhausted)
+	f.Clock.Advance(time.Second)
+	replicatedVersion := f.getState().Head.Version
+	f.fillMembers(kv.SpaceExhausted)
+	f.client.Put("a", strings.Repeat("x", 120_000))
+	f.Clock.Advance(5 * time.Minute)
+	for id := range f.Nodes {
+		f.Nodes[id].Node.WithReplica(f.client.Allocation, func(locked *replica.Replica) {
+			require.LessOrEqual(t, locked.GetHeader().State.Horizon, replicatedVersion, "horizon of node %d", id)
+		})
 	}
-	f.overwriteFile("a", 3)
-	f.requireFragmentCount(time.Minute, 1)
+	f.fillMembers(kv.SpaceAvailable)
+	f.requireFragmentCount(5*time.Minute, 1)
 }
 
 func TestUploadExpiresAfterRestartWithoutUploads(t *testing.T) {

@@ -91,7 +91,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 			n.repairer.ObserveRequest()
 		}
 		if reply.Status == wire.StatusBehind && request.Decided.Version > entry.replica.GetCommitted().Version {
-			n.repairer.CatchUp(request.Allocation, request.Decided.Version)
+			n.repairer.CatchUpForAccept(request, entry.replica.IsVoting())
 		} else if reply.NeedsMember {
 			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot)
 		}

@@ -35,6 +35,8 @@ type catchUpRequest struct {
 	version uint64
 	// waiters are called when the catch-up ends, whatever it achieved.
 	waiters []func()
+	// mayUseReserve lets a member at kv.SpaceExhausted copy what its metadata budget allows.
+	mayUseReserve bool
 }
 
 // CatchUp copies committed batches from peers at once, up to at least version
@@ -68,6 +70,7 @@ func (r *Repairer) requestCatchUp(key catchUpKey, request catchUpRequest) {
 	r.mutex.Lock()
 	merged := r.catchUpRequests[key]
 	merged.version, merged.waiters = max(merged.version, request.version), append(merged.waiters, request.waiters...)
+	merged.mayUseReserve = merged.mayUseReserve || request.mayUseReserve
 	r.catchUpRequests[key] = merged
 	r.mutex.Unlock()
 	if key.isUrgent {
@@ -126,7 +129,7 @@ func (c *catchUp) takeStep(peerVersion uint64) {
 		c.finish()
 	case peerVersion > 0 && !c.isUrgent:
 		// Each page takes its turn in the queue, where the throttle applies.
-		r.requestCatchUp(c.catchUpKey, catchUpRequest{version: max(c.version, peerVersion), waiters: c.waiters})
+		r.requestCatchUp(c.catchUpKey, catchUpRequest{version: max(c.version, peerVersion), waiters: c.waiters, mayUseReserve: c.mayUseReserve})
 		c.done(outcomeFinished)
 	case len(c.peers) > 0:
 		c.fetchHistory(local.Committed.Version)
@@ -201,7 +204,7 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 	freesSpace := sync.OnceValue(func() bool { return hasPrune(reply.Batches) })
 	// The lock is released after each batch, because a small one may rename 100,000 files while requests wait.
 	for batches := range slices.Chunk(reply.Batches, 1) {
-		if c.repairer.Store.GetSpaceLevel() == kv.SpaceExhausted && !freesSpace() {
+		if c.repairer.Store.GetSpaceLevel() == kv.SpaceExhausted && !c.mayUseReserve && !freesSpace() {
 			return wire.ErrNoSpace
 		}
 		err = ApplyToReplica(c.repairer.replicas, c.allocation, nil, func(replica *replica.Replica) error {

@@ -3,12 +3,36 @@ package repair
 import (
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // A member without space stops following the history. It still has to learn of the prunes and the deletion that would free it.
+
+// CatchUpForAccept is CatchUp for a request that found the member behind. If isVoting, the quorum may need this member, so the
+// catch-up may use the reserve, unless the request adds data, which a member at kv.SpaceExhausted would refuse anyway.
+func (r *Repairer) CatchUpForAccept(request *wire.Accept, isVoting bool) {
+	mayUseReserve := isVoting && r.Store.GetSpaceLevel() == kv.SpaceExhausted &&
+		(request.Recovery || slices.ContainsFunc(request.Batches, addsNoData))
+	r.requestCatchUp(catchUpKey{request.Allocation, true}, catchUpRequest{version: request.Decided.Version, mayUseReserve: mayUseReserve})
+}
+
+// CatchUpForPrune lets a member at kv.SpaceExhausted copy history into its reserve, because a prune waits for every member.
+func (r *Repairer) CatchUpForPrune(allocation cluster.AllocationID) {
+	if r.Store.GetSpaceLevel() == kv.SpaceExhausted {
+		// With version 0, the catch-up would end at the first peer, which may be full too.
+		nextVersion := r.inventory.getEntry(allocation).version + 1
+		r.requestCatchUp(catchUpKey{allocation: allocation}, catchUpRequest{version: nextVersion, mayUseReserve: true})
+	}
+}
+
+func addsNoData(payload wire.BatchPayload) bool {
+	batch, err := history.ParseBatch(payload.Encoded)
+	return err == nil && !slices.ContainsFunc(batch.Operations, func(operation history.Operation) bool { return operation.AddsData() })
+}
 
 // hasPrune reports whether one of the encoded batches prunes.
 func hasPrune(encodedBatches [][]byte) bool {

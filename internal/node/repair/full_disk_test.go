@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -52,5 +54,56 @@ func TestFullMemberStopsStoringHistoryButLearnsOfDeletion(t *testing.T) {
 	c.RequireConverged(time.Minute)
 	for key := range kv.ScanPrefix(c.Nodes[10].Store, []byte{byte(kv.SpaceFragment)}) {
 		t.Errorf("the full member has kept fragment %x", key)
+	}
+}
+
+func TestFullMembersCatchUpForChangesThatAddNoData(t *testing.T) {
+	retention := time.Hour
+	for name, change := range map[string]history.Change{
+		"delete":            {Kind: history.ChangeDelete, Path: "file"},
+		"settings":          {Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: &retention}},
+		"delete allocation": {Kind: history.ChangeDeleteAllocation},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// versionCount exceeds the number of batches that a coordinator relays.
+			const versionCount = 300
+			c, client := startCluster(t)
+			client.Put("file", "content")
+			c.Clock.Advance(time.Second)
+			for _, id := range []cluster.NodeID{1, 2, 3} {
+				c.Nodes[id].Store.SetSpaceLevel(kv.SpaceExhausted)
+			}
+			for index := range versionCount {
+				client.Put("other", fmt.Sprint(index))
+			}
+			c.Clock.Advance(time.Minute)
+			require.EqualValues(t, 1, c.Inspect(1, client.Allocation).Committed.Version)
+			c.KillNodes(10)
+			client.RequireApplied(client.MakeChange(change))
+		})
+	}
+}
+
+// During a salvage, the store that is set aside occupies the disk. A catch-up that filled the remainder would stall the log permanently.
+func TestRejoiningMemberCopiesNoHistoryUntilItHasSpace(t *testing.T) {
+	for name, isPruned := range map[string]bool{"batches": false, "snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startCluster(t)
+			putFilesWithMetadata(client, 2*history.RetainedRecords)
+			if isPruned {
+				client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 2 * history.RetainedRecords}))
+			}
+			c.RequireConverged(time.Minute)
+			store := memstore.New(memstore.SyncManual)
+			store.SetSpaceLevel(kv.SpaceExhausted)
+			c.ReplaceMember(9, 10, store)
+			c.Clock.Advance(10 * time.Second)
+			require.Equal(t, isPruned, c.RequestCounts[wire.KindFetchSnapshot] > 0)
+			for key := range kv.ScanPrefix(store, []byte{byte(kv.SpaceFile)}) {
+				t.Fatalf("the member stored file key %x at kv.SpaceExhausted", key)
+			}
+			store.SetSpaceLevel(kv.SpaceAvailable)
+			c.RequireConverged(5 * time.Minute)
+		})
 	}
 }

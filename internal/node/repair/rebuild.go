@@ -40,6 +40,10 @@ type rebuildState struct {
 	hasSeenLoss bool
 	// hasNewWork means that fragments have gone missing since the pass began. The Repairer's mutex guards it.
 	hasNewWork bool
+	// successorBlobs is the last selection of RebuildForPrune that no pass has taken. The Repairer's mutex guards it.
+	successorBlobs map[cluster.UniqueID]bool
+	// successorPass rebuilds such a selection. It suspends pass, and its failures prove no loss.
+	successorPass *rebuildPass
 	// hasFailedPass is the result of the last pass, for other tasks to read. A pass that ended for lack of sources does not count.
 	hasFailedPass atomic.Bool
 }
@@ -60,6 +64,8 @@ type rebuildPass struct {
 	lacksSources bool
 	// isUndecided means that the proof failed, because the node could not catch up.
 	isUndecided bool
+	// successorBlobs, unless nil, replaces the range of versions. Their fragments may use the reserve.
+	successorBlobs map[cluster.UniqueID]bool
 }
 
 // scheduleRebuild may be called with any lock but the Repairer's held.
@@ -82,6 +88,10 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 		done(outcomeFinished)
 		return
 	}
+	if pass := r.loadSuccessorPass(state); pass != nil {
+		r.rebuildNextStripes(allocation, group, slot, state, pass, func() { done(repeatAfter(0)) })
+		return
+	}
 	if state.pass == nil {
 		r.beginPass(state, &entry, now)
 	}
@@ -95,7 +105,7 @@ func (r *Repairer) runRebuild(allocation cluster.AllocationID, done func(outcome
 	case now < pass.startAt+metadataGracePeriod && r.catchUps.hasTask(allocation):
 		done(repeatAfter(rebuildGracePeriod))
 	default:
-		r.rebuildNextStripes(allocation, group, slot, state, func() {
+		r.rebuildNextStripes(allocation, group, slot, state, pass, func() {
 			if r.loadRebuildState(allocation, r.inventory.getEntry(allocation).missingFragments > 0) == nil {
 				done(outcomeFinished)
 				return
@@ -166,9 +176,8 @@ func (r *Repairer) endPass(allocation cluster.AllocationID, state *rebuildState,
 }
 
 func (r *Repairer) rebuildNextStripes(
-	allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, done func(),
+	allocation cluster.AllocationID, group *cluster.Group, slot cluster.Slot, state *rebuildState, pass *rebuildPass, done func(),
 ) {
-	pass := state.pass
 	fetch := &fragmentFetch{
 		repairer: r, allocation: allocation, slot: slot, sources: r.listSources(group, slot), isRetry: state.failureCount > 1,
 	}
@@ -254,6 +263,9 @@ func (p *rebuildPass) scanStripes(
 
 // selectBlob reports whether the present scan covers missing.
 func (p *rebuildPass) selectBlob(store kv.Reader, allocation cluster.AllocationID, missing *replica.MissingBlob) bool {
+	if p.successorBlobs != nil {
+		return p.successorBlobs[missing.ID]
+	}
 	if missing.Version < p.minVersion || missing.Version > p.maxVersion {
 		return false
 	}
@@ -284,7 +296,8 @@ func (r *Repairer) storeStripes(fetch *fragmentFetch, pass *rebuildPass) (positi
 		rebuilt = append(rebuilt, replica.RebuiltFragment{Missing: stripe.blob, Stripe: stripe.index, Fragment: fragment})
 	}
 	status := ApplyToReplica(r.replicas, allocation, wire.StatusNotMember, func(replica *replica.Replica) wire.Status {
-		status := replica.StoreRebuilt(slot, rebuilt, replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition)
+		isUnchanged := replica == fetch.scanned && replica.GetSyncPosition() == fetch.scanPosition
+		status := replica.StoreRebuilt(slot, rebuilt, isUnchanged, pass.successorBlobs != nil)
 		position = replica.GetSyncPosition()
 		return status
 	})

@@ -159,6 +159,11 @@ func (s *installation) storePage(reply *wire.FetchSnapshotReply, isFirst bool) {
 
 func (s *installation) skipPeer(cause error) {
 	s.repairer.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
+	if errors.Is(cause, wire.ErrNoSpace) {
+		// Another peer's snapshot would not fit either. The delay bounds the futile transfers, as in skipToDeletion.
+		s.repairer.Environment.Clock.AfterFunc(foregroundPeerTimeout, func() { s.finish(false) })
+		return
+	}
 	if errors.Is(cause, errSnapshotRefused) {
 		s.refusedCount++
 	}

@@ -20,14 +20,14 @@ type RebuiltFragment struct {
 // StoreRebuilt stores, in one write, the fragments of slot whose blobs are still missing.
 // It continues while space is low, because a missing fragment keeps earlier versions from being pruned.
 // isUnchanged promises that the replica has not been written since the records were read,
-// which saves two index lookups for each small blob.
-func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, isUnchanged bool) wire.Status {
+// which saves two index lookups for each small blob. mayUseReserve admits fragments within the metadata budget.
+func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, isUnchanged, mayUseReserve bool) wire.Status {
 	switch {
 	case slot != r.header.Slot:
 		return wire.StatusNotMember
 	case r.header.Installing:
 		return wire.StatusNotReady
-	case r.store.GetSpaceLevel() >= kv.SpaceReserved:
+	case r.store.GetSpaceLevel() >= kv.SpaceReserved && (!mayUseReserve || r.checkBudget(countFragmentBytes(fragments)) != nil):
 		return wire.StatusNoSpace
 	}
 	t := r.beginTransaction()
@@ -43,6 +43,13 @@ func (r *Replica) StoreRebuilt(slot cluster.Slot, fragments []RebuiltFragment, i
 		r.writeTransaction(t)
 	}
 	return wire.StatusOK
+}
+
+func countFragmentBytes(fragments []RebuiltFragment) (byteCount int64) {
+	for index := range fragments {
+		byteCount += int64(len(fragments[index].Fragment))
+	}
+	return byteCount
 }
 
 // DiscardState gives up a state that differs from that of the other members. The promise and the
