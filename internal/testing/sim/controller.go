@@ -26,9 +26,6 @@ const (
 
 // machine is a node's identity and disk, across restarts. That of a gateway has only gateway and process.
 type machine struct {
-	// hasBeenFull means that the disk has refused rebuilt fragments at some time.
-	hasBeenFull bool
-
 	id      cluster.NodeID
 	gateway cluster.GatewayID
 	// slot is the last one that the controller has given it.

@@ -184,7 +184,6 @@ func (s *simulation) fillDisks() {
 		m, level := s.getMember(slot), drawElement(s, kv.SpaceLow, kv.SpaceReserved)
 		s.logf("disk of slot %d is at space level %d", slot, level)
 		m.disk.SetSpaceLevel(level)
-		m.hasBeenFull = m.hasBeenFull || level >= kv.SpaceReserved
 		s.scheduleFaultEnd(func() { m.disk.SetSpaceLevel(kv.SpaceAvailable) })
 	}
 }

@@ -76,7 +76,6 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 }
 
 // checkCollection requires that a file is pruned only after each member has stored a later state of its path.
-// Members whose disks have been full are exempt, as long as a write quorum remains.
 func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
 	s, kind := m.sim, decided.Changes[0].Kind
 	if result.Status != history.StatusOK {
@@ -94,22 +93,12 @@ func (m *allocationModel) checkCollection(decided *history.Operation, result *hi
 			continue
 		}
 		s.mark(markFileExpired)
-		holderCount := cluster.MemberCount
 		for slot := range cluster.AllSlots.All() {
-			if m.hasStoredPath(slot, path, horizon) {
-				continue
-			}
-			holderCount--
-			if !s.hasBeenFull(slot) || holderCount < cluster.WriteQuorum {
+			if !m.hasStoredPath(slot, path, horizon) {
 				s.failf("collection: version %d of %q is pruned before slot %d has a later one", pruned.Version, path, slot)
 			}
 		}
 	}
-}
-
-// hasBeenFull reports whether any member of slot has had a full disk.
-func (s *simulation) hasBeenFull(slot cluster.Slot) bool {
-	return slices.ContainsFunc(s.epochs[1:], func(group *cluster.Group) bool { return s.machines[group.Members[slot].Node].hasBeenFull })
 }
 
 // hasStoredPath reports whether slot has ever had all that it needs of path at minVersion or later.
