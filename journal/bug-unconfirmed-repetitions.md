@@ -14,4 +14,7 @@ Found by an independent test of the S3 gateway, by a model (`s3_repeated_complet
 
 **Test.** `TestCopyCommitsOnlyConfirmedContent`, and the scenario `prepareOverlappedRestore` of the simulator.
 
+**The simulator's check.** It now counts confirmations between a prefix restore's commit and its acknowledgement, as it did for a repeated copy. The promise is 7 holders at the acknowledgement,
+and those replies are newer evidence of it than the ones before the commit. Each restored stripe still needs 7 replies of one epoch. Without the second confirmation, `TestSchedules` fails under this check.
+
 **Cost.** While fewer than 7 members are complete, a prefix restore lists and checks twice.
