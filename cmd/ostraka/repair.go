@@ -39,11 +39,12 @@ func showRepairStatus(command *cobra.Command, _ []string) error {
 
 func writeRepairStatus(output io.Writer, status *client.RepairStatus) {
 	state := "idle"
-	if status.IsPaused {
+	switch {
+	case status.IsPaused:
 		state = pausedDescription
-	} else if status.CountItems() > 0 {
+	case status.CountItems() > 0:
 		state = "running"
-	} else if len(status.DownNodes) > 0 {
+	case len(status.DownNodes) > 0:
 		state = "unknown, because some nodes are not counted"
 	}
 	fmt.Fprintf(output, "repair:\t%s\n", state)

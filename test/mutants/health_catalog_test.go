@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 	{"restore-revives-a-grant", "internal/controlplane/server.TestOnlyALaterReductionWithdrawsGrants", []edit{
 		{"controlplane/server/recovery_merge.go", "t.mergeReductionCount(id, count)", "t.mergeReductionCount(id, min(count, 0))"},
 	}},
-	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.voting &^ full", "summary.voting"}}},
+	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.voting&^b.findFullMembers(group)", "summary.voting"}}},
 	{"dead-address-is-reachable", healthTest, []edit{{reachabilityFile, "len(r.failures[id]) > 0 && !r.isReached[id]", "false"}}},
 	{"one-failed-probe-isolates", healthTest, []edit{{reachabilityFile, "> 0 && !r.isReached[id]", "> 0"}}},
 	{"mass-outage-counts-nodes", "internal/controlplane/server.TestMassOutageCountsOneFailureDomainAsOneFailure", []edit{
