@@ -183,3 +183,12 @@ func (s snapshot) Close() { checkError(s.source.Close()) }
 
 // GetMetadataBudget implements kv.Store.
 func (*Store) GetMetadataBudget() int64 { return math.MaxInt64 }
+
+// GetLogStall returns nil, because this store panics on an exhausted resource instead of waiting.
+func (*Store) GetLogStall() error { return nil }
+
+// GetExhaustion returns nil, as GetLogStall does.
+func (*Store) GetExhaustion() error { return nil }
+
+// FinishStartup has no effect, because this store reserves no space for a start.
+func (*Store) FinishStartup() {}

@@ -41,6 +41,7 @@ var _ = registerMutants([]mutant{
 		{"replication/replica/read.go", "request.WithCurrentVersion ||", ""},
 	}},
 	{"writer-trusts-its-clock", "internal/node/node.TestWriterWithAWrongClockSetsTheMembersTime", []edit{
-		{groupClockFile, "minOffset <= g.localOffset+int64(now-before) && g.localOffset <= maxOffset", "minOffset <= maxOffset+int64(now-before)"},
+		{groupClockFile, "minOffset <= g.localOffset+int64(now-before) && g.localOffset <= maxOffset",
+			"minOffset <= maxOffset+int64(now-before)"},
 	}},
 })
