@@ -21,3 +21,4 @@ Found by an independent test of membership and of the core, by a model (`members
 **Test.** `internal/transport/rpc/superseded_test.go`, `internal/replication/coordinator/readmission_test.go`, `TestRegistrationAtANewAddressFencesTheEarlierProcess`. The simulator no longer takes a reply of an earlier membership as a witness for a base version.
 
 **Cost.** After a new address, as after a new member, a process without the controllers cannot use the group. A node record has a further JSON field. If the old processes, enough members for a quorum and the writer all lack the new map, they still form a quorum.
+Acceptances from before the new map count too, so in [the model](model-check-of-fixes.md) two copied disks whose originals still run can lose a write. One cannot.

@@ -41,7 +41,8 @@ type Options struct {
 	Home wire.Home
 	// YieldsToHolder ends writes with wire.ErrContended while the members name another home. A recovery never yields.
 	YieldsToHolder bool
-	// FlushesDecisions delays a result until it survives two undetected old disks. Every coordinator that answers users sets it.
+	// FlushesDecisions delays a result until it survives two undetected old disks, if the other holders answer a recovery.
+	// Every coordinator that answers users sets it.
 	FlushesDecisions bool
 	// SkipsUndoneVersions gives empty batches the versions that a recovery rolls back.
 	SkipsUndoneVersions bool
