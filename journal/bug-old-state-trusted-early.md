@@ -30,3 +30,10 @@ The header and the witness have new optional fields. An earlier release drops th
 
 **Found by reading.** A lost branch can contain a recovery of its own, whose records then had serials above the new recovery's, and counted as confirmed.
 Such a position now begins another recovery: `TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed`.
+
+**Regressions of this fix**, found by an independent test of it, by a model:
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `recovery_leader_restart_blocks_creations` | A restarted controller that won the election verified again, although the two others had run throughout. | It takes the start term of a running majority. | `TestControllerThatStartsBesideAMajorityNeedsNoVerification` |
+| `recovery_empty_disks_block_creations_indefinitely` | 7 empty disks counted as unheard for the whole term. | Once they have registered, only 6 absent nodes, which could hold a readable write, are awaited. | `TestRegisteredEmptyDisksAreNotAwaited` |

@@ -198,6 +198,7 @@ func runMember(ctx context.Context, config Config, damage error) error {
 		return ignoreIfCanceled(ctx, err)
 	}
 	mirror := newMirror(member)
+	mirror.state.startTerm = peers.majorityStartTerm
 	peers.mirror.Store(mirror)
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
@@ -235,6 +236,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
 	tasks.Go(func() error { return c.member.monitorProgress(ctx) })
 	tasks.Go(func() error { return c.peers.exchangePositions(ctx) })
+	tasks.Go(func() error { return c.peers.handleDatabaseDamage(ctx) })
 	tasks.Go(func() error { return c.maintainMember(ctx) })
 	tasks.Go(func() error { return c.mirror.run(ctx) })
 	tasks.Go(func() error { return c.writer.run(ctx) })

@@ -32,6 +32,8 @@ type peerReply struct {
 	IsRunning    bool `json:"is_running,omitempty"`
 	LacksHistory bool `json:"lacks_history,omitempty"`
 	IsRemoved    bool `json:"is_removed,omitempty"`
+	// StartTerm is state.startTerm.
+	StartTerm uint64 `json:"start_term,omitempty"`
 }
 
 func (p *peerPort) servePositions(w http.ResponseWriter, r *http.Request) {
@@ -40,6 +42,9 @@ func (p *peerPort) servePositions(w http.ResponseWriter, r *http.Request) {
 	if member := p.member.Load(); member != nil && json.Unmarshal([]byte(r.URL.Query().Get(identityParameter)), &caller) == nil {
 		reply.IsRunning, reply.LacksHistory = true, p.lacksHistory(r.Context(), caller.History)
 		reply.IsRemoved = member.etcd.Server.IsIDRemoved(caller.MemberID)
+	}
+	if m := p.mirror.Load(); m != nil {
+		reply.StartTerm = readState(m, func(s *state) uint64 { return s.startTerm })
 	}
 	answer := p.positions.load()
 	answer.Reply = reply
@@ -87,14 +92,19 @@ func (p *peerPort) checkDivergence(ctx context.Context, own positions, answers m
 
 // serveEtcd passes messages of Raft only from a controller that had no conflict with this one when the connection began.
 func (p *peerPort) serveEtcd(member *etcdMember, w http.ResponseWriter, r *http.Request) {
+	name := r.TLS.PeerCertificates[0].Subject.CommonName
 	if isCompared := getComparisonFlag(r.Context()); !isCompared.Load() && strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) {
-		name, own := r.TLS.PeerCertificates[0].Subject.CommonName, p.positions.load()
+		own := p.positions.load()
 		answer, err := p.fetchPosition(r.Context(), name, rejoinTimeout)
 		if err != nil || answer.Generation != own.Generation || p.hasConflict(r.Context(), own, name, answer) {
 			http.Error(w, "the caller's Raft log may have diverged from this controller's", http.StatusServiceUnavailable)
 			return
 		}
 		isCompared.Store(true)
+	}
+	if r.URL.Path == rafthttp.RaftSnapshotPrefix && p.isPeerDamaged(r.Context(), name) {
+		http.Error(w, "the caller's database is damaged", http.StatusServiceUnavailable)
+		return
 	}
 	member.peerHandler.ServeHTTP(w, r)
 }

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -166,4 +169,50 @@ func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {
 	c.startController(1)
 	c.startController(2)
 	c.connectKey(key, c.addresses[2])
+}
+
+func TestDamagedLeaderSendsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	key := c.createWitnessedKeys(1, 0, 1, 2)
+	leader := slices.IndexFunc(c.getStatus().Controllers, func(status api.ControllerStatus) bool { return status.IsLeader })
+	follower := (leader + 1) % len(c.configs)
+	c.stops[follower]()
+	// The leader compacts its log beyond the follower's.
+	for range 600 {
+		waitUntil(t, func() bool { return getError(c.admin.CreateKey(t.Context(), api.KeyOptions{}, nil)) == nil })
+	}
+	database, err := os.OpenFile(c.getEtcdPath(leader, "snap/db"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	// A pending commit would reuse pages between the read and the write.
+	var content []byte
+	waitUntil(t, func() bool {
+		previous := content
+		time.Sleep(witnessInterval)
+		content, err = os.ReadFile(database.Name())
+		return err == nil && bytes.Equal(previous, content)
+	})
+	for _, match := range regexp.MustCompile("editor-0").FindAllIndex(content, -1) {
+		require.NoError(t, getError(database.WriteAt([]byte("E"), int64(match[0]))))
+	}
+	require.NoError(t, database.Close())
+
+	c.startController(follower)
+	c.connectKey(key, c.addresses[follower])
+	require.NoDirExists(t, getEtcdDirectory(&c.configs[follower])+".unusable")
+}
+
+func TestControllerThatStartsBesideAMajorityNeedsNoVerification(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createWitnessedKeys(0, 0, 1, 2)
+	c.startNodes(1)[0].Close()
+	leader := slices.IndexFunc(c.getStatus().Controllers, func(status api.ControllerStatus) bool { return status.IsLeader })
+	// No node runs that could verify the state. A peer that answers too late causes another attempt.
+	waitUntil(t, func() bool {
+		c.stops[leader]()
+		c.startController(leader)
+		c.admin = c.connectKey(c.secrets.AdminKey, c.addresses[leader])
+		return c.isCurrent()
+	})
 }

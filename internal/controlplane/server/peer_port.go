@@ -49,6 +49,10 @@ type peerPort struct {
 	mirror atomic.Pointer[mirror]
 	// isDisputed is set while more of the running controllers conflict with this one than agree with it.
 	isDisputed atomic.Bool
+	// majorityStartTerm is that of the last attempt of startMember.
+	majorityStartTerm uint64
+	// databaseDamage is the error of the running member's database, once a check has found one.
+	databaseDamage atomic.Pointer[error]
 	// truncation is the result of checkRaftLog for the present directory.
 	truncation error
 	// damage is the errDamaged of an earlier attempt of startMember.
@@ -76,6 +80,7 @@ func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *position
 	mux.Handle("GET "+positionsPath, p.requireCompatiblePeer(http.HandlerFunc(p.servePositions)))
 	mux.Handle("POST "+rejoinPath+"{name...}", p.requireCompatiblePeer(p.requireMember(p.serveRejoin)))
 	mux.Handle("GET "+reportPath, p.requireCompatiblePeer(p.requireMember(p.serveReport)))
+	mux.Handle("POST "+databaseCheckPath, p.requireCompatiblePeer(p.requireMember(p.serveDatabaseCheck)))
 	mux.Handle("/", p.requireMember(p.serveEtcd))
 	p.server = &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),

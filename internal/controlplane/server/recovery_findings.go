@@ -64,7 +64,7 @@ func (s *state) listVerificationFindings() []api.Finding {
 	case !s.isComplete():
 		finding.Severity = api.HealthDegraded
 		finding.Description = fmt.Sprintf("more than %d nodes have not called with their disks since the controllers started; "+
-			"allocations cannot be created or listed, and no new node can join", maxUnheardNodes)
+			"allocations cannot be created or listed, no backup can be taken, and no new node can join", maxUnheardNodes)
 	default:
 		return nil
 	}

@@ -104,15 +104,16 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	require.NoError(t, err)
 
 	rollBack(nodes...)
+	// These writes show no position.
+	for serial := range uint64(100) {
+		id := cluster.AllocationID{Group: kept.ID.Group, Serial: serial}
+		require.NoError(t, nodes[1].SubmitCatalog(t.Context(), []api.CatalogEntry{{Allocation: api.Allocation{ID: id}, IsDeleted: true}}))
+	}
 	require.False(t, c.isCurrent(), "a name is denied before the state is verified")
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(ctx, "kept")), api.ErrUnavailable, "the name may have been given again")
 	require.True(t, c.hasFinding(findingRecovering))
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	for range 100 {
-		c.createKey(api.KeyOptions{})
-	}
 	c.restartNodes(nodes...)()
 	waitUntil(t, c.isCurrent)
 

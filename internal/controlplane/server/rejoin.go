@@ -101,6 +101,7 @@ func (p *peerPort) finishRestoration(ctx context.Context, member *etcdMember) er
 func (p *peerPort) tryStartMember(ctx context.Context, etcdConfig embed.Config) (*etcdMember, error) {
 	own, otherCount := p.positions.load(), len(p.config.Peers)-1
 	allAnswers, failures := p.fetchPositions(ctx)
+	p.majorityStartTerm = findMajorityStartTerm(allAnswers, len(p.config.Peers))
 	emptyCount := 0
 	for _, answer := range allAnswers {
 		if answer.Position == 0 {

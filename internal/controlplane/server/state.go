@@ -77,7 +77,7 @@ type state struct {
 	revision       int64
 	header         header
 	headerRevision int64
-	// startTerm is the Raft term in which this process first loaded a state.
+	// startTerm is the Raft term in which this process first loaded a state, or the result of findMajorityStartTerm.
 	startTerm uint64
 	checksum  stateChecksum
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -168,4 +169,27 @@ func TestDiscardedConflictDoesNotReturn(t *testing.T) {
 	applyTransaction(t, s, func(pending *transaction) { require.NoError(t, pending.discardGroup(1, false)) })
 	mergeRecord(&later)
 	require.False(t, s.hasConflict("spare"))
+}
+
+// Only an earlier release stores a conflict.
+func TestStoredConflictIsReportedAndBlocksARemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	id := c.createAllocation("film").ID.Group
+	spare := &testNode{name: "spare", directory: t.TempDir()}
+	require.NoError(t, c.startNode(t.Context(), spare))
+	nodes = append(nodes, spare)
+	c.wipeControllersWithout(nodes)
+	var topology api.Topology
+	require.NoError(t, json.Unmarshal(nodes[0].disk.LoadWitnessRecord("topology"), &topology))
+	topology.Groups[id].ConflictingNodes = []string{spare.name}
+	topology.Groups[id].Serial++
+	nodes[0].disk.WriteWitnessRecords(map[string][]byte{"topology": []byte(encodeRecord(topology))})
+	c.restartNodes(nodes...)()
+
+	require.True(t, c.hasFinding(findingConflictingGroup))
+	require.ErrorContains(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: spare.name}), "forced recovery")
+	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
+	require.False(t, c.hasFinding(findingConflictingGroup))
 }

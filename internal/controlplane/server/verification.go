@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -127,18 +128,40 @@ func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	positionCount, heardCount := 0, 0
+	positionCount, heardCount, emptyCount := 0, 0, 0
 	for id, shown := range v.nodes {
 		if shown&evidencePosition != 0 {
 			positionCount++
 		}
-		if shown&(evidenceRecords|evidenceEmptyDisk) == evidenceRecords && s.nodes[id] != nil && s.removedNodes[id] == nil {
+		switch {
+		case s.nodes[id] == nil || s.removedNodes[id] != nil:
+		case shown&(evidenceRecords|evidenceEmptyDisk) == evidenceRecords:
 			heardCount++
+		case shown&evidenceEmptyDisk != 0 && shown&evidencePosition != 0:
+			// It has registered, which has made its previous disk old.
+			emptyCount++
 		}
 	}
 	isVerified = s.isVerified() || min(len(v.nodes), positionCount+maxEmptyVerifiers) >= s.countRequiredWitnesses()
-	// A recovery counts its witnesses itself.
-	return isVerified, s.header.isRecovering() || s.countExpectedNodes()-heardCount <= maxUnheardNodes
+	// A write whose other holders are empty needs DataCount of the absent nodes. A recovery counts its witnesses itself.
+	unheardCount := s.countExpectedNodes() - heardCount
+	return isVerified, s.header.isRecovering() || unheardCount <= maxUnheardNodes || unheardCount-emptyCount < cluster.DataCount
+}
+
+// findMajorityStartTerm returns the term since which the answers show a majority of the controllers to have run, or 0.
+// The state cannot have gone back since then, so a controller that starts beside them needs no new verification.
+func findMajorityStartTerm(answers map[string]positions, controllerCount int) uint64 {
+	var terms []uint64
+	for _, answer := range answers {
+		if answer.Reply.StartTerm != 0 {
+			terms = append(terms, answer.Reply.StartTerm)
+		}
+	}
+	if len(terms) <= controllerCount/2 {
+		return 0
+	}
+	slices.Sort(terms)
+	return terms[controllerCount/2]
 }
 
 // addVerifier runs on the leader. Each leader records its term, for the controllers that start during it.

@@ -226,3 +226,22 @@ func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
 	}
 	require.False(t, s.header.isConfirmed(&later))
 }
+
+func TestRegisteredEmptyDisksAreNotAwaited(t *testing.T) {
+	const heardCount, emptyCount = 6, 7
+	for absentCount, expected := range map[int]bool{0: true, cluster.DataCount - 1: true, cluster.DataCount: false} {
+		s, shown := newState(), new(verifiers)
+		s.startTerm = 1
+		for index := range heardCount + emptyCount + absentCount {
+			id := cluster.NodeID(index + 1)
+			s.nodes[id] = &cluster.Node{ID: id}
+			if index < heardCount {
+				shown.addEvidence(1, id, evidencePosition|evidenceRecords)
+			} else if index < heardCount+emptyCount {
+				shown.addEvidence(1, id, evidencePosition|evidenceEmptyDisk)
+			}
+		}
+		_, isComplete := shown.evaluateState(s)
+		require.Equal(t, expected, isComplete, "absentCount %d", absentCount)
+	}
+}
