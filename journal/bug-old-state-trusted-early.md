@@ -37,3 +37,6 @@ Such a position now begins another recovery: `TestRecordFromAfterASerialLeapOfTh
 |---|---|---|---|
 | `recovery_leader_restart_blocks_creations` | A restarted controller that won the election verified again, although the two others had run throughout. | It takes the start term of a running majority. | `TestControllerThatStartsBesideAMajorityNeedsNoVerification` |
 | `recovery_empty_disks_block_creations_indefinitely` | 7 empty disks counted as unheard for the whole term. | Once they have registered, only 6 absent nodes, which could hold a readable write, are awaited. | `TestRegisteredEmptyDisksAreNotAwaited` |
+
+**Open.** In one test run, 6 stale nodes of 13 registered on an old state, and the recovery that the others then began did not end. By reading, 5 or more of them were members of a lost group
+that they had never seen, and their new serials made them count as having forgotten it. Such a group never had a write quorum; `finish-recovery --force` and `discard-group` should end the wait.

@@ -383,7 +383,7 @@ func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 		return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0
 	})
 	// No node can acknowledge this. The finding below shows that it was applied.
-	c.Run("allocation", "create", "film")
+	requireExitCode(t, 5, c.Run("allocation", "create", "film"))
 	c.Start(listNodeNames(10)...)
 	waitUntilRecovered(t, c)
 

@@ -11,7 +11,7 @@ const (
 
 var _ = registerMutants([]mutant{
 	{"generation-keeps-position", earlierGenerationTest, []edit{{rejoinFile, "= generation, 0, map", "= generation, own.Position, map"}}},
-	{"removal-on-an-old-state", "internal/controlplane/server.TestNodeIsNotRemovedOnAStateThatMayLackItsGroups", []edit{
+	{"removal-on-an-old-state", "internal/controlplane/server.TestNodeIsNotRemovedOnAStateThatOnlyStaleNodesVerified", []edit{
 		{"controlplane/server/nodes.go", "readState(c.mirror, (*state).checkCurrent)", "error(nil)"},
 	}},
 	{"unlisted-certificate-confirmed", "internal/controlplane/server.TestDiskWithAnUnlistedEarlierCertificateObtainsANewOne", []edit{

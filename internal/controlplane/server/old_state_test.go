@@ -19,6 +19,17 @@ import (
 func TestNodeIsNotRemovedOnAStateThatMayLackItsGroups(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	rollBack := c.copyOnlyController()
+	c.createAllocation("film")
+	rollBack(nodes...)
+	require.ErrorIs(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: nodes[0].name}), api.ErrUnavailable)
+	c.restartNodes(nodes...)()
+}
+
+func TestNodeIsNotRemovedOnAStateThatOnlyStaleNodesVerified(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
 	nodes := c.startNodes(cluster.DataCount + cluster.WriteQuorum)
 	stale, current := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
 	for _, node := range stale {
@@ -28,10 +39,8 @@ func TestNodeIsNotRemovedOnAStateThatMayLackItsGroups(t *testing.T) {
 	c.createAllocation("film")
 	rollBack(current...)
 	removal := api.RemovalRequest{Name: current[0].name}
-	require.ErrorIs(t, c.admin.RemoveNode(t.Context(), removal), api.ErrUnavailable)
 	c.restartNodes(stale...)()
-	require.ErrorIs(t, c.admin.RemoveNode(t.Context(), removal), api.ErrUnavailable, "only stale nodes have verified the state")
-	c.restartNodes(current...)()
+	require.ErrorIs(t, c.admin.RemoveNode(t.Context(), removal), api.ErrUnavailable)
 }
 
 // Empty controllers never learn the public key of a node that is down, so its next certificate does not list that one as replaced.
