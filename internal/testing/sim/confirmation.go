@@ -115,12 +115,9 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 	if len(extents) == 0 {
 		return
 	}
-	holderCount := 0
-	for _, epoch := range e.epochs {
-		holderCount = max(holderCount, m.countFewestHolders(e.checks, epoch, extents))
-	}
+	holderCount := m.countHoldersBeforeLastAttempt(e, extents)
 	isRepeatedCopy := e.attemptCount > 1 && (kind == history.ChangeCopy || kind == history.ChangeCopyPart)
-	if (isRepeatedCopy || kind == history.ChangeRestorePrefix) && holderCount < cluster.WriteQuorum {
+	if holderCount < cluster.WriteQuorum && (isRepeatedCopy || (kind == history.ChangeRestorePrefix && m.isListingConfirmed(o, extents))) {
 		holderCount = m.countHoldersAfterLastAttempt(e, extents)
 	}
 	if holderCount < cluster.WriteQuorum {
@@ -128,6 +125,27 @@ func (m *allocationModel) checkConfirmation(o *operation) {
 			kind, o.submission.Operation.ID, holderCount, e.epochs, extents, e.attemptCount)
 	}
 	s.markConfirmation(kind, e)
+}
+
+func (m *allocationModel) countHoldersBeforeLastAttempt(e *contentEvidence, extents []history.Extent) (holderCount int) {
+	for _, epoch := range e.epochs {
+		holderCount = max(holderCount, m.countFewestHolders(e.checks, epoch, extents))
+	}
+	return holderCount
+}
+
+// isListingConfirmed reports whether the restore of a prefix confirmed, before its commit, all that its listing showed as replaced.
+// Content that was still current after the restore began can be confirmed only afterwards.
+func (m *allocationModel) isListingConfirmed(o *operation, extents []history.Extent) bool {
+	listed := slices.Clone(extents)
+	for version := o.declaredAtStart; version < o.result.Version; version++ {
+		for _, path := range paths {
+			if file := m.getFile(path, version); file != nil {
+				listed = slices.DeleteFunc(listed, func(extent history.Extent) bool { return slices.Contains(file.Extents, extent) })
+			}
+		}
+	}
+	return m.countHoldersBeforeLastAttempt(o.evidence, listed) >= cluster.WriteQuorum
 }
 
 // countHoldersAfterLastAttempt counts answers that are newer than those of any attempt, within one epoch.
