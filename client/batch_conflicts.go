@@ -10,10 +10,14 @@ import (
 // Members check only the first write of each path, and excuse it if its result equals the concurrent write's.
 // That exception is right only for the path's final result.
 func forceConflictChecks(changes []history.Change) []history.Change {
-	lastWrite, lastRead := make(map[string]int, len(changes)), map[string]int{}
+	lastWrite := make(map[string]int, len(changes))
+	isResultRead := make([]bool, len(changes))
 	for index := range changes {
 		change := &changes[index]
-		lastWrite[change.Path], lastRead[change.Source] = index, index
+		if writeIndex, hasWrite := lastWrite[change.Source]; hasWrite {
+			isResultRead[writeIndex] = true
+		}
+		lastWrite[change.Path] = index
 		if change.Kind == history.ChangeRename {
 			lastWrite[change.Source] = index
 		}
@@ -25,7 +29,7 @@ func forceConflictChecks(changes []history.Change) []history.Change {
 			case change.Source != path:
 				checked = append(checked, history.Change{Kind: history.ChangeDelete, Path: path, IgnoreAbsent: true})
 			case change.Kind == history.ChangeRename: // It deletes its source first.
-			case change.ReplaceAttributes || lastRead[path] == index:
+			case change.ReplaceAttributes || !isResultRead[index]:
 				// No later change sees these attributes.
 				attributes := []history.Attribute{{Key: rand.Text()}}
 				checked = append(checked, history.Change{

@@ -63,6 +63,12 @@ func testRepeatedPathInBatch(t *testing.T, f *clienttest.Fixture) {
 		require.NoError(t, commitBatch(f.Allocation), "case %d", index)
 		require.Empty(t, f.RequireFile(test.expectedPath, []byte(test.expectedContent)).Attributes)
 	}
+
+	batch := f.NewBatch() // The last case has renamed "file".
+	addSelfCopy(batch)
+	addPut("batch")(batch)
+	addRename(batch)
+	require.ErrorIs(t, getError(batch.Commit(t.Context())), client.ErrNotFound)
 }
 
 func testCancellationCause(t *testing.T, f *clienttest.Fixture) {

@@ -13,3 +13,6 @@ Found by an independent test of recorded requests, by a model (`record_batch_sec
 **Cost.** One further change for each such path, which the log shows and the limits count.
 
 **Limits.** Programs must be rebuilt with this client.
+
+**Failed attempt.** The first fix dropped a copy onto itself if any later change read the path, even after a put in between. The copy of an absent file then succeeded (`core_batch_copies_absent_file_onto_itself`, found by a model's test of the fix).
+Now it is dropped only if a later change reads its own result.
