@@ -22,3 +22,6 @@ A record of the first format knows no mounts, so the first command after the upg
 
 **Failed attempt.** A test of the first fix, by a model, found four gaps, each now with a test in `scope_test.go`. A subdirectory renamed within the working copy counted as a replaced one. A mount's scope did not serve its subdirectories.
 Bases from before a mount applied again after the unmount. A first command on a subdirectory migrated its Bases into a scope of their own.
+
+**Second failed attempt.** The search for a renamed file covered only the Bases below the command's directory, so `put -r` of the renamed subdirectory itself still reported conflicts (`client_renamed_subdirectory_conflicts_in_own_put`).
+It now reads the whole scope, and only when it meets an older file (`TestSubdirectoryThatWasRenamedWithinTheWorkingCopyIsAnEdit`).

@@ -25,6 +25,11 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"link-conflict":  checkLinkConflictIsResolved,
 		"type-conflict":  checkTypeConflictIsResolved,
 		"link-directory": checkOneEntryLeavesDirectoryOfItsName,
+		"followed-link":  checkPutFollowsLinkToMovedContent,
+		"other-type":     checkPutOfOneEntryDeletesNoContent,
+		"if-absent":      checkIfAbsentCoversAllFileTypes,
+		"earlier-link":   checkEarlierLinkIsALocalEdit,
+		"local-chmod":    checkSingleGetKeepsChmodAsAnEdit,
 		"modes":          checkPermissionsReachPartialCopies,
 		"own-upload":     checkOwnUploadIsNoConflict,
 		"waiting":        checkWaitingDownloadReadsTheLatestVersion,
@@ -139,6 +144,68 @@ func checkOneEntryLeavesDirectoryOfItsName(p *copyPair) {
 	require.Equal(p, "edit", readTree(p.T, p.first)["sub/c"])
 	require.Equal(p, "stored", p.readStored("latest/c"))
 	require.Equal(p, "c0", p.readStored("sub/c"))
+}
+
+// moveBehindLink moves name from p.first to volume, and leaves a symbolic link to it.
+func (p *copyPair) moveBehindLink(name, volume string) {
+	require.NoError(p, errors.Join(os.Rename(p.first+"/"+name, volume+"/"+name), os.Symlink(volume+"/"+name, p.first+"/"+name)))
+}
+
+func checkPutFollowsLinkToMovedContent(p *copyPair) {
+	volume := p.TempDir()
+	p.moveBehindLink("a", volume)
+	p.moveBehindLink("sub", volume)
+	p.writeFile(volume, "a", "a1")
+	p.runCommand(0, "put", p.first+"/a", p.remote+"/a")
+	require.Equal(p, "a1", p.readStored("a"))
+	require.NoError(p, os.RemoveAll(volume))
+	for _, name := range []string{"/a", "/sub"} {
+		p.runCommand(exitFailure, "put", "-r", p.first+name, p.remote+name)
+	}
+	p.requireStored(map[string]string{"a": "a1", "b": "b0", "sub/c": "c0"})
+}
+
+func checkPutOfOneEntryDeletesNoContent(p *copyPair) {
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.writeFile(p.first, "sub", "file")
+	p.runCommand(exitConflict, "put", "-r", p.first+"/sub", p.remote+"/sub")
+	p.runCommand(exitConflict, "put", "-r", "--force", "--delete", p.first+"/sub", p.remote+"/sub")
+	p.requireStored(readTree(p.T, p.second))
+}
+
+func checkIfAbsentCoversAllFileTypes(p *copyPair) {
+	p.moveBehindLink("a", p.TempDir())
+	p.moveBehindLink("sub", p.TempDir())
+	require.NoError(p, errors.Join(os.Remove(p.first+"/b"), os.Mkdir(p.first+"/b", 0o755)))
+	p.writeFile(p.first, "b/inner", "file")
+	expectedPaths := listPaths(p.cluster, "-r", p.remote)
+	p.runCommand(exitConflict, "put", "--if-absent", p.first+"/a", p.remote+"/a")
+	p.put(exitConflict, p.first, "--if-absent")
+	require.Equal(p, expectedPaths, listPaths(p.cluster, "-r", p.remote))
+}
+
+func checkEarlierLinkIsALocalEdit(p *copyPair) {
+	link := p.first + "/latest"
+	require.NoError(p, os.Symlink("a", link))
+	p.put(0, p.first)
+	versionFlag := fmt.Sprint("--at-version=", p.getVersion())
+	require.NoError(p, errors.Join(os.Remove(link), os.Symlink("b", link)))
+	p.put(0, p.first)
+	p.runCommand(0, "get", versionFlag, p.remote+"/latest", link)
+	p.put(0, p.first)
+	require.Equal(p, "a", p.readStored("latest.rclonelink"))
+}
+
+func checkSingleGetKeepsChmodAsAnEdit(p *copyPair) {
+	require.NoError(p, os.Chmod(p.first+"/b", 0o666))
+	p.put(0, p.first)
+	require.NoError(p, errors.Join(os.Chmod(p.first+"/a", 0o700), os.Remove(p.first+"/b")))
+	p.runCommand(0, "get", p.remote+"/a", p.first)
+	p.runCommand(0, "get", p.remote+"/b", p.first)
+	p.put(0, p.first)
+	p.get(0, p.second)
+	require.Equal(p, os.FileMode(0o700), p.getMode(p.second+"/a"))
+	require.Equal(p, os.FileMode(0o666), p.getMode(p.second+"/b"), "the umask of a new file is no edit")
 }
 
 func checkPermissionsReachPartialCopies(p *copyPair) {

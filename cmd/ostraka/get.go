@@ -63,7 +63,7 @@ and the exit code is 3.`,
 					return err
 				}
 				if isLink {
-					download.policy.Force = true
+					download.policy.Force, download.isLocalEdit = true, selector.isSet()
 					download.selectEntry(local, name)
 					return download.runDownload(command, &selector, allocation, name, false)
 				}
@@ -214,13 +214,15 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	}
 	local = resolveLocalTarget(local, remotePath)
 	directory, name := splitLocalPath(local)
+	_, statErr := os.Stat(local)
 	written, err := replaceFileIn(directory, name, metadata, download)
 	progress.stop()
 	if err != nil {
 		return err
 	}
 	if isCurrent {
-		reportUnsavedRecord(progress, local, recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info))
+		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, statErr == nil)
+		reportUnsavedRecord(progress, local, err)
 	}
 	return printResult(command, info, func(output io.Writer) {
 		fmt.Fprintf(output, "fetched %s: %d bytes, version %d\n", formatRemote(allocation, remotePath), info.Size, info.Version)

@@ -72,7 +72,7 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 		}
 		filePath += filepath.Base(local)
 	}
-	fileType, err := u.findSourceType(command.Context(), local, filePath, isRecursive)
+	fileType, err := u.findSourceType(command.Context(), local, filePath)
 	switch {
 	case err != nil:
 		return err
@@ -114,24 +114,23 @@ func checkNoFileHasName(ctx context.Context, allocation *client.Allocation, path
 		client.ErrConflict, formatRemote(allocation, paths[0]))
 }
 
-// findSourceType follows a symbolic link that the user names. It returns fs.ModeSymlink for isLinkEntry, or if -r meets a dangling link.
-func (u *treeUpload) findSourceType(ctx context.Context, local, path string, isRecursive bool) (fs.FileMode, error) {
+// findSourceType returns fs.ModeSymlink for isLinkEntry if path is a stored link. Otherwise it follows a link that the user names.
+func (u *treeUpload) findSourceType(ctx context.Context, local, path string) (fs.FileMode, error) {
 	if local == standardStream {
 		return fs.ModeNamedPipe, nil
 	}
 	isLink, err := isLinkEntry(ctx, u.allocation, local, path)
+	if isLink {
+		_, isLink, err = findEntryTypes(ctx, u.allocation, path)
+	}
 	if err != nil || isLink {
 		return fs.ModeSymlink, err
 	}
 	info, err := os.Stat(local)
-	switch {
-	case err == nil:
-		return info.Mode().Type(), nil
-	case isRecursive && isSymbolicLink(local) && filepath.Base(local) == filepath.Base(path):
-		return fs.ModeSymlink, nil
-	default:
+	if err != nil {
 		return 0, err
 	}
+	return info.Mode().Type(), nil
 }
 
 func putSingleFile(command *cobra.Command, allocation *client.Allocation, local, path string, options client.PutOptions) error {
@@ -171,7 +170,7 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 	if resolved, err := filepath.EvalSymlinks(local); err == nil && body.local != nil {
 		body.local.Digest = body.getDigest()
 		info := client.FileInfo{Path: path, Size: result.Size, Version: result.Version, ETag: result.ETag, Attributes: options.Attributes}
-		reportUnsavedRecord(progress, local, recordSingleFile(ctx, allocation, resolved, body.local, &info))
+		reportUnsavedRecord(progress, local, recordSingleFile(ctx, allocation, resolved, body.local, &info, false))
 	}
 	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "stored %s: %d bytes, version %d\n", formatRemote(allocation, path), result.Size, result.Version)

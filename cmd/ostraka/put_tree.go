@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/picoleta/ostraka/client"
@@ -53,14 +54,16 @@ func (u *treeUpload) putTree(ctx context.Context) error {
 	return err
 }
 
-// planUploadIfAbsent makes a stored file a conflict. A stored directory is none, and does not change.
+// planUploadIfAbsent makes a stored name a conflict, whatever its type. A directory on both sides is none, and does not change.
 func (u *treeUpload) planUploadIfAbsent(files []*workingcopy.File) {
+	u.policy.PlanTree(files) // It sets ReplacedName.
 	for _, file := range files {
+		file.Action = workingcopy.Ignore
 		switch {
 		case file.Local == nil:
-		case file.Stored == nil:
+		case file.Stored == nil && file.ReplacedName == "":
 			file.Action = workingcopy.Transfer
-		case !file.Type.IsDir():
+		case file.Stored == nil || !file.Type.IsDir():
 			file.Action = workingcopy.Conflict
 			u.group.reportConflict(u.getLocalPath(file.Name), "--if-absent is set, and it exists in the allocation")
 		}
@@ -78,7 +81,12 @@ func needsWrite(file *workingcopy.File) bool {
 func (u *treeUpload) checkPlan(files []*workingcopy.File) error {
 	hasLocalContent := slices.ContainsFunc(files, func(file *workingcopy.File) bool { return file.Local != nil && file.Name != "" })
 	isStoredOnly := func(file *workingcopy.File) bool { return file.Local == nil }
+	deletesContent := func(file *workingcopy.File) bool { return isDeletion(file) && file.Type != fs.ModeSymlink }
 	switch {
+	case u.localName != "" && slices.ContainsFunc(files, deletesContent):
+		// No flag lets a put of one file or link delete a stored file or directory.
+		return fmt.Errorf("%w: %s has another file type than %s; delete it, or run put -r on the parent directory",
+			client.ErrConflict, formatRemote(u.allocation, u.prefix+u.storedName), u.getLocalPath(u.localName))
 	case !hasLocalContent && u.policy.Delete && !u.policy.Force && slices.ContainsFunc(files, isStoredOnly):
 		return newUsageError("%s is empty, as the mount point of a missing disk would be; --delete needs --force to delete the whole tree",
 			u.directory)

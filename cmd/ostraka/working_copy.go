@@ -26,6 +26,8 @@ const recordSaveInterval = time.Second
 type workingCopy struct {
 	policy   workingcopy.Policy
 	isDryRun bool
+	// isLocalEdit keeps a download out of the record, so that the next put -r stores it.
+	isLocalEdit bool
 	// directory is as the user typed it. filepath.Join would resolve "link/.." in it lexically, to another directory.
 	directory, prefix string
 	// localName and storedName are empty unless the command concerns one entry of directory and prefix.
@@ -98,7 +100,7 @@ func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
 	stopSaving := w.startSaving()
 	err := use()
 	stopSaving()
-	syncErr := w.record.EndLocalWrites(w.hasLocalWrites && w.saveErr != nil)
+	syncErr := w.record.EndLocalWrites(w.hasLocalWrites && (w.saveErr != nil || w.isLocalEdit))
 	if !errors.Is(w.saveErr, workingcopy.ErrNotDurable) {
 		reportUnsavedRecord(w.group.progress, w.directory, w.saveErr)
 	}
@@ -109,7 +111,7 @@ func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
 func (w *workingCopy) saveRecord() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
-	if w.saveErr == nil && !w.isDryRun {
+	if w.saveErr == nil && !w.isDryRun && !w.isLocalEdit {
 		w.saveErr = w.record.Save()
 	}
 }

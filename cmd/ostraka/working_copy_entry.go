@@ -112,8 +112,9 @@ func isLinkEntry(ctx context.Context, allocation *client.Allocation, local, remo
 }
 
 // recordSingleFile follows a get or put without -r. If a working copy pairs the two files, it records that they are equal.
+// keepsMode means that local has the permissions of the file that a download replaced.
 func recordSingleFile(
-	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo,
+	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, keepsMode bool,
 ) error {
 	w, err := findWorkingCopy(ctx, allocation, localPath, info.Path)
 	if w == nil || !decodeMetadata(info).mode.IsRegular() {
@@ -127,6 +128,9 @@ func recordSingleFile(
 			return err
 		}
 		local.Mode = file.Stored.Mode
+	}
+	if keepsMode && file.Base != nil && (!file.Stored.HasMode || file.Stored.Mode != local.Mode) {
+		local.Mode = file.Base.Local.Mode // A local chmod remains an edit.
 	}
 	// A download that a power loss undid would differ from the new Base, and be uploaded as an edit.
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {

@@ -174,7 +174,7 @@ func (r *Record) AttachBases(files ...*File) {
 		f.Base = r.bases[key]
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
 		// A file that is recorded under another name was moved within the working copy, which is an edit.
-		if isOlder && getChangeTimes()[f.Local.Inode] != f.Local.ChangeTime {
+		if isOlder && !slices.Contains(getChangeTimes()[f.Local.Inode], f.Local.ChangeTime) {
 			f.Base, r.updates[key], isReplaced[getDirectoryKey(key)] = nil, nil, true
 		}
 	}
@@ -191,12 +191,27 @@ func (r *Record) AttachBases(files ...*File) {
 	}
 }
 
-// collectChangeTimes maps the inode of each file that Load found to its recorded change time.
-func (r *Record) collectChangeTimes() map[uint64]int64 {
-	changeTimes := make(map[uint64]int64, len(r.bases))
+// collectChangeTimes maps each inode to its recorded change times. It reads the whole scope, because a file can come from
+// outside the Location. A Base that it cannot read only turns an edit into a conflict.
+func (r *Record) collectChangeTimes() map[uint64][]int64 {
+	changeTimes := make(map[uint64][]int64, len(r.bases))
+	addChangeTime := func(local *Local) { changeTimes[local.Inode] = append(changeTimes[local.Inode], local.ChangeTime) }
 	for _, base := range r.bases {
-		changeTimes[base.Local.Inode] = base.Local.ChangeTime
+		addChangeTime(&base.Local)
 	}
+	_ = runTransaction(r.path, false, func(transaction *bbolt.Tx) error {
+		bucket := r.scopes[r.prefix].findBucket(transaction)
+		if bucket == nil {
+			return nil
+		}
+		for key, value := range scanPrefix(bucket.Cursor(), "/") {
+			var base Base
+			if r.bases[key] == nil && codec.Decode(value, &base) == nil {
+				addChangeTime(&base.Local)
+			}
+		}
+		return nil
+	})
 	return changeTimes
 }
 

@@ -158,6 +158,10 @@ func TestSubdirectoryThatWasRenamedWithinTheWorkingCopyIsAnEdit(t *testing.T) {
 	renamed := &File{Name: "final/frame", Local: older.Local}
 	loadRecord(t, records, location).AttachBases(renamed)
 	require.NotNil(t, renamed.Base)
+
+	renamed = &File{Name: "frame", Local: older.Local}
+	loadRecord(t, records, Location{Prefix: "final/", Directory: location.Directory + "/final"}).AttachBases(renamed)
+	require.NotNil(t, renamed.Base, "a command on the subdirectory")
 }
 
 // The working copy is the root directory, which the test only reads, because /dev is a mount point without privileges.
