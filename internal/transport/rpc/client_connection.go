@@ -195,14 +195,24 @@ func (c *clientConnection) run() {
 	c.mutex.Lock()
 	c.startMonitoring() // The monitor enforces the timeout of the dial.
 	c.mutex.Unlock()
-	s, err := c.peer.dial(c.ctx, c.class)
-	if err == nil {
-		err = c.adoptStream(s)
-	}
+	s, err := c.connectToCurrentProcess()
 	for err == nil {
 		err = c.receiveFrame(s)
 	}
 	c.fail(err)
+}
+
+func (c *clientConnection) connectToCurrentProcess() (*stream, error) {
+	for {
+		s, err := c.peer.dial(c.ctx, c.class)
+		if err == nil {
+			err = c.adoptStream(s)
+		}
+		if !errors.Is(err, errNewIncarnation) {
+			return s, err
+		}
+		s.close()
+	}
 }
 
 func (c *clientConnection) adoptStream(s *stream) error {

@@ -9,6 +9,10 @@ import (
 // errSuperseded closes a connection to a process that no longer represents its peer. That process may still run and answer.
 var errSuperseded = errors.New("the process was superseded")
 
+// errNewIncarnation also follows each plain restart, if the connection to the new process was dialed before its registration.
+// So it replaces the connection without failing a call.
+var errNewIncarnation = fmt.Errorf("%w: another process has registered for its address", errSuperseded)
+
 // PeerDirectory tells a Pool which processes no longer represent their peers.
 type PeerDirectory interface {
 	// WatchPeers returns a channel that is closed when a result of PoolConfig.Resolve or IsCertificateReplaced may have changed.
@@ -41,7 +45,10 @@ func (c *clientConnection) closeIfSuperseded() {
 	if s == nil {
 		return
 	}
-	if err := c.peer.checkProcess(s); err != nil {
+	if err := c.peer.checkProcess(s); errors.Is(err, errNewIncarnation) {
+		// The pending calls end as if the directory had changed after their replies.
+		c.drain()
+	} else if err != nil {
 		// The successor is not known to be down, so the next call dials it at once.
 		c.peer.detachConnection(c, nil)
 		c.close(c.peer.wrapError(err))
@@ -58,10 +65,10 @@ func (p *peer) checkProcess(s *stream) error {
 		return fmt.Errorf("%w: %w", errSuperseded, err)
 	case address != s.dialedAddress:
 		return fmt.Errorf("%w: the address changed from %s to %s", errSuperseded, s.dialedAddress, address)
-	case p.getIncarnation() != s.dialedIncarnation:
-		return fmt.Errorf("%w: another process has registered for %s", errSuperseded, address)
 	case p.pool.directory.IsCertificateReplaced(s.tls.ConnectionState().PeerCertificates[0]):
 		return fmt.Errorf("%w: %s has a replaced certificate", errSuperseded, address)
+	case p.getIncarnation() != s.dialedIncarnation:
+		return errNewIncarnation
 	}
 	return nil
 }
