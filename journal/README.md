@@ -3,6 +3,17 @@
 Each entry has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Entries are not rewritten, so earlier ones use earlier package names and figures.
 An entry is *current*, *superseded* by a later one, or a *record* of release 0.1.0. The [docs](../README.md#documentation) describe the product as it is.
 
+## Bug fixes
+
+These are later than the entries below, and prevail where they differ.
+
+| Entry | Content |
+|---|---|
+| [bugs](bugs.md) | One entry for each fixed bug |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes cost together |
+| [model-check-of-fixes](model-check-of-fixes.md) | The changed protocol rules in the model |
+| [unmerged-work](unmerged-work.md) | What was kept of a change that CI refused |
+
 ## Protocol and history
 
 | Entry | Decision | Status |

@@ -23,7 +23,6 @@ from pathlib import Path
 PORT_BASE = int(os.environ.get("PORT_BASE", 11000))
 BUILD_DIRECTORY = Path(tempfile.gettempdir()) / f"ostraka-bugs-{PORT_BASE}"
 IS_CONTROL = os.environ.get("CONTROL") == "1"
-PREVIOUS_RELEASE = "aea4b47"  # 0.1.0
 
 
 def require(condition: object, message: str) -> None:
@@ -57,15 +56,6 @@ def build_binary(source_directory: str | Path, package: str, name: str) -> Path:
 
 def get_binary() -> Path:
     return Path(os.environ["OSTRAKA_BINARY"]).resolve() if "OSTRAKA_BINARY" in os.environ else build_binary(".", "./cmd/ostraka", "ostraka")
-
-
-def build_previous_release() -> Path:
-    output = BUILD_DIRECTORY / f"ostraka-{PREVIOUS_RELEASE}"
-    if not output.exists():
-        with tempfile.TemporaryDirectory() as source_directory:
-            subprocess.run(f"git archive {PREVIOUS_RELEASE} | tar -x -C {source_directory}", shell=True, check=True)
-            build_binary(source_directory, "./cmd/ostraka", output.name)
-    return output
 
 
 def is_running(pid: int) -> bool:
