@@ -18,7 +18,7 @@ ALLOCATIONS = [f"project-{index:04d}" for index in range(10000)]
 GRANT_COUNT = 250
 
 
-def read_memory_mib(cluster: Cluster) -> float:
+def read_memory_mib(cluster: Cluster) -> list[int]:
     statuses = [Path(f"/proc/{cluster.get_process(f'controller-{index}')['pid']}/status").read_text() for index in range(3)]
     return [int(re.search(r"RssAnon:\s+(\d+)", status)[1]) // 1024 for status in statuses]
 

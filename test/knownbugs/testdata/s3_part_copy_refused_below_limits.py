@@ -8,10 +8,10 @@ CONTROL=1 concatenates it 5 times.
 
 import os
 
-from lib.harness import IS_CONTROL, check_promise, find_all_text, require, start_cluster
+from lib.harness import IS_CONTROL, S3Client, check_promise, find_all_text, require, start_cluster
 
 
-def concatenate_object(s3, source, copy_count, target) -> str | None:
+def concatenate_object(s3: S3Client, source: str, copy_count: int, target: str) -> str | None:
     """Return None on success, or else a description of the failure."""
     upload_id, parts = s3.create_upload(target), ""
     for number in range(1, copy_count + 1):

@@ -10,7 +10,7 @@ import json
 import os
 import time
 
-from lib.harness import IS_CONTROL, check_promise, find_all_text, require, start_cluster
+from lib.harness import IS_CONTROL, S3Client, check_promise, find_all_text, require, start_cluster
 from lib.processes import get_status
 
 FILE_SIZE = 60 << 20
@@ -18,7 +18,7 @@ RANGE_SIZE = 1024
 MAX_USED_BYTES = 100 << 20
 
 
-def copy_range(client, source, target) -> None:
+def copy_range(client: S3Client, source: str, target: str) -> None:
     upload_id = client.create_upload(target)
     headers = {"x-amz-copy-source": source, "x-amz-copy-source-range": f"bytes=0-{RANGE_SIZE - 1}"}
     status, body, _ = client.send("PUT", target, query={"partNumber": 1, "uploadId": upload_id}, headers=headers)
