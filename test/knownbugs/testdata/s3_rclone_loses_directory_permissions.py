@@ -3,7 +3,7 @@
 1. `put -r` stores a tree with an empty directory, and one of mode 0700.
 2. Fetch it with `rclone copy --links --metadata --create-empty-src-dirs`.
 
-Expected (cli.md: "stored as rclone stores it with `--links --metadata`, so each tool reads the other's trees"): the same tree.
+Expected: the same tree.
 CONTROL=1 fetches it with `get -r`.
 """
 
@@ -13,7 +13,8 @@ import subprocess
 
 from lib.harness import IS_CONTROL, check_promise, require, start_cluster
 
-require(shutil.which("rclone"), "rclone is not on PATH")
+RCLONE = shutil.which(".tools/s3-clients/bin/rclone") or shutil.which("rclone")
+require(RCLONE, "rclone is not installed")
 os.umask(0o022)
 with start_cluster() as cluster:
     root, manifest = cluster.directory.parent, cluster.read_manifest()
@@ -31,7 +32,7 @@ with start_cluster() as cluster:
     else:
         result = subprocess.run(
             [
-                "rclone",
+                RCLONE,
                 "copy",
                 "--config",
                 root / "rclone.conf",
