@@ -23,6 +23,8 @@ type groupEvidence struct {
 	incoming *api.GroupReport
 	// up has the members that answered, with or without a report on the group.
 	up cluster.SlotSet
+	// lowOnSpace has those among them that refuse new data.
+	lowOnSpace cluster.SlotSet
 }
 
 // surveyGroups asks the nodes in requests, which it completes, about groups. journal/status.md explains the two rounds.
@@ -34,13 +36,7 @@ func (c *controller) surveyGroups(
 	result := &survey{first: c.reports.collectReports(ctx, requests), groups: map[cluster.GroupID]*groupEvidence{}}
 	verifications := map[cluster.NodeID]*api.ReportRequest{}
 	for _, group := range groups {
-		evidence := &groupEvidence{group: group, incoming: result.first.findReport(group.Incoming.Node, group.ID)}
-		for slot, member := range group.Members {
-			evidence.members[slot] = result.first.findReport(member.Node, group.ID)
-			if result.first.reports[member.Node].NodeReport != nil {
-				evidence.up.Add(cluster.Slot(slot))
-			}
-		}
+		evidence := result.first.getEvidence(group)
 		result.groups[group.ID] = evidence
 		evidence.requestVerification(verifications, result.first.number)
 	}
@@ -61,6 +57,21 @@ func (c *controller) surveyGroups(
 		return nil, err
 	}
 	return result, nil
+}
+
+func (r *round) getEvidence(group *cluster.Group) *groupEvidence {
+	evidence := &groupEvidence{group: group, incoming: r.findReport(group.Incoming.Node, group.ID)}
+	for slot := range cluster.AllSlots.All() {
+		node := group.Members[slot].Node
+		evidence.members[slot] = r.findReport(node, group.ID)
+		if r.reports[node].NodeReport != nil {
+			evidence.up.Add(slot)
+		}
+		if r.reports[node].isLowOnSpace() {
+			evidence.lowOnSpace.Add(slot)
+		}
+	}
+	return evidence
 }
 
 // checkRoundsCompleted follows collectReports, which returns without the remaining reports when ctx ends, as at a shutdown.
