@@ -39,6 +39,8 @@ type Client struct {
 	workers  sync.WaitGroup
 
 	view atomic.Pointer[mapView]
+	// isLowOnSpace and isDiskHung are false except in a node.
+	isLowOnSpace, isDiskHung atomic.Bool
 	// gatewayReport is nil except in a gateway.
 	gatewayReport atomic.Pointer[GatewayReport]
 	// deltaMutex serializes applyDelta, and guards historyPosition, which is that of the last applied delta.
@@ -120,6 +122,12 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 
 // SetGatewayReport sets the report that the following heartbeats carry.
 func (c *Client) SetGatewayReport(report *GatewayReport) { c.gatewayReport.Store(report) }
+
+// SetLowOnSpace sets MapRequest.IsLowOnSpace of the following heartbeats.
+func (c *Client) SetLowOnSpace(isLow bool) { c.isLowOnSpace.Store(isLow) }
+
+// SetDiskHung sets MapRequest.IsDiskHung of the following heartbeats.
+func (c *Client) SetDiskHung(isHung bool) { c.isDiskHung.Store(isHung) }
 
 // register sends a registration, and then loads a map that includes its effects.
 func register[Request, Reply any](ctx context.Context, c *Client, endpoint Endpoint[Request, Reply], request *Request) (*Reply, error) {

@@ -48,6 +48,7 @@ func (c *Client) Refresh(ctx context.Context) error { return c.pollMap(ctx, GetM
 
 func (c *Client) newMapRequest() *MapRequest {
 	request := &MapRequest{Incarnation: c.incarnation, GatewayReport: c.gatewayReport.Load()}
+	request.IsLowOnSpace, request.IsDiskHung = c.isLowOnSpace.Load(), c.isDiskHung.Load()
 	c.deltaMutex.Lock()
 	defer c.deltaMutex.Unlock()
 	request.Latencies = c.latencies.GetRates()

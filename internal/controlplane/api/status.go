@@ -19,6 +19,8 @@ type ReportRequest struct {
 	Groups []cluster.GroupID `json:"groups,omitempty"`
 	// IsRepairOnly asks for no group.
 	IsRepairOnly bool `json:"is_repair_only,omitempty"`
+	// IncludesTails asks a first round for GroupReport.TailDigest.
+	IncludesTails bool `json:"includes_tails,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -44,6 +46,8 @@ type GroupReport struct {
 	// Digest combines the allocation ID and committed head of every replica with
 	// a committed version above 0. Members with equal histories have equal digests.
 	Digest uint64 `json:"digest,omitempty"`
+	// TailDigest, unless it is 0, combines the heads of the replicas with a tail, of which the member has every fragment.
+	TailDigest uint64 `json:"tail_digest,omitempty"`
 	// Allocations counts the replicas in Digest.
 	Allocations int `json:"allocations,omitempty"`
 	// Lagging counts the allocations in which the member knows that it is behind, or still joining.

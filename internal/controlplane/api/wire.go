@@ -75,6 +75,8 @@ type DiskPosition struct {
 	Position    uint64 `json:"position"`
 	// Serial is the controllers' change serial at the registration. It orders the incarnations of one node.
 	Serial uint64 `json:"serial,omitempty"`
+	// IsFirstDisk means that no registration of the node has had an empty or old disk since its first. Only the controllers set it.
+	IsFirstDisk bool `json:"is_first_disk,omitempty"`
 }
 
 // StartupProof is a node's claim that its disk is current.
@@ -124,6 +126,10 @@ type MapRequest struct {
 	// Incarnation is set by a node that has registered. ReportRound, the last round received, is set in its heartbeat.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	ReportRound uint64 `json:"report_round,omitempty"`
+	// IsLowOnSpace is set by a node that refuses writes that add data.
+	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
+	// IsDiskHung is set by a node whose disk has stopped completing writes.
+	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// Latencies is set in the heartbeat of a process that was not idle.
 	Latencies map[string]latency.Rates `json:"latencies,omitempty"`
 	// GatewayReport is set in a gateway's heartbeat.

@@ -73,7 +73,8 @@ func (p *Planner) selectMembers(seed *node, pool []*node, compare func(a, b *nod
 	for next := seed; len(selected) < cluster.MemberCount; next = nil {
 		if next == nil {
 			next = slices.MinFunc(pool, func(a, b *node) int {
-				if order := cmp.Or(cmp.Compare(domainUses[a.domainIndex], domainUses[b.domainIndex]), compareFalseFirst(!a.Up, !b.Up)); order != 0 {
+				domainOrder := cmp.Compare(domainUses[a.domainIndex], domainUses[b.domainIndex])
+				if order := cmp.Or(domainOrder, compareFalseFirst(!a.isAvailable(), !b.isAvailable())); order != 0 {
 					return order
 				}
 				return compare(a, b, selected)

@@ -9,6 +9,7 @@ package placement
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -39,6 +40,8 @@ type node struct {
 	allocationCount int
 	// RestrictTargets sets these.
 	isExcluded, isLowOnSpace bool
+	// AvoidNodes sets this.
+	isAvoided bool
 }
 
 type members [cluster.MemberCount]*node
@@ -68,6 +71,8 @@ type Planner struct {
 	// candidates are the groups with minDownCount members down, which no group has fewer of.
 	candidates   []*group
 	minDownCount int
+	// avoided is the last argument of AvoidNodes.
+	avoided map[cluster.NodeID]bool
 }
 
 // NewPlanner requires that nodes has every member of groups, and that capacities are positive.
@@ -107,11 +112,30 @@ func (p *Planner) addNodes(nodes []cluster.Node) {
 	}
 	for _, active := range p.nodes {
 		active.weight = float64(active.CapacityBytes) * float64(len(p.nodes)) / totalCapacity
-		if active.Up && len(p.nodes) >= cluster.MemberCount {
-			p.seeds = append(p.seeds, active)
-		}
 	}
 	p.domainCount = len(domainIndexes)
+	p.resetSeeds()
+}
+
+func (p *Planner) resetSeeds() {
+	if len(p.nodes) >= cluster.MemberCount {
+		p.seeds = slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.isAvailable() })
+	}
+}
+
+// AvoidNodes makes PlaceAllocation treat exactly the avoided nodes as if they were down.
+func (p *Planner) AvoidNodes(avoided map[cluster.NodeID]bool) {
+	if maps.Equal(avoided, p.avoided) {
+		return
+	}
+	for id, n := range p.nodesByID {
+		n.isAvoided = avoided[id]
+	}
+	p.avoided, p.minDownCount, p.candidates = avoided, cluster.MemberCount, nil
+	p.resetSeeds()
+	for _, id := range slices.Sorted(maps.Keys(p.groups)) {
+		p.addCandidate(p.groups[id])
+	}
 }
 
 // PlaceAllocation returns the group of a new allocation. If it formed that group, it also returns the group to store.
@@ -156,14 +180,18 @@ func (p *Planner) addGroup(id cluster.GroupID, groupMembers members) *group {
 			}
 		}
 	}
-	downCount := groupMembers.countDown()
+	p.addCandidate(added)
+	return added
+}
+
+func (p *Planner) addCandidate(added *group) {
+	downCount := added.members.countDown()
 	if downCount < p.minDownCount {
 		p.minDownCount, p.candidates = downCount, nil
 	}
 	if downCount == p.minDownCount {
 		p.candidates = append(p.candidates, added)
 	}
-	return added
 }
 
 // assignSlots gives the data slots, which serve most reads, to the members with the smallest share of them.
@@ -190,9 +218,9 @@ func (g *group) getAllocationLoad() (load float64) {
 	return load
 }
 
-func (n *node) isAvailable() bool { return n.Up && n.State == cluster.NodeActive }
+func (n *node) isAvailable() bool { return n.Up && n.State == cluster.NodeActive && !n.isAvoided }
 
-// countDown includes the members that are draining.
+// countDown includes the members that are draining or avoided.
 func (m *members) countDown() (count int) {
 	for _, member := range m {
 		if !member.isAvailable() {

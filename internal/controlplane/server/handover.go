@@ -139,6 +139,7 @@ func (s *membershipStep) cancelCopy(group *cluster.Group) {
 func (s *membershipStep) advanceMove(group *cluster.Group, evidence *groupEvidence, summary groupSummary) {
 	if group.Incoming.Node == 0 {
 		s.startDrainCopy(group, summary.complete)
+		s.startCopyOfStalledMember(group, evidence, summary.complete)
 		return
 	}
 	predecessor := s.view.nodes[group.Members[group.Incoming.Slot].Node]
@@ -163,12 +164,13 @@ func (t *topology) mustKeepPredecessor(group *cluster.Group, evidence *groupEvid
 	if summary.complete.Has(slot) {
 		return false
 	}
+	isCopyIncomplete := group.Joining.Has(slot) || evidence.incoming == nil || evidence.incoming.MissingFragments > 0
 	if !isDraining(t.nodes[group.Members[slot].Node]) {
-		return true
+		return isCopyIncomplete || !evidence.findStalledMembers().Has(slot)
 	}
 	// A drain must also end for a member whose reports are late, so it relies on the successor's.
 	hasLostDisk := group.Members[slot].JoinEpoch > 1
-	return hasLostDisk && (group.Joining.Has(slot) || evidence.incoming == nil || evidence.incoming.MissingFragments > 0)
+	return hasLostDisk && isCopyIncomplete
 }
 
 func countOtherVoters(group *cluster.Group, summary groupSummary) int {

@@ -20,6 +20,8 @@ type membershipStep struct {
 	// timedOut marks the groups whose handover has lasted for handoverTimeout.
 	timedOut        map[cluster.GroupID]bool
 	shouldRebalance bool
+	// full marks the nodes that are low on space. It is empty unless shouldRebalance is set.
+	full map[cluster.NodeID]bool
 	// unfit is empty unless the step has been planned once, and chose a node for a slot.
 	unfit unfitNodes
 
@@ -41,11 +43,15 @@ func (s *membershipStep) isFailed(node *cluster.Node) bool { return s.failed[nod
 
 func isDraining(node *cluster.Node) bool { return node.State == cluster.NodeDraining }
 
+func (s *membershipStep) mustLeave(node *cluster.Node) bool {
+	return s.isFailed(node) || isDraining(node)
+}
+
 func (s *membershipStep) listUnsettledGroups() (groups []*cluster.Group) {
-	mustLeave := func(node *cluster.Node) bool { return s.isFailed(node) || isDraining(node) }
+	mayLeave := func(node *cluster.Node) bool { return s.mustLeave(node) || s.full[node.ID] }
 	for _, id := range slices.Sorted(maps.Keys(s.view.groups)) {
 		group := s.view.groups[id]
-		if group.Joining != 0 || len(group.Former) > 0 || group.Incoming.Node != 0 || s.view.selectSlots(group, mustLeave) != 0 {
+		if group.Joining != 0 || len(group.Former) > 0 || group.Incoming.Node != 0 || s.view.selectSlots(group, mayLeave) != 0 {
 			groups = append(groups, group)
 		}
 	}

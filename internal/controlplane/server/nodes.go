@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -159,8 +160,10 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	getTails := sync.OnceValue(func() *round { return c.surveyTails(ctx, view, groups) })
 	for _, group := range groups {
-		if err := checkGroupSurvivesRemoval(view, evidence.groups[group.ID], name); err != nil {
+		err := checkGroupSurvivesRemoval(view, evidence.groups[group.ID], name)
+		if err != nil && !getTails().getEvidence(group).hasEqualTails() {
 			return err
 		}
 	}
@@ -183,8 +186,8 @@ func checkGroupSurvivesRemoval(view *topology, evidence *groupEvidence, name str
 	}
 	code := api.ErrInvalidArgument
 	for slot := range view.selectSlots(group, func(node *cluster.Node) bool { return node.Up }).All() {
-		// A member that is late, or has yet to verify a new epoch, may be complete at the next attempt.
-		if report := evidence.members[slot]; report == nil || report.Unverified || report.Epoch != group.Epoch {
+		// A member that is late, or has yet to verify a new epoch or to decide a batch, may be complete at the next attempt.
+		if report := evidence.members[slot]; report == nil || report.Unverified || report.Epoch != group.Epoch || report.Tentative > 0 {
 			code = api.ErrUnavailable
 		}
 	}

@@ -79,11 +79,12 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	}
 	r.failedNodes.Store(&step.failed)
 	step.timedOut = r.updateHandoverPeriods(view, now)
-	groups := step.listUnsettledGroups()
 	step.shouldRebalance = !now.Before(r.planAt)
 	if step.shouldRebalance {
-		r.planAt = now.Add(min(replanInterval, r.replaceAfter))
-	} else if len(groups) == 0 {
+		r.planAt, step.full = now.Add(min(replanInterval, r.replaceAfter)), r.overview.listFullNodes()
+	}
+	groups := step.listUnsettledGroups()
+	if len(groups) == 0 && !step.shouldRebalance {
 		return nil
 	}
 	var err error

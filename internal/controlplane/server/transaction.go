@@ -21,6 +21,8 @@ type transaction struct {
 	byteCount int
 	// planner is nil until it is needed, and again after a node changes.
 	planner *placement.Planner
+	// fullNodes are those that new allocations avoid.
+	fullNodes map[cluster.NodeID]bool
 
 	names       overlay[string, nameRecord]
 	nodes       overlay[cluster.NodeID, cluster.Node]
@@ -160,6 +162,7 @@ func (t *transaction) getPlanner() *placement.Planner {
 		t.planner = newPlanner(t.nodes.scan(t.base.nodes), slices.Values(groups), t.base.countAllocations)
 		t.planner.SkipGroupIDs(t.header.LastGroupID)
 	}
+	t.planner.AvoidNodes(t.fullNodes)
 	return t.planner
 }
 

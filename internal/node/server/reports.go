@@ -72,6 +72,9 @@ func (s *server) takeBaseline(request *api.ReportRequest) (reports []api.GroupRe
 		baselines[baseline.Group] = baseline
 		report := makeGroupReport(baseline.Summarize(nil))
 		report.Active = baseline.ListActive()
+		if request.IncludesTails {
+			report.TailDigest = s.node.GetRepairer().ComputeTailDigest(baseline)
+		}
 		report.Copy = makeCopyReport(s.node.GetCopyProgress(baseline.Group))
 		reports = append(reports, report)
 	}

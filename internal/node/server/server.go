@@ -132,6 +132,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { serveErrors <- rpcServer.Serve(listener) })
 	workers.Go(func() { s.followMap(ctx) })
 	workers.Go(func() { s.reportPositions(ctx) })
+	workers.Go(func() { s.reportSpace(ctx) })
 	workers.Go(func() { s.runErasures(ctx) })
 	workers.Go(func() { s.probeDisk(ctx) })
 	workers.Go(func() { s.followCatalog(ctx) })

@@ -1,0 +1,35 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func TestEqualTailsNeedSixMembersWithOneHistoryAndAllFragments(t *testing.T) {
+	for name, modify := range map[string]func(*api.GroupReport){
+		"equal":          func(*api.GroupReport) {},
+		"other tail":     func(r *api.GroupReport) { r.TailDigest = 2 },
+		"other history":  func(r *api.GroupReport) { r.Digest = 2 },
+		"missing":        func(r *api.GroupReport) { r.MissingFragments = 1 },
+		"lagging":        func(r *api.GroupReport) { r.Lagging = 1 },
+		"unverified":     func(r *api.GroupReport) { r.Unverified = true },
+		"volatile":       func(r *api.GroupReport) { r.IsVolatile = true },
+		"other epoch":    func(r *api.GroupReport) { r.Epoch = 2 },
+		"running upload": func(r *api.GroupReport) { r.IncompleteStaging.Add(5) },
+	} {
+		step, evidence := newStep()
+		require.False(t, evidence.hasEqualTails(), "TailDigest=0 proves nothing")
+		for _, report := range evidence.members {
+			report.Tentative, report.TailDigest = 1, 1
+		}
+		for slot := range cluster.Slot(4) {
+			step.stopMember(slot, false)
+		}
+		modify(evidence.members[9])
+		require.Equal(t, name == "equal", evidence.hasEqualTails(), name)
+	}
+}

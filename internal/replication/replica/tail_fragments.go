@@ -1,0 +1,18 @@
+package replica
+
+// HasAllFragments reports whether the member has its fragments of the committed history and of the tail.
+// It scans the keys of each staged blob that the tail names.
+func (r *Replica) HasAllFragments() bool {
+	for _, entry := range r.tail {
+		if entry.withoutFragments {
+			return false
+		}
+		inline := makeBlobSet(entry.batch.InlineBlobs)
+		for _, blob := range entry.effects.Named {
+			if !inline.hasBlob(blob.ID) && r.countAbsentFragments(&transaction{store: r.store}, blob) > 0 {
+				return false
+			}
+		}
+	}
+	return r.header.MissingFragments == 0
+}

@@ -1,0 +1,20 @@
+# New allocations and rebuilds stayed on full nodes while others were empty
+
+Found by an independent test of space, by a model (`space_new_allocations_use_full_nodes`, `space_replacement_stalls_on_small_node`).
+
+**Symptom.** With 10 full and 10 empty nodes, new allocations refused their first save. A rebuild that had filled a small spare never ended, even after a
+large one joined, so its group stayed at nine fragments.
+
+**Cause.** The placement of allocations knew only capacities and counts. A slot left its member only for a drain, a failure or the balance of those counts.
+
+**Fix.** A node's heartbeat says whether it is low on space. The placement of a new allocation treats such a node like one that is down. A member that lacks
+both fragments and space hands its slot to a node with space, if six other members are complete. The handover waits until the successor has every fragment,
+and the predecessor keeps its own until all ten members are complete.
+
+**Tests.** `TestNewAllocationsAvoidNodesWhileTheyAreFull`, `TestRebuildLeavesANodeThatIsTooSmall`, `TestSlotMovesOnlyIfItsMemberLacksBothFragmentsAndSpace`,
+`TestStalledMemberHandsOverOnlyToACompleteSuccessor`.
+
+**Cost.** One optional JSON field, and one timer event a second on each node. The leader surveys the groups of full nodes every 10 s.
+
+**Open.** A full member that lacks nothing keeps its slot. So a large allocation still blocks the saves of those that share four of its nodes
+(`space_large_allocation_blocks_others`). Only balancing by bytes, a new feature, would end that. The spread over failure domains also ranks above free space.
