@@ -115,6 +115,12 @@ func (c *catalogCopy) addEntry(entry api.CatalogEntry) {
 	c.store.Write([]kv.Mutation{encodeCatalogEntry(entry)})
 }
 
+// storeEntry calls done once the entry is durable, also if an earlier call has written it. The sync covers the group's record too.
+func (c *catalogCopy) storeEntry(entry api.CatalogEntry, done func()) {
+	c.addEntry(entry)
+	c.store.AfterSync(c.store.Write(nil), done)
+}
+
 // eraseGroup follows the erasure of the group's replicas.
 func (c *catalogCopy) eraseGroup(group cluster.GroupID) {
 	c.updateGroup(group, func(entries map[cluster.AllocationID]api.CatalogEntry) { clear(entries) })

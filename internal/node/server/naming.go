@@ -23,14 +23,13 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		return
 	}
 	id, client := request.Allocation, s.server.control
-	// The reply waits for no sync. The store keeps writes in order, so the sync of the first save covers the name.
 	storeName := func() {
 		if client.GetCachedRights(s.peer, id).IsUser {
 			reply(wire.StatusDenied)
 			return
 		}
-		s.server.catalog.addEntry(api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}})
-		reply(wire.StatusOK)
+		entry := api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}}
+		s.server.catalog.storeEntry(entry, func() { reply(wire.StatusOK) })
 	}
 	if s.HasCachedGrant(id, wire.AccessWrite) && !s.server.node.HasLeft(id.Group) {
 		s.server.diskQueue(node.PriorityForeground, storeName)
