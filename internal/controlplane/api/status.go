@@ -21,6 +21,8 @@ type ReportRequest struct {
 	IsRepairOnly bool `json:"is_repair_only,omitempty"`
 	// IncludesTails asks a first round for GroupReport.TailDigest.
 	IncludesTails bool `json:"includes_tails,omitempty"`
+	// StoresWitness makes the node write its Witness before the sync of the report.
+	StoresWitness bool `json:"stores_witness,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
