@@ -141,6 +141,8 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 	case *wire.FetchHistory:
 		request.OldestVersion = sender.GetRights(request.Allocation).OldestVersion
 		return n.serveFetchHistory(sender, request, responder, a)
+	case *wire.RelayHistory:
+		return n.serveRelayHistory(request, sender.GetRights(request.Allocation), responder)
 	case *wire.Inspect:
 		return n.serveInspect(request, responder, a)
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -15,7 +16,7 @@ func TestCoordinatorRelaysHistoryToMemberWithoutPeers(t *testing.T) {
 	allocation := c.CreateAllocation()
 	c.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return from.IsNode() && from.ID != to }
 	c.KillNodes(1, 2, 3)
-	for range 20 {
+	for range 2*wire.MaxRelayedBatches + 20 {
 		c.NewClient(allocation).Put("missed", "content")
 	}
 	c.RestartNodes(1, 2, 3)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -57,9 +56,6 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	for i, entry := range entries {
 		request.Batches[i] = entry.makePayload(slot, m.refusesFragments && entry.batch.Version <= t.certifiable)
 		entry.delivery.acceptCount++
-	}
-	if relayed := m.takeRelayedBatches(entries[0].batch.Version); relayed != nil {
-		request.Batches = slices.Concat(relayed, request.Batches)
 	}
 	m.sent, m.certificateSent, m.commitSent = t.head.Version, t.certifiable, t.decided.Version
 	m.callCount++

@@ -90,9 +90,9 @@ type memberProgress struct {
 	isBehind       bool
 	catchUpVersion uint64
 	caughtUpAt     time.Duration
-	// relay is nil unless the coordinator collects history for the member, which it begins no earlier than relayAt.
-	relay   *historyRelay
-	relayAt time.Duration
+	// isRelaying is set during a historyRelay to the member, which begins no earlier than relayAt.
+	isRelaying bool
+	relayAt    time.Duration
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }

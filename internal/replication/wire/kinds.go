@@ -21,6 +21,7 @@ const (
 	KindCheckStripes   Kind = 12
 	KindNameAllocation Kind = 13
 	KindReportStaging  Kind = 14
+	KindRelayHistory   Kind = 15
 
 	KindCompare         Kind = 32
 	KindAnnounce        Kind = 33
@@ -58,6 +59,7 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindCheckStripes:   describe[CheckStripes, CheckStripesReply]("check_stripes", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindNameAllocation: describe[NameAllocation, StatusReply]("name_allocation", ServiceCatalog, AccessWrite, CategoryUnmeasured),
 	KindReportStaging:  describe[ReportStaging, StatusReply]("report_staging", ServiceReplica, AccessWrite, CategoryUnmeasured),
+	KindRelayHistory:   describe[RelayHistory, StatusReply]("relay_history", ServiceReplica, AccessWrite, CategoryUnmeasured),
 
 	KindCompare:         describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindAnnounce:        describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),
