@@ -100,20 +100,28 @@ func makeLogRecord(entry *history.LogEntry) LogRecord {
 }
 
 func makeLogOperation(operation *history.Operation, result *history.Result) LogOperation {
+	changes := operation.Changes
+	if changes[0].Kind == history.ChangeCompleteUpload && changes[len(changes)-1].IsForConflictMarker() {
+		changes = changes[:1]
+	}
 	logged := LogOperation{
-		Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(operation.Changes)),
+		Author: operation.Author, Result: "applied", FileCount: int(result.FileCount), Changes: make([]LogChange, len(changes)),
 	}
 	if result.Duplicate {
 		logged.Result = "duplicate"
 	} else if result.Status != history.StatusOK {
 		logged.Result = result.Status.String()
 	}
-	for index := range operation.Changes {
-		change := &operation.Changes[index]
+	for index := range changes {
+		change := &changes[index]
 		logged.Changes[index] = LogChange{Kind: change.Kind.String(), Path: change.Path, Source: change.Source, Size: change.Content.Size}
 		switch change.Kind {
 		case history.ChangeRestore, history.ChangeRestorePrefix:
 			logged.Changes[index].ToVersion = new(change.Version)
+		case history.ChangeCreateUpload:
+			if change.IsForConflictMarker() {
+				logged.Changes[index].Kind = "mark-upload-conflict"
+			}
 		case history.ChangeSettings:
 			logged.Changes[index].Settings = new(SettingsUpdate(change.Settings))
 		}

@@ -91,6 +91,9 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 		err = c.checkHiddenConflict(ctx, m)
 	}
 	if err == nil {
+		err = c.checkPrunedDeletions(ctx, m)
+	}
+	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)
 	}
 	if errors.Is(err, ErrAllocationNotFound) {

@@ -45,10 +45,12 @@ func listSupersededPaths(reader kv.Reader, keys keyBuilder, version uint64) (pat
 
 // FindIdleUpload returns the change that aborts an upload which has not changed above version, unless it changes first.
 func FindIdleUpload(reader kv.Reader, allocation cluster.AllocationID, version uint64) (Change, bool) {
-	for key, value := range kv.ScanPrefix(reader, keyBuilder{allocation}.makeUploadPrefix("")) {
-		if decodeUploadRecord(value).version <= version {
-			upload := cluster.ParseUniqueKey(key[len(key)-cluster.UniqueKeyLength:])
-			return Change{Kind: ChangeAbortUpload, Path: parseEscapedPath(key, cluster.UniqueKeyLength), Upload: upload, Version: version}, true
+	keys := keyBuilder{allocation}
+	for key, value := range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
+		path, upload := parseUploadKey(key)
+		marksOpenUpload := isConflictMarker(upload) && reader.Get(keys.makeUploadKey(path, toggleMarkerBit(upload))) != nil
+		if decodeUploadRecord(value).version <= version && !marksOpenUpload {
+			return Change{Kind: ChangeAbortUpload, Path: path, Upload: upload, Version: version}, true
 		}
 	}
 	return Change{}, false

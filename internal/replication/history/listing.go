@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
 )
@@ -143,21 +142,21 @@ func (c *uploadCursor) seekPath(path string) {
 }
 
 func (c *uploadCursor) readEntry() (entry Upload, path string, size int, found bool) {
-	if !c.valid {
-		return Upload{}, "", 0, false
+	for c.valid {
+		key, value := c.iterator.Key(), c.iterator.Value()
+		entry, size = *decodeUpload(key, value), len(key)+len(value)
+		c.valid = c.iterator.Next()
+		if !isConflictMarker(entry.ID) {
+			return entry, entry.Path, size, true
+		}
 	}
-	key, value := c.iterator.Key(), c.iterator.Value()
-	entry, size = *decodeUpload(key, value), len(key)+len(value)
-	c.valid = c.iterator.Next()
-	return entry, entry.Path, size, true
+	return Upload{}, "", 0, false
 }
 
 func decodeUpload(key, value []byte) *Upload {
 	record := decodeUploadRecord(value)
-	return &Upload{
-		Path: parseEscapedPath(key, cluster.UniqueKeyLength), ID: cluster.ParseUniqueKey(key[len(key)-cluster.UniqueKeyLength:]),
-		Time: record.time, Author: record.author, Attributes: record.attributes,
-	}
+	path, id := parseUploadKey(key)
+	return &Upload{Path: path, ID: id, Time: record.time, Author: record.author, Attributes: record.attributes}
 }
 
 func (q *queryContext) listUploads() {
