@@ -108,3 +108,26 @@ type Store interface {
 	// for the disk. So do the reads of its iterators and snapshots. Use it inside TryCached.
 	GetCachedView() Store
 }
+
+// DirectReader is a Store whose ReadFragment may be answered by a cache that hides damage on the disk.
+type DirectReader interface {
+	// ReadFragmentFromDisk is ReadFragment without that cache. If it finds damage, ReadFragment then finds it too.
+	ReadFragmentFromDisk(key []byte) ([]byte, error)
+}
+
+// GetDirectView returns store, with DirectReader.ReadFragmentFromDisk as its ReadFragment if it has that method.
+func GetDirectView(store Store) Store {
+	if reader, hasCache := store.(DirectReader); hasCache {
+		return directView{store, reader}
+	}
+	return store
+}
+
+type directView struct {
+	Store
+	reader DirectReader
+}
+
+func (v directView) ReadFragment(key []byte) ([]byte, error) {
+	return v.reader.ReadFragmentFromDisk(key)
+}

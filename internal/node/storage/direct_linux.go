@@ -65,3 +65,31 @@ func writeDirect(file vfs.File, data []byte, offset int64) (length int, err erro
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
 	return length, err
 }
+
+// readDirect fills data past the page cache, and leaves file unusable for other reads. It returns errors.ErrUnsupported without direct I/O.
+func readDirect(file vfs.File, data []byte, offset int64) error {
+	buffer, err := acquireDirectBuffer()
+	if err != nil {
+		return errors.ErrUnsupported
+	}
+	defer directBuffers.Put(buffer)
+	start := int(offset % directAlignment)
+	end := start + len(data)
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	if err != nil || end > directBufferSize {
+		return errors.ErrUnsupported
+	}
+	alignedEnd := (end + directAlignment - 1) / directAlignment * directAlignment
+	length, err := file.ReadAt(buffer.data[:alignedEnd], offset-int64(start))
+	if errors.Is(err, unix.EINVAL) {
+		return errors.ErrUnsupported
+	}
+	if length < end {
+		return err
+	}
+	copy(data, buffer.data[start:end])
+	return nil
+}
+
+// evictCachedPages covers the whole file, because the kernel keeps a large folio that a range covers only in part.
+func evictCachedPages(file vfs.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
