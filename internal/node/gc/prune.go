@@ -170,6 +170,11 @@ func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPru
 	if group, _ := c.findMembership(request.Allocation.Group); group == nil || group.Epoch != request.Epoch {
 		return reply, position
 	}
+	isUnchecked := c.repairer.ExpediteFirstCheck(request.Allocation)
+	if isUnchecked {
+		// With an absent reference count, the prune would release a blob that another file shares.
+		return reply, position
+	}
 	c.repairer.CatchUpForPrune(request.Allocation)
 	var snapshot kv.Snapshot
 	var horizon uint64

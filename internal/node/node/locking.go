@@ -154,5 +154,8 @@ func (n *Node) unlockReplica(entry *cacheEntry) {
 		entry.summary = summary
 		n.repairer.ObserveReplica(entry.allocation, &entry.summary)
 	}
+	if entry.replica.IsTruncated() {
+		n.repairer.ObserveTruncation(entry.allocation)
+	}
 	entry.mutex.Unlock()
 }

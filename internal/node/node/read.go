@@ -37,6 +37,9 @@ func (n *Node) finishParkedRead(entry *cacheEntry, read pendingRead) {
 
 // finishRead completes the reply from the locked replica. If it returns false, a worker does that and sends it.
 func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFinished bool) {
+	if read.request.WithAnswer && read.reply.Status == wire.StatusOK && n.repairer.ExpediteFirstCheck(entry.allocation) {
+		read.reply.Status = wire.StatusNotReady
+	}
 	if read.request.WithAnswer && read.reply.Status == wire.StatusOK && read.request.Query.ScansOldFiles(&entry.replica.GetHeader().State) {
 		n.serveVersionedListing(read)
 		return false

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -24,6 +25,8 @@ type truncationSet struct {
 	mutex sync.Mutex
 	// isTruncated is false for a replica that awaits its first check.
 	isTruncated map[cluster.AllocationID]bool
+	// mayHaveUnchecked spares each read the mutex.
+	mayHaveUnchecked atomic.Bool
 }
 
 func (s *truncationSet) findEntry(allocation cluster.AllocationID) (isTruncated, isFound bool) {
@@ -48,6 +51,7 @@ func (r *Repairer) loadUncheckedReplicas() {
 	for allocation, header := range replica.ScanReplicas(r.Store, 0) {
 		if Summarize(header).Committed.Version > 0 {
 			r.truncations.isTruncated[allocation] = false
+			r.truncations.mayHaveUnchecked.Store(true)
 		}
 	}
 }
@@ -55,6 +59,7 @@ func (r *Repairer) loadUncheckedReplicas() {
 // storeCompletenessMarker requires the mutex of truncations.
 func (r *Repairer) storeCompletenessMarker() {
 	if len(r.truncations.isTruncated) == 0 {
+		r.truncations.mayHaveUnchecked.Store(false)
 		r.Store.Write([]kv.Mutation{{Key: completenessKey, Value: []byte{1}}})
 	}
 }
@@ -73,6 +78,15 @@ func (r *Repairer) recordCompleteness(allocation cluster.AllocationID, isComplet
 	}
 }
 
+// ObserveTruncation schedules the replacement of a truncated replica, which must be locked.
+func (r *Repairer) ObserveTruncation(allocation cluster.AllocationID) {
+	if !r.IsTruncated(allocation) {
+		r.Logger.Error("the replica has absent or wrong keys, and is replaced by a snapshot", "allocation", allocation)
+		r.recordCompleteness(allocation, false)
+		r.truncationRepairs.add(allocation, 0)
+	}
+}
+
 // checkCompleteness reads all keys of the replica without its lock, and schedules the replacement of a truncated one.
 func (r *Repairer) checkCompleteness(allocation cluster.AllocationID) {
 	var snapshot *replica.Snapshot
@@ -83,35 +97,38 @@ func (r *Repairer) checkCompleteness(allocation cluster.AllocationID) {
 	err := snapshot.CheckCompleteness()
 	snapshot.Close()
 	r.replicas.WithReplica(allocation, func(locked *replica.Replica) {
-		locked.SetTruncated(err != nil)
+		locked.SetTruncated(err != nil || locked.IsTruncated())
 		r.recordCompleteness(allocation, !locked.IsTruncated())
 	})
 	if err != nil {
 		r.Logger.Error("the replica lacks keys, and is replaced by a snapshot", "allocation", allocation, "error", err)
-		r.completenessChecks.add(allocation, 0)
+		r.truncationRepairs.add(allocation, 0)
 	}
 }
 
-// runCompletenessCheck ends once the replica is known to be complete.
+// runCompletenessCheck has its own queue, because reads wait for it, and a repair may wait for a peer.
 func (r *Repairer) runCompletenessCheck(allocation cluster.AllocationID, done func(outcome)) {
-	group, _ := r.findMembership(allocation.Group)
-	isTruncated, isListed := r.truncations.findEntry(allocation)
-	switch {
-	case group == nil || !isListed:
-		done(outcomeFinished)
-	case !isTruncated:
+	if isTruncated, isListed := r.truncations.findEntry(allocation); isListed && !isTruncated {
 		r.checkCompleteness(allocation)
-		done(outcomeFinished)
-	default:
-		// The keys stay until a snapshot is confirmed, because the other members may be truncated too.
-		r.requestSnapshot(allocation, snapshotRequest{isUrgent: true, waiters: []func(bool){func(isInstalled bool) {
-			if isInstalled {
-				done(outcomeFinished)
-			} else {
-				r.discardTruncatedState(allocation, group, func() { done(outcomeFailed) })
-			}
-		}}})
 	}
+	done(outcomeFinished)
+}
+
+// runTruncationRepair ends once a snapshot has replaced the replica.
+func (r *Repairer) runTruncationRepair(allocation cluster.AllocationID, done func(outcome)) {
+	group, _ := r.findMembership(allocation.Group)
+	if group == nil || !r.IsTruncated(allocation) {
+		done(outcomeFinished)
+		return
+	}
+	// The keys stay until a snapshot is confirmed, because the other members may be truncated too.
+	r.requestSnapshot(allocation, snapshotRequest{isUrgent: true, waiters: []func(bool){func(isInstalled bool) {
+		if isInstalled {
+			done(outcomeFinished)
+		} else {
+			r.discardTruncatedState(allocation, group, func() { done(outcomeFailed) })
+		}
+	}}})
 }
 
 // discardTruncatedState is for a busy allocation, in which the replica is ahead of each snapshot when that arrives.
@@ -139,4 +156,9 @@ func (r *Repairer) requireCompleteness(allocation cluster.AllocationID) bool {
 		r.completenessChecks.add(allocation, urgent)
 	}
 	return !isListed
+}
+
+// ExpediteFirstCheck reports whether the replica awaits its first check, which then runs next. It may be called with the replica locked.
+func (r *Repairer) ExpediteFirstCheck(allocation cluster.AllocationID) (isUnchecked bool) {
+	return r.truncations.mayHaveUnchecked.Load() && !r.requireCompleteness(allocation) && !r.IsTruncated(allocation)
 }

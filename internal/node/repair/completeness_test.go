@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -114,4 +116,55 @@ func TestSnapshotKeepsTheRecordsOfDamagedFragments(t *testing.T) {
 	c.RestartNodes(10)
 	c.RequireConverged(time.Minute)
 	client.RequireFragments(9, blob, []byte("content"))
+}
+
+func TestBatchThatNeedsAnAbsentKeyReplacesTheReplica(t *testing.T) {
+	for _, space := range []kv.Space{kv.SpaceOld, kv.SpaceHistory} {
+		t.Run(string(space), func(t *testing.T) {
+			c, client := startCluster(t)
+			writeEveryKeyKind(c, client)
+			truncateSpace(c, space, 1, 2)
+			c.Nodes[2].Store.Sync()
+			// Member 1 gets the batch in an Accept, and member 2 in a catch-up.
+			c.KillNodes(2)
+			client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 100}))
+			c.RestartNodes(2)
+			c.RequireConverged(time.Minute)
+			require.Equal(t, readReplicatedKeys(c, 10), readReplicatedKeys(c, 1))
+			require.Equal(t, readReplicatedKeys(c, 10), readReplicatedKeys(c, 2))
+		})
+	}
+}
+
+func TestQueryThatNeedsAnAbsentRecordReplacesTheReplica(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	truncateSpace(c, kv.SpaceHistory, 1)
+	request, reply := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryLog}, WithAnswer: true}, &wire.ReadReply{}
+	require.NoError(t, client.CallNode(1, request, reply))
+	require.Equal(t, wire.StatusNotReady, reply.Status)
+	c.RequireConverged(time.Minute)
+	require.Equal(t, readReplicatedKeys(c, 10), readReplicatedKeys(c, 1))
+}
+
+// replyRecorder is a node.Responder for a request that precedes all timers of the node.
+type replyRecorder struct{ reply codec.Value }
+
+func (r *replyRecorder) Reply(reply codec.Value) { r.reply = reply }
+func (*replyRecorder) Fail(error)                {}
+
+func TestUncheckedReplicaAnswersNoReadAndPermitsNoPrune(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	truncateSpace(c, kv.SpaceFile, 1)
+	upgradeNodes(c, 1)
+	member, recorder := c.Nodes[1].Node, new(replyRecorder)
+	read := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "z"}, WithAnswer: true}
+	member.Handle(client.Process, read.GetKind(), codec.Encode(read), recorder)
+	require.Equal(t, wire.StatusNotReady, recorder.reply.(*wire.ReadReply).Status)
+
+	collector := gc.New(member.GetRepairer().Config, gc.Options{}, member, member.GetRepairer())
+	collector.Serve(&wire.CheckPrune{Allocation: client.Allocation, Epoch: 1, Version: 2}, recorder.Reply)
+	c.Nodes[1].Store.Sync()
+	require.Zero(t, recorder.reply.(*wire.CheckPruneReply).MaxHorizon)
 }

@@ -32,6 +32,7 @@ func (r *Repairer) installGates() {
 	r.admissions.gate = &gate{throttle: r.throttle, isPaused: func() bool { return false }, mustYield: r.mustAdmissionYield}
 	r.rebuilds.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.catchUps.hasReadyTask, hasResources: r.hasBudget}
 	r.rebuilds.getPriority = r.getRebuildPriority
+	r.contentComparisons.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasRepairBacklog}
 	r.scrubber.tasks.gate = &gate{throttle: r.throttle, isPaused: r.isPaused.Load, mustYield: r.hasRepairBacklog}
 }
 

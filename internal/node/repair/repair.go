@@ -108,6 +108,8 @@ type Repairer struct {
 	// node has caught up, and if the node does lag, its digest shows that.
 	hintedComparisons  *queue[cluster.GroupID]
 	completenessChecks *queue[cluster.AllocationID]
+	truncationRepairs  *queue[cluster.AllocationID]
+	contentComparisons *queue[cluster.AllocationID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
 	mutex            sync.Mutex
@@ -153,6 +155,8 @@ func New(config Config, replicas Replicas) *Repairer {
 	r.audits = newQueue(env, auditConcurrency, maxBackoff, r.runAudit)
 	r.damageSearches = newQueue(env, 1, maxBackoff, r.runDamageSearch)
 	r.completenessChecks = newQueue(env, 1, maxBackoff, r.runCompletenessCheck)
+	r.truncationRepairs = newQueue(env, 1, maxBackoff, r.runTruncationRepair)
+	r.contentComparisons = newQueue(env, contentComparisonConcurrency, maxBackoff, r.runContentComparison)
 	r.releases = newQueue(env, auditConcurrency, maxBackoff, r.runRelease)
 	r.scrubber.tasks = newQueue(env, 1, maxBackoff, r.runScrub)
 	r.installGates()
@@ -222,7 +226,9 @@ func (r *Repairer) isStarted(group *cluster.Group) bool {
 }
 
 func (r *Repairer) resumeWork(entry *inventoryEntry) {
-	if _, isListed := r.truncations.findEntry(entry.allocation); isListed {
+	if isTruncated, isListed := r.truncations.findEntry(entry.allocation); isTruncated {
+		r.truncationRepairs.add(entry.allocation, 0)
+	} else if isListed {
 		r.completenessChecks.add(entry.allocation, 0)
 	}
 	if entry.isInstalling {

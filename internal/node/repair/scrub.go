@@ -191,6 +191,6 @@ func (r *Repairer) isScrubAwaitingRepair() bool {
 		return !r.rebuilds.hasTask(allocation) || r.isStalled(allocation)
 	})
 	// Work moves through these queues in this order.
-	return r.comparisons.countProgressingTasks()+r.audits.countProgressingTasks()+r.completenessChecks.countProgressingTasks()+
-		r.installations.countProgressingTasks()+len(s.incomplete) > 0
+	return r.comparisons.countProgressingTasks()+r.audits.countProgressingTasks()+r.contentComparisons.countProgressingTasks()+
+		r.truncationRepairs.countProgressingTasks()+r.installations.countProgressingTasks()+len(s.incomplete) > 0
 }

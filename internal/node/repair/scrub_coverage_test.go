@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -116,4 +117,21 @@ func TestScrubAwaitsItsRepairsAfterARestart(t *testing.T) {
 	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return !repairer.GetScrubStatus().IsRunning }))
 	require.EqualValues(t, 1, repairer.GetScrubStatus().DamagedCount)
 	require.NotNil(t, c.Nodes[1].Store.Get(key))
+}
+
+// cachingStore returns intact fragments until a read passes its cache.
+type cachingStore struct{ *memstore.Store }
+
+func (s cachingStore) ReadFragmentFromDisk(key []byte) ([]byte, error) {
+	s.CorruptFragment(key)
+	return s.ReadFragment(key)
+}
+
+func TestScrubReadsPastTheCache(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.RequireConverged(time.Second)
+	getRepairer(c, 1).Store = cachingStore{c.Nodes[1].Store}
+	require.EqualValues(t, 1, runScrub(t, c, 1, 1).DamagedCount)
+	client.RequireFragments(0, client.GetBlob("file"), []byte("content"))
 }

@@ -67,6 +67,7 @@ func (s *scrubStep) scrubAllocation() bool {
 	s.slot, s.cost = slot, s.cost+messageCost
 	if s.cursor.key == nil {
 		s.repairer.checkCompleteness(s.cursor.allocation)
+		s.repairer.contentComparisons.add(s.cursor.allocation, 0)
 	}
 	for reference := range history.ScanReferences(s.view, s.cursor.allocation, s.cursor.key) {
 		if !bytes.Equal(reference.Key, s.cursor.key) {
@@ -98,7 +99,7 @@ func (s *scrubStep) scrubExtents(extents []history.Extent) bool {
 func (s *scrubStep) scrubFragment(blob history.Blob) {
 	r, allocation := s.repairer, s.cursor.allocation
 	address := wire.FragmentAddress{Blob: blob.ID, Stripe: s.cursor.stripe, Slot: s.slot}
-	fragment, err := replica.ReadFragment(r.Store, allocation, address)
+	fragment, err := replica.ReadFragment(kv.GetDirectView(r.Store), allocation, address)
 	s.cost += readCost + time.Duration(len(fragment))*byteCost
 	if errors.Is(err, kv.ErrFragmentAbsent) && replica.IsBlobMissing(r.Store, allocation, blob.ID) {
 		return

@@ -19,12 +19,17 @@ func computePageDigest(reply *wire.FetchSnapshotReply) uint64 {
 // serveFetchPageDigest does not wait for the throttle, because the source of the page has.
 func (r *Repairer) serveFetchPageDigest(request *wire.FetchPageDigest) *wire.FetchDigestReply {
 	isCommitted := r.inventory.getEntry(request.Allocation).version >= request.Version
-	if !r.snapshots.hasSnapshot(request.Transfer) {
-		r.openSnapshot(request.Allocation, request.Transfer)
-	}
-	page := r.snapshots.readPage(request.Transfer, request.After, func(snapshot *replica.Snapshot) bool {
+	page := r.readTransferPage(request, func(snapshot *replica.Snapshot) bool {
 		return isCommitted && snapshot.AdvanceTo(request.Version, r.Store)
 	})
 	r.throttle.recordCost(roleSource, messageCost+getPageCost(page))
 	return &wire.FetchDigestReply{Status: page.Status, Digest: computePageDigest(page)}
+}
+
+// readTransferPage is snapshotSource.readPage for the snapshot of request.Transfer, which it opens if necessary.
+func (r *Repairer) readTransferPage(request *wire.FetchPageDigest, prepare func(*replica.Snapshot) bool) *wire.FetchSnapshotReply {
+	if !r.snapshots.hasSnapshot(request.Transfer) {
+		r.openSnapshot(request.Allocation, request.Transfer)
+	}
+	return r.snapshots.readPage(request.Transfer, request.After, prepare)
 }

@@ -82,7 +82,9 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 // findLaggingAllocations reads the installations twice, because work moves between them and the catch-ups in both directions.
 func (r *Repairer) findLaggingAllocations() map[cluster.AllocationID]bool {
 	lagging := map[cluster.AllocationID]bool{}
-	queues := []*queue[cluster.AllocationID]{r.completenessChecks, r.installations, r.catchUps, r.urgentCatchUps, r.installations}
+	queues := []*queue[cluster.AllocationID]{
+		r.completenessChecks, r.truncationRepairs, r.installations, r.catchUps, r.urgentCatchUps, r.installations,
+	}
 	for _, tasks := range queues {
 		for _, allocation := range tasks.listKeys() {
 			lagging[allocation] = true

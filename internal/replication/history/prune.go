@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -78,7 +79,11 @@ func (a *applier) pruneChunk(encoded []byte) {
 	decodeStored(encoded, &chunk)
 	for _, path := range chunk {
 		key := a.keys.makeOldFileKey(path, a.state.Horizon)
-		a.releaseExtents(decodeFile(a.getValue(key)).Extents)
+		file := decodeFile(a.getValue(key))
+		if file == nil {
+			panic(fmt.Errorf("%w: allocation %s lacks a file that version %d superseded", errKeyAbsent, a.keys.allocation, a.state.Horizon))
+		}
+		a.releaseExtents(file.Extents)
 		a.setValue(key, nil)
 	}
 }

@@ -60,7 +60,7 @@ func LoadRecord(reader kv.Reader, allocation cluster.AllocationID, version uint6
 func mustLoadRecord(reader kv.Reader, allocation cluster.AllocationID, version uint64) *Record {
 	record, found := LoadRecord(reader, allocation, version)
 	if !found {
-		panic(fmt.Sprintf("history: allocation %s lacks the retained record of version %d", allocation, version))
+		panic(fmt.Errorf("%w: allocation %s lacks the retained record of version %d", errKeyAbsent, allocation, version))
 	}
 	return record
 }

@@ -99,7 +99,12 @@ func (r *Replica) answerQuery(query *history.Query) *history.Answer {
 	if r.isTruncated && (query.Kind != history.QueryFile || query.AtVersion) {
 		return nil
 	}
-	answer := history.AnswerQuery(r.store, r.allocation, &r.header.State, query)
+	var answer *history.Answer
+	isComplete := history.TryEvaluation(func() { answer = history.AnswerQuery(r.store, r.allocation, &r.header.State, query) })
+	if !isComplete {
+		r.isTruncated = true
+		return nil
+	}
 	if r.isTruncated && answer.Status != history.StatusOK {
 		return nil
 	}

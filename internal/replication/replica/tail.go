@@ -51,6 +51,25 @@ func (r *Replica) evaluateBatch(batch *history.SealedBatch) *tailEntry {
 	return &r.tail[len(r.tail)-1]
 }
 
+// tryExtendTail is extendTailWithinBudget for an empty t. If a batch needs a key that the
+// replica lacks, the replica returns to its last write, and counts as truncated.
+func (r *Replica) tryExtendTail(t *transaction, isRefusable bool, extend func()) wire.Status {
+	fits := false
+	isComplete := history.TryEvaluation(func() { fits = r.extendTailWithinBudget(t, isRefusable, extend) })
+	switch {
+	case fits:
+		return wire.StatusOK
+	case isComplete:
+		return wire.StatusNoSpace
+	}
+	promised := r.header.Promised
+	r.header, r.tail, r.isTruncated = Header{Slot: r.header.Slot}, nil, true
+	*t = transaction{store: t.store}
+	r.loadState()
+	r.header.Promised = promised
+	return wire.StatusNotReady
+}
+
 // mergeBatch makes batch part of the tail. Its parent must be in the history,
 // and its version above the committed one. A tail that agrees stays.
 func (r *Replica) mergeBatch(t *transaction, batch *history.SealedBatch) *tailEntry {

@@ -66,13 +66,13 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	}
 	if reply.Status == wire.StatusOK {
 		reply.Outcomes = make([]history.Outcome, len(batches))
-		fits := r.extendTailWithinBudget(t, r.hasRefusableBatch(request, batches, needsSpace), func() {
+		reply.Status = r.tryExtendTail(t, r.hasRefusableBatch(request, batches, needsSpace), func() {
 			for i, batch := range batches {
 				reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
 			}
 		})
-		if !fits {
-			reply.Status, reply.Outcomes = wire.StatusNoSpace, nil
+		if reply.Status != wire.StatusOK {
+			reply.Outcomes = nil
 		}
 	}
 	if reply.Status == wire.StatusOK {
@@ -234,8 +234,9 @@ func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
 		}
 		t := r.beginTransaction()
 		isRefusable := needsSpace(batch) && !r.hasBatch(batch.GetHead())
-		if !r.extendTailWithinBudget(t, isRefusable, func() { r.mergeBatch(t, batch) }) {
-			return fmt.Errorf("%w: version %d of allocation %v does not fit", wire.ErrNoSpace, batch.Version, r.allocation)
+		status := r.tryExtendTail(t, isRefusable, func() { r.mergeBatch(t, batch) })
+		if status != wire.StatusOK {
+			return fmt.Errorf("apply version %d of allocation %v: %w", batch.Version, r.allocation, wire.GetReplyError(status, nil))
 		}
 		r.commitTail(t, batch.GetHead())
 		r.writeTransaction(t)

@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	contentComparisonConcurrency = 2
+	// maxPageAttempts ends the comparison of a replica whose peers are not at its version. The next scrub repeats it.
+	maxPageAttempts = 3
+	// commitPropagationDelay lets the members of a busy allocation commit a version that one of them has.
+	commitPropagationDelay = 50 * time.Millisecond
+)
+
+// contentComparison compares the stored keys of a replica with those of its peers, page by page, as the witnesses of a snapshot do.
+// It finds a key that has changed without a checksum error, which the state digest does not cover.
+type contentComparison struct {
+	repairer *Repairer
+	// peers[0] is asked for each page, and the others only if it disagrees.
+	peers        []cluster.SlotHolder
+	request      wire.FetchPageDigest
+	isDisputed   bool
+	attemptCount int
+	done         func(outcome)
+}
+
+func (r *Repairer) runContentComparison(allocation cluster.AllocationID, done func(outcome)) {
+	group, _ := r.findMembership(allocation.Group)
+	if group == nil || r.inventory.getEntry(allocation).version == 0 {
+		done(outcomeFinished)
+		return
+	}
+	peers := r.listPeers(group)
+	firstIndex := r.Environment.Random() % uint64(len(peers))
+	c := &contentComparison{repairer: r, peers: r.sortByHealth(slices.Concat(peers[firstIndex:], peers[:firstIndex])), done: done}
+	c.request = wire.FetchPageDigest{Allocation: allocation, Transfer: r.Environment.IDs.NewID()}
+	c.comparePage()
+}
+
+// comparePage uses the latest version for a repeated attempt, because a peer can advance its snapshot, but not rewind it.
+func (c *contentComparison) comparePage() {
+	r, request, isRepeated := c.repairer, c.request, c.attemptCount > 0
+	c.attemptCount++
+	latestVersion := r.inventory.getEntry(request.Allocation).version
+	page := r.readTransferPage(&request, func(snapshot *replica.Snapshot) bool {
+		return !isRepeated || snapshot.AdvanceTo(max(latestVersion, snapshot.State.Head.Version), r.Store)
+	})
+	if page.Status != wire.StatusOK || page.State.Deleted {
+		c.finishComparison()
+		return
+	}
+	request.Version = page.State.Head.Version
+	peers := c.peers[:1]
+	if c.isDisputed {
+		peers = c.peers
+	}
+	r.throttle.recordCost(roleTarget, messageCost+getPageCost(page))
+	delay := r.throttle.getDelay(roleTarget)
+	if isRepeated {
+		delay = max(delay, commitPropagationDelay)
+	}
+	r.Environment.Clock.AfterFunc(delay, func() {
+		r.pollDigests(peers, &request, cluster.MemberCount, func(holders digestHolders) { c.handleDigests(page, holders) })
+	})
+}
+
+// handleDigests replaces the replica only if no peer has its page, and a write quorum has one other page.
+func (c *contentComparison) handleDigests(page *wire.FetchSnapshotReply, holders digestHolders) {
+	agreeing, majorityCount := holders[computePageDigest(page)], 0
+	for _, slots := range holders {
+		majorityCount = max(majorityCount, slots.Count())
+	}
+	delay := time.Duration(0)
+	switch {
+	case agreeing != 0 && !isLastPage(page):
+		index := slices.IndexFunc(c.peers, func(peer cluster.SlotHolder) bool { return agreeing.Has(peer.Slot) })
+		c.peers[0], c.peers[index] = c.peers[index], c.peers[0]
+		c.request.After, c.isDisputed, c.attemptCount = page.Page[len(page.Page)-1].Key, false, 0
+	case agreeing == 0 && majorityCount >= cluster.WriteQuorum:
+		c.replaceReplica(page.State.Head.Version)
+		c.finishComparison()
+		return
+	case agreeing == 0 && majorityCount > 0 && !c.isDisputed:
+		c.isDisputed, c.attemptCount = true, 0
+	case agreeing == 0 && c.attemptCount < maxPageAttempts:
+		delay = commitPropagationDelay
+	default:
+		c.finishComparison()
+		return
+	}
+	// The next page may wait for the disk, so it leaves the connection's reader.
+	c.repairer.Environment.Clock.AfterFunc(delay, c.comparePage)
+}
+
+// replaceReplica treats the replica as truncated, so it keeps its keys until other members have confirmed their replacement.
+func (c *contentComparison) replaceReplica(version uint64) {
+	r, allocation := c.repairer, c.request.Allocation
+	r.Logger.Error("the replica's content differs from that of the other members", "allocation", allocation, "version", version)
+	r.replicas.WithReplica(allocation, func(locked *replica.Replica) { locked.SetTruncated(true) })
+}
+
+func (c *contentComparison) finishComparison() {
+	snapshots := &c.repairer.snapshots
+	snapshots.mutex.Lock()
+	snapshots.closeSnapshot(c.request.Transfer)
+	snapshots.mutex.Unlock()
+	c.done(outcomeFinished)
+}
