@@ -33,6 +33,10 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"modes":          checkPermissionsReachPartialCopies,
 		"own-upload":     checkOwnUploadIsNoConflict,
 		"waiting":        checkWaitingDownloadReadsTheLatestVersion,
+		"restored":       checkCopiedSubdirectoryRevertsNothing,
+		"regenerated":    checkRegeneratedSubdirectoryIsAnEdit,
+		"unsaved-undo":   checkUndoAfterUnsavedRecordIsKept,
+		"unsaved-first":  checkDownloadWithoutRecordHasBases,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

@@ -214,14 +214,17 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	}
 	local = resolveLocalTarget(local, remotePath)
 	directory, name := splitLocalPath(local)
-	_, statErr := os.Stat(local)
+	kind := createdLocalFile
+	if _, err := os.Stat(local); err == nil {
+		kind = replacedLocalFile
+	}
 	written, err := replaceFileIn(directory, name, metadata, download)
 	progress.stop()
 	if err != nil {
 		return err
 	}
 	if isCurrent {
-		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, statErr == nil)
+		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind)
 		reportUnsavedRecord(progress, local, err)
 	}
 	return printResult(command, info, func(output io.Writer) {

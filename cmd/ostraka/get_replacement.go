@@ -90,7 +90,7 @@ func (d *treeDownload) publishStagedFiles(fileType fs.FileMode) {
 		if err == nil {
 			updateChangeTime(d.root, staged.Name, staged.written)
 			staged.Local, staged.written = staged.written, nil
-			d.record.SetBase(staged.File)
+			d.recordDownload(staged.File)
 		}
 		d.group.recordResult(fileType, staged.Stored.Size, d.classifyLocalError(staged.File, err))
 	}

@@ -50,6 +50,7 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 	}
 	d.deleteBasesOfAbsentFiles(files)
 	d.record.DeleteAbsentBases(files)
+	d.beginTransfers(files, d.record.BeginDownload)
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (d *treeDownload) fetchFile(ctx context.Context, file *workingcopy.File) er
 	written, err := d.downloadFile(ctx, file, file.Name)
 	if err == nil {
 		file.Local = written
-		d.record.SetBase(file)
+		d.recordDownload(file)
 	}
 	return err
 }

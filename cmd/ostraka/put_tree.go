@@ -39,12 +39,7 @@ func (u *treeUpload) putTree(ctx context.Context) error {
 		u.previewFiles(files, "store")
 		return nil
 	}
-	for _, file := range files {
-		if file.Action == workingcopy.Transfer {
-			u.record.BeginUpload(file)
-		}
-	}
-	u.saveRecord()
+	u.beginTransfers(files, u.record.BeginUpload)
 	if !u.isAtomic {
 		return u.writeFiles(ctx, files)
 	}
@@ -290,6 +285,6 @@ func (u *treeUpload) recordWrite(file *workingcopy.File, version uint64) {
 		u.record.DeleteBase(file)
 		return
 	}
-	file.Stored.Version = version
+	file.Stored.Version, file.IsUploaded = version, true
 	u.record.SetBase(file)
 }

@@ -48,7 +48,7 @@ func renameIfUnchanged(root *os.Root, source, target string, expected *workingco
 	case errors.Is(err, fs.ErrExist):
 		return errLocalEdit
 	case errors.Is(err, errors.ErrUnsupported):
-		return root.Rename(source, target)
+		return replaceWithoutExchange(root, source, target, expected)
 	default:
 		return err
 	}
@@ -70,6 +70,49 @@ func exchangeIfUnchanged(root *os.Root, source, target string, expected *working
 		return errLocalEdit
 	}
 	// A further save or a deletion came between the two exchanges.
+	return keepDisplacedFile(root, source, target)
+}
+
+// replaceWithoutExchange is renameIfUnchanged for NFS and others. It moves target away before it checks it, so target is briefly absent.
+func replaceWithoutExchange(root *os.Root, source, target string, expected *workingcopy.Local) error {
+	if expected == nil {
+		return renameIfAbsent(root, source, target)
+	}
+	displacedName := path.Join(path.Dir(target), makeTemporaryName())
+	err := root.Rename(target, displacedName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return renameIfAbsent(root, source, target)
+	}
+	if err != nil {
+		return err
+	}
+	err = errLocalEdit
+	if isUnchangedByRename(root, displacedName, expected) {
+		err = renameIfAbsent(root, source, target)
+	}
+	if err == nil {
+		return root.Remove(displacedName)
+	}
+	if renameIfAbsent(root, displacedName, target) != nil {
+		return keepDisplacedFile(root, displacedName, target)
+	}
+	return err
+}
+
+// renameIfAbsent returns errLocalEdit if target exists. Only on a filesystem without hard links is that check a separate step.
+func renameIfAbsent(root *os.Root, source, target string) error {
+	switch err := root.Link(source, target); {
+	case err == nil:
+		return root.Remove(source)
+	case errors.Is(err, fs.ErrExist): // The kernel looks up target before it asks the filesystem for a link.
+		return errLocalEdit
+	default:
+		return root.Rename(source, target)
+	}
+}
+
+// keepDisplacedFile gives source, which may have a save of target, a name that no command removes or skips.
+func keepDisplacedFile(root *os.Root, source, target string) error {
 	keptName := path.Join(path.Dir(target), "ostraka-conflict-"+rand.Text())
 	if err := root.Rename(source, keptName); err != nil {
 		return err

@@ -10,6 +10,11 @@ import (
 )
 
 func TestRenameKeepsASaveAfterTheCheck(t *testing.T) {
+	t.Run("exchange", func(t *testing.T) { checkRenameKeepsSave(t, renameIfUnchanged) })
+	t.Run("no-exchange", func(t *testing.T) { checkRenameKeepsSave(t, replaceWithoutExchange) })
+}
+
+func checkRenameKeepsSave(t *testing.T, renameFile func(*os.Root, string, string, *workingcopy.Local) error) {
 	root, err := os.OpenRoot(t.TempDir())
 	require.NoError(t, err)
 	defer root.Close()
@@ -28,10 +33,12 @@ func TestRenameKeepsASaveAfterTheCheck(t *testing.T) {
 	checked := writeFile("file", "old")
 	saved := writeFile("file", "later save")
 	for _, expected := range []*workingcopy.Local{checked, nil} {
-		require.ErrorIs(t, renameIfUnchanged(root, "temporary", "file", expected), errLocalEdit)
+		require.ErrorIs(t, renameFile(root, "temporary", "file", expected), errLocalEdit)
 		requireContent("later save")
 	}
-	require.NoError(t, renameIfUnchanged(root, "temporary", "file", saved))
+	require.NoError(t, renameFile(root, "temporary", "file", saved))
 	requireContent("download")
-	require.NoFileExists(t, root.Name()+"/temporary")
+	entries, err := os.ReadDir(root.Name())
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

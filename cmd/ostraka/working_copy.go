@@ -46,6 +46,9 @@ type workingCopy struct {
 	saveMutex sync.Mutex
 	// saveErr is why the record cannot be saved.
 	saveErr error
+
+	downloadMutex sync.Mutex
+	downloads     []*workingcopy.File
 }
 
 func (w *workingCopy) addFlags(command *cobra.Command, forceUsage string) {
@@ -101,6 +104,11 @@ func (w *workingCopy) useRecord(ctx context.Context, use func() error) error {
 	err := use()
 	stopSaving()
 	syncErr := w.record.EndLocalWrites(w.hasLocalWrites && (w.saveErr != nil || w.isLocalEdit))
+	if w.saveErr != nil && syncErr == nil && !w.isLocalEdit {
+		for _, file := range w.downloads {
+			w.record.SaveBaseInFile(file)
+		}
+	}
 	if !errors.Is(w.saveErr, workingcopy.ErrNotDurable) {
 		reportUnsavedRecord(w.group.progress, w.directory, w.saveErr)
 	}
@@ -114,6 +122,35 @@ func (w *workingCopy) saveRecord() {
 	if w.saveErr == nil && !w.isDryRun && !w.isLocalEdit {
 		w.saveErr = w.record.Save()
 	}
+}
+
+// beginTransfers notes which Bases the transfers will outdate, in case the command cannot record their results.
+func (w *workingCopy) beginTransfers(files []*workingcopy.File, beginTransfer func(*workingcopy.File)) {
+	var replacements []*workingcopy.File
+	for _, file := range files {
+		if file.Action == workingcopy.Transfer && file.Base != nil && !file.Type.IsDir() {
+			beginTransfer(file)
+			replacements = append(replacements, file)
+		}
+	}
+	// The first save of a new download must follow its first write: see Record.takeUpdates.
+	if len(replacements) > 0 || w.policy.IsUpload {
+		w.saveRecord()
+	}
+	w.saveMutex.Lock()
+	defer w.saveMutex.Unlock()
+	if w.saveErr != nil {
+		for _, file := range replacements {
+			w.record.MarkOutdatedBase(file)
+		}
+	}
+}
+
+func (w *workingCopy) recordDownload(file *workingcopy.File) {
+	w.record.SetBase(file)
+	w.downloadMutex.Lock()
+	defer w.downloadMutex.Unlock()
+	w.downloads = append(w.downloads, file)
 }
 
 // startSaving saves the record periodically. stop saves it a last time.
@@ -201,6 +238,9 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 	switch file.Action {
 	case workingcopy.Conflict:
 		w.group.reportConflict(local, describeConflict(file))
+		if file.IsRestoredContent() {
+			w.record.DeleteBase(file) // A later edit of this file would still lack the stored changes.
+		}
 	case workingcopy.Blocked:
 		w.group.skipEntry(local, "a name in its path is a directory on one side only; --force on a parent directory replaces it")
 	case workingcopy.Adopt, workingcopy.Ignore:
@@ -225,6 +265,8 @@ func describeConflict(file *workingcopy.File) string {
 		return "it was changed locally, and deleted or replaced in the allocation"
 	case file.Base == nil:
 		return "the two sides differ, and there is no record of which one changed"
+	case file.IsRestoredContent():
+		return "its directory was created again, and it may be an older copy of the stored file"
 	default:
 		return "it was changed locally and in the allocation"
 	}

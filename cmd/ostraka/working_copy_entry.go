@@ -111,17 +111,26 @@ func isLinkEntry(ctx context.Context, allocation *client.Allocation, local, remo
 	}
 }
 
+// singleTransfer is what a command without -r has done.
+type singleTransfer uint8
+
+const (
+	uploadedFile singleTransfer = iota
+	createdLocalFile
+	// replacedLocalFile has kept the permissions of the previous file.
+	replacedLocalFile
+)
+
 // recordSingleFile follows a get or put without -r. If a working copy pairs the two files, it records that they are equal.
-// keepsMode means that local has the permissions of the file that a download replaced.
 func recordSingleFile(
-	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, keepsMode bool,
+	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, kind singleTransfer,
 ) error {
 	w, err := findWorkingCopy(ctx, allocation, localPath, info.Path)
 	if w == nil || !decodeMetadata(info).mode.IsRegular() {
 		return err
 	}
 	file := w.newStoredFile(info)
-	w.record.AttachBases(file)
+	file.Base = w.record.GetBase(file)
 	// With the new Base, no get -r would fetch permissions that have changed in the allocation.
 	if file.Base != nil && file.Stored.HasMode && file.Stored.Mode != file.Base.StoredMode && file.Stored.Mode != local.Mode {
 		if err := os.Chmod(localPath, file.Stored.Mode); err != nil {
@@ -129,16 +138,19 @@ func recordSingleFile(
 		}
 		local.Mode = file.Stored.Mode
 	}
-	if keepsMode && file.Base != nil && (!file.Stored.HasMode || file.Stored.Mode != local.Mode) {
+	if kind == replacedLocalFile && file.Base != nil && (!file.Stored.HasMode || file.Stored.Mode != local.Mode) {
 		local.Mode = file.Base.Local.Mode // A local chmod remains an edit.
 	}
 	// A download that a power loss undid would differ from the new Base, and be uploaded as an edit.
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {
 		return err
 	}
-	file.Local = local
+	file.Local, file.IsUploaded = local, kind == uploadedFile
 	w.record.SetBase(file)
-	return w.record.Save()
+	if err = w.record.Save(); err != nil {
+		w.record.MarkOutdatedBase(file)
+	}
+	return err
 }
 
 func syncLocalPath(local string) error {
@@ -151,7 +163,7 @@ func syncLocalPath(local string) error {
 
 func reportUnsavedRecord(progress *progressBar, local string, err error) {
 	if err != nil {
-		progress.printMessage("the record of %s was not saved, so the next change of a transferred file is a conflict; "+
+		progress.printMessage("the record of %s was not saved, so the next change of a transferred file can be a conflict; "+
 			"XDG_STATE_HOME must be a writable directory: %v", local, err)
 	}
 }

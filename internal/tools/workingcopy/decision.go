@@ -47,6 +47,9 @@ const (
 
 // NeedsDigest reports whether DecideFile depends on f.Local.Digest. Without it, the local file counts as edited.
 func (p Policy) NeedsDigest(f *File) bool {
+	if f.mayRevertFetchedChange() {
+		return true
+	}
 	if !p.isLocalContentUncertain(f) || f.Base.Local.Digest == (Digest{}) {
 		return false
 	}
@@ -105,6 +108,8 @@ func (p Policy) classifyLocal(f *File) change {
 	case f.Local == nil || f.Base == nil || f.Local.Size != f.Base.Local.Size || f.Local.Mode != f.Base.Local.Mode:
 		return edited
 	case p.isLocalContentUncertain(f) && !hasBaseContent(f):
+		return edited
+	case f.Base.MayBeOutdated && f.Stored != nil && classifyStored(f) == edited && hasChangedStat(f):
 		return edited
 	case f.Local.ModTime != f.Base.Local.ModTime:
 		return touched
@@ -241,6 +246,8 @@ func (p Policy) decideWithBase(f *File) Action {
 	case source == edited && destination == edited && isContentEqual && hasEqualMode(f):
 		return Adopt
 	case source == edited && destination == edited:
+		return Conflict
+	case p.classifyLocal(f) == edited && f.IsRestoredContent():
 		return Conflict
 	case destination == edited:
 		return Keep

@@ -4,7 +4,8 @@
 // Base has changed. A change is transferred only to a side that has not changed, so no transfer destroys an edit.
 // A Base stays true when it is outdated: both sides then seem changed, and their contents are compared.
 // Therefore the record is written after the transfer, and an update that a crash loses destroys no content.
-// The exception is a side that returns to the content of an outdated Base: see Record.BeginUpload and File.HasIntermediateEdit.
+// The exception is a side that returns to the content of an outdated Base: see Record.BeginUpload, Base.MayBeOutdated
+// and File.HasIntermediateEdit.
 // Without a Base, different content is a conflict.
 package workingcopy
 
@@ -95,6 +96,12 @@ type Base struct {
 	// ETag is empty if it is unknown.
 	ETag       string
 	StoredMode fs.FileMode
+	// MayBeOutdated means that a later transfer may be unrecorded, so a local file with this content can be an undo.
+	MayBeOutdated bool
+	// HasFetchedChange means that another writer has created or changed the file since the working copy's first command.
+	HasFetchedChange bool
+	// EarlierDigests identifies the content of the previous Bases, oldest first.
+	EarlierDigests string
 }
 
 // Comparison is the result of reading a file's content on both sides.
@@ -124,6 +131,12 @@ type File struct {
 	Action Action
 	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.
 	ReplacedName string
+	// IsUploaded means that this command has written Stored.
+	IsUploaded bool
+	// isInRecreatedDirectory means that Base was recorded in an earlier directory than that of Local, which are both not nil.
+	isInRecreatedDirectory bool
+	// isInCopiedDirectory means that a file in that directory has a preserved time.
+	isInCopiedDirectory bool
 }
 
 // MakeBase returns the Base for a file whose two sides have the same content.

@@ -48,6 +48,7 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 		return nil
 	}
 	bases, isUnchanged := map[string]*Base{}, map[string]bool{}
+	hasRecordedFile := map[string]bool{}
 	var hasOlderFile bool
 	var lastChangeTime int64
 	for key, value := range scanPrefix(bucket.Cursor(), r.prefix+r.name) {
@@ -58,12 +59,15 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 		if err := codec.Decode(bytes.Clone(value), &base); err != nil {
 			return fmt.Errorf("key %q: %w", key, err)
 		}
-		bases[key], r.migratedKeys = &base.Base, append(r.migratedKeys, key)
+		bases[key] = &base.Base
 		lastChangeTime = max(lastChangeTime, base.Local.ChangeTime)
 		if info, err := os.Lstat(r.getLocalPath(key)); err == nil && !info.IsDir() {
 			local := NewLocal(info)
 			if local.HasSameStat(&base.Local) {
 				isUnchanged[key] = true
+			}
+			for parent := range IterateParents(key) {
+				hasRecordedFile[parent+"/"] = hasRecordedFile[parent+"/"] || local.Inode == base.Local.Inode
 			}
 			hasOlderFile = hasOlderFile || local.isOlderFile(&base.Local)
 		}
@@ -71,11 +75,28 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 	hasExisted := len(isUnchanged) > 0 || r.scopes[r.prefix].birthTime <= lastChangeTime
 	isSameDirectory := hasExisted && !hasOlderFile
 	for key, base := range bases {
+		if isSameDirectory && r.mayBeUnmounted(key, hasRecordedFile) {
+			continue // A later command migrates it, if the disk returns.
+		}
+		r.migratedKeys = append(r.migratedKeys, key)
 		if r.bases[key] == nil && (isSameDirectory || isUnchanged[key]) {
 			r.importBase(key, base)
 		}
 	}
 	return nil
+}
+
+// mayBeUnmounted reports whether key is absent from a subdirectory that has none of its recorded files, as a mount point without its disk.
+// The first format does not tell that from a deletion.
+func (r *Record) mayBeUnmounted(key string, hasRecordedFile map[string]bool) bool {
+	if hasRecordedFile[getDirectoryKey(key)] {
+		return false
+	}
+	if _, err := os.Lstat(r.getLocalPath(key)); err == nil {
+		return false
+	}
+	directory := r.findExistingDirectory(getDirectoryKey(key))
+	return directory.key != r.scopes[r.prefix].key && !hasRecordedFile[directory.key]
 }
 
 func deleteMigratedKeys(transaction *bbolt.Tx, keys []string) error {

@@ -68,6 +68,11 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 func (b *Base) Code(c *codec.Codec) {
 	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
 	codec.Int(c, &b.Local.ModTime.Seconds)
+	if c.HasTrailingFields(b.MayBeOutdated || b.HasFetchedChange || b.EarlierDigests != "") {
+		c.Bool(&b.MayBeOutdated)
+		c.Bool(&b.HasFetchedChange)
+		c.String(&b.EarlierDigests)
+	}
 }
 
 func (b *Base) codeFields(c *codec.Codec, modTimeNanoseconds *int64) {
@@ -161,6 +166,9 @@ func (r *Record) makeKey(f *File) string {
 	return r.prefix + f.Name + keySuffixes[f.Type]
 }
 
+// GetBase returns the Base that Load read for f, or nil.
+func (r *Record) GetBase(f *File) *Base { return r.bases[r.makeKey(f)] }
+
 // AttachBases sets the Base of each file, and binds the file to the mount that has its path now.
 // A subdirectory that an older one has replaced loses the Bases of its older files, and of those that it lacks.
 func (r *Record) AttachBases(files ...*File) {
@@ -168,25 +176,26 @@ func (r *Record) AttachBases(files ...*File) {
 	defer r.mutex.Unlock()
 	isReplaced := map[string]bool{}
 	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
+	// A file that is recorded under another name was moved within the working copy, which is an edit.
+	isMoved := func(f *File) bool { return slices.Contains(getChangeTimes()[f.Local.Inode], f.Local.ChangeTime) }
 	for _, f := range files {
 		key := r.makeKey(f)
 		r.findScope(key)
 		f.Base = r.bases[key]
+		r.applyUnrecordedTransfers(f)
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
-		// A file that is recorded under another name was moved within the working copy, which is an edit.
-		if isOlder && !slices.Contains(getChangeTimes()[f.Local.Inode], f.Local.ChangeTime) {
+		if isOlder && !isMoved(f) {
 			f.Base, r.updates[key], isReplaced[getDirectoryKey(key)] = nil, nil, true
 		}
 	}
+	isRecreated := r.markRecreatedDirectories(files, isMoved, isReplaced)
 	for _, f := range files {
 		if f.Base == nil || f.Local != nil {
 			continue
 		}
-		key := r.makeKey(f)
-		for parent := range IterateParents(key) {
-			if isReplaced[parent+"/"] {
-				f.Base, r.updates[key] = nil, nil
-			}
+		// A copy without preserved times looks like a regenerated directory. Neither shows that the user deleted another writer's file.
+		if key := r.makeKey(f); isBelowAny(key, isReplaced) || (f.Base.HasFetchedChange && isBelowAny(key, isRecreated)) {
+			f.Base, r.updates[key] = nil, nil
 		}
 	}
 }
@@ -228,7 +237,14 @@ func (r *Record) FindDirectories() map[string]bool {
 
 // SetBase records that both sides of f have the same content. Like DeleteBase, it may run concurrently, also with Save.
 func (r *Record) SetBase(f *File) {
-	if base := f.MakeBase(); f.Base == nil || base != *f.Base {
+	base := f.MakeBase()
+	base.HasFetchedChange = !f.IsUploaded && (r.isTracked || len(r.bases) > 0)
+	if previous := f.Base; previous != nil && (previous.Version == base.Version || previous.Local.Digest == base.Local.Digest) {
+		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange, previous.EarlierDigests
+	} else if previous != nil {
+		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange || !f.IsUploaded, previous.appendEarlierDigest()
+	}
+	if f.Base == nil || base != *f.Base {
 		r.addUpdate(r.makeKey(f), codec.Encode(&base))
 	}
 }
@@ -241,6 +257,12 @@ func (r *Record) BeginUpload(f *File) {
 		base.Local.Digest = Digest{}
 		r.addUpdate(r.makeKey(f), codec.Encode(&base))
 	}
+}
+
+// BeginDownload is BeginUpload for a file with a Base. It keeps the digest, which the next download needs if this one fails.
+func (r *Record) BeginDownload(f *File) {
+	f.Base.MayBeOutdated = true
+	r.addUpdate(r.makeKey(f), codec.Encode(f.Base))
 }
 
 // DeleteBase records that f exists on neither side.

@@ -185,3 +185,34 @@ func TestSubdirectoryIsMigratedIntoItsWorkingCopy(t *testing.T) {
 	record := loadRecord(t, records, Location{Prefix: "project/sub/", Directory: location.Directory + "/sub"})
 	require.Equal(t, "/project/", record.scopes[record.prefix].key)
 }
+
+func TestRecordOfTheFirstFormatDeletesNothingBelowAMountPoint(t *testing.T) {
+	records, location, record := loadUnscopedRecord(t)
+	require.NoError(t, os.Mkdir(location.Directory+"/sub", 0o700))
+	record.scopes[record.prefix].birthTime = 1
+	require.NoError(t, runTransaction(record.path, false, record.migrateBases))
+	require.Nil(t, findFile(record, "sub/scene", 0).Base)
+	require.NotNil(t, findFile(record, "link", fs.ModeSymlink).Base)
+	require.NoError(t, record.Save())
+	require.False(t, hasBase(t, records, location, "sub/scene"))
+	require.NoError(t, runTransaction(record.path, false, func(transaction *bbolt.Tx) error {
+		require.NotNil(t, transaction.Bucket(unscopedBucket).Get([]byte("/project/sub/scene")), "the Base for the return of the disk")
+		return nil
+	}))
+}
+
+func TestUndoAfterAKilledDownloadIsAnEdit(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	saveBase(t, records, location, "file")
+	record := loadRecord(t, records, location)
+	record.BeginDownload(findFile(record, "file", 0))
+	require.NoError(t, record.Save())
+
+	for changeTimeOffset, expected := range []Action{Transfer, Conflict} {
+		f := makeSyncedFile("file", 2)
+		f.Stored.ETag = "fetched"
+		f.Local.ChangeTime += int64(changeTimeOffset)
+		loadRecord(t, records, location).AttachBases(f)
+		require.Equal(t, expected, Policy{}.DecideFile(f))
+	}
+}

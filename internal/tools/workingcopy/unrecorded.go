@@ -1,0 +1,94 @@
+package workingcopy
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
+)
+
+// A command that cannot save its record leaves these extended attributes in the working copy.
+const (
+	// outdatedAttribute is on a directory. The Bases of its files may be outdated if their ChangeTime is at most this decimal value.
+	outdatedAttribute = "user.ostraka.outdated"
+	// baseAttribute is on a fetched file, and has its Base.
+	baseAttribute    = "user.ostraka.base"
+	maxAttributeSize = 1024
+)
+
+func readAttribute(path, name string) ([]byte, error) {
+	value := make([]byte, maxAttributeSize)
+	size, err := unix.Lgetxattr(path, name, value)
+	return value[:max(size, 0)], err
+}
+
+// readOutdatedTime returns the outdatedAttribute of directory, or 0 if it has none.
+func readOutdatedTime(directory string) (changeTime int64, isSupported bool) {
+	value, err := readAttribute(directory, outdatedAttribute)
+	changeTime, _ = strconv.ParseInt(string(value), 10, 64)
+	return changeTime, !errors.Is(err, errors.ErrUnsupported)
+}
+
+// MarkOutdatedBase replaces BeginUpload and BeginDownload if the record cannot be saved.
+func (r *Record) MarkOutdatedBase(f *File) {
+	if f.Base == nil {
+		return
+	}
+	directory := r.getLocalPath(getDirectoryKey(r.makeKey(f)))
+	if outdatedTime, _ := readOutdatedTime(directory); outdatedTime < f.Base.Local.ChangeTime {
+		// The command reports that the record was not saved. A refusal of the transfer would leave an edit without a second copy.
+		_ = unix.Lsetxattr(directory, outdatedAttribute, strconv.AppendInt(nil, f.Base.Local.ChangeTime, 10), 0)
+	}
+}
+
+// makeAttributePrefix binds a baseAttribute to one pair of a local and a stored path, because a rename or a copy carries it along.
+func (r *Record) makeAttributePrefix(key string) []byte {
+	return fmt.Appendf(nil, "%016x:", xxh3.HashString(filepath.Base(r.path)+key))
+}
+
+// SaveBaseInFile replaces SetBase if the record cannot be saved. f must be a download that is on the disk.
+func (r *Record) SaveBaseInFile(f *File) {
+	key, base := r.makeKey(f), f.MakeBase()
+	value := base64.StdEncoding.AppendEncode(r.makeAttributePrefix(key), codec.Encode(&base))
+	_ = unix.Lsetxattr(r.getLocalPath(key), baseAttribute, value, 0) // Without it, the next change of f is a conflict.
+}
+
+// readBaseInFile returns nil unless SaveBaseInFile has written a Base for key.
+func (r *Record) readBaseInFile(key string) *Base {
+	value, _ := readAttribute(r.getLocalPath(key), baseAttribute)
+	text, hasPrefix := bytes.CutPrefix(value, r.makeAttributePrefix(key))
+	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	var base Base
+	if !hasPrefix || err != nil || codec.Decode(encoded, &base) != nil {
+		return nil
+	}
+	return &base
+}
+
+// applyUnrecordedTransfers corrects f.Base by the extended attributes.
+func (r *Record) applyUnrecordedTransfers(f *File) {
+	if f.Local == nil || f.Stored == nil || f.Type.IsDir() {
+		return
+	}
+	if f.Base != nil && (!hasChangedStat(f) || f.Base.Version == f.Stored.Version) {
+		return
+	}
+	key := r.makeKey(f)
+	// With the old modification time, a new change time is no sign of an undo: the attribute itself sets that, and so can a mount.
+	if base := r.readBaseInFile(key); base != nil && (f.Base == nil || f.Base.Local.ChangeTime < base.Local.ChangeTime) {
+		f.Base, base.MayBeOutdated = base, base.Local.ModTime != f.Local.ModTime
+		r.updates[key] = codec.Encode(base)
+	} else if f.Base != nil {
+		outdatedTime, isSupported := readOutdatedTime(r.getLocalPath(getDirectoryKey(key)))
+		isMarked := outdatedTime != 0 && f.Base.Local.ChangeTime <= outdatedTime
+		cannotBeMarked := !isSupported && f.Base.Local.ModTime != f.Local.ModTime
+		f.Base.MayBeOutdated = f.Base.MayBeOutdated || isMarked || cannotBeMarked
+	}
+}

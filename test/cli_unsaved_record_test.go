@@ -1,0 +1,88 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func checkCopiedSubdirectoryRevertsNothing(p *copyPair) {
+	for _, flags := range []string{"-Rp", "-R"} {
+		backup := p.TempDir() + "/sub"
+		require.NoError(p, exec.Command("cp", flags, p.second+"/sub", backup).Run())
+		p.writeFile(p.first, "sub/c", flags)
+		p.writeFile(p.first, "sub/new"+flags, flags)
+		p.put(0, p.first)
+		p.get(0, p.second)
+		require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), exec.Command("cp", flags, backup, p.second+"/sub").Run()))
+		p.put(exitConflict, p.second, "--delete")
+		p.writeFile(p.second, "sub/c", "edit of the backup")
+		p.put(exitConflict, p.second, "--delete")
+		p.requireStored(readTree(p.T, p.first))
+		p.get(0, p.second, "--force")
+	}
+}
+
+func checkRegeneratedSubdirectoryIsAnEdit(p *copyPair) {
+	p.writeFile(p.second, "sub/obsolete", "output")
+	p.put(0, p.second)
+	p.writeFile(p.first, "sub/c", "c1")
+	p.put(0, p.first)
+	p.get(0, p.second)
+	require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), os.Mkdir(p.second+"/sub", 0o755)))
+	p.writeFile(p.second, "sub/c", "c2")
+	p.put(0, p.second, "--delete")
+	p.requireStored(map[string]string{"a": "a0", "b": "b0", "sub/c": "c2"})
+}
+
+// runWithState runs a command on the records in stateDirectory. Unless isWritable, it can read them, but not save them.
+func (p *copyPair) runWithState(stateDirectory string, isWritable bool, expectedExitCode int, arguments ...string) {
+	p.Helper()
+	command := p.cluster.NewCommand(arguments...)
+	if !isWritable { // The files of the tests fit in one block, and a record does not.
+		command.Args = append([]string{"sh", "-c", `ulimit -f 1 && exec "$@"`, "sh", command.Path}, command.Args[1:]...)
+		command.Path = "/bin/sh"
+	}
+	command.Env = append(command.Env, "XDG_STATE_HOME="+stateDirectory)
+	requireExitCode(p.T, expectedExitCode, clustertest.RunCommand(p.T, command))
+}
+
+func checkUndoAfterUnsavedRecordIsKept(p *copyPair) {
+	for _, transfer := range []string{"put -r", "put", "get -r", "get"} {
+		state, directory := p.TempDir(), p.TempDir()
+		p.runWithState(state, true, 0, "get", "-r", p.remote, directory)
+		original := p.readStored("a")
+		arguments := map[string][]string{
+			"put -r": {"put", "-r", directory, p.remote}, "put": {"put", directory + "/a", p.remote + "/a"},
+			"get -r": {"get", "-r", p.remote, directory}, "get": {"get", p.remote + "/a", directory},
+		}[transfer]
+		if arguments[0] == "put" {
+			p.writeFile(directory, "a", transfer)
+		} else {
+			putFile(p.T, p.allocation, "tree/a", []byte(transfer))
+		}
+		p.runWithState(state, false, 0, arguments...)
+		p.writeFile(directory, "undo", original)
+		require.NoError(p, os.Rename(directory+"/undo", directory+"/a"))
+		p.runWithState(state, true, exitConflict, "get", "-r", p.remote, directory)
+		require.Equal(p, original, readTree(p.T, directory)["a"], transfer)
+	}
+}
+
+func checkDownloadWithoutRecordHasBases(p *copyPair) {
+	state, directory := p.TempDir(), p.TempDir()
+	for _, content := range []string{"a1", "a2", "a3"} {
+		putFile(p.T, p.allocation, "tree/a", []byte(content))
+		p.runWithState(state, false, 0, "get", "-r", p.remote, directory)
+		require.Equal(p, content, readTree(p.T, directory)["a"])
+	}
+	putFile(p.T, p.allocation, "tree/a", []byte("stored"))
+	p.writeFile(directory, "a", "local")
+	p.writeFile(directory, "b", "b1")
+	p.runWithState(state, true, exitConflict, "put", "-r", directory, p.remote)
+	p.requireStored(map[string]string{"a": "stored", "b": "b1", "sub/c": "c0"})
+}
