@@ -12,8 +12,12 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// maxConfirmationPasses ends a confirmation whose members keep changing, or keep losing fragments.
-const maxConfirmationPasses = 8
+const (
+	// maxConfirmationPasses ends a confirmation whose members keep changing, or keep losing fragments.
+	maxConfirmationPasses = 8
+	// maxVerifiedSharedStripes bounds the reads for a write that transfers nothing. Clients do not wait minutes for a copy or a completion.
+	maxVerifiedSharedStripes = 256
+)
 
 // ErrContentIncomplete means that a write quorum has answered, but too few members have all content up to
 // ConfirmationRequest.Decided. The caller asks again, with the extents that it needs in Shared.
@@ -29,6 +33,8 @@ type ConfirmationRequest struct {
 	// Decided, if set, stands for all content that the history names up to that batch.
 	// It takes one round for any amount of content, but nothing is rebuilt for it.
 	Decided *history.Head
+	// PrefersShared means that the caller can cheaply name its extents. It then gets ErrContentIncomplete also if they need a verification.
+	PrefersShared bool
 	// Timeout applies until the first progress. The write may have used up a part of its time already.
 	Timeout time.Duration
 }
@@ -46,13 +52,14 @@ func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done 
 	for _, extent := range request.Shared {
 		ranges = append(ranges, makeStripeRange(extent, true))
 	}
-	c := &confirmation{env: env, done: done, unverified: ranges[:len(request.Staged)]}
+	c := &confirmation{env: env, done: done, prefersShared: request.PrefersShared}
 	if request.Decided != nil {
 		c.pages = append(c.pages, wire.CheckStripes{Allocation: request.Allocation, Decided: *request.Decided})
 	}
 	for _, page := range splitIntoPages(ranges) {
 		c.pages = append(c.pages, wire.CheckStripes{Allocation: request.Allocation, Ranges: page})
 	}
+	c.indexPageCount = len(c.pages)
 	if len(c.pages) == 0 {
 		done(0, nil)
 		return func() {}
@@ -64,16 +71,20 @@ func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done 
 // confirmation checks its pages one after another, which is a pass. It succeeds with the first pass that has one
 // epoch and rebuilds nothing. A rebuild may take hours, after which the earlier replies prove nothing.
 type confirmation struct {
-	env   *wire.Environment
-	pages []wire.CheckStripes
-	done  func(cluster.Epoch, error)
+	env *wire.Environment
+	// pages has indexPageCount checks of the members' indexes, and then the verifications of the present pass.
+	pages          []wire.CheckStripes
+	indexPageCount int
+	prefersShared  bool
+	done           func(cluster.Epoch, error)
 
 	events     taskqueue.Serial
 	check      *stripeCheck
 	isCanceled bool
-	// unverified has the staged stripes, until pages has their verification.
-	unverified []wire.StripeRange
-	passCount  int
+	// unverified has the stripes that the present pass must verify. sharedStripeCount of them are committed.
+	unverified        []wire.StripeRange
+	sharedStripeCount int
+	passCount         int
 	// pageIndex is that of check. epoch is that of the pass's first page.
 	pageIndex int
 	epoch     cluster.Epoch
@@ -83,6 +94,7 @@ type confirmation struct {
 
 func (c *confirmation) startCheck(timeout time.Duration) {
 	c.check = &stripeCheck{env: c.env, request: c.pages[c.pageIndex]}
+	c.check.awaitsSpareHolder = c.pageIndex < c.indexPageCount && (len(c.check.request.Ranges) > 0 || c.prefersShared)
 	c.check.done = func(result checkResult, err error) { c.events.Run(func() { c.handleResult(result, err) }) }
 	c.check.start(timeout)
 }
@@ -111,16 +123,20 @@ func (c *confirmation) handleResult(result checkResult, err error) {
 func (c *confirmation) finishPage(result checkResult) (isFinished bool, err error) {
 	if c.pageIndex == 0 {
 		c.epoch, c.mustRepeat = result.group.Epoch, false
+		c.pages, c.unverified, c.sharedStripeCount = c.pages[:c.indexPageCount], nil, 0
 		c.passCount++
 	}
 	c.mustRepeat = c.mustRepeat || result.hasRebuilt || result.group.Epoch != c.epoch
-	if getGroupHealth(c.env.Transport, result.group).getUnresponsive().Count() >= toleratedCount {
-		c.addVerification()
+	needsExtents := c.prefersShared && len(c.check.request.Ranges) == 0 && lacksSpareHolder(result.holders[0])
+	if c.pageIndex < c.indexPageCount && !c.mustRepeat {
+		c.addVerification(result.holders)
 	}
 	c.pageIndex = (c.pageIndex + 1) % len(c.pages)
 	switch isPassComplete := c.pageIndex == 0; {
 	case c.isCanceled:
 		return true, errCanceled
+	case needsExtents:
+		return true, ErrContentIncomplete
 	case isPassComplete && !c.mustRepeat:
 		return true, nil
 	case isPassComplete && c.passCount == maxConfirmationPasses:
@@ -130,15 +146,41 @@ func (c *confirmation) finishPage(result checkResult) (isFinished bool, err erro
 	}
 }
 
-// addVerification makes the members read the staged fragments. With only a write quorum of holders, one that is
-// damaged would leave the file unable to survive a loss. No scrub has covered them, unlike committed ones.
-func (c *confirmation) addVerification() {
+// addVerification makes the members read the stripes of the present page that have only a write quorum of holders.
+// One damaged fragment would leave such a stripe unable to survive a loss.
+func (c *confirmation) addVerification(holders []cluster.SlotSet) {
+	for _, stripes := range c.check.request.Ranges {
+		for offset := range stripes.Count {
+			if lacksSpareHolder(holders[offset]) {
+				c.addUnverifiedStripe(wire.StripeRange{Blob: stripes.Blob, First: stripes.First + offset, Count: 1, IsCommitted: stripes.IsCommitted})
+			}
+		}
+		holders = holders[stripes.Count:]
+	}
+	if c.pageIndex < c.indexPageCount-1 {
+		return
+	}
 	for _, ranges := range splitRanges(c.unverified, wire.MaxVerifiedStripes) {
 		page := wire.CheckStripes{Allocation: c.pages[0].Allocation, Ranges: ranges}
 		page.RequestVerification()
 		c.pages = append(c.pages, page)
 	}
-	c.unverified = nil
+}
+
+func (c *confirmation) addUnverifiedStripe(stripe wire.StripeRange) {
+	if stripe.IsCommitted {
+		if c.sharedStripeCount == maxVerifiedSharedStripes {
+			return
+		}
+		c.sharedStripeCount++
+	}
+	if len(c.unverified) > 0 {
+		if last := &c.unverified[len(c.unverified)-1]; last.Blob == stripe.Blob && last.First+last.Count == stripe.First {
+			last.Count++
+			return
+		}
+	}
+	c.unverified = append(c.unverified, stripe)
 }
 
 func makeStripeRange(extent history.Extent, isCommitted bool) wire.StripeRange {

@@ -21,6 +21,9 @@ import (
 // lastSeven has slots 3 to 9, whose node IDs are 4 to 10.
 const lastSeven = cluster.AllSlots &^ 0b111
 
+// lastEight has a spare holder, so that a confirmation reads no fragment.
+const lastEight = cluster.AllSlots &^ 0b11
+
 // stagingFixture is a group whose repair is paused, and one client.
 type stagingFixture struct {
 	*nodetest.Cluster
@@ -83,7 +86,7 @@ func (f *stagingFixture) countHolders(blob history.Blob) int {
 
 func TestConfirmationOfDurableContentIsOneRound(t *testing.T) {
 	f := newStagingFixture(t)
-	blobs := []history.Blob{f.client.StageBlob(makeContent(2*erasure.StripeSize+1), lastSeven), f.client.StageBlob([]byte("x"), lastSeven)}
+	blobs := []history.Blob{f.client.StageBlob(makeContent(2*erasure.StripeSize+1), lastEight), f.client.StageBlob([]byte("x"), lastEight)}
 	f.Nodes[1].Pause()
 	clear(f.RequestCounts)
 	startedAt := f.Clock.GetElapsed()
@@ -207,13 +210,13 @@ func TestConfirmationFindsOneAbsentStripeOfAHugeBlob(t *testing.T) {
 	const stripeCount, absentStripe = 20_000, 16_385
 	blob := history.Blob{ID: f.client.Environment.IDs.NewBlobID(), Size: stripeCount * erasure.StripeSize}
 	fragments := erasure.Encode(blob.ID, absentStripe, makeContent(erasure.StripeSize))
-	for slot := range lastSeven.All() {
+	for slot := range lastEight.All() {
 		var mutations []kv.Mutation
 		for stripe := range uint32(stripeCount) {
 			key := replica.MakeFragmentKey(f.client.Allocation, wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot})
 			if stripe != absentStripe {
 				mutations = append(mutations, kv.Mutation{Key: key, Value: []byte("never read")})
-			} else if slot != 9 {
+			} else if slot < 8 {
 				mutations = append(mutations, kv.Mutation{Key: key, Value: fragments[slot]})
 			}
 		}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type stripeCheck struct {
 	progressAt, timeout time.Duration
 	timer               wire.Timer
 	hasRebuilt          bool
+	// awaitsSpareHolder delays the end for prompt replies, while an item has only WriteQuorum holders.
+	awaitsSpareHolder bool
 	// err ends the check at the end of the event that sets it.
 	err        error
 	isFinished bool
@@ -122,8 +125,12 @@ func (k *stripeCheck) advance() bool {
 		return true
 	}
 	k.advanceRebuilds(r, isSettled)
-	return r.nextItem == len(r.holders) && len(r.rebuilds) == 0
+	return r.isComplete() && (isSettled || !k.awaitsSpareHolder || !slices.ContainsFunc(r.holders, lacksSpareHolder))
 }
+
+func (r *checkRound) isComplete() bool { return r.nextItem == len(r.holders) && len(r.rebuilds) == 0 }
+
+func lacksSpareHolder(holders cluster.SlotSet) bool { return holders.Count() <= cluster.WriteQuorum }
 
 func (k *stripeCheck) hasReachedGoal(r *checkRound, item int) bool {
 	if k.isReplenishment {
@@ -224,6 +231,11 @@ func (k *stripeCheck) handleTimer() {
 		if stallDuration >= k.timeout {
 			k.err = makeStaleMapError(k.request.Allocation)
 		}
+		return
+	}
+	if r.isComplete() {
+		// Only the wait for a spare holder remains, which must not fail the check.
+		k.awaitsSpareHolder = stallDuration < k.timeout/4
 		return
 	}
 	isRefused := stallDuration >= refusalDelay && k.isQuorumUnreachable(r)
