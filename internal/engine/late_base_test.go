@@ -18,7 +18,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
-		"equal-md5": testEqualMD5,
+		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -61,6 +61,36 @@ func testPrunedDeletion(t *testing.T, f *clienttest.Fixture) {
 	f.PutFile("file", []byte("first"))
 	commitWrite := beginWrite(t, f, "file")
 	f.Cluster.MustRun("rm", f.GetName()+"/file")
+	pruneHistory(t, f)
+	require.ErrorIs(t, commitWrite(), client.ErrConcurrentWrite)
+	f.RequireAbsent("file")
+}
+
+func testPrunedWriteAndDeletion(t *testing.T, f *clienttest.Fixture) {
+	upload, err := f.CreateUpload(t.Context(), "file", nil)
+	require.NoError(t, err)
+	part, err := upload.PutPart(t.Context(), 1, strings.NewReader("part"), client.PutOptions{})
+	require.NoError(t, err)
+	begun, err := f.BeginWrite(t.Context())
+	require.NoError(t, err)
+	f.PutFile("file", []byte("concurrent"))
+	f.Cluster.MustRun("rm", f.GetName()+"/file")
+	pruneHistory(t, f)
+
+	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, client.CompleteOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+	for path, expected := range map[string]error{"file": client.ErrConcurrentWrite, "unaffected": nil} {
+		batch := begun.NewBatch()
+		require.NoError(t, batch.Put(t.Context(), path, strings.NewReader("batch"), client.PutOptions{}))
+		require.NoError(t, batch.Put(t.Context(), path+".index", strings.NewReader("batch"), client.PutOptions{}))
+		_, err = batch.Commit(t.Context())
+		require.ErrorIs(t, err, expected)
+	}
+	f.RequireAbsent("file")
+}
+
+// pruneHistory returns once the tombstones of all earlier deletions are pruned.
+func pruneHistory(t *testing.T, f *clienttest.Fixture) {
 	version := f.PutFile("other", nil).Version
 	require.NoError(t, f.GetHandle().CommitChange(t.Context(), history.Change{
 		Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: new(time.Duration)},
@@ -69,8 +99,6 @@ func testPrunedDeletion(t *testing.T, f *clienttest.Fixture) {
 		answer, err := f.GetHandle().BeginCall().RunQuery(t.Context(), history.Query{Kind: history.QueryState})
 		return err == nil && answer.State.IsPrunedTo(version-1)
 	}, time.Minute, 100*time.Millisecond)
-	require.ErrorIs(t, commitWrite(), client.ErrConcurrentWrite)
-	f.RequireAbsent("file")
 }
 
 func testEqualMD5(t *testing.T, f *clienttest.Fixture) {
