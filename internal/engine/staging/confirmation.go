@@ -55,7 +55,15 @@ func (w *confirmedWrite) newConfirmation(submission *coordinator.Submission, tim
 		request: coordinator.ConfirmationRequest{Allocation: w.Allocation, Staged: w.staged, Decided: w.decided, Timeout: timeout},
 	}
 	c.operation.Conditions = slices.Clone(c.operation.Conditions)
+	c.request.PrefersShared = hasCheapLookups(c.operation.Changes)
 	return c
+}
+
+// hasCheapLookups reports whether one round of reads finds all extents that changes share.
+func hasCheapLookups(changes []history.Change) bool {
+	return len(changes) <= parallelLookupCount && !slices.ContainsFunc(changes, func(change history.Change) bool {
+		return change.Kind == history.ChangeRestorePrefix || change.Kind == history.ChangeCompleteUpload
+	})
 }
 
 // startConfirmation is a router.Confirmer.

@@ -77,6 +77,8 @@ type Coordinator struct {
 	term          *term
 	termCount     uint64
 	highestBallot cluster.Ballot
+	// unusedBallot is that of the last term, if it ended for lack of space without a batch.
+	unusedBallot cluster.Ballot
 	// contentionLevel rises with each lost ballot and falls with each decision.
 	contentionLevel int
 	// prepareLatency scales the backoff to the cost of a takeover.
@@ -271,7 +273,9 @@ func (c *Coordinator) advance() {
 
 func (c *Coordinator) isMapNewer(t *term) bool {
 	group := c.env.Directory.GetGroup(c.allocation.Group)
-	return group != nil && group.Epoch > t.ballot.Epoch
+	// A group that members have supplied lacks nodes, which the controllers' record of that epoch has.
+	hasOtherNodes := group != nil && group != t.group && group.Epoch == t.ballot.Epoch && group.Members != t.group.Members
+	return hasOtherNodes || (group != nil && group.Epoch > t.ballot.Epoch)
 }
 
 // expireSubmissions ends the submissions that have seen no progress for their timeout, and with them the term.
