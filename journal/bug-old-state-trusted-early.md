@@ -26,7 +26,7 @@ Neither the model nor the simulator runs the controllers' recovery.
 Nodes send their catalogs at each such start, which is not measured at 600 nodes. A cluster of fewer than 6 nodes needs the force after a loss of its controllers.
 The header and the witness have new optional fields. An earlier release drops them, and then follows its earlier rule.
 
-**What remains.** Old images know nothing of a group whose nodes all joined later, unless a heard node saw a later map.
+**What remains.** Old images know nothing of a group whose nodes all joined later, unless a heard node saw a later map. [A join now needs such nodes](bug-joins-without-witnesses.md).
 
 **Found by reading.** A lost branch can contain a recovery of its own, whose records then had serials above the new recovery's, and counted as confirmed.
 Such a position now begins another recovery: `TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed`.
@@ -38,5 +38,4 @@ Such a position now begins another recovery: `TestRecordFromAfterASerialLeapOfTh
 | `recovery_leader_restart_blocks_creations` | A restarted controller that won the election verified again, although the two others had run throughout. | It takes the start term of a running majority. | `TestControllerThatStartsBesideAMajorityNeedsNoVerification` |
 | `recovery_empty_disks_block_creations_indefinitely` | 7 empty disks counted as unheard for the whole term. | Once they have registered, only 6 absent nodes, which could hold a readable write, are awaited. | `TestRegisteredEmptyDisksAreNotAwaited` |
 
-**Open.** In one test run, 6 stale nodes of 13 registered on an old state, and the recovery that the others then began did not end. By reading, 5 or more of them were members of a lost group
-that they had never seen, and their new serials made them count as having forgotten it. Such a group never had a write quorum; `finish-recovery --force` and `discard-group` should end the wait.
+**Later.** [Large clusters wait for fewer nodes](bug-restart-blocks-large-cluster.md), and [stale nodes no longer block a recovery](bug-stale-nodes-block-recovery.md).

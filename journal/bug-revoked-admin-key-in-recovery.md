@@ -12,4 +12,17 @@ Found by an independent test of the recovery, by a model.
 
 **Cost.** After a start of the controllers, keys cannot be created, listed or revoked until 6 nodes have called.
 
-**What remains.** The revoked key can itself force the recovery, which the audit log records. The controllers have nothing by which to tell it from a valid one.
+## The revoked key could force the recovery
+
+`recovery_revoked_admin_key_forces_recovery`: the force ended the wait, and the key then created another.
+
+**Cause.** Before a node is heard, the state is the same whether or not a key was revoked later. No rule on the state can refuse only revoked keys, so the authority must come from outside it.
+
+**Fix.** Until the revocations are heard, only the key in `controller-secrets.toml` can force. Whoever can change that file has the cluster's certificate authority anyway.
+Refusing every force until then was rejected: a cluster with fewer than 6 remaining nodes could never go on.
+
+**Test.** `TestOnlyTheKeyOfTheSecretsFileForcesBeforeTheRevocationsAreHeard`.
+
+**Cost.** Another admin must first put their key into the file, and restart the controllers.
+
+**What remains.** A revoked key that the operator leaves in the file can force. After a legitimate force, revoked keys work until a node that knows better is heard.

@@ -178,6 +178,9 @@ func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeRepor
 				return
 			case request := <-n.reportRequests:
 				reports.Go(func() error {
+					if request.StoresWitness {
+						n.witness.store()
+					}
 					submission := ReportSubmission{Incarnation: n.incarnation, Round: request.Round, Report: collectReport(request)}
 					if err := send(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
 						n.logger.Debug("status report failed", "error", err)

@@ -20,7 +20,15 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *ap
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
 	}
-	return writeWithReply(ctx, c.writer, func(t *transaction) (api.Allocation, error) { return t.createAllocation(request) })
+	fullNodes := c.overview.listFullNodes()
+	allocation, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.Allocation, error) {
+		t.fullNodes = fullNodes
+		return t.createAllocation(request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return allocation, c.witnessGroup(ctx, allocation.ID.Group)
 }
 
 func (t *transaction) createAllocation(request *api.AllocationCreation) (api.Allocation, error) {
@@ -32,6 +40,9 @@ func (t *transaction) createAllocation(request *api.AllocationCreation) (api.All
 			return existing.Allocation, nil
 		}
 		return api.Allocation{}, api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
+	}
+	if err := t.base.checkGroupWitnesses(); err != nil {
+		return api.Allocation{}, err
 	}
 	groupID, formed, err := t.getPlanner().PlaceAllocation()
 	if err != nil {

@@ -105,6 +105,7 @@ type controller struct {
 	scans         scanLimiter
 	verifiers     verifiers
 	recoveryTimer recoveryTimer
+	witnessRounds witnessRounds
 	// queriedGroups has the IDs of the groups that nodes have looked up.
 	queriedGroups sync.Map
 	// replaceAfter is that of Config.

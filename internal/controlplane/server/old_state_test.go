@@ -111,7 +111,12 @@ func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
 	rollBack(nodes...)
 	forgetful := nodes[:cluster.DataCount]
 	for _, node := range forgetful {
-		node.disk.WriteWitnessRecords(map[string][]byte{"topology": []byte("{}")})
+		var progress api.Progress
+		require.NoError(t, json.Unmarshal(node.disk.LoadWitnessRecord("progress"), &progress))
+		replaced := progress.Disks[node.getID()]
+		replaced.IsFirstDisk = false
+		progress.Disks[node.getID()] = replaced
+		node.disk.WriteWitnessRecords(map[string][]byte{"topology": []byte("{}"), "progress": []byte(encodeRecord(progress))})
 	}
 	waitForForgetful := c.restartNodes(forgetful...)
 	// The lookup is repeated for longer than the recovery's quiet period.

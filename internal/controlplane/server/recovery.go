@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -288,10 +289,16 @@ func (c *controller) advanceRecovery(ctx context.Context) error {
 }
 
 // forceRecovery treats an unverified state as an old one, so that its groups too wait for their members.
-func (c *controller) forceRecovery(ctx context.Context, _ caller, _ *api.Empty) (*api.Empty, error) {
+func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
 	err := c.writer.write(ctx, func(t *transaction) error {
 		if t.checkCurrent() == nil {
 			return nil
+		}
+		// The state cannot tell a revoked key from a valid one yet. Only the controllers' operator can change the secrets file.
+		if !t.base.hasHeardRevocations() && from.Name != c.secrets.AdminKey.ID {
+			return api.NewError(api.ErrPermission,
+				"too few nodes have been heard to know whether access key %s is revoked. Use the key of [admin] in %s, "+
+					"or put this key there on every controller, and restart them", from.Name, security.ControllerSecretsFileName)
 		}
 		if !t.header.Recovery.IsActive && !t.base.isVerified() {
 			t.beginRecovery(0)

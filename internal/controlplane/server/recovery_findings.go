@@ -62,9 +62,13 @@ func (s *state) listVerificationFindings() []api.Finding {
 		finding.Description = fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current",
 			s.countRequiredWitnesses())
 	case !s.isComplete():
+		unheard := fmt.Sprintf("more than %d nodes", s.countToleratedUnheardNodes())
+		if s.needsGroupWitnesses() {
+			unheard += ", or 5 members of one group,"
+		}
 		finding.Severity = api.HealthDegraded
-		finding.Description = fmt.Sprintf("more than %d nodes have not called with their disks since the controllers started; "+
-			"allocations cannot be created or listed, no backup can be taken, and no new node can join", maxUnheardNodes)
+		finding.Description = fmt.Sprintf("%s have not called with their disks since the controllers started; "+
+			"allocations cannot be created or listed, no backup can be taken, and no new node can join", unheard)
 	default:
 		return nil
 	}

@@ -50,8 +50,10 @@ func (t *transaction) newWitnessRecord(node cluster.NodeID, submission *api.Witn
 		return record
 	}
 	record.Groups = append(record.Groups, unrecorded...)
-	// A disk that dates from that release has forgotten no later record.
-	if progress.UpgradeSerial != 0 || progress.Position.Branch == 0 {
+	// A disk that dates from that release has forgotten no later record, and a node's first disk none at all.
+	// If the latter has its serial from this state, that serial says nothing about the records of a lost branch.
+	hasMissedLostBranch := progress.Disks[node].IsFirstDisk && t.base.includesPosition(progress.Position)
+	if progress.UpgradeSerial != 0 || progress.Position.Branch == 0 || hasMissedLostBranch {
 		record.UnseenSerial = 0
 	}
 	return record

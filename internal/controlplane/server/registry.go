@@ -40,6 +40,13 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address, Incarnation: request.Proof.Incarnation,
 		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true, Build: from.build,
 	}
+	isNew := readState(c.mirror, func(s *state) bool { return s.nodes[node.ID] == nil })
+	if isNew {
+		if err := c.checkJoinHasWitnesses(ctx, node.Name); err != nil {
+			c.refusals.recordResult(node.ID, err)
+			return nil, err
+		}
+	}
 	isRunning := c.findRunningPeers(ctx, node.ID, request.Proof)
 	reply, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.RegistrationReply, error) {
 		if err := t.checkJoined(from.Peer); err != nil {
@@ -55,6 +62,9 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 	c.refusals.recordResult(node.ID, err)
 	if err == nil && reply.LostState {
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
+	}
+	if err == nil && isNew {
+		c.runWitnessRound(ctx)
 	}
 	return reply, err
 }
@@ -117,7 +127,9 @@ func (t *transaction) startIncarnation(
 	if stored != nil {
 		node.State = stored.State
 	}
-	lostState = hasLostState(t.disks.get(node.ID), proof)
+	recorded := t.disks.get(node.ID)
+	lostState = hasLostState(recorded, proof)
+	proof.IsFirstDisk = (stored == nil && proof.Previous == 0) || (recorded != nil && recorded.IsFirstDisk && !lostState)
 	if lostState {
 		// Two machines that were given one name must not take turns resetting its slots.
 		if stored.Up && stored.Address != node.Address {
@@ -197,7 +209,9 @@ func (c *controller) recordPosition(ctx context.Context, from caller, request *a
 			return err
 		}
 		if request.Position > recorded.Position {
-			t.disks.put(id, api.DiskPosition{Incarnation: recorded.Incarnation, Position: request.Position, Serial: recorded.Serial})
+			advanced := *recorded
+			advanced.Position = request.Position
+			t.disks.put(id, advanced)
 		}
 		return nil
 	})

@@ -11,20 +11,21 @@ import (
 
 // After a start of the controllers, nothing is issued or answered that a lost change could contradict. Nodes lift that in two steps.
 // The state is verified once DataCount of them have not contradicted it: processes can then register, and known names resolve.
-// It is complete once the nodes that have not submitted their records are too few to hold an acknowledged write. Only then
-// does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map that includes it.
+// It is complete once the nodes that have not submitted their records cannot be the only ones to know of an acknowledged write. Only
+// then does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map with it.
 
 const (
 	// maxUnheardNodes cannot be a write quorum.
 	maxUnheardNodes = cluster.WriteQuorum - 1
+	// unheardNodeDivisor gives the share of a large cluster that may be unheard. Its new nodes and groups need more witnesses.
+	unheardNodeDivisor = 4
 	// maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
 	// nodes with lost disks can join where fewer than DataCount others are left.
 	maxEmptyVerifiers = 2
 )
 
 var errIncomplete = api.NewError(api.ErrUnavailable,
-	"more than %d nodes are unheard since the controllers started, and may have further allocations; `ostraka status` has the next step",
-	maxUnheardNodes)
+	"the nodes that are unheard since the controllers started may have further allocations; `ostraka status` has the next step")
 
 // countExpectedNodes includes those of which a recovery knows only the number.
 func (s *state) countExpectedNodes() int {
@@ -32,6 +33,11 @@ func (s *state) countExpectedNodes() int {
 		return max(len(s.nodes), s.header.Recovery.NodeCount) - len(s.removedNodes)
 	}
 	return len(s.nodes) - len(s.removedNodes)
+}
+
+// countToleratedUnheardNodes returns the most nodes that can be unheard in a complete state.
+func (s *state) countToleratedUnheardNodes() int {
+	return max(maxUnheardNodes, s.countExpectedNodes()/unheardNodeDivisor)
 }
 
 // countRequiredWitnesses returns how many nodes it takes to verify the state, or to know its revocations.
@@ -104,6 +110,10 @@ const (
 	evidenceEmptyDisk
 )
 
+func (e evidenceSet) hasOwnRecords() bool {
+	return e&(evidenceRecords|evidenceEmptyDisk) == evidenceRecords
+}
+
 // verifiers has the evidence of one term.
 type verifiers struct {
 	mutex sync.Mutex
@@ -135,7 +145,7 @@ func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
 		}
 		switch {
 		case s.nodes[id] == nil || s.removedNodes[id] != nil:
-		case shown&(evidenceRecords|evidenceEmptyDisk) == evidenceRecords:
+		case shown.hasOwnRecords():
 			heardCount++
 		case shown&evidenceEmptyDisk != 0 && shown&evidencePosition != 0:
 			// It has registered, which has made its previous disk old.
@@ -145,7 +155,26 @@ func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
 	isVerified = s.isVerified() || min(len(v.nodes), positionCount+maxEmptyVerifiers) >= s.countRequiredWitnesses()
 	// A write whose other holders are empty needs DataCount of the absent nodes. A recovery counts its witnesses itself.
 	unheardCount := s.countExpectedNodes() - heardCount
-	return isVerified, s.header.isRecovering() || unheardCount <= maxUnheardNodes || unheardCount-emptyCount < cluster.DataCount
+	if s.header.isRecovering() || unheardCount <= maxUnheardNodes || unheardCount-emptyCount < cluster.DataCount {
+		return isVerified, true
+	}
+	return isVerified, unheardCount <= s.countToleratedUnheardNodes() && v.hasHeardEveryGroup(s)
+}
+
+// hasHeardEveryGroup requires the mutex. Any DataCount members include a holder of each write, and a voter of the group's next epoch.
+func (v *verifiers) hasHeardEveryGroup(s *state) bool {
+	for _, group := range s.groups {
+		heardCount := 0
+		for _, member := range group.Members {
+			if v.nodes[member.Node].hasOwnRecords() {
+				heardCount++
+			}
+		}
+		if heardCount < cluster.DataCount {
+			return false
+		}
+	}
+	return true
 }
 
 // findMajorityStartTerm returns the term since which the answers show a majority of the controllers to have run, or 0.

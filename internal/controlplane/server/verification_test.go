@@ -11,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func (c *testCluster) restartControllersWithout(stopped []*testNode) {
@@ -244,4 +245,59 @@ func TestRegisteredEmptyDisksAreNotAwaited(t *testing.T) {
 		_, isComplete := shown.evaluateState(s)
 		require.Equal(t, expected, isComplete, "absentCount %d", absentCount)
 	}
+}
+
+func TestOnlyTheKeyOfTheSecretsFileForcesBeforeTheRevocationsAreHeard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount)
+	revoked := c.createKey(api.KeyOptions{Admin: true})
+	c.configs[0].RestoreFrom = c.writeBackup()
+	require.NoError(t, c.admin.RevokeKey(t.Context(), revoked.ID))
+	c.wipeControllersWithout(nodes)
+	require.ErrorIs(t, c.connectKey(revoked, c.addresses...).ForceRecovery(t.Context()), api.ErrPermission)
+	require.False(t, c.isCurrent())
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	waitUntil(t, c.isCurrent)
+}
+
+// The stale nodes are members of a group that they have never seen. The old state gives them serials above the group's.
+func TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	stale, current := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
+	rollBack := c.copyOnlyController()
+	for _, node := range stale {
+		node.Close()
+	}
+	film := c.createAllocation("film")
+	for _, node := range current {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	rollBack(current...)
+	c.restartNodes(stale...)()
+	for range 10 {
+		c.createKey(api.KeyOptions{})
+	}
+	for _, node := range stale {
+		require.NoError(t, node.Refresh(t.Context()))
+	}
+	c.restartNodes(current...)()
+	waitUntil(t, c.isCurrent)
+	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, film.ID.CreationEpoch)
+}
+
+func TestLostStateEndsTheFirstDiskAlsoInARepeatedRegistration(t *testing.T) {
+	s, node := newState(), cluster.Node{ID: 1, Name: "node", Build: wire.GetBuild()}
+	s.header.ClusterVersion = wire.MinVersion
+	register := func(previous, incarnation uint64) (isFirstDisk bool) {
+		proof := api.StartupProof{Previous: previous, DiskPosition: api.DiskPosition{Incarnation: incarnation}}
+		applyTransaction(t, s, func(pending *transaction) { require.NoError(t, getError(pending.startIncarnation(node, proof, nil))) })
+		return s.disks[node.ID].IsFirstDisk
+	}
+	require.True(t, register(0, 1), "first start")
+	require.True(t, register(1, 2), "restart")
+	require.False(t, register(0, 3), "empty disk")
+	require.False(t, register(0, 3), "repetition")
 }

@@ -1,8 +1,8 @@
-"""Controllers on old images must not answer "not found" for an allocation whose nodes all joined after the images.
+"""Controllers on old images must not answer "not found" because removed nodes have verified them.
 
 Steps:
 1. Kill the 10 nodes and the gateway. Copy the controllers' data directories.
-2. Add 10 nodes. Create `film`, which gets a group on those, and write a file.
+2. Remove the 10 nodes, and add 10 others. Create `film`, which gets a group on those, and write a file.
 3. Kill every process. Start the controllers on the copies (on their current disks with CONTROL=1), and the first 10 nodes.
 4. Read the file repeatedly for 12 s.
 
@@ -26,12 +26,14 @@ with start_cluster() as cluster:
     images = {name: cluster.copy_disk(name) for name in CONTROLLERS}
     cluster.send_signal(signal.SIGCONT, *CONTROLLERS)
 
+    wait_for_nodes(cluster, 0)
+    for index in FIRST_NODES:
+        cluster.require_cli("nodes", "remove", "--force", f"node-{index}")
     for index in LATER_NODES:
         name, port = f"node-{index}", PORT_BASE + 30 + 2 * index
         addresses = {"listen": f"127.0.0.1:{port}", "advertise": f"127.0.0.1:{port}", "metrics_listen": f"127.0.0.1:{port + 1}"}
         spawn_process(cluster, index, set_flags(commands[index - 10], name=name, data_dir=cluster.directory / "data" / name, **addresses))
     wait_for_nodes(cluster, 10)
-    time.sleep(9)  # The controllers mark FIRST_NODES as down after 8 s.
     cluster.require_cli("allocation", "create", "film")
     cluster.require_cli("put", "-", "film/file", stdin=b"acknowledged")
 
