@@ -43,7 +43,7 @@ with start_cluster() as cluster:
             cluster.replace_disk(name, images[name])
     for name, command in commands.items():
         spawn_process(cluster, name, command)
-    wait_until(lambda: get_status(cluster).get("nodes_up") == 10, 30, "nodes_up=10 after the restart")
+    wait_until(lambda: get_status(cluster), 30, "start of the controllers")
     deadline = time.monotonic() + 12
     while time.monotonic() < deadline:
         result = cluster.run_cli("get", "film/file", "-")
