@@ -37,6 +37,8 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"regenerated":    checkRegeneratedSubdirectoryIsAnEdit,
 		"unsaved-undo":   checkUndoAfterUnsavedRecordIsKept,
 		"unsaved-first":  checkDownloadWithoutRecordHasBases,
+		"two-types":      checkPutGivesNoNameTwoTypes,
+		"recorded-link":  checkRecordedLinkIsNotFollowed,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }
@@ -175,6 +177,31 @@ func checkPutOfOneEntryDeletesNoContent(p *copyPair) {
 	p.runCommand(exitConflict, "put", "-r", p.first+"/sub", p.remote+"/sub")
 	p.runCommand(exitConflict, "put", "-r", "--force", "--delete", p.first+"/sub", p.remote+"/sub")
 	p.requireStored(readTree(p.T, p.second))
+}
+
+func checkPutGivesNoNameTwoTypes(p *copyPair) {
+	p.runCommand(exitConflict, "put", "-r", p.first+"/sub", p.remote+"/a/inner/sub")
+	p.runCommand(exitConflict, "put", "-r", p.first+"/b", p.remote+"/a/")
+	require.NoError(p, errors.Join(os.Remove(p.first+"/a"), os.Rename(p.first+"/sub", p.first+"/a")))
+	p.writeFile(p.first, "sub", "file")
+	p.runCommand(exitConflict, "put", p.first+"/sub", p.remote+"/sub")
+	p.runCommand(exitConflict, "put", p.first+"/a/c", p.remote+"/a/c")
+	p.requireStored(readTree(p.T, p.second))
+}
+
+func checkRecordedLinkIsNotFollowed(p *copyPair) {
+	fileLink, directoryLink := p.first+"/sub/latest", p.first+"/c"
+	require.NoError(p, errors.Join(os.Symlink("c", fileLink), os.Symlink("sub", directoryLink)))
+	p.put(0, p.first)
+	p.runCommand(0, "rm", p.remote+"/sub/latest.rclonelink")
+	p.runCommand(0, "put", fileLink, p.remote+"/sub/latest")
+	require.Equal(p, "c", p.readStored("sub/latest.rclonelink"))
+
+	p.runCommand(0, "get", p.remote+"/a", fileLink)
+	p.runCommand(0, "rm", p.remote+"/c.rclonelink")
+	putFile(p.T, p.allocation, "tree/c", []byte("file"))
+	p.runCommand(0, "get", "-r", "--force", p.remote+"/c", directoryLink)
+	require.Equal(p, map[string]string{"a": "a0", "b": "b0", "c": "file", "sub/c": "c0", "sub/latest": "a0"}, readTree(p.T, p.first))
 }
 
 func checkIfAbsentCoversAllFileTypes(p *copyPair) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -107,6 +108,12 @@ func (d *treeDownload) getPath(
 			remotePath = getLocalName(remotePath, decodeMetadata(&info))
 		}
 	}
+	var replacesLink bool
+	if !isDirectory && isSymbolicLink(local) {
+		if replacesLink, err = isLinkEntry(ctx, view, local, remotePath); err != nil {
+			return err
+		}
+	}
 	isFile, isLink, err := findEntryTypes(ctx, view, remotePath)
 	switch {
 	case err != nil:
@@ -119,7 +126,7 @@ func (d *treeDownload) getPath(
 		return newUsageError("%s is not a file or a directory, which --dry-run needs", local)
 	case isStream(command, local):
 		return getSingleFile(command, view, remotePath, local, false)
-	case isLink && isSymbolicLink(local) && filepath.Base(local) == path.Base(remotePath):
+	case replacesLink, isLink && isSymbolicLink(local) && filepath.Base(local) == path.Base(remotePath):
 		d.selectEntry(local, remotePath)
 	default:
 		d.selectEntry(resolveLocalTarget(local, remotePath), remotePath)
@@ -206,11 +213,8 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	}
 	metadata := decodeMetadata(&info)
 	metadata.hasMode = metadata.hasMode && metadata.mode.IsRegular()
-	// A symbolic link that the user names is followed, as by cp.
-	if resolved, err := filepath.EvalSymlinks(local); err == nil {
-		local = resolved
-	} else if isSymbolicLink(local) {
-		return fmt.Errorf("%s is a dangling symbolic link: %w", local, err)
+	if local, err = followNamedLink(command.Context(), allocation, local, remotePath); err != nil {
+		return err
 	}
 	local = resolveLocalTarget(local, remotePath)
 	directory, name := splitLocalPath(local)
@@ -230,6 +234,20 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	return printResult(command, info, func(output io.Writer) {
 		fmt.Fprintf(output, "fetched %s: %d bytes, version %d\n", formatRemote(allocation, remotePath), info.Size, info.Version)
 	})
+}
+
+// followNamedLink resolves local, as cp does. It returns a working copy's link to a file itself, whose target may have an unsaved edit.
+func followNamedLink(ctx context.Context, allocation *client.Allocation, local, remotePath string) (string, error) {
+	if info, err := os.Stat(local); err == nil && !info.IsDir() && isSymbolicLink(local) {
+		if isRecorded, err := isRecordedLink(ctx, allocation, local, remotePath); isRecorded || err != nil {
+			return local, err
+		}
+	}
+	resolved, err := filepath.EvalSymlinks(local)
+	if err != nil && isSymbolicLink(local) {
+		return "", fmt.Errorf("%s is a dangling symbolic link: %w", local, err)
+	}
+	return cmp.Or(resolved, local), nil
 }
 
 func makeDownload(file *client.File, progress *progressBar) func(io.Writer) error {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -79,9 +78,6 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 	case fileType.IsDir() && !isRecursive:
 		return newUsageError("%s is a directory; use -r", local)
 	case fileType.IsDir():
-		if err := checkNoFileHasName(command.Context(), u.allocation, path); err != nil {
-			return err
-		}
 		u.directory, u.prefix = local, makePrefix(path)
 	case fileType == fs.ModeSymlink && options.Condition.IfVersion != 0:
 		return newUsageError("--if-version does not apply to %s, which is a symbolic link on one side", local)
@@ -98,23 +94,22 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 	case u.isDryRun:
 		return newUsageError("%s is not a file or a directory, which --dry-run needs", local)
 	default:
+		if fileType.IsRegular() {
+			if err := checkSingleTarget(command.Context(), u.allocation, local, filePath); err != nil {
+				return err
+			}
+		}
 		return putSingleFile(command, u.allocation, local, filePath, options)
+	}
+	if err := checkNoFileHasName(command.Context(), u.allocation, u.prefix); err != nil {
+		return err
 	}
 	defer deferSignals(command)()
 	return u.runTransfer(command, "stored", u.putTree)
 }
 
-// checkNoFileHasName refuses to create a directory beside a file or link, which downloads would then skip.
-func checkNoFileHasName(ctx context.Context, allocation *client.Allocation, path string) error {
-	paths, err := findStoredForms(ctx, allocation, path)
-	if err != nil || len(paths) == 0 || slices.Contains(paths, makePrefix(path)) {
-		return err
-	}
-	return fmt.Errorf("%w: %s is not a directory; delete it, or run put -r on the parent directory",
-		client.ErrConflict, formatRemote(allocation, paths[0]))
-}
-
-// findSourceType returns fs.ModeSymlink for isLinkEntry if path is a stored link. Otherwise it follows a link that the user names.
+// findSourceType returns fs.ModeSymlink for isLinkEntry if path is a stored link, and for isDeletedLink.
+// Otherwise it follows a link that the user names.
 func (u *treeUpload) findSourceType(ctx context.Context, local, path string) (fs.FileMode, error) {
 	if local == standardStream {
 		return fs.ModeNamedPipe, nil
@@ -122,6 +117,9 @@ func (u *treeUpload) findSourceType(ctx context.Context, local, path string) (fs
 	isLink, err := isLinkEntry(ctx, u.allocation, local, path)
 	if isLink {
 		_, isLink, err = findEntryTypes(ctx, u.allocation, path)
+	}
+	if err == nil && !isLink {
+		isLink, err = isDeletedLink(ctx, u.allocation, local, path)
 	}
 	if err != nil || isLink {
 		return fs.ModeSymlink, err

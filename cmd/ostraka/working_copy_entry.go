@@ -111,6 +111,21 @@ func isLinkEntry(ctx context.Context, allocation *client.Allocation, local, remo
 	}
 }
 
+// isRecordedLink reports whether the symbolic link local has a Base in a working copy of a directory above remotePath.
+func isRecordedLink(ctx context.Context, allocation *client.Allocation, local, remotePath string) (bool, error) {
+	recordDirectory, err := workingcopy.FindRecordDirectory()
+	if err != nil {
+		return false, nil // Without a home directory, there is no record.
+	}
+	identity, err := allocation.GetIdentity(ctx)
+	if err != nil {
+		return false, err
+	}
+	directory, name := splitLocalPath(local)
+	prefix, _ := path.Split(remotePath)
+	return workingcopy.HasLinkBase(recordDirectory, workingcopy.Location{Allocation: identity, Prefix: prefix, Directory: directory, Name: name})
+}
+
 // singleTransfer is what a command without -r has done.
 type singleTransfer uint8
 

@@ -71,3 +71,26 @@ func resolveDirectory(directory string) (string, error) {
 	resolved, err = resolveDirectory(parent)
 	return filepath.Join(resolved, name), err
 }
+
+// HasLinkBase reports whether the symbolic link l.Name in l.Directory is recorded in a working copy of l.Prefix, or of a prefix above it.
+// A record is found only by its pair of paths, so this tries each directory above the link as the top of the working copy.
+func HasLinkBase(recordDirectory string, l Location) (bool, error) {
+	directory, err := resolveDirectory(l.Directory)
+	if err != nil {
+		return false, err
+	}
+	directory = strings.TrimSuffix(directory, "/") + "/"
+	for storedTop := range IterateParents("/" + l.Prefix) {
+		for localTop := range IterateParents(directory) {
+			l.Prefix = (storedTop + directory[len(localTop):])[1:]
+			record, err := NewRecord(recordDirectory, l)
+			if err == nil {
+				err = record.Load()
+			}
+			if err != nil || record.GetBase(&File{Name: l.Name, Type: fs.ModeSymlink}) != nil {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
