@@ -48,6 +48,7 @@ func TestCluster(t *testing.T) {
 		"CancellationCause":       testCancellationCause,
 		"IdentityAfterRecreation": testIdentityAfterRecreation,
 		"PrunedFile":              testPrunedFile,
+		"WriteDuringQuotaCheck":   testWriteDuringQuotaCheck,
 		"QuotaBeforeUpload":       testQuotaBeforeUpload,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, strings.ToLower(name))) })

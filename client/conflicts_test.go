@@ -31,6 +31,9 @@ func testWriteDuringAnUpload(t *testing.T, f *clienttest.Fixture) {
 	part, err := upload.PutPart(t.Context(), 1, strings.NewReader("upload"), client.PutOptions{})
 	require.NoError(t, err)
 	written := f.PutFile("file", []byte("concurrent"))
+	summary, err := f.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, len("upload"), summary.UploadByteCount)
 
 	_, err = upload.Complete(t.Context(), []client.PartInfo{part}, client.CompleteOptions{})
 	require.ErrorIs(t, err, client.ErrConcurrentWrite)

@@ -33,10 +33,12 @@ type SettingsUpdate struct {
 type Summary struct {
 	Version uint64 `json:"version"`
 	// OldestVersion is the lowest version that this key can read or restore.
-	OldestVersion uint64   `json:"oldest_version"`
-	FileCount     int64    `json:"files"`
-	ByteCount     int64    `json:"bytes"`
-	Settings      Settings `json:"settings"`
+	OldestVersion uint64 `json:"oldest_version"`
+	FileCount     int64  `json:"files"`
+	ByteCount     int64  `json:"bytes"`
+	// UploadByteCount is the size of the incomplete multipart uploads. The quota limits its sum with ByteCount.
+	UploadByteCount int64    `json:"upload_bytes"`
+	Settings        Settings `json:"settings"`
 }
 
 // GetSummary returns the allocation's version, usage and settings.
@@ -50,7 +52,8 @@ func (a *Allocation) GetSummary(ctx context.Context) (Summary, error) {
 		LastWriterWins: state.Settings.LastWriterWins, QuotaBytes: state.Settings.QuotaBytes, Retention: state.Settings.GetRetention(),
 	}
 	return Summary{
-		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes, Settings: settings,
+		Version: answer.Version, OldestVersion: state.Horizon, FileCount: state.FileCount, ByteCount: state.FileBytes,
+		UploadByteCount: state.UploadBytes, Settings: settings,
 	}, nil
 }
 

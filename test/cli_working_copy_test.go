@@ -34,6 +34,7 @@ func TestWorkingCopies(t *testing.T) {
 		"link":       checkDirectoryBecomesLink,
 		"concurrent": checkConcurrentCommands,
 		"killed":     checkKilledUpload,
+		"signal":     checkInterruptedUpload,
 		"during":     checkEditsDuringCommands,
 		"recreated":  checkRecreatedDestination,
 		"snapshot":   checkRecursiveReadsSeeOneVersion,
@@ -321,6 +322,30 @@ func checkKilledUpload(p *copyPair) {
 	// A write of the killed command may still commit, and is then a conflict until the next run compares the content.
 	waitUntilTrue(p.T, "the upload succeeds", func() bool { return p.cluster.Run("put", "-r", p.first, p.remote).ExitCode == 0 })
 	p.requireStored(readTree(p.T, p.first))
+}
+
+// checkInterruptedUpload sends SIGTERM, because a background job inherits an ignored SIGINT.
+func checkInterruptedUpload(p *copyPair) {
+	for index := range 2000 {
+		p.writeFile(p.first, fmt.Sprint("sub/", index), "1")
+	}
+	before, err := p.allocation.GetSummary(p.Context())
+	require.NoError(p, err)
+	var output strings.Builder
+	upload := p.cluster.NewCommand("put", "-r", p.first, p.remote)
+	upload.Stdout, upload.Stderr = &output, &output
+	require.NoError(p, upload.Start())
+	countStoredFiles := func() int64 {
+		summary, err := p.allocation.GetSummary(p.Context())
+		assert.NoError(p, err)
+		return summary.FileCount - before.FileCount
+	}
+	require.Eventually(p, func() bool { return countStoredFiles() > 0 }, clustertest.ConvergenceTimeout, time.Millisecond)
+	_ = upload.Process.Signal(syscall.SIGTERM) // It may have ended.
+	if upload.Wait() != nil {
+		require.Equal(p, syscall.SIGTERM, upload.ProcessState.Sys().(syscall.WaitStatus).Signal(), output.String())
+	}
+	require.Contains(p, output.String(), fmt.Sprintf("stored %d files", countStoredFiles()))
 }
 
 // runWithPause calls during after the command has decided on each file, and before it transfers one.

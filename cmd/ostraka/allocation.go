@@ -117,11 +117,7 @@ func newAllocationSetCommand() *cobra.Command {
 			}
 			return useAllocation(command, arguments[0], func(allocation *client.Allocation) error {
 				if update.Retention != nil && !isForced {
-					now, err := allocation.GetTime(command.Context())
-					if err != nil {
-						return err
-					}
-					if err := checkRetentionUnit(command.Context(), allocation, retention, now); err != nil {
+					if err := checkRetentionUnit(command.Context(), allocation, retention); err != nil {
 						return err
 					}
 				}
@@ -161,5 +157,8 @@ func printAllocationSummary(command *cobra.Command, allocation *client.Allocatio
 			"allocation:\t%s\nversion:\t%d\noldest version:\t%d\nfiles:\t%d\nbytes:\t%d\nconflict mode:\t%s\nquota:\t%s\nretention:\t%v\n",
 			escapeText(allocation.GetName()), summary.Version, summary.OldestVersion, summary.FileCount, summary.ByteCount, conflictMode, quota,
 			retentionValue(summary.Settings.Retention))
+		if summary.UploadByteCount > 0 {
+			fmt.Fprintf(output, "upload bytes:\t%d (incomplete multipart uploads, which count towards the quota)\n", summary.UploadByteCount)
+		}
 	})
 }

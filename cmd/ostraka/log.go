@@ -37,7 +37,7 @@ With a PATH, only the changes that may affect that file or directory are shown.`
 	return command
 }
 
-// filterRecords keeps the changes that may affect the file or directory path.
+// filterRecords keeps the changes that may affect the file or directory path. That includes each rollback, which names no paths.
 func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter.Seq2[client.LogRecord, error] {
 	return func(yield func(client.LogRecord, error) bool) {
 		for record, err := range records {
@@ -46,7 +46,7 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 				operation.Changes = slices.DeleteFunc(operation.Changes, func(change client.LogChange) bool { return !affectsPath(change, path) })
 			}
 			record.Operations = slices.DeleteFunc(record.Operations, func(operation client.LogOperation) bool { return len(operation.Changes) == 0 })
-			if (err != nil || len(record.Operations) > 0) && !yield(record, err) {
+			if (err != nil || len(record.Operations)+len(record.RolledBack) > 0) && !yield(record, err) {
 				return
 			}
 		}

@@ -59,20 +59,25 @@ func parseDuration(text string) (time.Duration, bool) {
 // maxAmbiguousMinutes covers the numbers of months that a user may mean with the unit m.
 const maxAmbiguousMinutes = 36
 
-// versionFinder is the part of client.Allocation that checkRetentionUnit uses.
+// versionFinder is the part of client.Allocation that maps times to versions.
 type versionFinder interface {
+	GetTime(ctx context.Context) (time.Time, error)
 	GetSummary(ctx context.Context) (client.Summary, error)
 	FindVersionAtTime(ctx context.Context, instant time.Time) (uint64, error)
 }
 
 // checkRetentionUnit refuses a value such as 6m, which may mean months, if it would destroy versions that the present retention keeps.
-func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention time.Duration, now time.Time) error {
+func checkRetentionUnit(ctx context.Context, allocation versionFinder, retention time.Duration) error {
 	minuteCount := int(retention / time.Minute)
 	if retention%time.Minute != 0 || minuteCount > maxAmbiguousMinutes {
 		return nil
 	}
 	summary, err := allocation.GetSummary(ctx)
 	if err != nil || summary.Settings.Retention <= retention {
+		return err
+	}
+	now, err := allocation.GetTime(ctx)
+	if err != nil {
 		return err
 	}
 	oldestKept, err := allocation.FindVersionAtTime(ctx, now.Add(-retention))

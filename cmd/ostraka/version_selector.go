@@ -101,7 +101,7 @@ type timeValue struct {
 	age *time.Duration
 }
 
-func (v *timeValue) resolveTime(ctx context.Context, allocation *client.Allocation) (time.Time, error) {
+func (v *timeValue) resolveTime(ctx context.Context, allocation versionFinder) (time.Time, error) {
 	if v.age == nil {
 		return v.instant, nil
 	}

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/client"
+)
+
+func TestLogOfAPathKeepsRollbacks(t *testing.T) {
+	records := func(yield func(client.LogRecord, error) bool) {
+		_ = yield(client.LogRecord{Version: 2, RolledBack: []string{"batch"}}, nil) && yield(client.LogRecord{Version: 1}, nil)
+	}
+	var versions []uint64
+	for record := range filterRecords(records, "file") {
+		versions = append(versions, record.Version)
+	}
+	require.Equal(t, []uint64{2}, versions)
+}
