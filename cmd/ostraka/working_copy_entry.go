@@ -123,7 +123,8 @@ func isRecordedLink(ctx context.Context, allocation *client.Allocation, local, r
 	}
 	directory, name := splitLocalPath(local)
 	prefix, _ := path.Split(remotePath)
-	return workingcopy.HasLinkBase(recordDirectory, workingcopy.Location{Allocation: identity, Prefix: prefix, Directory: directory, Name: name})
+	location := workingcopy.Location{Allocation: identity, Prefix: prefix, Directory: directory, Name: name}
+	return workingcopy.HasLinkBase(recordDirectory, location)
 }
 
 // singleTransfer is what a command without -r has done.
