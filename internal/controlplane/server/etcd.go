@@ -87,7 +87,7 @@ func newEtcdConfig(config Config, credentials *security.Credentials) (*embed.Con
 	// etcd replicates each member's advertised client URL, which tells the others where the leader's API is.
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: "https", Host: config.AdvertiseAddress}}
 	c.MaxTxnOps, c.MaxRequestBytes = 1<<20, 4*maxBatchBytes
-	// etcd bounds its log by count, not bytes, and the entry of a key with many grants has 1 MiB. The defaults are 5,000 and 10,000.
+	// etcd bounds its log by count, not bytes: see padRaftLog. The defaults are 5,000 and 10,000.
 	c.SnapshotCatchUpEntries, c.SnapshotCount = 200, 500
 	c.QuotaBackendBytes = config.DatabaseQuota
 	// Only the mirror reads old revisions, and it reloads if it falls behind a compaction.

@@ -133,7 +133,7 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	// A conflicting node would erase its replicas if the record gave it another slot.
 	isWithheld := func(group *cluster.Group) bool {
 		isForgotten := !s.header.isConfirmed(group) && !s.isHeardOn(id, group)
-		return isForgotten || slices.Contains(group.ConflictingNodes, from.Name)
+		return isForgotten || s.header.awaitsVerdict(id, group) || slices.Contains(group.ConflictingNodes, from.Name)
 	}
 	delta.Groups = slices.DeleteFunc(delta.Groups, isWithheld)
 	extra := &api.NodeDelta{

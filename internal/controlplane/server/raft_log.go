@@ -1,12 +1,33 @@
 package server
 
 import (
+	"context"
 	"fmt"
+	"sync"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 )
+
+const (
+	// raftEntryBytes is the size for which a transaction counts as one entry of the Raft log.
+	raftEntryBytes = 128 << 10
+	// paddingKey is never stored, so its deletion is an entry that changes no revision.
+	paddingKey = "padding"
+)
+
+// padRaftLog follows a transaction of byteCount bytes with empty entries in proportion. etcd keeps a fixed number of
+// entries in memory, whatever their size, and the padding makes that a bound on their bytes.
+func (m *etcdMember) padRaftLog(ctx context.Context, byteCount int) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	var proposals sync.WaitGroup
+	for range byteCount / raftEntryBytes {
+		proposals.Go(func() { _, _ = m.client.Delete(ctx, paddingKey) }) // A failure only keeps the transaction in memory for longer.
+	}
+	proposals.Wait()
+}
 
 // checkRaftLog must precede the start of etcd, which takes a damaged record for a torn write, and drops all later ones.
 func checkRaftLog(config *Config, appliedIndex uint64) error {

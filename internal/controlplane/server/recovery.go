@@ -179,12 +179,17 @@ func (s *state) listUnconfirmedGroups() []*cluster.Group {
 }
 
 // checkDiskCanBeJudged delays the verdict on a disk until the node's peers have been heard, because an old disk would
-// match an equally old record. A node without a group may have one that only unheard nodes know.
+// match an equally old record.
 func (t *transaction) checkDiskCanBeJudged(id cluster.NodeID) error {
-	if t.header.isRecovering() && (len(t.base.groupsByNode[id]) == 0 || t.checkGroupsAreConfirmed(id) != nil) {
+	if t.header.isRecovering() && !t.hasHeardPeers(id) {
 		return errRecovering
 	}
 	return t.base.checkVerified()
+}
+
+// hasHeardPeers is false for a node without a group, because it may have one that only unheard nodes know.
+func (t *transaction) hasHeardPeers(id cluster.NodeID) bool {
+	return len(t.base.groupsByNode[id]) > 0 && t.checkGroupsAreConfirmed(id) == nil
 }
 
 // checkGroupsAreConfirmed must precede a change of the epochs of the node's groups.
@@ -220,7 +225,7 @@ func (t *transaction) advanceRecovery() {
 	}
 	t.restoreOriginalNames()
 	if isFinished {
-		t.header.Recovery.IsActive, t.header.IsIncomplete = false, false
+		t.header.Recovery.IsActive, t.header.IsIncomplete, t.header.ProvisionalProofs = false, false, nil
 		t.removeSupersededNodes()
 		t.putHeader()
 	}
@@ -288,7 +293,7 @@ func (c *controller) advanceRecovery(ctx context.Context) error {
 	return err
 }
 
-// forceRecovery treats an unverified state as an old one, so that its groups too wait for their members.
+// forceRecovery treats an unverified or incomplete state as an old one, so that its groups too wait for their members.
 func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
 	err := c.writer.write(ctx, func(t *transaction) error {
 		if t.checkCurrent() == nil {
@@ -300,7 +305,7 @@ func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empt
 				"too few nodes have been heard to know whether access key %s is revoked. Use the key of [admin] in %s, "+
 					"or put this key there on every controller, and restart them", from.Name, security.ControllerSecretsFileName)
 		}
-		if !t.header.Recovery.IsActive && !t.base.isVerified() {
+		if !t.header.isRecovering() {
 			t.beginRecovery(0)
 		}
 		h := &t.header

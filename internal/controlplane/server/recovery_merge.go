@@ -231,6 +231,7 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessS
 		}
 	}
 	for id, disk := range submission.Progress.Disks {
+		t.judgeProvisionalProof(id, disk)
 		t.mergeDisk(id, disk)
 	}
 	if submission.Running != nil {

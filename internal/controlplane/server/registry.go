@@ -145,6 +145,9 @@ func (t *transaction) startIncarnation(
 	} else if stored != nil && stored.Address != node.Address {
 		t.raiseEpochs(node.ID, func(group *cluster.Group) { group.FenceProcess(node.ID) })
 	}
+	if !lostState {
+		t.keepProvisionalProof(node.ID, proof)
+	}
 	t.putNode(node)
 	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
 	t.disks.put(node.ID, proof.DiskPosition)

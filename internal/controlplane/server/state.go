@@ -53,6 +53,8 @@ type header struct {
 	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
 	// DiscardedEpochs has the epoch in which an admin discarded each group's outside data, or 0 for a deleted group. It is immutable.
 	DiscardedEpochs map[cluster.GroupID]cluster.Epoch `json:"discarded_epochs,omitempty"`
+	// ProvisionalProofs is empty unless a recovery is active. It is immutable.
+	ProvisionalProofs map[cluster.NodeID]provisionalProof `json:"provisional_proofs,omitempty"`
 }
 
 type allocationRecord struct {
