@@ -58,6 +58,10 @@ func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 	return func(yield func(LogRecord, error) bool) {
 		query := history.Query{Kind: history.QueryLog, Descending: true, Limit: logPageSize}
 		if pinned := a.getHandle().GetPinnedVersion(); pinned != nil {
+			if err := a.checkVersionIsReadable(ctx, *pinned); err != nil {
+				yield(LogRecord{}, a.wrapError("read the log of", "", err))
+				return
+			}
 			query.AtVersion, query.Version = true, *pinned
 		}
 		names := authorNames{control: a.getEngine().GetControl(), names: map[string]string{}}
@@ -82,6 +86,15 @@ func (a *Allocation) Log(ctx context.Context) iter.Seq2[LogRecord, error] {
 			}
 		}
 	}
+}
+
+// checkVersionIsReadable looks up an arbitrary path, because a query of the log accepts any version, and clamps it to the retained ones.
+func (a *Allocation) checkVersionIsReadable(ctx context.Context, version uint64) error {
+	answer, err := a.beginCall().RunQuery(ctx, history.Query{Kind: history.QueryFile, Path: "/", AtVersion: true, Version: version})
+	if answer != nil && answer.Status == history.StatusNotFound {
+		return nil
+	}
+	return err
 }
 
 func makeLogRecord(entry *history.LogEntry) LogRecord {
