@@ -86,7 +86,10 @@ func New(config Config) *Engine {
 		cache: blobcache.New(config.CacheBytes),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.env = clock.NewEnvironment(e.nodes, control)
+	groups := &directory{source: control, refreshRequests: make(chan struct{}, 1)}
+	e.env = clock.NewEnvironment(e.nodes, groups)
+	groups.env = e.env
+	go groups.runRefreshes(e.lifetime)
 	e.stager = staging.NewStager(e.env)
 	routerConfig := router.Config{
 		Environment: e.env, Gateways: e.gateways, ListGateways: control.ListCachedGateways, CoordinatorCapacity: coordinatorCapacity,

@@ -57,6 +57,8 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		switch wire.GetMessage(kind).Service {
 		case wire.ServiceCatalog:
 			sender.serveNaming(payload, responder)
+		case wire.ServiceMap:
+			sender.serveFetchGroup(payload, responder)
 		case wire.ServiceHome:
 			handleForwarded(kind, payload, responder)
 		default:

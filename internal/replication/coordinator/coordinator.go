@@ -77,8 +77,6 @@ type Coordinator struct {
 	term          *term
 	termCount     uint64
 	highestBallot cluster.Ballot
-	// unusedBallot is that of the last term, if it ended for lack of space without a batch.
-	unusedBallot cluster.Ballot
 	// contentionLevel rises with each lost ballot and falls with each decision.
 	contentionLevel int
 	// prepareLatency scales the backoff to the cost of a takeover.

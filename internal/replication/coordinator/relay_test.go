@@ -8,6 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/memstore"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -26,3 +27,25 @@ func TestCoordinatorRelaysHistoryToMemberWithoutPeers(t *testing.T) {
 	client.Put("file", "content")
 	require.Equal(t, "content", client.Get("file"))
 }
+
+func TestCoordinatorAdoptsNodesThatItsEpochLacked(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	client := c.NewClient(c.CreateAllocation())
+	partial := &fixedDirectory{Directory: client.Environment.Directory, group: *c.Group}
+	c.StartNode(11, memstore.New(memstore.SyncManual))
+	c.KillNodes(11)
+	partial.group.Members[0].Node = 11
+	client.Environment.Directory = partial
+	client.Put("first", "content")
+	client.Environment.Directory = partial.Directory
+	prepareCount := c.RequestCounts[wire.KindPrepare]
+	client.Put("second", "content")
+	require.Equal(t, prepareCount+cluster.MemberCount, c.RequestCounts[wire.KindPrepare])
+}
+
+type fixedDirectory struct {
+	wire.Directory
+	group cluster.Group
+}
+
+func (d *fixedDirectory) GetGroup(cluster.GroupID) *cluster.Group { return &d.group }

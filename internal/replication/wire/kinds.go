@@ -22,6 +22,7 @@ const (
 	KindNameAllocation Kind = 13
 	KindReportStaging  Kind = 14
 	KindRelayHistory   Kind = 15
+	KindFetchGroup     Kind = 16
 
 	KindCompare         Kind = 32
 	KindAnnounce        Kind = 33
@@ -60,6 +61,7 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindNameAllocation: describe[NameAllocation, StatusReply]("name_allocation", ServiceCatalog, AccessWrite, CategoryUnmeasured),
 	KindReportStaging:  describe[ReportStaging, StatusReply]("report_staging", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindRelayHistory:   describe[RelayHistory, StatusReply]("relay_history", ServiceReplica, AccessWrite, CategoryUnmeasured),
+	KindFetchGroup:     describe[FetchGroup, FetchGroupReply]("fetch_group", ServiceMap, AccessAny, CategoryUnmeasured),
 
 	KindCompare:         describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindAnnounce:        describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),

@@ -32,6 +32,7 @@ const (
 	ServiceHandover
 	ServiceCollection
 	ServiceHome
+	ServiceMap
 )
 
 // Access says who may send a request.
