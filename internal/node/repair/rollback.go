@@ -139,7 +139,7 @@ func (r *Repairer) runRecovery(allocation cluster.AllocationID, done func(error)
 		return
 	}
 	coordinator := coordinator.NewCoordinator(r.Environment, allocation, coordinator.Options{
-		WaitForAllMembers: true, RecoveryPreemptionLimit: recoveryBallotLimit,
+		WaitForAllMembers: true, SkipsUndoneVersions: true, RecoveryPreemptionLimit: recoveryBallotLimit,
 	})
 	startedAt := r.Environment.Clock.GetElapsed()
 	coordinator.Recover(func(err error) {

@@ -167,7 +167,7 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 	var deferred []*Submission
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
-		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) ||
+		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || t.mustDelaySubmission(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break
 		}

@@ -110,6 +110,14 @@ func (t *term) needsEmptyBatch() bool {
 	return t.head.Version < t.lastUndoneVersion || (t.isBacklogged && t.head.Version < t.recoveryVersion)
 }
 
+// mustDelaySubmission reports whether s needs a later batch than the next. A recovery ends with the last version that it undoes.
+func (t *term) mustDelaySubmission(s *Submission) bool {
+	if s.isRecovery {
+		return t.head.Version+1 < t.lastUndoneVersion
+	}
+	return t.needsEmptyBatch()
+}
+
 // recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.
 func (t *term) recordDecisionTime(sample time.Duration) {
 	t.decisionTime += (min(sample, 5*max(t.decisionTime, time.Millisecond)) - t.decisionTime) / 4

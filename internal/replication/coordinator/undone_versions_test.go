@@ -3,7 +3,10 @@ package coordinator
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func TestBaseVersionOfUndoneBatchHidesNoConflict(t *testing.T) {
@@ -21,4 +24,41 @@ func TestBaseVersionOfUndoneBatchHidesNoConflict(t *testing.T) {
 	write := other.submit(slow)
 	other.run(allMembers)
 	write.requireStatus(history.StatusConflict)
+}
+
+func TestRecoveryFillsEachVersionThatItUndoes(t *testing.T) {
+	s := newScenario(t)
+	crashed := s.decideWrite(allMembers, "decided", "content")
+	crashed.put("second", "content")
+	crashed.put("third", "content")
+	crashed.deliver(wire.KindAccept, "01234")
+
+	member, isRecovered := s.newClient(), false
+	member.options.SkipsUndoneVersions = true
+	member.Recover(func(err error) { isRecovered = err == nil })
+	member.run(allMembers)
+	require.True(t, isRecovered)
+	require.EqualValues(t, 3, member.GetKnownVersion())
+}
+
+// A base version names a crashed writer's batch by its number. A writer that reaches no holder of that batch takes the number.
+func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
+	s := newScenario(t)
+	crashed := s.newClient()
+	crashed.putEmpty("crashed")
+	crashed.prepare(allMembers)
+	crashed.deliver(wire.KindAccept, "01")
+
+	origin, slow := s.newClient(), makePut("x", "slow")
+	origin.ReadBaseVersion(func(version uint64) { slow.Operation.BaseVersion, slow.BaseVersionFixed = version, true })
+	origin.deliver(wire.KindRead, "012345")
+	require.True(t, slow.BaseVersionFixed)
+
+	s.decideWrite(lastSeven, "x", "concurrent").run(allMembers)
+	write := origin.submit(slow)
+	origin.run(allMembers)
+	require.NoError(t, write.err)
+	require.True(t, write.isDone)
+	require.Equal(t, history.StatusOK, write.result.Status, "the bug is fixed, so this test must require the conflict")
+	t.Skip("known bug: a write replaces a concurrent one that has reused the number of its base version")
 }
