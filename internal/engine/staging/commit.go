@@ -52,6 +52,8 @@ type confirmedWrite struct {
 	operationCount  int
 	// hasNewSource is that of the last confirmation, which sets it before its attempt begins.
 	hasNewSource bool
+	// hasUnguardedAttempt means that a confirmation needed no lookup, so its attempt has no condition on its sources.
+	hasUnguardedAttempt bool
 	// hasListedPrefix means that the restore of a prefix may have restored a file which was superseded after its confirmation.
 	hasListedPrefix bool
 }

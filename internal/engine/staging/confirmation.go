@@ -140,6 +140,7 @@ func (c *confirmation) endConfirmation(epoch cluster.Epoch, err error) {
 		c.submission.ConfirmedEpoch, c.submission.Operation.Conditions = epoch, c.operation.Conditions
 		c.write.hasListedPrefix = c.hasListedPrefix
 		c.write.hasNewSource = c.hasNewSource
+		c.write.hasUnguardedAttempt = c.write.hasUnguardedAttempt || c.request.Decided != nil
 	}
 	done(err)
 }

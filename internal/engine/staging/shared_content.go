@@ -101,6 +101,8 @@ func findCopySources(changes []history.Change) (sources []history.Query) {
 // Any other write to it confirms its own content, and must not fail the condition: a copy of a busy file would never commit.
 // requiredVersion, unless it is 0, is the version that a condition of the caller requires of the source.
 func (c *confirmation) resolveSource(query history.Query, requiredVersion uint64) {
+	// An earlier attempt without the condition may still apply, also after a rename that follows this lookup.
+	c.hasNewSource = c.hasNewSource || c.write.hasUnguardedAttempt
 	c.addLookup(query, func(answer *history.Answer) {
 		condition := history.Condition{Kind: history.ConditionNotRenamedOnto, Path: query.Path}
 		if answer.Status == history.StatusOK {

@@ -176,6 +176,24 @@ func TestEarlierAttemptOfACopyWithAChangedSourceNeedsItsOwnConfirmation(t *testi
 	}
 }
 
+func TestEarlierAttemptOfACopyWithoutConditionNeedsItsOwnConfirmation(t *testing.T) {
+	actual, clock := errors.New("the write has not ended"), virtualtime.NewClock()
+	env := &wire.Environment{Clock: clock, Directory: emptyDirectory{}, Transport: idleTransport{}, Random: func() uint64 { return 1 }}
+	w := &confirmedWrite{env: env, router: unavailableRouter{env: env}, decided: &history.Head{Version: 5}}
+	w.done = func(_ history.Result, err error) { actual = err }
+	w.Submission.Operation.Changes = []history.Change{{Kind: history.ChangeCopy, Source: "source", Path: "target"}}
+	w.newConfirmation(&coordinator.Submission{}, 0, func(error) {}).endConfirmation(1, nil)
+
+	second := w.newConfirmation(&coordinator.Submission{}, 0, func(error) {})
+	second.request.Decided = nil
+	second.resolveSharedContent()
+	second.lookups[0].handle(&history.Answer{File: new(makeFile(5))})
+	second.endConfirmation(1, nil)
+	w.handleResult(history.Result{Duplicate: true}, nil)
+	clock.Advance(time.Minute)
+	require.ErrorIs(t, actual, wire.ErrOutcomeUnknown)
+}
+
 func TestAppliedCopyConfirmsItsTargetAtItsVersion(t *testing.T) {
 	c := &confirmation{operation: history.Operation{Changes: []history.Change{{Kind: history.ChangeCopy, Source: "source", Path: "target"}}}}
 	c.resolveTargets(9)
