@@ -21,11 +21,13 @@ type BaseVersion struct {
 	// startedAt is when the write began, and existingPath its only path, if that had a file. Only readBaseVersion sets them.
 	startedAt    time.Time
 	existingPath string
+	// isEstimate means that version may be too low. See commitToEstimate.
+	isEstimate bool
 }
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
 func (b *BaseVersion) lowerTo(other BaseVersion) {
-	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && (b.allocation != other.allocation || other.version <= b.version)) {
+	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && (b.isEstimate || b.allocation != other.allocation || other.version <= b.version)) {
 		*b = other
 	}
 }
@@ -104,16 +106,27 @@ func (t *BaseTracker) readBase() {
 
 // requireBase begins the read at once if it has not begun, and waits for it. Calls may be concurrent.
 func (c Call) requireBase(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
+	return c.waitForBase(ctx, t, nil)
+}
+
+// waitForBase calls estimateBase at each tick of partitionChecks, which may be nil.
+func (c Call) waitForBase(ctx context.Context, t *BaseTracker, partitionChecks <-chan time.Time) (BaseVersion, error) {
 	// The read of a batch belongs to another call.
 	defer c.recordRead(c.engine.env.Clock.GetElapsed())
 	if t.timer.Stop() {
 		go t.readBase()
 	}
-	select {
-	case <-t.isRead:
-		return t.base, t.err
-	case <-ctx.Done():
-		return BaseVersion{}, ctx.Err()
+	for {
+		select {
+		case <-t.isRead:
+			return t.base, t.err
+		case <-ctx.Done():
+			return BaseVersion{}, ctx.Err()
+		case <-partitionChecks:
+			if base, isNeeded := c.estimateBase(ctx, t.startedAt); isNeeded {
+				return base, nil
+			}
+		}
 	}
 }
 
@@ -122,5 +135,5 @@ func (c Call) FinishBase(ctx context.Context, t *BaseTracker) (BaseVersion, erro
 	if time.Since(t.startedAt) <= maxBaseDelay && t.timer.Stop() {
 		return BaseVersion{}, nil
 	}
-	return c.requireBase(ctx, t)
+	return c.requireBaseOrEstimate(ctx, t)
 }

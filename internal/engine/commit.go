@@ -53,6 +53,8 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	m.Base.lowerTo(c.base)
 	if err = m.Operation.Validate(); err != nil {
 		err = MakeInvalidError("%v", err)
+	} else if m.Base.isEstimate {
+		result, err = c.commitToEstimate(ctx, m)
 	} else if m.Base != (BaseVersion{}) {
 		result, err = c.commitToBase(ctx, m)
 	} else {
@@ -71,12 +73,10 @@ func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Res
 	startedAt := c.getStartTime()
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
 		if time.Since(startedAt) > maxBaseDelay && m.Operation.MayConflict() {
-			if m.Base, err = c.readBaseVersion(ctx, m.Operation.GetOnlyPath(), startedAt); err != nil {
-				return err
-			}
-			id = m.Base.allocation
+			result, err = c.commitAfterDelay(ctx, m, startedAt)
+		} else {
+			result, err = c.CommitTo(ctx, id, m)
 		}
-		result, err = c.CommitTo(ctx, id, m)
 		return err
 	})
 	return result, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
@@ -19,6 +20,8 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
 	f.Cluster.MustRun("repair", "pause")
 	f.Cluster.Kill("node-0", "node-1", "node-2")
+	begun, err := f.BeginWrite(t.Context())
+	require.NoError(t, err)
 	lost := f.PutFile("lost", clienttest.MakeContent("lost", clienttest.StagedSize))
 	f.Cluster.Start("node-0", "node-1", "node-2")
 	f.Cluster.Kill("node-3", "node-4")
@@ -39,6 +42,14 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isRepeated, "a put confirms its own content")
 	f.RequireFile("copy", []byte("newer"))
+
+	// The unreadable file is at "source" by now. Without a conflict check, a slow put of equal content must not read it.
+	settings := history.SettingsUpdate{LastWriterWins: new(true)}
+	require.NoError(t, f.GetHandle().CommitChange(t.Context(), history.Change{Kind: history.ChangeSettings, Settings: settings}))
+	content := clienttest.MakeContent("lost", clienttest.StagedSize)
+	_, err = begun.PutBytes(t.Context(), "source", content, client.PutOptions{})
+	require.NoError(t, err)
+	f.RequireFile("source", content)
 }
 
 // Each lost ballot and each failed home costs these writes a new confirmation.

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/blobcache"
 	"github.com/picoleta/ostraka/internal/engine/router"
@@ -79,4 +81,27 @@ func (h *Handle) CommitChange(ctx context.Context, change history.Change) error 
 	m.AddChange(change)
 	_, err := h.BeginCall().Commit(ctx, &m)
 	return err
+}
+
+// partitionedTransport reaches no node with an odd ID.
+type partitionedTransport struct{ wire.Transport }
+
+func (p partitionedTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	if node%2 == 0 {
+		p.Transport.Call(node, class, request, reply, done)
+	} else {
+		go done(wire.ErrNotSent)
+	}
+}
+
+func (p partitionedTransport) GetHealth(node cluster.NodeID) wire.Health {
+	if node%2 == 0 {
+		return p.Transport.GetHealth(node)
+	}
+	return wire.HealthDown
+}
+
+// DisconnectHalfOfNodes must precede the engine's first read or write.
+func (h *Handle) DisconnectHalfOfNodes() {
+	h.engine.env.Transport = partitionedTransport{h.engine.env.Transport}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
@@ -18,7 +19,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
-		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion,
+		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -37,6 +38,22 @@ func testSlowLookup(t *testing.T, f *clienttest.Fixture) {
 	require.ErrorIs(t, err, client.ErrConcurrentWrite)
 	_, err = delayed.PutBytes(t.Context(), "earlier", []byte("later"), client.PutOptions{})
 	require.NoError(t, err)
+}
+
+func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
+	origin := (*engine.Handle)(f.OpenOtherHandle())
+	origin.DisconnectHalfOfNodes()
+	origin.ForwardAllWrites()
+	delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-time.Second)))
+	f.PutFile("concurrent", []byte("concurrent"))
+
+	_, err := delayed.PutBytes(t.Context(), "bytes", []byte("content"), client.PutOptions{})
+	require.NoError(t, err)
+	_, err = delayed.Put(t.Context(), "stream", strings.NewReader("content"), client.PutOptions{})
+	require.NoError(t, err)
+	_, err = delayed.PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	f.RequireFile("concurrent", []byte("concurrent"))
 }
 
 func beginWrite(t *testing.T, f *clienttest.Fixture, path string) (commitWrite func() error) {

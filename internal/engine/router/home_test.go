@@ -73,3 +73,24 @@ func TestTableEvictsIdleCoordinatorsAboveItsCapacity(t *testing.T) {
 	}
 	require.Same(t, busy, b.router.GetCoordinator(testAllocation))
 }
+
+// denyingTransport fails each call as a node does that refuses the caller's certificate.
+type denyingTransport struct {
+	wire.Transport
+	clock wire.Clock
+}
+
+func (d denyingTransport) Call(_ cluster.NodeID, _ wire.TrafficClass, _ wire.Request, _ codec.Value, done func(error)) {
+	d.clock.AfterFunc(time.Millisecond, func() { done(wire.ErrPermission) })
+}
+
+func TestHomeThatMembersDenyReportsItselfUnavailable(t *testing.T) {
+	b := newTestbed(t)
+	b.attachMembers(b.router.config.Self)
+	b.router.env.Transport = denyingTransport{b.router.env.Transport, b.clock}
+	var reply *wire.WriteReply
+	b.router.ServeWrite(makeTestRequest(), func(value codec.Value) { reply = value.(*wire.WriteReply) })
+	require.True(t, b.clock.AdvanceUntil(idlePeriod/2, func() bool { return reply != nil }))
+	require.NotErrorIs(t, reply.Err, wire.ErrPermission)
+	require.True(t, isQuorumFailure(reply.Err), "the origin would try no other home after %v", reply.Err)
+}

@@ -28,7 +28,7 @@ func (w *routedWrite) readBaseVersion(done func()) {
 	w.isBaseRequested = true
 	w.entry.ReadBaseVersion(func(baseVersion uint64) {
 		if baseVersion != history.NoBaseVersion {
-			w.entry.recordKnownVersion(w.router.getElapsed())
+			w.recordKnownVersion()
 		}
 		w.events.Run(func() {
 			w.originBase = baseVersion
@@ -45,8 +45,12 @@ func (w *routedWrite) applyOriginBase() {
 	}
 }
 
-func (e *entry) recordKnownVersion(now time.Duration) {
-	e.versionExpiresAt.Store(int64(now + maxKnownVersionAge))
+func (w *routedWrite) recordKnownVersion() {
+	// The clock is read last, so that the sample's time is not too early.
+	version := w.entry.GetKnownVersion()
+	now := w.router.getElapsed()
+	w.entry.knownVersions.addSample(versionSample{version: version, knownAt: now})
+	w.entry.versionExpiresAt.Store(int64(now + maxKnownVersionAge))
 }
 
 func (w *routedWrite) needsVersionRefresh(now time.Duration) bool {

@@ -21,7 +21,11 @@ const (
 	// maxQuorumFailures coordinators may find no quorum for one write. Each alone may be cut off from the nodes.
 	maxQuorumFailures = 3
 	// maxRepeatCount bounds the new operations for one write, after decided copies that the members did not evaluate.
-	maxRepeatCount = 8
+	maxRepeatCount = 64
+	// maxTimeoutRestarts bounds the attempts whose confirmation restarts the timeout.
+	maxTimeoutRestarts = 8
+	// maxContendedAttempts bounds the attempts whose duration does not count, because a quorum has answered them.
+	maxContendedAttempts = 32
 )
 
 var errNoCoordinator = fmt.Errorf("%w: no coordinator reached a quorum within %v", wire.ErrUnavailable, RefusalTimeout)
@@ -128,7 +132,7 @@ func (w *routedWrite) confirmContent() {
 			}
 			// A quorum has answered, and a rebuild may take long.
 			w.Deadline += w.router.getElapsed() - startedAt
-			if w.attemptCount > 0 && w.attemptCount < maxRepeatCount && w.Submission.ConfirmedEpoch != 0 {
+			if w.attemptCount > 0 && w.attemptCount < maxTimeoutRestarts && w.Submission.ConfirmedEpoch != 0 {
 				// Each lost ballot costs several rounds, so with slow members the first timeout allows too few attempts.
 				w.Deadline = max(w.Deadline, startedAt+RefusalTimeout)
 			}
@@ -174,14 +178,12 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	if ended.IsBaseVersionFixed {
 		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
 	}
-	isDetour := errors.Is(ended.Err, wire.ErrContended) || errors.Is(ended.Err, wire.ErrUnconfirmed)
-	if duration := now - w.attemptStartedAt; isDetour && duration > RefusalTimeout {
-		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
+	if duration := now - w.attemptStartedAt; w.hasAttemptReachedQuorum(home, ended, duration) {
 		w.Deadline += duration
 	}
 	switch err := ended.Err; {
 	case err == nil:
-		w.entry.recordKnownVersion(now)
+		w.recordKnownVersion()
 		w.handleResult(home, ended.Result, now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
@@ -200,6 +202,17 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	default:
 		w.failWrite(err)
 	}
+}
+
+// hasAttemptReachedQuorum reports whether the duration of a failed attempt at home was no wait for a quorum.
+func (w *routedWrite) hasAttemptReachedQuorum(home wire.Home, ended wire.Attempt, duration time.Duration) bool {
+	isContended := errors.Is(ended.Err, wire.ErrContended)
+	if duration > RefusalTimeout {
+		// Only progress, or a pause of this process, lets an attempt last this long.
+		return isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)
+	}
+	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
+	return isContended && (!ended.Holder.IsZero() || !home.IsZero()) && w.attemptCount < maxContendedAttempts
 }
 
 // isQuorumFailure reports whether a coordinator found no quorum, before or after it sent the write.
@@ -233,8 +246,10 @@ func (w *routedWrite) handleResult(home wire.Home, result history.Result, now ti
 			w.failWrite(fmt.Errorf("%w: write was refused %d times", wire.ErrUnavailable, maxRepeatCount))
 			return
 		}
+		// A write is stale if more batches precede it at its home than a prune retains. The backoff shortens that queue.
+		maxDelay := min(time.Duration(w.repeatCount-1)*(now-w.attemptStartedAt), idlePeriod)
 		w.Deadline = now + RefusalTimeout
-		w.retryWrite(now)
+		w.retryAfterDelay(now, maxDelay)
 	}
 }
 
@@ -253,12 +268,21 @@ func (w *routedWrite) setHolder(home wire.Home, now time.Duration) {
 
 // retryAfterDetour follows the first hint at once. Further ones mean that homes disagree, which takes time to settle.
 func (w *routedWrite) retryAfterDetour(now time.Duration) {
-	if w.attemptCount == 1 || w.cancelCause != nil {
+	if w.attemptCount == 1 {
+		w.retryWrite(now)
+	} else {
+		w.retryAfterDelay(now, 2*checkInterval)
+	}
+}
+
+// retryAfterDelay waits for a random time below maxDelay.
+func (w *routedWrite) retryAfterDelay(now, maxDelay time.Duration) {
+	if maxDelay == 0 || w.cancelCause != nil {
 		w.retryWrite(now)
 		return
 	}
 	resume := func() { w.retryWrite(w.router.getElapsed()) }
-	delay := time.Duration(w.router.env.Random() % uint64(2*checkInterval))
+	delay := time.Duration(w.router.env.Random() % uint64(maxDelay))
 	timer := w.router.env.Clock.AfterFunc(delay, func() { w.events.Run(resume) })
 	w.interruptStep = func() {
 		if timer.Stop() {

@@ -220,3 +220,17 @@ func TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds(t *testing.T) {
 	b.requireFailureInTime(makeTestWrite(), wire.ErrOutcomeUnknown)
 	b.requireRequestCounts(1, 1, 0)
 }
+
+func TestStaleWriteIsRepeatedWithBackoff(t *testing.T) {
+	const staleCount, latency = 20, 10 * time.Millisecond
+	b := newTestbed(t)
+	b.gateways[0] = fakeGateway{writeLatency: latency, replies: slices.Repeat([]wire.WriteReply{makeStaleReply()}, staleCount)}
+	require.Greater(t, b.requireCommit(), 2*staleCount*latency)
+}
+
+func TestSlowContentionDoesNotUseUpTheTimeout(t *testing.T) {
+	b := newTestbed(t)
+	b.gateways[0] = fakeGateway{writeLatency: 2 * time.Second, replies: slices.Repeat([]wire.WriteReply{makeRefusal(wire.ErrContended)}, 3)}
+	b.requireCommit()
+	require.Greater(t, b.getRequest(0, 3).Timeout, 4*time.Second)
+}

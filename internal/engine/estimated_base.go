@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// A gateway that reaches no read quorum can still forward a write, with a version that it knew before the write began as the base.
+// That estimate hides no conflict. It may be too low, so only a success is final.
+
+// partitionCheckInterval is how often a write that waits for its base version checks the health of the members.
+const partitionCheckInterval = 50 * time.Millisecond
+
+// requireBaseOrEstimate is requireBase, but returns an estimate once this process can only forward.
+func (c Call) requireBaseOrEstimate(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
+	return c.waitForBase(ctx, t, time.Tick(partitionCheckInterval))
+}
+
+func (c Call) estimateBase(ctx context.Context, startedAt time.Time) (base BaseVersion, isNeeded bool) {
+	// The read reports a lookup that fails, and must not wait for a second one.
+	ctx, cancel := context.WithTimeout(ctx, partitionCheckInterval)
+	defer cancel()
+	id, err := c.ResolveID(ctx, api.AccessWrite)
+	if err != nil || !c.engine.router.CanOnlyForward(id) {
+		return BaseVersion{}, false
+	}
+	version := c.engine.router.GetVersionKnownBefore(id, c.engine.env.Clock.GetElapsed()-time.Since(startedAt))
+	return BaseVersion{allocation: id, version: version, startedAt: startedAt, isEstimate: true}, true
+}
+
+// commitToEstimate repeats a write with an exact base version, if the estimate or its cached allocation ID may have caused a failure.
+func (c Call) commitToEstimate(ctx context.Context, m *Mutation) (history.Result, error) {
+	result, err := c.CommitTo(ctx, m.Base.allocation, m)
+	if !errors.Is(err, ErrConcurrentWrite) && !errors.Is(err, ErrAllocationNotFound) {
+		return result, err
+	}
+	if m.Base, err = c.readBaseVersion(ctx, m.Operation.GetOnlyPath(), m.Base.startedAt); err != nil {
+		return history.Result{}, err
+	}
+	return c.commitToBase(ctx, m)
+}
+
+// commitAfterDelay commits a mutation that has no base version, and that began at startedAt, too early for a coordinator's.
+func (c Call) commitAfterDelay(ctx context.Context, m *Mutation, startedAt time.Time) (_ history.Result, err error) {
+	requireBase := c.requireBaseOrEstimate
+	if m.Operation.Changes[0].Kind == history.ChangeCreateCheckedUpload {
+		// The false conflict of an estimate would appear only at the completion.
+		requireBase = c.requireBase
+	}
+	tracker := c.WithHandle(c.WithStartTime(startedAt)).startBaseTracker(ctx, m.Operation.GetOnlyPath())
+	if m.Base, err = requireBase(ctx, tracker); err != nil {
+		return history.Result{}, err
+	}
+	if m.Base.isEstimate {
+		return c.commitToEstimate(ctx, m)
+	}
+	return c.CommitTo(ctx, m.Base.allocation, m)
+}
