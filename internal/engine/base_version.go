@@ -23,6 +23,8 @@ type BaseVersion struct {
 	existingPath string
 	// isEstimate means that version may be too low. See commitToEstimate.
 	isEstimate bool
+	// isLowerBound means that version is too low, and that the history no longer has the exact one.
+	isLowerBound bool
 }
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
@@ -55,7 +57,10 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	if result.Answer.File != nil {
 		base.existingPath = path
 	}
-	if err := c.backdateBase(ctx, &base); err != nil {
+	if path == "" {
+		result.Answer = nil
+	}
+	if err := c.backdateBase(ctx, &base, result.Answer); err != nil {
 		return BaseVersion{}, err
 	}
 	return base, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -72,7 +73,9 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	startedAt := c.getStartTime()
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
-		if time.Since(startedAt) > maxBaseDelay && m.Operation.MayConflict() {
+		// The reads that precede a copy may take any time.
+		isDelayed := time.Since(startedAt) > maxBaseDelay || slices.ContainsFunc(m.Operation.Changes, isCopy)
+		if isDelayed && m.Operation.MayConflict() {
 			result, err = c.commitAfterDelay(ctx, m, startedAt)
 		} else {
 			result, err = c.CommitTo(ctx, id, m)
@@ -81,6 +84,8 @@ func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Res
 	})
 	return result, err
 }
+
+func isCopy(change history.Change) bool { return change.Kind == history.ChangeCopy }
 
 // commitToBase does not follow the name to a later allocation, in which the base version has no meaning.
 func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Result, err error) {
@@ -95,6 +100,9 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 	}
 	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)
+	}
+	if m.Base.isLowerBound && errors.Is(err, ErrConcurrentWrite) {
+		return history.Result{}, errStartPruned
 	}
 	if errors.Is(err, ErrAllocationNotFound) {
 		c.engine.control.InvalidateAllocation(c.name)

@@ -58,5 +58,5 @@ func (c Call) commitAfterDelay(ctx context.Context, m *Mutation, startedAt time.
 	if m.Base.isEstimate {
 		return c.commitToEstimate(ctx, m)
 	}
-	return c.CommitTo(ctx, m.Base.allocation, m)
+	return c.commitToBase(ctx, m)
 }

@@ -105,3 +105,23 @@ func (p partitionedTransport) GetHealth(node cluster.NodeID) wire.Health {
 func (h *Handle) DisconnectHalfOfNodes() {
 	h.engine.env.Transport = partitionedTransport{h.engine.env.Transport}
 }
+
+// delayingTransport sends each call after wait has returned.
+type delayingTransport struct {
+	wire.Transport
+	wait func()
+}
+
+func (d delayingTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	// The caller may reuse request.
+	copied, _ := wire.DecodeRequest(request.GetKind(), codec.Encode(request), wire.MaxVersion)
+	go func() {
+		d.wait()
+		d.Transport.Call(node, class, copied, reply, done)
+	}()
+}
+
+// DelayCallsToNodes must precede the engine's first read or write.
+func (h *Handle) DelayCallsToNodes(wait func()) {
+	h.engine.env.Transport = delayingTransport{h.engine.env.Transport, wait}
+}

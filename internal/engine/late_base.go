@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
@@ -14,6 +15,8 @@ const (
 	// A longer wait, as for the controllers, could hide a complete write of another process.
 	maxBaseDelay = 25 * time.Millisecond
 )
+
+var errStartPruned = fmt.Errorf("%w: the history since the start of the write is pruned, so a conflict cannot be ruled out", ErrUnavailable)
 
 // WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
 func (h *Handle) WithStartTime(startedAt time.Time) *Handle {
@@ -30,7 +33,8 @@ func (h *Handle) getStartTime() time.Time {
 }
 
 // backdateBase lowers a base version that was read late, so that it excludes the batches created after its write began.
-func (c Call) backdateBase(ctx context.Context, base *BaseVersion) error {
+// pathAnswer is the answer for the write's only path, or nil.
+func (c Call) backdateBase(ctx context.Context, base *BaseVersion, pathAnswer *history.Answer) error {
 	now := c.engine.env.Clock.GetElapsed()
 	delay := time.Since(base.startedAt)
 	if delay <= maxBaseDelay || base.version == 0 {
@@ -46,10 +50,39 @@ func (c Call) backdateBase(ctx context.Context, base *BaseVersion) error {
 		return err
 	}
 	answer, err := c.queryBaseAllocation(ctx, base, history.Query{Kind: history.QueryVersionAtTime, Time: startTime})
-	if err == nil {
-		base.version = min(base.version, answer.FoundVersion)
+	if err != nil {
+		return err
 	}
-	return err
+	base.version = min(base.version, answer.FoundVersion)
+	if answer.Status == history.StatusVersionPruned {
+		return c.backdateBelowHorizon(ctx, base, startTime, pathAnswer)
+	}
+	return nil
+}
+
+// backdateBelowHorizon continues backdateBase for a write whose startTime precedes the horizon.
+func (c Call) backdateBelowHorizon(ctx context.Context, base *BaseVersion, startTime int64, pathAnswer *history.Answer) error {
+	for hasRecords := true; hasRecords; {
+		query := history.Query{Kind: history.QueryLog, Descending: true, AtVersion: true, Version: base.version}
+		answer, err := c.queryBaseAllocation(ctx, base, query)
+		if err != nil {
+			return err
+		}
+		for index := range answer.Log {
+			if answer.Log[index].Time <= startTime {
+				return nil
+			}
+			base.version--
+		}
+		hasRecords = answer.Truncated
+	}
+	// Every remaining record and tombstone is later than startTime. Only the time of a file shows that it is earlier.
+	if pathAnswer != nil && pathAnswer.File != nil && pathAnswer.File.Time <= startTime {
+		base.version = pathAnswer.File.Version
+	} else {
+		base.version, base.isLowerBound = 0, pathAnswer == nil && base.version > 0
+	}
+	return nil
 }
 
 func (c Call) queryBaseAllocation(ctx context.Context, base *BaseVersion, query history.Query) (*history.Answer, error) {

@@ -1,10 +1,13 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
@@ -20,6 +23,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
 		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
+		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -54,6 +58,41 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	_, err = delayed.PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	f.RequireFile("concurrent", []byte("concurrent"))
+}
+
+func testPrunedStart(t *testing.T, f *clienttest.Fixture) {
+	f.PutFile("earlier-0", nil)
+	f.PutFile("earlier-1", nil)
+	delayed := (*client.Allocation)(f.GetHandle().WithStartTime(time.Now()))
+	time.Sleep(2 * time.Second)
+	f.PutFile("concurrent", []byte("concurrent"))
+	// In the first round, the log still has the batches since the start.
+	for round, expectedOfPrefix := range []error{client.ErrConcurrentWrite, client.ErrUnavailable} {
+		for range 1 + round*history.RetainedRecords {
+			f.PutFile("other", nil)
+		}
+		pruneHistory(t, f)
+		_, err := delayed.PutBytes(t.Context(), "concurrent", []byte("delayed"), client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrConcurrentWrite)
+		_, err = delayed.PutBytes(t.Context(), fmt.Sprint("earlier-", round), []byte("delayed"), client.PutOptions{})
+		require.NoError(t, err)
+		err = (*engine.Handle)(delayed).CommitChange(t.Context(), history.Change{Kind: history.ChangeDeletePrefix, Path: "concurrent"})
+		require.ErrorIs(t, err, expectedOfPrefix)
+	}
+}
+
+func testDelayedCopy(t *testing.T, f *clienttest.Fixture) {
+	f.PutFile("source", []byte("source"))
+	origin := f.OpenOtherHandle()
+	_, err := (*engine.Handle)(origin).ResolveID(t.Context(), client.AccessWrite)
+	require.NoError(t, err)
+	(*engine.Handle)(origin).DelayCallsToNodes(sync.OnceFunc(func() {
+		time.Sleep(2 * time.Second)
+		_, err := f.PutBytes(t.Context(), "target", []byte("concurrent"), client.PutOptions{})
+		assert.NoError(t, err)
+	}))
+	_, err = origin.Copy(t.Context(), "source", "target", client.CopyOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
 }
 
 func beginWrite(t *testing.T, f *clienttest.Fixture, path string) (commitWrite func() error) {
