@@ -24,8 +24,10 @@ const (
 	maxRepeatCount = 64
 	// maxTimeoutRestarts bounds the attempts whose confirmation restarts the timeout.
 	maxTimeoutRestarts = 8
-	// maxContendedAttempts bounds the attempts whose duration does not count, because a quorum has answered them.
+	// The duration of the first maxContendedAttempts does not count if a quorum has answered them, and it is at least minSlowAttempt.
+	// With shorter rounds, the timeout has space for enough attempts.
 	maxContendedAttempts = 32
+	minSlowAttempt       = 250 * time.Millisecond
 )
 
 var errNoCoordinator = fmt.Errorf("%w: no coordinator reached a quorum within %v", wire.ErrUnavailable, RefusalTimeout)
@@ -212,7 +214,7 @@ func (w *routedWrite) hasAttemptReachedQuorum(home wire.Home, ended wire.Attempt
 		return isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)
 	}
 	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
-	return isContended && (!ended.Holder.IsZero() || !home.IsZero()) && w.attemptCount < maxContendedAttempts
+	return isContended && (!ended.Holder.IsZero() || !home.IsZero()) && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts
 }
 
 // isQuorumFailure reports whether a coordinator found no quorum, before or after it sent the write.

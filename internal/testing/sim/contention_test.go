@@ -207,10 +207,13 @@ func TestSmallDelaysMoveFewBallots(t *testing.T) {
 	makeOverload(0, 100*time.Microsecond).requireBounds(t, loadOutcome{slowestWrite: 100 * time.Millisecond, ballotCount: 50, homeCount: 2})
 }
 
-func TestHomesWithHighJitterDoNotDuel(t *testing.T) {
+func TestDuelWithHighJitterFailsNoWrite(t *testing.T) {
 	scenario := makeDuel(func(s *simulation, p *process) {
 		p.unlistedGateways, s.profile.jitter = s.gateways, 200*time.Millisecond
 	})
-	scenario.latency = 10 * time.Millisecond
-	scenario.requireBounds(t, loadOutcome{slowestWrite: availabilityTimeout, ballotCount: 12, homeCount: 3})
+	scenario.latency, scenario.duration = 10*time.Millisecond, 250*time.Millisecond
+	t.Parallel()
+	for seed := range uint64(8) {
+		require.NoError(t, runSimulation(seed, new(Coverage), nil, func(s *simulation) { scenario.runLoad(s) }))
+	}
 }
