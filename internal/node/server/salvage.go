@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/node/repair"
@@ -47,14 +48,20 @@ type salvage struct {
 // startSalvages runs in the background. A shutdown does not wait for it, and the next start resumes it.
 func (s *server) startSalvages(ctx context.Context) {
 	node := api.GetStoreOwner(s.credentials)
+	var foreignPaths []string
 	for _, store := range s.directory.setAside {
-		if isOwn := s.directory.isOwnStore(&store, node); isOwn || !store.hasOwner() {
+		isOwn := s.directory.isOwnStore(&store, node)
+		if !isOwn && s.config.CapacityBytes > 0 {
+			foreignPaths = append(foreignPaths, store.path)
+		}
+		if isOwn || !store.hasOwner() {
 			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
 			v.released = map[replicaSlot]bool{}
 			v.allowHandovers, v.allowLossProofs = s.node.BeginSalvage(), s.node.GetRepairer().SuspendLossProofs()
 			go v.run(ctx)
 		}
 	}
+	chargeForeignStores(ctx, s.disk.store, foreignPaths, foreignStoreSampleInterval)
 }
 
 func (v *salvage) run(ctx context.Context) {
@@ -189,6 +196,8 @@ func (v *salvage) storeFragment(
 ) (isSettled bool) {
 	s := v.server
 	s.gate.run(func() {
+		// The reserve is only for copies whose source is deleted next.
+		hasSpace = hasSpace && (v.isOwn || s.disk.store.GetSpaceLevel() < kv.SpaceReserved)
 		// Only a current history can tell the blob of a running upload from one that was released.
 		mayBeStaged, isStaged := isKeyVerified && v.caughtUp[allocation.Group], false
 		isSettled = repair.ApplyToReplica(s.node, allocation, false, func(locked *replica.Replica) bool {

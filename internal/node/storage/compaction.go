@@ -113,8 +113,12 @@ func (s *Store) compactSegments(getPolicy func() compactionPolicy) error {
 	}
 }
 
-// restoreReserve creates the reserve file, except in a store that is smaller than the file.
+// restoreReserve creates the reserve file, except in a store that is smaller than the file. It removes one that exceeds Options.Capacity.
 func (s *Store) restoreReserve() error {
+	if s.options.Capacity > 0 && s.getQuotaFreeBytes() < reserveFileSize+2*s.getHeadroom() {
+		s.directory.releaseReserve()
+		return nil
+	}
 	if s.segments.totalSize.Load() < reserveFileSize || s.GetSpaceLevel() != kv.SpaceAvailable {
 		return nil
 	}

@@ -94,3 +94,14 @@ func TestFailedSyncOfAPackStopsTheStore(t *testing.T) {
 func TestDamagedInodeIsAnErrorOfTheDevice(t *testing.T) {
 	require.ErrorIs(t, classifyReadError(&fs.PathError{Op: "stat", Err: errnoUnclean}), ErrUnreadable)
 }
+
+func TestReserveFileStaysWithinTheCapacity(t *testing.T) {
+	options := newTestOptions(vfs.NewMem(), manualLimits)
+	options.Capacity = 16 << 20
+	store := openTestStore(t, options)
+	require.NoError(t, store.directory.createReserve())
+	store.SetForeignBytes(options.Capacity - reserveFileSize)
+	require.NoError(t, store.Compact())
+	_, err := options.FS.Stat(store.directory.getPath(reserveFileName))
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

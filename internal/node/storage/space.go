@@ -51,6 +51,7 @@ type spaceSample struct {
 	// segmentLimit is the filesystem's free space plus the size of the segments, so the store's own writes do not outdate it.
 	segmentLimit atomic.Int64
 	indexSize    atomic.Int64
+	foreignBytes atomic.Int64
 	// memtableBytes bounds the tables of the next checkpoints.
 	memtableBytes atomic.Int64
 	// writtenBytes counts the keys and values since Open. overdraftStart is its value when the metadata budget was last positive.
@@ -76,6 +77,9 @@ func (s *Store) GetUsage() Usage {
 	}
 	return s.getSampledUsage()
 }
+
+// SetForeignBytes sets the size of the files outside the store that count toward Options.Capacity.
+func (s *Store) SetForeignBytes(byteCount int64) { s.space.foreignBytes.Store(byteCount) }
 
 // getRecentUsage is getSampledUsage, after a new sample if that is due.
 func (s *Store) getRecentUsage() Usage {
@@ -129,11 +133,16 @@ func (s *Store) getCapacity() int64 {
 func (s *Store) getSampledUsage() Usage {
 	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load()}
 	usage.Available = s.getFilesystemFreeBytes()
-	if quota := s.options.Capacity; quota > 0 {
-		usage.Available = min(usage.Available, quota-usage.Used)
+	if s.options.Capacity > 0 {
+		usage.Available = min(usage.Available, s.getQuotaFreeBytes())
 	}
 	usage.Available = max(usage.Available-s.space.memtableBytes.Load(), 0)
 	return usage
+}
+
+// getQuotaFreeBytes requires a positive Options.Capacity.
+func (s *Store) getQuotaFreeBytes() int64 {
+	return s.options.Capacity - s.segments.totalSize.Load() - s.space.indexSize.Load() - s.space.foreignBytes.Load()
 }
 
 // getFilesystemFreeBytes ignores Options.Capacity.
