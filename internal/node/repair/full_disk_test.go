@@ -10,6 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -106,4 +107,51 @@ func TestRejoiningMemberCopiesNoHistoryUntilItHasSpace(t *testing.T) {
 			c.RequireConverged(5 * time.Minute)
 		})
 	}
+}
+
+func TestRepeatedlyRefusedSaveStoresNothing(t *testing.T) {
+	c, client := startCluster(t)
+	for _, node := range c.Nodes {
+		node.Store.SetSpaceLevel(kv.SpaceExhausted)
+	}
+	refuseSave := func() (storedHeader []byte) {
+		var err error
+		writer := c.NewClient(client.Allocation)
+		writer.Coordinator.Submit(writer.MakePut("file", "content"), func(_ history.Result, result error) { err = result })
+		c.Clock.Advance(time.Second)
+		require.ErrorIs(t, err, wire.ErrNoSpace)
+		return c.Nodes[1].Store.Get(kv.MakeKey(kv.SpaceReplica, client.Allocation, 0))
+	}
+	// The store retains the slice of each write, so equal addresses mean that there was none.
+	firstHeader, secondHeader := refuseSave(), refuseSave()
+	require.Same(t, &firstHeader[0], &secondHeader[0])
+
+	getPromise := func() (promised cluster.Ballot) {
+		c.Nodes[1].Node.WithReplica(client.Allocation, func(locked *replica.Replica) { promised = locked.GetHeader().Promised })
+		return promised
+	}
+	promised := getPromise()
+	c.RestartNodes(1, 2, 3, 4)
+	require.False(t, getPromise().IsBelow(promised))
+	for _, node := range c.Nodes {
+		node.Store.SetSpaceLevel(kv.SpaceAvailable)
+	}
+	client.Put("file", "content")
+}
+
+func TestFullMemberRefusesRelayedBatchesThatDoNotFit(t *testing.T) {
+	c, client := startCluster(t)
+	c.Nodes[1].Store.SetSpaceLevel(kv.SpaceExhausted)
+	putFilesWithMetadata(client, 20)
+	c.Clock.Advance(time.Second)
+	decided := c.Inspect(2, client.Allocation).Committed
+	ballot := cluster.Ballot{Epoch: c.Group.Epoch, Counter: wire.GetClockCounter(client.Environment.Clock) + 1}
+	request, page := &wire.Accept{Allocation: client.Allocation, Ballot: ballot, Decided: decided, Certified: decided.Version}, &wire.FetchHistoryReply{}
+	require.NoError(t, client.CallNode(2, &wire.FetchHistory{Allocation: client.Allocation}, page))
+	for _, encoded := range page.Batches {
+		request.Batches = append(request.Batches, wire.BatchPayload{Encoded: encoded, WithoutFragments: true})
+	}
+	reply := &wire.AcceptReply{}
+	require.NoError(t, client.CallNode(1, request, reply))
+	require.Equal(t, wire.StatusNoSpace, reply.Status)
 }

@@ -68,6 +68,8 @@ type Replica struct {
 	joinEpoch  cluster.Epoch
 	machine    *history.Machine
 	header     Header
+	// promiseBound is the promise in the stored header. See appendHeader.
+	promiseBound cluster.Ballot
 	// tail holds the tentative batches. Each one's writes overlay those of the one before.
 	tail         []tailEntry
 	syncPosition kv.Position
@@ -102,6 +104,7 @@ func newReplica(store kv.Store, allocation cluster.AllocationID, slot cluster.Sl
 func (r *Replica) loadHeader() {
 	if value := r.store.Get(r.headerKey); value != nil {
 		decodeStored(value, &r.header)
+		r.promiseBound = r.header.Promised
 	}
 }
 
@@ -253,15 +256,15 @@ func (t *transaction) getReader() kv.Reader {
 	return t.view
 }
 
-// writeTransaction stores t with the header, and ends t. It writes even if nothing changed,
-// so that the reply to a repeated request also waits for the first one's sync.
+// writeTransaction stores t with the header, and ends t. It sets syncPosition even if nothing
+// changed, so that the reply to a repeated request also waits for the first one's sync.
 func (r *Replica) writeTransaction(t *transaction) {
 	flags := r.header.TailWithoutFragments[:0]
 	for i := range r.tail {
 		flags = append(flags, r.tail[i].withoutFragments)
 	}
 	r.header.TailWithoutFragments = flags
-	t.setKey(r.headerKey, codec.Encode(&r.header))
+	r.appendHeader(t)
 	r.syncPosition = r.store.Write(t.mutations)
 	t.release()
 	if len(r.tail) > 0 {

@@ -219,6 +219,7 @@ func (r *Replica) Erase() {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
 	r.header = Header{Slot: r.header.Slot, Promised: cluster.Ballot{Epoch: r.joinEpoch}}
+	r.promiseBound = cluster.Ballot{}
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
 }
 

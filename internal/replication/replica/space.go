@@ -28,6 +28,14 @@ func (r *Replica) hasRefusableBatch(request *wire.Accept, batches []*history.Sea
 	})
 }
 
+// isSubjectToBudget also covers the decided batches that a coordinator relays, as CopyCommitted does.
+func (r *Replica) isSubjectToBudget(request *wire.Accept, batches []*history.SealedBatch) bool {
+	isRelayed := func(batch *history.SealedBatch) bool {
+		return batch.Version <= request.Decided.Version && needsSpace(batch) && !r.hasBatch(batch.GetHead())
+	}
+	return r.hasRefusableBatch(request, batches, needsSpace) || slices.ContainsFunc(batches, isRelayed)
+}
+
 // extendTailWithinBudget runs extend, which merges batches in t. If isRefusable and the
 // commit of the tail would exceed the store's budget, it reverts that and returns false.
 func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, extend func()) bool {

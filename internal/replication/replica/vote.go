@@ -66,7 +66,7 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 	}
 	if reply.Status == wire.StatusOK {
 		reply.Outcomes = make([]history.Outcome, len(batches))
-		reply.Status = r.tryExtendTail(t, r.hasRefusableBatch(request, batches, needsSpace), func() {
+		reply.Status = r.tryExtendTail(t, r.isSubjectToBudget(request, batches), func() {
 			for i, batch := range batches {
 				reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
 			}
