@@ -75,8 +75,8 @@ func (w *workingCopy) findIntermediateEdit(ctx context.Context, file *workingcop
 	for version := file.Stored.Version; version > file.Base.Version; {
 		earlier, err := w.allocation.AtVersion(version-1).Stat(ctx, file.Stored.Path)
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPermission) {
-			// The history ends at a deletion, the retention or the grant. Only a file from before the last write can be a download.
-			return file.Local.ChangeTime < file.Stored.WriteTime, nil
+			// The history ends at a deletion, the retention or the grant. A file from before the last write can be a download too.
+			return file.Base.MayBeOutdated || file.Local.ChangeTime < file.Stored.WriteTime, nil
 		}
 		if err != nil || earlier.ETag != file.Base.ETag || decodeMetadata(&earlier).mode != file.Base.StoredMode {
 			return true, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -49,7 +50,8 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 	}
 	bases, isUnchanged := map[string]*Base{}, map[string]bool{}
 	hasRecordedFile := map[string]bool{}
-	var hasOlderFile bool
+	getChangeTimes := sync.OnceValue(func() changeTimeSet { return r.readChangeTimes(transaction) })
+	var hasOlderFile, hasOlderTopFile bool
 	var lastChangeTime int64
 	for key, value := range scanPrefix(bucket.Cursor(), r.prefix+r.name) {
 		if !r.hasKey(key) {
@@ -66,14 +68,19 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 			if local.HasSameStat(&base.Local) {
 				isUnchanged[key] = true
 			}
+			isMoved := local.Inode != base.Local.Inode && getChangeTimes().hasFile(local)
 			for parent := range IterateParents(key) {
-				hasRecordedFile[parent+"/"] = hasRecordedFile[parent+"/"] || local.Inode == base.Local.Inode
+				hasRecordedFile[parent+"/"] = hasRecordedFile[parent+"/"] || local.Inode == base.Local.Inode || isMoved
 			}
-			hasOlderFile = hasOlderFile || local.isOlderFile(&base.Local)
+			if local.isOlderFile(&base.Local) && !isMoved {
+				hasOlderFile, hasOlderTopFile = true, hasOlderTopFile || getDirectoryKey(key) == r.prefix
+			}
 		}
 	}
 	hasExisted := len(isUnchanged) > 0 || r.scopes[r.prefix].birthTime <= lastChangeTime
-	isSameDirectory := hasExisted && !hasOlderFile
+	// Beside an unchanged file, an older one in a subdirectory concerns only that, which AttachBases handles.
+	isReplaced := hasOlderTopFile || (hasOlderFile && len(isUnchanged) == 0)
+	isSameDirectory := hasExisted && !isReplaced
 	for key, base := range bases {
 		if isSameDirectory && r.mayBeUnmounted(key, hasRecordedFile) {
 			continue // A later command migrates it, if the disk returns.

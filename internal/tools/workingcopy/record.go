@@ -177,7 +177,7 @@ func (r *Record) AttachBases(files ...*File) {
 	isReplaced := map[string]bool{}
 	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
 	// A file that is recorded under another name was moved within the working copy, which is an edit.
-	isMoved := func(f *File) bool { return slices.Contains(getChangeTimes()[f.Local.Inode], f.Local.ChangeTime) }
+	isMoved := func(f *File) bool { return getChangeTimes().hasFile(f.Local) }
 	for _, f := range files {
 		key := r.makeKey(f)
 		r.findScope(key)
@@ -200,27 +200,46 @@ func (r *Record) AttachBases(files ...*File) {
 	}
 }
 
-// collectChangeTimes maps each inode to its recorded change times. It reads the whole scope, because a file can come from
-// outside the Location. A Base that it cannot read only turns an edit into a conflict.
-func (r *Record) collectChangeTimes() map[uint64][]int64 {
-	changeTimes := make(map[uint64][]int64, len(r.bases))
-	addChangeTime := func(local *Local) { changeTimes[local.Inode] = append(changeTimes[local.Inode], local.ChangeTime) }
-	for _, base := range r.bases {
-		addChangeTime(&base.Local)
-	}
+// changeTimeSet has the inode and the change time of recorded files.
+type changeTimeSet map[[2]uint64]bool
+
+func (s changeTimeSet) addFile(local *Local) {
+	s[[2]uint64{local.Inode, uint64(local.ChangeTime)}] = true
+}
+
+func (s changeTimeSet) hasFile(local *Local) bool {
+	return s[[2]uint64{local.Inode, uint64(local.ChangeTime)}]
+}
+
+// collectChangeTimes returns all recorded files. A Base that it cannot read only turns an edit into a conflict.
+func (r *Record) collectChangeTimes() changeTimeSet {
+	changeTimes := changeTimeSet{}
 	_ = runTransaction(r.path, false, func(transaction *bbolt.Tx) error {
-		bucket := r.scopes[r.prefix].findBucket(transaction)
-		if bucket == nil {
-			return nil
-		}
-		for key, value := range scanPrefix(bucket.Cursor(), "/") {
-			var base Base
-			if r.bases[key] == nil && codec.Decode(value, &base) == nil {
-				addChangeTime(&base.Local)
-			}
-		}
+		changeTimes = r.readChangeTimes(transaction)
 		return nil
 	})
+	for _, base := range r.bases {
+		changeTimes.addFile(&base.Local)
+	}
+	return changeTimes
+}
+
+// readChangeTimes reads the whole scope and all unscoped Bases, because a file can come from outside the Location.
+func (r *Record) readChangeTimes(transaction *bbolt.Tx) changeTimeSet {
+	changeTimes := changeTimeSet{}
+	var base unscopedBase
+	for bucket, decoded := range map[*bbolt.Bucket]codec.Value{
+		r.scopes[r.prefix].findBucket(transaction): &base.Base, transaction.Bucket(unscopedBucket): &base,
+	} {
+		if bucket == nil {
+			continue
+		}
+		for _, value := range scanPrefix(bucket.Cursor(), "/") {
+			if codec.Decode(value, decoded) == nil {
+				changeTimes.addFile(&base.Local)
+			}
+		}
+	}
 	return changeTimes
 }
 

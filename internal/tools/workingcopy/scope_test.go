@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
+
+	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
 func saveBase(t *testing.T, records string, location Location, name string) {
@@ -215,4 +217,21 @@ func TestUndoAfterAKilledDownloadIsAnEdit(t *testing.T) {
 		loadRecord(t, records, location).AttachBases(f)
 		require.Equal(t, expected, Policy{}.DecideFile(f))
 	}
+}
+
+func TestRecordOfTheFirstFormatSurvivesARenamedSubdirectory(t *testing.T) {
+	_, location, record := loadUnscopedRecord(t)
+	path := location.Directory + "/sub/scene"
+	require.NoError(t, errors.Join(os.Mkdir(location.Directory+"/sub", 0o700), os.WriteFile(path, nil, 0o600)))
+	info, err := os.Lstat(path)
+	require.NoError(t, err)
+	moved := unscopedBase{Base{Local: *NewLocal(info)}}
+	replaced := unscopedBase{Base{Local: Local{ChangeTime: moved.Local.ChangeTime + 1}}}
+	require.NoError(t, runTransaction(record.path, true, func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(unscopedBucket)
+		return errors.Join(
+			bucket.Put([]byte("/project/previous/scene"), codec.Encode(&moved)), bucket.Put([]byte("/project/sub/scene"), codec.Encode(&replaced)))
+	}))
+	require.NoError(t, record.Load())
+	require.NotNil(t, findFile(record, "link", fs.ModeSymlink).Base)
 }
