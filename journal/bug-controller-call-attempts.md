@@ -9,3 +9,5 @@ And the timeout of 2 s covered the whole reply, so a large one never crossed a s
 The timeout restarts with each read of the reply.
 
 **Tests.** `TestRefusedRepetitionOfAWriteHasAnUnknownOutcome`, `TestReplyThatProgressesOutlastsTheAttemptTimeout`.
+
+**Cost.** A permission error after a lost reply is an unknown outcome even if nothing was applied. A reply that keeps arriving slowly is bounded only by the caller's context. No format or protocol changes.

@@ -8,4 +8,6 @@ Found by an independent test of losses, by a model: its random recoveries lost a
 
 **Test.** `TestCreationThatNoNodeHasStoredIsNotAcknowledged`.
 
+**Cost.** While no member answers, a creation waits up to 4 s and ends as unknown, where it succeeded before. No format or protocol changes.
+
 **What remains.** The controllers keep the allocation, so a repeated creation says that it exists, although it can still be lost with them.

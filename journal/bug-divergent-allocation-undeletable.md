@@ -10,4 +10,6 @@ Found by an independent test of the guards, by a model.
 
 **Test.** `TestAllocationIsDivergentOnlyWithoutAPossibleQuorum`.
 
+**Cost.** A forced deletion whose final batch fails takes one more round to the members. No format or protocol changes.
+
 **What remains.** By reading, the members keep the divergent replicas until they leave the group.

@@ -19,6 +19,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,9 @@ type Config struct {
 	Monitor *monitoring.Monitor
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+
+	// readFreeBytes defaults to the function of that name.
+	readFreeBytes func(directory string) (freeBytes int64, isKnown bool)
 }
 
 func (c *Config) applyDefaults() {
@@ -67,6 +71,9 @@ func (c *Config) applyDefaults() {
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
 	c.DatabaseQuota = cmp.Or(c.DatabaseQuota, DefaultDatabaseQuota)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.readFreeBytes == nil {
+		c.readFreeBytes = readFreeBytes
+	}
 }
 
 func (c *Config) validate() error {
@@ -129,6 +136,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	err := runMember(ctx, config, nil)
+	for errors.Is(err, errStoppedForSpace) {
+		config.Logger.Error("restarting the controller", "error", err)
+		err = runMember(ctx, config, nil)
+	}
 	cause, isRestart := errors.AsType[restartError](err)
 	if !isRestart {
 		return err
@@ -162,16 +173,19 @@ func runMember(ctx context.Context, config Config, damage error) error {
 	if err := cmp.Or(checkDirectoryFormat(config.DataDirectory), refusal); err != nil {
 		return err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = listener.Close() }()
 	unlock, err := lockDataDirectory(config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer unlock()
+	if err := waitForFreeSpace(ctx, &config); err != nil {
+		return ignoreIfCanceled(ctx, err)
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
 	etcdConfig, err := newEtcdConfig(config, credentials)
 	if err != nil {
 		return err
@@ -251,6 +265,8 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 		return restartError{error: err, damage: err}
 	case errors.Is(err, errDiverged):
 		return restartError{error: err}
+	case errors.Is(err, syscall.ENOSPC):
+		return fmt.Errorf("%w: %w", errStoppedForSpace, err)
 	default:
 		return err
 	}

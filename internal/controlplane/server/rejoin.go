@@ -205,6 +205,10 @@ func (p *peerPort) rejoin(ctx context.Context, etcdConfig embed.Config, answers 
 	if len(p.config.Peers) == 1 {
 		return nil, cause
 	}
+	// A full filesystem may be the only cause, and would fail the learner after its state is discarded.
+	if err := checkFreeSpace(p.config); err != nil {
+		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)
+	}
 	admission, err := p.requestRejoin(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w, and %w: %w", cause, errNotAdmitted, err)

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+)
+
+// minFreeBytes covers the segment of 64 MB that etcd preallocates for its log at each start.
+const minFreeBytes = 80 << 20
+
+var (
+	errFilesystemFull = errors.New("filesystem of the data directory is full")
+	// errStoppedForSpace ends a run that has released the data directory.
+	errStoppedForSpace = errors.New("controller has stopped for lack of space")
+)
+
+// checkFreeSpace must precede a start of etcd, whose failure on a full filesystem looks like damage.
+func checkFreeSpace(config *Config) error {
+	freeBytes, isKnown := config.readFreeBytes(config.DataDirectory)
+	if !isKnown || freeBytes >= minFreeBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has %d MiB free, and needs %d", errFilesystemFull, config.DataDirectory, freeBytes>>20, minFreeBytes>>20)
+}
+
+// readFreeBytes leaves a directory that it cannot examine to the first write, which reports the cause.
+func readFreeBytes(directory string) (freeBytes int64, isKnown bool) {
+	var status syscall.Statfs_t
+	err := syscall.Statfs(directory, &status)
+	return int64(status.Bavail * uint64(status.Bsize)), err == nil && status.Blocks > 0
+}
+
+// waitForFreeSpace requires the lock of the data directory.
+func waitForFreeSpace(ctx context.Context, config *Config) error {
+	if checkFreeSpace(config) == nil {
+		return nil
+	}
+	// A crash leaves the preallocated segment, which has no entries, and whose space etcd would reuse.
+	for _, name := range []string{"0.tmp", "1.tmp"} {
+		_ = os.Remove(filepath.Join(datadir.ToWALDir(getEtcdDirectory(config)), name)) // It is absent after a clean stop.
+	}
+	var logAt time.Time
+	for {
+		err := checkFreeSpace(config)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(logAt) {
+			config.Logger.Error("the controller waits for free space", "error", err)
+			logAt = time.Now().Add(startLogInterval)
+		}
+		if !wait.Sleep(ctx, startRetryInterval) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package server
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+func TestControllerOnAFullFilesystemWaitsWithItsState(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 1), new(logBuffer)
+	key := c.createKey(api.KeyOptions{})
+	c.stopAllControllers()
+	var freeBytes atomic.Int64
+	c.configs[0].Logger = log.newLogger()
+	c.configs[0].readFreeBytes = func(string) (int64, bool) { return freeBytes.Load(), true }
+	c.startAllControllers()
+	waitUntil(t, func() bool { return len(log.findLines("waits for free space"))+len(log.findLines("controller started")) > 0 })
+	require.Empty(t, log.findLines("controller started"))
+
+	freeBytes.Store(minFreeBytes)
+	c.connectKey(key, c.addresses...)
+}
+
+func TestControllerOnAFullFilesystemDoesNotRequestARejoin(t *testing.T) {
+	peers := &peerPort{config: &Config{
+		DataDirectory: t.TempDir(), Peers: map[string]string{"first": "", "second": ""},
+		readFreeBytes: func(string) (int64, bool) { return 0, true },
+	}}
+	require.ErrorIs(t, getError(peers.rejoin(t.Context(), embed.Config{}, nil, errDamaged)), errFilesystemFull)
+}
