@@ -141,6 +141,7 @@ func (w *writer) commitBatch(ctx context.Context, batch []*operation) []*operati
 	for _, op := range batch[:appliedCount] {
 		close(op.done)
 	}
+	w.mirror.member.padRaftLog(ctx, t.byteCount)
 	return batch[appliedCount:]
 }
 
