@@ -10,7 +10,7 @@ zeros.
 **Cause.** A listing without `encoding-type=url` substitutes such a character, whereas rclone expects S3's malformed XML as the signal to ask for that encoding.
 s3fs uploads the wrong bytes itself, with their correct hash.
 
-**Fix.** A listing for rclone has character references. The gateway cannot detect the defect of s3fs, so the manual no longer offers that mount.
+**Fix.** A listing for rclone has character references. The gateway [refuses the writes of s3fs 1.90](bug-s3fs-truncation.md).
 
 **Alternatives.** Treating the substituted name as an alias would let a DELETE of an absent key remove another object.
 

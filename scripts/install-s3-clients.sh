@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 prefix=$PWD/.tools/s3-clients
-packages=(awscli boto3 pyarrow-core rclone restic s5cmd ruff)
+packages=(awscli boto3 pyarrow-core rclone restic s3fs-fuse s5cmd ruff)
 if [[ -f $prefix/installed-packages && $(<"$prefix/installed-packages") == "${packages[*]}" ]]; then
 	exit 0
 fi

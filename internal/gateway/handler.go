@@ -86,7 +86,7 @@ func (h *handler) serveRequest(r *request) error {
 	case readBucket:
 		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
-		err = h.authorizeBucket(r, api.AccessWrite)
+		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), refuseDefectiveWriter(r))
 	case administer:
 		if !r.accessKey.Admin {
 			err = errAdminRequired
