@@ -16,3 +16,4 @@ as a 500 and repeat the copy, which is a new write.
 **Test.** `TestSlowCopyReportsItsConflictInTheStatus`.
 
 **Cost.** Another client's CopyObject fails, and is not applied, if it moves data for longer than the client's read timeout.
+A [later fix](bug-long-copy-timeout.md) covers boto3, the AWS CLI and rclone.

@@ -3,38 +3,82 @@ package gateway
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/engine/transfer"
 )
 
 const (
-	// An UploadPartCopy that still moves data after earlyHeaderDelay sends status 200, as S3 does, and later has its result or its error
+	// A copy or a completion that still runs after earlyHeaderDelay sends status 200, as S3 does, and later has its result or its error
 	// in the body. CopyObject does not: SDKs repeat a request after any such error, and the repetition would replace a conflicting save.
-	// The SDK for C++ reports that conflict, and times out after 3 s, so it gets the header for both calls.
-	earlyHeaderDelay    = 30 * time.Second
+	// The exceptions are rclone, which repeats it after status 409 too, and the SDK for C++, which reports that conflict.
+	earlyHeaderDelay = 30 * time.Second
+	// cppEarlyHeaderDelay applies once data moves, because the SDK for C++ times out after 3 s.
 	cppEarlyHeaderDelay = time.Second
 	whitespaceInterval  = 250 * time.Millisecond
 	// keepAliveText keeps the rate above the 1 byte a second that the SDK for C++ requires.
 	keepAliveText = "        "
+	// interimInterval separates the "100 Continue" responses that restart the read timeout of botocore's CopyObject, which is 60 s.
+	// It is long, because Python accepts only 100 of them, and a proxy may take one for the final response.
+	interimInterval = 45 * time.Second
 )
 
-// newCopyObserver returns the step that follows each fetch of a copy's source.
-// It ends the copy if the caller has lost access or closed the connection, and keeps the caller from timing out.
-func (r *request) newCopyObserver() func() error {
-	nextWriteTime := r.startTime.Add(earlyHeaderDelay)
-	allowsEarlyHeader := r.hasParameter("uploadId")
-	if strings.Contains(r.Header.Get("user-agent"), "aws-sdk-cpp") {
-		nextWriteTime, allowsEarlyHeader = r.startTime.Add(cppEarlyHeaderDelay), true
+// keepAlive writes to the response of a long request, so that its client does not time out.
+type keepAlive struct {
+	request *request
+
+	// mutex guards the fields below, and the response until isStopped is set.
+	mutex           sync.Mutex
+	timer           *time.Timer
+	hasMovedData    bool
+	isStopped       bool
+	lastInterimTime time.Time
+}
+
+// runWithKeepAlive runs action, which must not use r.response. Its downloads end if the caller loses access or closes the connection.
+func (r *request) runWithKeepAlive(action func() error) error {
+	k := &keepAlive{request: r, lastInterimTime: r.startTime}
+	r.ctx = transfer.WithDownloadObserver(r.ctx, func() error {
+		k.runLocked(func() { k.hasMovedData = true })
+		return r.checkCaller()
+	})
+	if r.AcceptsChunks() {
+		k.runLocked(func() { k.timer = time.AfterFunc(whitespaceInterval, func() { k.runLocked(k.sendIfDue) }) })
+		defer k.runLocked(func() {
+			k.isStopped = true
+			k.timer.Stop()
+		})
 	}
-	return func() error {
-		if err := r.checkCaller(); err != nil {
-			return err
-		}
-		if now := time.Now(); allowsEarlyHeader && now.After(nextWriteTime) && r.AcceptsChunks() {
-			nextWriteTime = now.Add(whitespaceInterval)
+	return action()
+}
+
+func (k *keepAlive) runLocked(action func()) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	action()
+}
+
+func (k *keepAlive) sendIfDue() {
+	if k.isStopped {
+		return
+	}
+	r := k.request
+	userAgent, elapsed := r.Header.Get("user-agent"), time.Since(r.startTime)
+	switch isCpp := strings.Contains(userAgent, "aws-sdk-cpp"); {
+	case isCpp && k.hasMovedData && elapsed > cppEarlyHeaderDelay:
+		r.sendKeepAlive()
+	case isCpp || r.hasParameter("uploadId") || strings.HasPrefix(userAgent, "rclone/"):
+		if elapsed > earlyHeaderDelay {
 			r.sendKeepAlive()
 		}
-		return nil
+	case strings.Contains(userAgent, "Botocore/") || strings.Contains(userAgent, "aws-cli/"):
+		if time.Since(k.lastInterimTime) > interimInterval {
+			k.lastInterimTime = time.Now()
+			r.response.SendInterim()
+		}
 	}
+	k.timer.Reset(whitespaceInterval)
 }
 
 func (r *request) sendKeepAlive() {

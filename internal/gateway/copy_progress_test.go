@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"testing"
 	"time"
 
@@ -24,7 +26,8 @@ func newSlowCopyClient(t *testing.T) *s3.Client {
 	serveCopy := func(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
 		r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now().Add(-2 * earlyHeaderDelay)}
 		assert.NoError(t, r.parseTarget(nil))
-		assert.NoError(t, r.newCopyObserver()())
+		k := &keepAlive{request: r, lastInterimTime: r.startTime, timer: time.NewTimer(time.Hour)}
+		k.sendIfDue()
 		switch r.key {
 		case "refused":
 			r.sendError(errPreconditionFailed)
@@ -34,10 +37,14 @@ func newSlowCopyClient(t *testing.T) *s3.Client {
 			r.sendDocument(http.StatusOK, newCopyDocument("CopyObjectResult", "0a", time.Now()))
 		}
 	}
+	return newClientOfHandler(t, serveCopy)
+}
+
+func newClientOfHandler(t *testing.T, serve func(context.Context, *http1.Request, *http1.Response)) *s3.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config := http1.Config{
-		Handler: serveCopy, MaxConnections: 10, StallTimeout: time.Minute, IdleTimeout: time.Minute, ShutdownTimeout: time.Minute,
+		Handler: serve, MaxConnections: 10, StallTimeout: time.Minute, IdleTimeout: time.Minute, ShutdownTimeout: time.Minute,
 		Logger: slog.New(slog.DiscardHandler),
 	}
 	result := make(chan error, 1)
@@ -77,4 +84,41 @@ func TestSlowCopySendsItsOutcomeAfterAnEarlyHeader(t *testing.T) {
 	input.Key = aws.String("refused")
 	_, err = sdk.CopyObject(t.Context(), input)
 	require.ErrorContains(t, err, "PreconditionFailed")
+}
+
+func TestSlowCopyRestartsTheReadTimeoutOfBotocoreAndKeepsItsStatus(t *testing.T) {
+	for userAgent, expected := range map[string][]int{"Botocore": {http.StatusContinue}, "aws-cli": {http.StatusContinue}, "other": nil} {
+		var interimStatuses []int
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			interimStatuses = append(interimStatuses, status)
+			return nil
+		}})
+		input := &s3.CopyObjectInput{Bucket: aws.String("film"), Key: aws.String("conflicting"), CopySource: aws.String("other/source")}
+		_, err := newSlowCopyClient(t).CopyObject(ctx, input, s3.WithAPIOptions(middleware.AddUserAgentKeyValue(userAgent, "1")))
+		var response *smithyhttp.ResponseError
+		require.ErrorAs(t, err, &response)
+		require.Equal(t, http.StatusConflict, response.HTTPStatusCode())
+		require.Equal(t, expected, interimStatuses, userAgent)
+	}
+}
+
+func TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData(t *testing.T) {
+	headerReceived := make(chan struct{})
+	sdk := newClientOfHandler(t, func(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+		r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now().Add(-earlyHeaderDelay)}
+		assert.NoError(t, r.parseTarget(nil))
+		r.sendError(convertError(r.runWithKeepAlive(func() error {
+			select {
+			case <-headerReceived:
+				return client.ErrConcurrentWrite
+			case <-time.After(20 * time.Second):
+				return context.DeadlineExceeded
+			}
+		})))
+	})
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotFirstResponseByte: func() { close(headerReceived) }})
+	_, err := sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: aws.String("film"), Key: aws.String("scene"), UploadId: aws.String("0a"),
+	})
+	require.ErrorContains(t, err, "OperationAborted")
 }

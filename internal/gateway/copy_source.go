@@ -11,7 +11,6 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/engine/transfer"
 )
 
 const (
@@ -94,7 +93,10 @@ type copyAction func(source *client.Allocation, file *client.File) error
 // The later attempts stream the opened version, which no save of the source can fail.
 // A copy onto itself never does, because with last-writer-wins it would revert such a save.
 func (s *copySource) runOnVersion(r *request, offset, length int64, action copyAction) error {
-	r.ctx = transfer.WithDownloadObserver(r.ctx, r.newCopyObserver())
+	return r.runWithKeepAlive(func() error { return s.runAttempts(r, offset, length, action) })
+}
+
+func (s *copySource) runAttempts(r *request, offset, length int64, action copyAction) error {
 	isOwnTarget := s.bucket == r.bucket && s.key == r.key && !r.hasParameter("uploadId")
 	var failedVersion uint64
 	for attemptIndex := range maxCopyAttemptCount {

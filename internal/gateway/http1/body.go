@@ -38,7 +38,7 @@ func (b *body) sendContinue() error {
 		return nil
 	}
 	c.request.expectsContinue = false
-	return c.sendMessage(nil, []byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	return c.sendMessage(nil, []byte(continueResponse))
 }
 
 func (b *body) Read(output []byte) (count int, err error) {

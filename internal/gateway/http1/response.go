@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
+const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+
 var errBodyTooLong = errors.New("the response body exceeds its declared length")
 
 // Response sends its header with the first data, or when the handler returns. Without WriteHeader it is an empty
@@ -64,6 +66,13 @@ func (r *Response) WriteHeader(status int, contentLength int64) {
 
 // WriteChunkedHeader is WriteHeader for a body of unknown length, which ends when the handler returns.
 func (r *Response) WriteChunkedHeader(status int) { r.status, r.isChunked = status, true }
+
+// SendInterim sends "100 Continue" at once. It must precede the first Write, and requires Request.AcceptsChunks.
+func (r *Response) SendInterim() {
+	if r.err == nil {
+		r.err = r.connection.sendMessage(nil, []byte(continueResponse))
+	}
+}
 
 // IsChunked reports whether WriteChunkedHeader was called.
 func (r *Response) IsChunked() bool { return r.isChunked }

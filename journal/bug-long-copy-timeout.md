@@ -1,0 +1,18 @@
+# A long copy or completion outlasted the client's read timeout
+
+Status: current
+
+Known as the cost of [an earlier fix](bug-early-header-hides-conflict.md).
+
+**Symptom.** A CopyObject that moved data for over 60 s could not succeed with boto3. By reading, neither could a completion that repaired fragments for as long.
+
+**Cause.** The gateway sent nothing before the commit, because an early status 200 makes SDKs repeat a conflicting copy.
+
+**Fix.** botocore gets `100 Continue` every 45 s. Python skips it and restarts its timeout, and the final status can still be 409. rclone gets the early status, since it repeats a conflict anyway.
+So does every completion, whose repetition keeps the upload's base version. A timer now sends these, so they also cover work that fetches no source.
+
+**Test.** `TestSlowCopyRestartsTheReadTimeoutOfBotocoreAndKeepsItsStatus`, `TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData`. SLOWRESULT
+
+**Cost.** The response depends on the `User-Agent`. A proxy may drop the interim responses.
+
+**Limits.** A read timeout below 45 s, and that of any other client, still ends a longer CopyObject, which is then not applied. Python accepts 100 interim responses, or 75 minutes.
