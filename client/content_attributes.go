@@ -3,13 +3,15 @@ package client
 import (
 	"maps"
 	"strings"
+
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 // The S3 gateway derives these attributes from a file's content.
 const (
 	checksumAttributePrefix = "x-amz-checksum-"
 	checksumTypeAttribute   = checksumAttributePrefix + "type"
-	completionAttribute     = "s3-completion"
+	completionAttribute     = engine.CompletionAttribute
 	partSizesAttribute      = "s3-part-sizes"
 )
 

@@ -115,7 +115,7 @@ type CopyPartOptions struct {
 	Offset, Length int64
 }
 
-// CopyPart sets a part to a range of a file. Like CopyFrom, it moves data only between allocations.
+// CopyPart sets a part to a range of a file. It moves data between allocations, and if the upload already shares about 20,000 parts of other files.
 // The part's ETag identifies the range, but need not be its MD5.
 func (u *Upload) CopyPart(
 	ctx context.Context, number int, sourceAllocation *Allocation, source string, options CopyPartOptions,
@@ -137,14 +137,23 @@ func (u *Upload) copyPart(
 		return u.streamPart(ctx, number, sourceAllocation, source, options)
 	}
 	change := history.Change{
-		Kind: history.ChangeCopyPart, PartNumber: uint32(number), Source: source, Offset: options.Offset, Length: options.Length,
+		Kind: history.ChangeCopyPart, Path: u.info.Path, Upload: u.id, PartNumber: uint32(number),
+		Source: source, Offset: options.Offset, Length: options.Length,
 	}
 	if options.Length == 0 {
 		change.Length = history.ToEnd
 	}
+	call := u.allocation.beginCall()
+	switch shouldRewrite, err := call.ShouldRewritePart(ctx, &change); {
+	case err != nil:
+		return PartInfo{}, err
+	case shouldRewrite:
+		return u.streamPart(ctx, number, sourceAllocation, source, options)
+	}
 	var m mutation
 	m.addCondition(source, options.Source)
-	result, err := u.commitChange(ctx, &m, change)
+	m.AddChange(change)
+	result, err := call.Commit(ctx, &m.Mutation)
 	if err != nil {
 		return PartInfo{}, err
 	}
@@ -187,10 +196,18 @@ func (u *Upload) Complete(ctx context.Context, parts []PartInfo, options Complet
 		}
 		change.Parts = append(change.Parts, history.CompletedPart{Number: uint32(part.Number), ETag: etag})
 	}
-	var m mutation
-	m.addCondition(u.info.Path, options.Condition)
-	result, err := u.commitChange(ctx, &m, change)
+	result, err := u.commitCompletion(ctx, change, options.Condition)
 	return makeCopyResult(&result).WriteResult, u.allocation.wrapError("complete upload", u.info.Path, err)
+}
+
+func (u *Upload) commitCompletion(ctx context.Context, change history.Change, condition Condition) (history.Result, error) {
+	if condition == (Condition{}) {
+		change.Path, change.Upload = u.info.Path, u.id
+		return u.allocation.beginCall().CommitCompletion(ctx, change)
+	}
+	var m mutation
+	m.addCondition(u.info.Path, condition)
+	return u.commitChange(ctx, &m, change)
 }
 
 // Abort ends the upload and frees its parts.

@@ -17,12 +17,12 @@ were never equal.
 
 **Cost.** A copy of a busy source can move its data.
 
-**Failed attempt: equal uploads still conflict.** After a conflict, a completion was repeated with the other file's `s3-completion`, so that the members compared
+**Failed attempt for equal uploads.** After a conflict, a completion was repeated with the other file's `s3-completion`, so that the members compared
 the rest. Two independent tests, by models, broke that:
 
 - The members compare ETags, so an upload with other bytes and the same MD5 replaced the first without an error (`s3_multipart_with_equal_md5_hides_conflict`,
   `s3_equal_md5_hides_multipart_conflict`).
 - The file lacked the second completion's digest, so its repetition got `NoSuchUpload` for an applied write (`s3_repeated_completion_of_equal_upload_fails`).
 
-Both are worse than a needless 409, so the attempt was undone; `TestS3/equal-md5` fails with it. A correct fix must compare the bytes of uncommitted parts, in a
+Both are worse than a needless 409, so the attempt was undone; `TestS3/equal-md5` fails with it. The [later fix](bug-equal-uploads-conflict.md) has to compare the bytes of uncommitted parts, in a
 time that grows with the object, and store the digests of both completions.

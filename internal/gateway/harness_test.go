@@ -48,6 +48,9 @@ func TestS3(t *testing.T) {
 		{"kept-attributes", testEditOmitsTheOldChecksum}, {"upload-order", testUploadsAreListedByCreationTime},
 		{"absent-source", testStreamedCopyOfAnAbsentSource}, {"late-deletion", testWriteCountsFromItsArrival},
 		{"abandoned-lookup", testWriteAbandonedDuringLookup}, {"dropped-key", testBodyIsReadWithoutACachedKey},
+		{"defective-s3fs", testDefectiveS3fsMayOnlyRead},
+		{"equal-uploads", testEqualUploadsDoNotConflict}, {"colliding-writes", testEqualMD5HidesNoConflict},
+		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,8 +16,8 @@ import (
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
-// completionAttribute identifies the request that completed a file, so that its retry succeeds although the upload is gone.
-const completionAttribute = "s3-completion"
+// completionAttribute identifies the requests that completed a file, so that their retries succeed although the upload is gone.
+const completionAttribute = engine.CompletionAttribute
 
 // completion is a CompleteMultipartUpload request.
 type completion struct {
@@ -71,11 +72,15 @@ func (h *handler) completeMultipartUpload(r *request) error {
 		return err
 	}
 	attributes := map[string]string{completionAttribute: c.computeDigest(r.getParameter("uploadId"))}
-	etag, err := c.commitFile(r, attributes)
+	var etag string
+	err = r.runWithKeepAlive(func() (err error) {
+		etag, err = c.commitFile(r, attributes)
+		return err
+	})
 	// A condition is evaluated before the upload is looked up, so a retry that races the first request can fail either way.
 	if errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed) {
 		switch info, statError := r.allocation.Stat(r.ctx, r.key); {
-		case statError == nil && info.Attributes[completionAttribute] == attributes[completionAttribute]:
+		case statError == nil && slices.Contains(strings.Fields(info.Attributes[completionAttribute]), attributes[completionAttribute]):
 			// The first request may have ended before enough members held the file.
 			etag, attributes = info.ETag, info.Attributes
 			err = (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, info.Version)

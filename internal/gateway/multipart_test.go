@@ -211,12 +211,14 @@ func testMultipartListings(f *fixture) {
 	require.Equal(f, upload.parts, parts)
 }
 
+// collidingContents are a published MD5 collision.
+var collidingContents = []string{
+	"TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
+	"TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
+}
+
 func testUploadsWithEqualMD5Conflict(f *fixture) {
-	// These are a published MD5 collision.
-	contents := []string{
-		"TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
-		"TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak",
-	}
+	contents := collidingContents
 	var uploads []*testUpload
 	for _, content := range contents {
 		upload := f.createUpload("file", s3.CreateMultipartUploadInput{})

@@ -2,6 +2,7 @@
 
 Steps: store 5 MiB. With UploadPartCopy, which moves no data, build an object of 10,000 such pieces (49 GiB), as an upload of 10,000 parts
 would. Then concatenate it 6 times, in an upload of 6 parts and 293 GiB.
+The gateway rewrites a part that would share too many pieces only if it has at most 5 GiB.
 Expected: every part and the completion return 200.
 CONTROL=1 concatenates it 5 times.
 """

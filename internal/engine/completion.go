@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// CompletionAttribute lists the digests of the S3 requests that completed a file, newest first and separated by spaces.
+	// It differs for each upload, so the members take no two such files for equal.
+	CompletionAttribute = "s3-completion"
+	// maxEqualCompletionCount bounds those digests, and the attempts of a completion that equal ones keep preceding.
+	maxEqualCompletionCount = 32
+)
+
+// CommitCompletion commits a ChangeCompleteUpload without a condition. An overlapping write is no conflict if it has stored equal bytes.
+func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (history.Result, error) {
+	commit := func(conditions ...history.Condition) (history.Result, error) {
+		return c.Commit(ctx, &Mutation{Operation: history.Operation{Conditions: conditions, Changes: []history.Change{completion}}})
+	}
+	index := slices.IndexFunc(completion.Attributes, func(a history.Attribute) bool { return a.Key == CompletionAttribute })
+	if index < 0 {
+		if err := c.checkHiddenUploadConflict(ctx, &completion); err != nil {
+			return history.Result{}, err
+		}
+		return commit()
+	}
+	ownDigest := completion.Attributes[index].Value
+	result, conflict := commit()
+	if !errors.Is(conflict, ErrConcurrentWrite) {
+		return result, conflict
+	}
+	for range maxEqualCompletionCount {
+		pair, err := c.findFileWithUploadETag(ctx, &completion)
+		if err != nil {
+			return history.Result{}, err
+		}
+		if pair == nil || !pair.hasEqualAttributes(&completion) {
+			break
+		}
+		// Content that cannot be read is not known to be equal, so the conflict stands.
+		if isDifferent, err := c.hasOtherContent(ctx, pair.allocation, nil, pair.extents, pair.file); err != nil || isDifferent {
+			break
+		}
+		digests := strings.Fields(ownDigest + " " + makeAttributeMap(pair.file.Attributes)[CompletionAttribute])
+		completion.Attributes = slices.Clone(completion.Attributes)
+		completion.Attributes[index].Value = strings.Join(digests[:min(len(digests), maxEqualCompletionCount)], " ")
+		result, err = commit(history.Condition{Kind: history.ConditionVersion, Path: completion.Path, Version: pair.file.Version})
+		if !errors.Is(err, ErrConditionFailed) {
+			return result, err
+		}
+	}
+	return history.Result{}, conflict
+}
+
+// checkHiddenUploadConflict is checkHiddenConflict for a completion. Only the members know its base version, so this compares times.
+func (c Call) checkHiddenUploadConflict(ctx context.Context, completion *history.Change) error {
+	pair, err := c.findFileWithUploadETag(ctx, completion)
+	if err != nil || pair == nil || pair.file.Time < pair.upload.Time {
+		return err
+	}
+	answer, err := c.RunQuery(ctx, history.Query{Kind: history.QueryState})
+	if err != nil || answer.State.Settings.LastWriterWins {
+		return err
+	}
+	isDifferent, err := c.hasOtherContent(ctx, pair.allocation, nil, pair.extents, pair.file)
+	if err == nil && isDifferent {
+		return ErrConcurrentWrite
+	}
+	return err
+}
+
+// fileAndUpload is a current file, and an upload whose completion would give its path the same ETag.
+type fileAndUpload struct {
+	allocation cluster.AllocationID
+	file       *history.File
+	upload     *history.Upload
+	// extents are those of the completion's parts.
+	extents []history.Extent
+}
+
+// findFileWithUploadETag returns nil if the path of completion is absent, or has another ETag.
+func (c Call) findFileWithUploadETag(ctx context.Context, completion *history.Change) (*fileAndUpload, error) {
+	read, err := c.Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: completion.Path}})
+	if err != nil || read.Answer.File == nil || read.Answer.File.ETag != history.GetMultipartETag(completion.Parts) {
+		return nil, err
+	}
+	upload, extentsByPart, err := c.readPartExtents(ctx, completion.Path, completion.Upload)
+	if err != nil {
+		return nil, err
+	}
+	pair := &fileAndUpload{allocation: read.Base.allocation, file: read.Answer.File, upload: upload}
+	for _, part := range completion.Parts {
+		pair.extents = append(pair.extents, extentsByPart[part.Number]...)
+	}
+	return pair, nil
+}
+
+// hasEqualAttributes ignores CompletionAttribute.
+func (p *fileAndUpload) hasEqualAttributes(completion *history.Change) bool {
+	stored, own := makeAttributeMap(p.file.Attributes), makeAttributeMap(slices.Concat(p.upload.Attributes, completion.Attributes))
+	delete(stored, CompletionAttribute)
+	delete(own, CompletionAttribute)
+	return maps.Equal(stored, own)
+}
+
+// makeAttributeMap keeps the last value of each key.
+func makeAttributeMap(attributes []history.Attribute) map[string]string {
+	values := make(map[string]string, len(attributes))
+	for _, attribute := range attributes {
+		values[attribute.Key] = attribute.Value
+	}
+	return values
+}

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// reservedExtentsPerPart of an upload's history.MaxExtents stay free for each part number that is unused. Uploaded data needs one.
+	reservedExtentsPerPart = 3
+	// maxRewrittenPartSize is S3's limit on a part. A larger copy never moves data.
+	maxRewrittenPartSize = 5 << 30
+)
+
+// ShouldRewritePart reports whether a ChangeCopyPart would use extents that the upload's further parts may need.
+// The caller then stores the range as one new extent. Concurrent copies can overdraw the reserve, which is thrice what those parts need.
+func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (bool, error) {
+	query := history.Query{Kind: history.QueryFile, Path: partCopy.Source, HasRange: true, Offset: partCopy.Offset, Length: partCopy.Length}
+	if partCopy.Length == history.ToEnd {
+		query.Length = history.MaxFileSize
+	}
+	answer, err := c.RunQuery(ctx, query)
+	if answer == nil {
+		return false, err
+	}
+	// The commit reports an absent source, or its failed condition.
+	source := answer.File
+	if source == nil || len(source.Extents) <= reservedExtentsPerPart || min(query.Length, source.Size-query.Offset) > maxRewrittenPartSize {
+		return false, nil
+	}
+	_, extentsByPart, err := c.readPartExtents(ctx, partCopy.Path, partCopy.Upload)
+	if err != nil {
+		return false, err
+	}
+	extentsByPart[partCopy.PartNumber] = source.Extents
+	extentCount := reservedExtentsPerPart * (history.MaxParts - len(extentsByPart))
+	for _, extents := range extentsByPart {
+		extentCount += len(extents)
+	}
+	return extentCount > history.MaxExtents, nil
+}
+
+// readPartExtents returns an upload, and the extents of its parts by number.
+func (c Call) readPartExtents(ctx context.Context, path string, id cluster.UniqueID) (*history.Upload, map[uint32][]history.Extent, error) {
+	query, extentsByPart := history.Query{Kind: history.QueryParts, Path: path, Upload: id, WithExtents: true}, map[uint32][]history.Extent{}
+	for {
+		answer, err := c.RunQuery(ctx, query)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, part := range answer.Parts {
+			extentsByPart[part.Number], query.AfterPart = part.File.Extents, part.Number
+		}
+		if !answer.Truncated {
+			return answer.Upload, extentsByPart, nil
+		}
+	}
+}
