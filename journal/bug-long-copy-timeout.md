@@ -11,7 +11,8 @@ Known as the cost of [an earlier fix](bug-early-header-hides-conflict.md).
 **Fix.** botocore gets `100 Continue` every 45 s. Python skips it and restarts its timeout, and the final status can still be 409. rclone gets the early status, since it repeats a conflict anyway.
 So does every completion, whose repetition keeps the upload's base version. A timer now sends these, so they also cover work that fetches no source.
 
-**Test.** `TestSlowCopyRestartsTheReadTimeoutOfBotocoreAndKeepsItsStatus`, `TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData`. SLOWRESULT
+**Test.** `TestSlowCopyRestartsTheReadTimeoutOfBotocoreAndKeepsItsStatus`, `TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData`.
+On a link of 36 Mbit/s, four concurrent copies without retries took 151 to 207 s (one run): those of boto3, the AWS CLI and rclone succeeded, and one that overlapped a save got its conflict.
 
 **Cost.** The response depends on the `User-Agent`. A proxy may drop the interim responses.
 

@@ -40,3 +40,13 @@ func (s probeSchedule) takeDueNodes(nodes map[cluster.NodeID]*cluster.Node, prev
 	}
 	return due
 }
+
+// listDownNodes returns the nodes that count as down. One that a probe reaches may only be cut off from the leading controller.
+func listDownNodes(nodes map[cluster.NodeID]*cluster.Node) (down []cluster.NodeID) {
+	for id, node := range nodes {
+		if !node.Up && node.State != cluster.NodeRemoved {
+			down = append(down, id)
+		}
+	}
+	return down
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -18,8 +19,12 @@ func runReports(ctx context.Context, controlClient *api.Client, store *engine.En
 	defer ticker.Stop()
 	schedule, report := probeSchedule{}, &api.GatewayReport{}
 	for {
-		targets := schedule.takeDueNodes(controlClient.GetMap().Nodes, report.Probes, time.Now())
-		report = &api.GatewayReport{Probes: controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval)}
+		nodes := controlClient.GetMap().Nodes
+		down := listDownNodes(nodes)
+		targets := append(schedule.takeDueNodes(nodes, report.Probes, time.Now()), down...)
+		// The failures of nodes that are down are omitted, because they would outlast the start of such a node as findings.
+		report = &api.GatewayReport{Probes: slices.DeleteFunc(controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval),
+			func(probe api.Probe) bool { return probe.Error != "" && slices.Contains(down, probe.Node) })}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
 		}

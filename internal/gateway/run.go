@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,12 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	}
 	config.Logger.Info("gateway is serving", "s3_address", listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
 	config.Monitor.SetSource(s3Handler.metrics)
+	// The status counts the gateway as serving from its first report.
+	reportContext, stopReports := context.WithCancel(ctx)
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	defer stopReports()
+	reports.Go(func() { runReports(reportContext, s3Handler.control, s3Handler.engine, s3Handler.metrics.certificate) })
 	return http1.Serve(ctx, listener, server)
 }
 
@@ -118,10 +125,6 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return store.ServeForwardedWrites(forwardContext, forwardListener) })
-	group.Go(func() error {
-		runReports(ctx, controlClient, store, measured.certificate)
-		return nil
-	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

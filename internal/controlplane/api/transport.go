@@ -135,8 +135,12 @@ func callUntilAnswered[Request, Reply any](
 	}
 }
 
-// failOver moves on from the failed address, unless a concurrent call already has.
+// failOver moves on from the failed address, unless a concurrent call has moved to another.
 func (t *transport) failOver(failed *string, refusal *Error) {
+	// A follower may have referred a heartbeat back to a leader that drops this process's packets. This call may need only the follower.
+	if current := t.preferred.Load(); *current == *failed {
+		failed = current
+	}
 	next := t.addresses[(slices.Index(t.addresses, *failed)+1)%len(t.addresses)]
 	if !slices.Contains(t.addresses, *failed) {
 		next = t.addresses[rand.IntN(len(t.addresses))]

@@ -49,3 +49,12 @@ func TestReplyThatProgressesOutlastsTheAttemptTimeout(t *testing.T) {
 	})
 	require.NoError(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}))
 }
+
+func TestCallLeavesASilentLeaderToWhichAnotherCallWasReferred(t *testing.T) {
+	leader, follower := "127.0.0.1:1", "127.0.0.1:2"
+	controllers := &transport{addresses: []string{leader, follower}}
+	controllers.preferred.Store(&follower)
+	controllers.failOver(&follower, &Error{Code: ErrUnavailable, Leader: leader})
+	controllers.failOver(&leader, nil)
+	require.Equal(t, follower, *controllers.preferred.Load())
+}

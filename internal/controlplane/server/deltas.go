@@ -160,7 +160,7 @@ func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bo
 	return delta, nil
 }
 
-func (c *controller) getMap(_ context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
 	return c.buildDelta(from, request, true)
 }
 

@@ -118,6 +118,7 @@ func (c *testCluster) startGateway() *api.Client {
 	client, err := api.ConnectGateway(c.t.Context(), config, name+".invalid:1")
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Close)
+	client.SetGatewayReport(&api.GatewayReport{})
 	return client
 }
 

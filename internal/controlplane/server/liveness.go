@@ -18,6 +18,8 @@ const (
 	// disconnectTimeout applies once a heartbeat's connection closes, as it does when a process exits.
 	disconnectTimeout = time.Second
 	monitorInterval   = 250 * time.Millisecond
+	// startingGatewayWait is how long a heartbeat without a report is held, so that the first report arrives promptly.
+	startingGatewayWait = 50 * time.Millisecond
 	// maxMonitorGap between two checks means that this controller was paused, or was not the leader.
 	maxMonitorGap = 2 * time.Second
 )
@@ -179,8 +181,16 @@ func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *
 		}
 	}
 	c.overview.recordHeartbeat(getProcess(from), request)
-	renewed := c.liveness.recordHeartbeat(ctx, getProcess(from))
-	delta, err := c.waitForDelta(ctx, from, *request, api.HeartbeatEndpoint.Wait)
+	// A node whose disk hangs keeps following the map, but its lease ends, so that it is replaced like any node that is down.
+	var renewed lease
+	if !request.IsDiskHung {
+		renewed = c.liveness.recordHeartbeat(ctx, getProcess(from))
+	}
+	timeout := api.HeartbeatEndpoint.Wait
+	if from.kind == gateways && request.GatewayReport == nil {
+		timeout = startingGatewayWait
+	}
+	delta, err := c.waitForDelta(ctx, from, *request, timeout)
 	if ctx.Err() != nil {
 		// The connection may have closed before the renewal. A later heartbeat's lease stays.
 		c.liveness.shortenLeases(func(current lease) bool { return current == renewed })

@@ -40,9 +40,36 @@ func TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout(t *testing.T)
 	waitForUpCount(0)
 
 	sentAt := time.Now()
-	postRequest(api.HeartbeatEndpoint.Path, "{}")
+	postRequest(api.HeartbeatEndpoint.Path, `{"gateway_report": {}}`)
 	waitForUpCount(1)
 	client.CloseIdleConnections()
 	waitForUpCount(0)
 	require.Less(t, time.Since(sentAt), heartbeatTimeout)
+}
+
+func TestGatewayServesOnlyFromItsFirstReport(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	config, err := c.joinCluster(security.RoleGateway, "gateway-0", t.TempDir())
+	require.NoError(t, err)
+	gateway, err := api.ConnectGateway(t.Context(), config, "gateway-0.invalid:1")
+	require.NoError(t, err)
+	defer gateway.Close()
+	// Only a heartbeat brings the gateway this node.
+	c.startNodes(1)
+	waitUntil(t, func() bool { return len(gateway.GetMap().Nodes) == 1 })
+	require.Equal(t, 1, countFindings(c.getStatus())[findingNoGateway])
+	gateway.SetGatewayReport(&api.GatewayReport{})
+	waitUntil(t, func() bool { return c.getStatus().GatewaysUp == 1 })
+}
+
+func TestNodeIsDownWhileItsDiskHangs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.startNodes(1)[0]
+	node.SetDiskHung(true)
+	waitUntil(t, func() bool { return !node.GetMap().Nodes[node.getID()].Up })
+	require.Contains(t, strings.Join(c.getStatus().Causes, "\n"), "its disk completes no write")
+	node.SetDiskHung(false)
+	waitUntil(t, func() bool { return node.GetMap().Nodes[node.getID()].Up })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -17,9 +18,14 @@ type statusInputs struct {
 	gateways     []*cluster.Gateway
 	// refusals has the cause for each node that waits to register.
 	refusals map[cluster.NodeID]string
-	// gatewayReports has those of the gateways that are up. It and controllerReports are by name.
+	// gatewayReports has those of the gateways that serve. It and controllerReports are by name.
 	gatewayReports    map[string]api.GatewayReport
 	controllerReports map[string]*controllerReport
+	// nodesOfFollowers has the last request of each node that serves, but reaches only other controllers. gatewaysOfFollowers is by name.
+	nodesOfFollowers    map[cluster.NodeID]*api.MapRequest
+	gatewaysOfFollowers map[string]bool
+	// hungNodes marks the nodes whose heartbeats report a hung disk.
+	hungNodes map[cluster.NodeID]bool
 }
 
 // statusBuilder derives a Status from its inputs, without I/O.
@@ -47,7 +53,7 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	controllerReports, deadline := make(chan map[string]*controllerReport, 1), time.Now().Add(minRoundTimeout)
 	go func() { controllerReports <- c.peers.fetchReports(peerContext) }()
 
-	inputs = &statusInputs{view: readState(c.mirror, (*state).copyTopology)}
+	inputs = &statusInputs{view: readState(c.mirror, (*state).copyTopology), hungNodes: map[cluster.NodeID]bool{}}
 	inputs.evidence, err = c.surveyCluster(ctx, inputs.view)
 	if err != nil {
 		return nil, err
@@ -56,10 +62,14 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	inputs.gateways, inputs.refusals = c.listHeardGateways(), c.refusals.listCauses()
 	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
 	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
-	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)
+	for id := range inputs.view.nodes {
+		inputs.hungNodes[id] = c.overview.getHeartbeat(process{security.RoleNode, uint32(id)}).IsDiskHung
+	}
 
 	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	inputs.controllerReports = <-controllerReports
+	inputs.addProcessesOfFollowers()
+	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)
 	return inputs, checkRoundsCompleted(ctx)
 }
 

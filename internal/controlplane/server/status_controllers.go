@@ -27,6 +27,8 @@ type controllerReport struct {
 	Findings []api.Finding `json:"findings,omitempty"`
 	Build    cluster.Build `json:"build"`
 	Refusals []refusal     `json:"refusals,omitempty"`
+	// Refreshes show the processes that reach this controller, also if they do not reach the leader.
+	Refreshes []mapRefresh `json:"refreshes,omitempty"`
 }
 
 func (p *peerPort) makeReport(member *etcdMember) *controllerReport {

@@ -20,6 +20,8 @@ type statusScenario struct {
 	confirmation   *round
 	gateways       []*cluster.Gateway
 	gatewayReports map[string]api.GatewayReport
+	// refreshes are those that a follower reports.
+	refreshes []mapRefresh
 	// groupReports has what each slot reports, in every group.
 	groupReports [cluster.MemberCount]api.GroupReport
 }
@@ -104,6 +106,8 @@ func (s *statusScenario) buildStatus() *api.Status {
 		view: s.view, evidence: evidence, gateways: s.gateways, gatewayReports: s.gatewayReports,
 		reachability: newReachability(s.view, s.confirmation, s.gatewayReports),
 	}}
+	b.controllerReports = map[string]*controllerReport{"follower": {Refreshes: s.refreshes}}
+	b.addProcessesOfFollowers()
 	b.summarizeGateways()
 	b.summarizeNodes(func(cluster.NodeID) bool { return false })
 	b.summarizeGroups()

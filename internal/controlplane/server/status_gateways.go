@@ -14,11 +14,11 @@ const (
 	findingNoGateway   api.FindingKind = "no_gateway"
 )
 
-// listHeardGateways counts a gateway as down until it has called this leader, whatever an earlier leader has stored.
+// listHeardGateways counts a gateway as down until it has sent this leader a report, which it does once its S3 port is open.
 func (c *controller) listHeardGateways() (gateways []*cluster.Gateway) {
 	for _, stored := range readState(c.mirror, (*state).listGateways) {
 		gateway := *stored
-		gateway.Up = gateway.Up && c.overview.hasHeartbeat(process{security.RoleGateway, uint32(gateway.ID)})
+		gateway.Up = gateway.Up && c.overview.getHeartbeat(process{security.RoleGateway, uint32(gateway.ID)}).GatewayReport != nil
 		gateways = append(gateways, &gateway)
 	}
 	return gateways
@@ -40,15 +40,22 @@ func (b *statusBuilder) summarizeGateways() {
 	b.GatewaysTotal = len(b.gateways)
 	servingCount := 0
 	for _, gateway := range b.gateways {
-		if !gateway.Up {
+		switch {
+		case gateway.Up:
+			b.GatewaysUp++
+		case b.gatewaysOfFollowers[gateway.Name]:
 			b.addFindings(api.Finding{
 				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
-				Description: "is down, or does not reach the controllers",
+				Description: "runs, but its heartbeats do not reach the leading controller", NextStep: "check the network between them",
+			})
+		default:
+			b.addFindings(api.Finding{
+				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
+				Description: "is down, is starting, or does not reach the controllers",
 				NextStep:    "start it, or read its log; if you no longer use it, run `ostraka gateways remove " + gateway.Name + "`",
 			})
 			continue
 		}
-		b.GatewaysUp++
 		findings := b.gatewayReports[gateway.Name].Findings
 		if !slices.ContainsFunc(findings, func(finding api.Finding) bool { return finding.Kind == api.FindingCertificateInvalid }) {
 			servingCount++

@@ -115,8 +115,8 @@ func (b *statusBuilder) checkBacklog(totals *groupTotals) {
 // findFullMembers returns the members that refuse new data.
 func (b *statusBuilder) findFullMembers(group *cluster.Group) cluster.SlotSet {
 	return b.view.selectSlots(group, func(node *cluster.Node) bool {
-		report := b.evidence.first.reports[node.ID].NodeReport
-		return report != nil && report.IsLowOnSpace
+		report, request := b.evidence.first.reports[node.ID].NodeReport, b.nodesOfFollowers[node.ID]
+		return (report != nil && report.IsLowOnSpace) || (request != nil && request.IsLowOnSpace)
 	})
 }
 
@@ -145,9 +145,14 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary
 	b.TolerableLosses = min(b.TolerableLosses, max(readable.Count()-cluster.DataCount, 0))
 	b.TolerableWriteLosses = min(b.TolerableWriteLosses, max(writable.Count()-cluster.WriteQuorum, 0))
 
-	// A joining member counts toward a save, because 6 voting members admit it on demand.
-	_, reachable := b.reachability.selectUsable(b.view, group, evidence.up)
-	voting := reachable & summary.voting
+	// A joining member counts toward a save, because 6 voting members admit it on demand. One that has stopped for a handover does not.
+	unreported := b.view.selectSlots(group, func(node *cluster.Node) bool { return b.nodesOfFollowers[node.ID] != nil })
+	serving := evidence.up | unreported
+	if group.IsHandingOver() {
+		serving.Remove(group.Incoming.Slot)
+	}
+	_, reachable := b.reachability.selectUsable(b.view, group, serving)
+	voting := reachable & (summary.voting | (unreported &^ group.Joining))
 	finding := api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
 	refusal := "refuses saves to its " + formatCount(allocationCount, "allocation")
 	if voting.Count() < cluster.DataCount {

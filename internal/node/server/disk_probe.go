@@ -13,6 +13,9 @@ import (
 // diskProbeInterval is a mean. It bounds how long an idle node fails to notice that its disk hangs or has failed.
 const diskProbeInterval = 10 * time.Second
 
+// hungDiskTimeout is the duration of a probe after which the node reports its disk as hung, and so counts as down.
+const hungDiskTimeout = 30 * time.Second
+
 // probedStore is implemented by storage.Store.
 type probedStore interface {
 	GetSyncedPosition() kv.Position
@@ -23,6 +26,8 @@ type probedStore interface {
 type diskProbe struct {
 	// mutex is held during a probe.
 	mutex sync.Mutex
+	// setHung is called with true once a probe has lasted for hungDiskTimeout, and with false when that probe ends.
+	setHung func(bool)
 }
 
 // runProbes returns the error of a failed disk, or nil once ctx ends.
@@ -35,13 +40,26 @@ func (p *diskProbe) runProbes(ctx context.Context, store probedStore) error {
 		if store.GetSyncedPosition() != position {
 			continue
 		}
-		p.mutex.Lock()
-		err := store.ProbeDevice()
-		p.mutex.Unlock()
-		if err != nil {
+		if err := p.runProbe(store); err != nil {
 			return err
 		}
 	}
+}
+
+func (p *diskProbe) runProbe(store probedStore) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reported := make(chan struct{})
+	timer := time.AfterFunc(hungDiskTimeout, func() {
+		p.setHung(true)
+		close(reported)
+	})
+	err := store.ProbeDevice()
+	if !timer.Stop() {
+		<-reported
+		p.setHung(false)
+	}
+	return err
 }
 
 // waitForProbe returns once no probe is in progress. A report calls it, so that a hung disk withholds the report.
@@ -52,6 +70,7 @@ func (p *diskProbe) waitForProbe() {
 
 // probeDisk ends the node if its disk has failed, as the next write would.
 func (s *server) probeDisk(ctx context.Context) {
+	s.diskProbe.setHung = s.control.SetDiskHung
 	if err := s.diskProbe.runProbes(ctx, s.disk.store); err != nil {
 		s.directory.options.OnFatal(err)
 	}

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -40,4 +42,19 @@ func TestOnlyAnIdleDiskIsProbed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDiskCountsAsHungUntilItsProbeEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isHung atomic.Bool
+		probe, store, ended := &diskProbe{setHung: isHung.Store}, &scriptedStore{results: make(chan error)}, make(chan error, 1)
+		go func() { ended <- probe.runProbe(store) }()
+		time.Sleep(hungDiskTimeout - time.Second)
+		assert.False(t, isHung.Load())
+		time.Sleep(2 * time.Second)
+		assert.True(t, isHung.Load())
+		store.results <- nil
+		require.NoError(t, <-ended)
+		require.False(t, isHung.Load())
+	})
 }
