@@ -92,17 +92,23 @@ func TestStarvedGatewayReportsItsDelayWithoutAFailedWrite(t *testing.T) {
 	}
 	// This is at least 10 ms, far above the delay at which origins move their writes.
 	starvedPattern := regexp.MustCompile(`\nostraka_gateway_scheduling_delay_seconds 0\.0[1-9]`)
+	pauseCount := 1
 	for deadline, starvedCount := time.Now().Add(clustertest.ConvergenceTimeout), 0; starvedCount < 5; {
 		require.True(t, time.Now().Before(deadline), "gateway-0 did not report a delay")
-		// A pause delays one tick of a moving average. A slow scrape after each one would dilute that below the pattern.
-		for range 8 {
+		for range pauseCount {
 			c.Pause("gateway-0")
 			time.Sleep(pauseDuration)
 			c.Resume("gateway-0")
 			time.Sleep(pollInterval)
 		}
+		scrapeStart := time.Now()
 		if _, metrics := fetchMonitoring(c.GetProcess("gateway-0"), "/metrics"); starvedPattern.MatchString(metrics) {
 			starvedCount++
+		}
+		// The gateway runs unstarved during a scrape. Further pauses compensate only for a slow one, as on an overloaded machine.
+		pauseCount = 1
+		if scrapeDuration := time.Since(scrapeStart); scrapeDuration > pollInterval/2 {
+			pauseCount = min(int(scrapeDuration/(10*time.Millisecond)), 16)
 		}
 	}
 	stopWriters()
