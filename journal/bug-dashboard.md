@@ -17,4 +17,7 @@ finding, and the comparison counts refused changes. A sign-out needs no answer, 
 
 **Test.** `TestDashboardInChromium`.
 
-**Cost.** `CompareHistories` also reads the 10 newest versions from a quorum. Full hashes and errors are still only tooltips.
+**Cost.** `CompareHistories` also reads the 10 newest versions from a quorum.
+
+**Later additions.** Full hashes, long paths and the members' errors were only tooltips; a list that the keyboard opens now has them. A nearly full node was still `normal`
+in the map, because its finding is a notice. The browser test gained these, a dropped sign-out, and nine nodes that are really down. The expiry of a session after an hour is untested.

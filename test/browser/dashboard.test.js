@@ -131,6 +131,15 @@ test("nodes that are down show in the map, the redundancy and the histories", as
   await saveScreenshot("degraded");
 });
 
+test("the keyboard reaches the full hashes and the members' errors", async () => {
+  await page.locator("summary").focus();
+  await page.keyboard.press("Enter");
+  await waitForText("#history-details li", /^node-2: .+/);
+  await waitForText("#history-details li", /^Version 1 on .*node-0.*: [0-9a-f]{64}$/);
+  await waitForText("#history-details li", /^Version 1 on node-[27], node-[27]: The member did not answer/);
+  await waitForText("#history-details li", `put ${MARKUP_PATH}`);
+});
+
 test("a member that is behind shows with its last version", async () => {
   runCommand("repair", "pause");
   for (let index = 0; index < 12; index++) runCommand("put", "-", `film/frame-${index}.exr`);
@@ -214,6 +223,27 @@ test("a session outlasts a reload, and ends at sign-out or revocation", async ()
   assert.equal(await page.locator(".node").count(), 0);
 });
 
+test("a sign-out whose request is dropped shows the form with a warning", async () => {
+  await signIn(manifest);
+  await waitForText("#health", "degraded");
+  await page.route("**/api/session", (route) => route.abort(), { times: 1 });
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await waitForText("#sign-in-error", "may stay valid");
+});
+
+test("a node that is nearly full has a notice, and is marked", async () => {
+  await signIn(manifest);
+  execFileSync(PROGRAM, ["dev", "start", "node-7", "--dir", CLUSTER_DIRECTORY], { env: { ...process.env, OSTRAKA_CAPACITY: "16MiB" } });
+  runCommand("repair", "resume");
+  for (let index = 0; !runCommand("status", "--wait-healthy").includes("refuses large saves"); index++) {
+    assert.ok(index < 50, "node-7 got no notice");
+    execFileSync(PROGRAM, ["put", "-", `film/large-${index}.exr`], { input: Buffer.alloc(3 << 20) });
+  }
+  await waitForText("#findings li.info", /node node-7: has only \d+ MiB left/);
+  await page.getByRole("img", { name: "node-7: has a finding" }).waitFor();
+  await page.getByRole("button", { name: "Sign out" }).click();
+});
+
 test("a controller and a gateway that are down show as findings", async () => {
   await signIn(manifest);
   killProcesses("controller-2", "gateway-0");
@@ -222,6 +252,14 @@ test("a controller and a gateway that are down show as findings", async () => {
   await waitForText("#findings li.warning", "controller controller-2: is down");
   await waitForText("#figures", /Controllers up2 \/ 3.*down: controller-2/);
   await saveScreenshot("unavailable");
+});
+
+test("with nine nodes down, reads fail and the last member is not called current", async () => {
+  killProcesses(...Array.from({ length: 9 }, (_, index) => `node-${index + 1}`));
+  await waitForText("#findings li.critical", "refuses saves to its 1 allocation, and reads too");
+  await waitForText("#figures", "1 not writable");
+  await waitForText("#history-summary", "too few members answered");
+  await waitForText("#histories th", "node-0may be behind");
 });
 
 test("the health is withdrawn when the controller stops answering", async () => {

@@ -79,7 +79,7 @@ func (c *controller) buildOverview(ctx context.Context) (*api.Overview, error) {
 	view, evidence := inputs.view, inputs.evidence
 	summary, hasFinding := c.summarizeStatus(inputs), map[string]bool{}
 	for _, finding := range summary.Findings {
-		hasFinding[finding.Subject] = hasFinding[finding.Subject] || !finding.IsNotice()
+		hasFinding[finding.Subject] = hasFinding[finding.Subject] || !finding.IsNotice() || finding.Kind == findingNodeNearlyFull
 	}
 	overview := &api.Overview{
 		Status: summary.finishStatus(), Repair: c.summarizeRepair(view.nodes, c.getMaintenance(), evidence.first),

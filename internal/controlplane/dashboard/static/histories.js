@@ -1,6 +1,6 @@
 // One allocation's history on each of its members, side by side.
 
-import { createElement, setChildren } from "./dom.js";
+import { createElement, getElement, setChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 
 /** @import {Batch, ComparedVersion, Comparison, Member} from "./api.js" */
@@ -32,8 +32,8 @@ function createMemberHeading(member, newestVersion, isKnown) {
   return Object.assign(heading, { title: member.error ?? "" });
 }
 
-/** @type {(row: ComparedVersion, member: Member, hash: string) => HTMLElement} */
-function createHashCell(row, member, hash) {
+/** @type {(row: ComparedVersion, member: Member, hash: string) => {tone: string, text: string, title: string}} */
+function describeHash(row, member, hash) {
   let [tone, text, title] = [isDivergent(row) ? "critical" : "good", hash.slice(0, SHOWN_HASH_LENGTH), hash];
   if (member.state === "down") {
     [tone, text, title] = ["neutral", "?", "The member did not answer."];
@@ -42,18 +42,29 @@ function createHashCell(row, member, hash) {
   } else if (!hash) {
     [tone, text, title] = ["neutral", "–", "The member has pruned this version, or did not send it in time."];
   }
+  return { tone, text, title };
+}
+
+/** @type {(row: ComparedVersion, member: Member, hash: string) => HTMLElement} */
+function createHashCell(row, member, hash) {
+  const { tone, text, title } = describeHash(row, member, hash);
   return Object.assign(createElement("td", `hash ${tone}`, createElement("span", "", text)), { title });
 }
 
-/** @param {Batch | undefined} batch */
-function createBatchCell(batch) {
-  if (!batch) return createElement("td", "");
+/** @param {Batch} batch */
+function describeBatch(batch) {
   const parts = [];
   if (batch.rollback_count > 0) parts.push(`rollback of ${formatQuantity(batch.rollback_count, "batch")}`);
   if (batch.first_kind) parts.push(`${batch.first_kind} ${batch.first_path ?? ""}`);
   if (batch.change_count > 1) parts.push(`${formatCount(batch.change_count - 1)} more`);
   if (batch.refused_count) parts.push(`${formatCount(batch.refused_count)} refused`);
-  const description = parts.join(", ");
+  return parts.join(", ");
+}
+
+/** @param {Batch | undefined} batch */
+function createBatchCell(batch) {
+  if (!batch) return createElement("td", "");
+  const description = describeBatch(batch);
   // bdi keeps a right-to-left path from reordering the text around it.
   const cell = createElement(
     "td",
@@ -75,6 +86,27 @@ function summarizeComparison(name, { members, versions }, newestVersion) {
   return `${name}: ${currentCount} of ${members.length} members have version ${formatCount(newestVersion)}, and no hashes differ, at ${time}.`;
 }
 
+/**
+ * Lists the text of the table's tooltips, which neither a keyboard nor a touch screen can open.
+ * @param {Comparison} comparison
+ */
+function renderDetails({ members, versions }) {
+  const lines = members.filter(({ error }) => error).map(({ node, error }) => `${node}: ${error}`);
+  for (const row of versions) {
+    const titles = members.map((member, slot) => describeHash(row, member, row.hashes[slot]).title);
+    const version = `Version ${formatCount(row.version)}`;
+    if (row.batch) lines.push(`${version} at ${row.batch.time}: ${describeBatch(row.batch)}`);
+    for (const title of new Set(titles)) {
+      const names = members.filter((_, slot) => titles[slot] === title).map(({ node }) => node);
+      lines.push(`${version} on ${names.length === members.length ? "all members" : names.join(", ")}: ${title}`);
+    }
+  }
+  // A replacement would clear the user's selection.
+  if (getElement("history-details").textContent !== lines.join("")) {
+    setChildren("history-details", ...lines.map((line) => createElement("li", "", line)));
+  }
+}
+
 /** @type {(name: string, comparison: Comparison) => void} */
 export function renderHistories(name, comparison) {
   const { members, versions } = comparison;
@@ -90,10 +122,12 @@ export function renderHistories(name, comparison) {
   }
   setChildren("history-summary", summarizeComparison(name, comparison, newestVersion));
   setChildren("histories", ...rows);
+  renderDetails(comparison);
 }
 
 /** @param {string} message */
 export function renderHistoryMessage(message) {
   setChildren("history-summary", message);
   setChildren("histories");
+  setChildren("history-details");
 }
