@@ -107,7 +107,9 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire
 			return
 		}
 		own, _ := c.checkReplica(request)
-		c.finishCheck(request.Allocation, group, t, append(peerReplies, own), done)
+		replies := append(peerReplies, own)
+		c.answerForFullMembers(request, replies)
+		c.finishCheck(request.Allocation, group, t, replies, done)
 	})
 }
 
@@ -161,6 +163,9 @@ func isUsable(locked *replica.Replica) bool {
 
 func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.CheckPruneReply)) {
 	reply, position := c.checkReplica(request)
+	if reply.Committed < request.Version {
+		reply.IsBlocked = reply.Committed > 0 && c.repairer.LacksSpaceAfter(request.Allocation, reply.Committed)
+	}
 	c.store.AfterSync(position, func() { done(reply) })
 }
 

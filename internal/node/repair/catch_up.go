@@ -214,7 +214,9 @@ func (c *catchUp) storePage(peer cluster.NodeID, reply *wire.FetchHistoryReply) 
 			return replica.CopyCommitted(batches)
 		})
 		if err != nil {
-			if !errors.Is(err, wire.ErrNoSpace) {
+			if errors.Is(err, wire.ErrNoSpace) {
+				c.repairer.recordLackOfSpace(c.allocation)
+			} else {
 				c.repairer.Logger.Error("cannot copy committed history", "peer", peer, "error", err)
 			}
 			return err

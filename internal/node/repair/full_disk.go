@@ -29,6 +29,21 @@ func (r *Repairer) CatchUpForPrune(allocation cluster.AllocationID) {
 	}
 }
 
+func (r *Repairer) recordLackOfSpace(allocation cluster.AllocationID) {
+	version := r.inventory.getEntry(allocation).version
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastFittingVersions[allocation] = version
+}
+
+// LacksSpaceAfter reports whether the batch or the snapshot after the committed version did not fit, even into the reserve.
+func (r *Repairer) LacksSpaceAfter(allocation cluster.AllocationID, version uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lastVersion, isRecorded := r.lastFittingVersions[allocation]
+	return isRecorded && lastVersion == version
+}
+
 func addsNoData(payload wire.BatchPayload) bool {
 	batch, err := history.ParseBatch(payload.Encoded)
 	return err == nil && !slices.ContainsFunc(batch.Operations, func(operation history.Operation) bool { return operation.AddsData() })
@@ -50,13 +65,16 @@ func hasPrune(encodedBatches [][]byte) bool {
 	return false
 }
 
-// skipToDeletion ends a catch-up whose next batch does not fit. If the allocation is deleted, a snapshot replaces the batches.
+// skipToDeletion ends a catch-up whose next batch does not fit. A snapshot
+// replaces the batches if the allocation is deleted, or a prune has passed this member.
 func (c *catchUp) skipToDeletion() {
 	r, peer, reply := c.repairer, c.peers[0].Node, &wire.ReadReply{}
 	request := &wire.Read{Allocation: c.allocation, Query: history.Query{Kind: history.QueryState}, WithAnswer: true}
 	r.Environment.Transport.Call(peer, wire.ClassRepair, request, reply, r.addTimeout(backgroundPeerTimeout, func(err error) {
 		var answer history.Answer
-		if err == nil && reply.Status == wire.StatusOK && codec.Decode(reply.Answer, &answer) == nil && answer.Deleted {
+		hasAnswer := err == nil && reply.Status == wire.StatusOK && codec.Decode(reply.Answer, &answer) == nil
+		isPassed := answer.State != nil && answer.State.Horizon > r.inventory.getEntry(c.allocation).version
+		if hasAnswer && (answer.Deleted || isPassed) {
 			c.awaitSnapshot(peer)
 			return
 		}

@@ -121,6 +121,8 @@ type Repairer struct {
 	stalledRebuilds  map[cluster.AllocationID]*stalledRebuild
 	damageReports    map[cluster.AllocationID][]wire.FragmentAddress
 	recoveryWaiters  map[cluster.AllocationID][]func(error)
+	// lastFittingVersions has the committed version of each replica whose catch-up has exceeded the metadata budget.
+	lastFittingVersions map[cluster.AllocationID]uint64
 }
 
 // New reads the header of each stored replica. Nothing may write to the store meanwhile.
@@ -141,6 +143,8 @@ func New(config Config, replicas Replicas) *Repairer {
 		stalledRebuilds:  map[cluster.AllocationID]*stalledRebuild{},
 		damageReports:    map[cluster.AllocationID][]wire.FragmentAddress{},
 		recoveryWaiters:  map[cluster.AllocationID][]func(error){},
+
+		lastFittingVersions: map[cluster.AllocationID]uint64{},
 	}
 	r.comparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)
 	r.hintedComparisons = newQueue(env, comparisonConcurrency, maxBackoff, r.runComparison)

@@ -13,6 +13,12 @@ import (
 // peerMajority peers with one digest end a poll, because the others cannot outnumber them.
 const peerMajority = cluster.MemberCount / 2
 
+// After a snapshot that does not fit, a run pauses for noSpaceRetryDelay, plus noSpacePauseFactor times its duration.
+const (
+	noSpaceRetryDelay  = 2 * time.Second
+	noSpacePauseFactor = 4
+)
+
 var (
 	errSnapshotRefused     = errors.New("snapshot is not ahead of the replica")
 	errSnapshotUnconfirmed = errors.New("too few peers have the snapshot's state digest")
@@ -61,11 +67,18 @@ type installation struct {
 	transfer cluster.UniqueID
 	// witnesses have confirmed each page of the present snapshot.
 	witnesses []cluster.SlotHolder
-	done      func(outcome)
+	// isMeasured means that a snapshot's changes were found to fit.
+	isMeasured    bool
+	measuredBytes int64
+	startedAt     time.Duration
+	done          func(outcome)
 }
 
 func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
 	s := &installation{repairer: r, allocation: allocation, transfer: r.Environment.IDs.NewID(), done: done}
+	// Only a replica that still answers has anything to lose by a snapshot that turns out not to fit.
+	s.isMeasured = r.inventory.getEntry(allocation).version == 0 || !replica.IsBudgetLimited(r.Store)
+	s.startedAt = r.Environment.Clock.GetElapsed()
 	request, isPending := r.getSnapshotRequest(allocation)
 	s.group, _ = r.findMembership(allocation.Group)
 	if s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
@@ -103,12 +116,41 @@ func (s *installation) fetchPage(request *wire.FetchSnapshot) {
 		switch err = wire.GetReplyError(reply.Status, err); {
 		case err != nil:
 			s.skipPeer(err)
+		case !s.isMeasured && !reply.State.Deleted:
+			s.measurePage(reply, request.After)
 		case request.Snapshot.IsZero():
 			s.confirmFirstPage(reply)
 		default:
 			s.confirmPage(reply, request.After)
 		}
 	})
+}
+
+func (s *installation) fetchNextPage(reply *wire.FetchSnapshotReply) {
+	s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+}
+
+// measurePage is a step of a transfer that stores nothing. If all pages fit, the real one follows.
+func (s *installation) measurePage(reply *wire.FetchSnapshotReply, after []byte) {
+	r := s.repairer
+	r.throttle.recordCost(roleTarget, getPageCost(reply))
+	if after == nil {
+		s.measuredBytes = 0
+	}
+	s.measuredBytes += makeSnapshotPage(reply, after).CountChangedBytes(r.Store)
+	switch {
+	case s.measuredBytes > r.Store.GetMetadataBudget():
+		s.skipPeer(wire.ErrNoSpace)
+	case isLastPage(reply):
+		s.isMeasured = true
+		s.askNextPeer()
+	default:
+		s.fetchNextPage(reply)
+	}
+}
+
+func makeSnapshotPage(reply *wire.FetchSnapshotReply, after []byte) *replica.SnapshotPage {
+	return &replica.SnapshotPage{After: after, Entries: reply.Page, IsLast: isLastPage(reply)}
 }
 
 // confirmFirstPage keeps the state of a diverged member from spreading.
@@ -139,29 +181,31 @@ func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte)
 			return
 		}
 		s.witnesses = slices.DeleteFunc(s.witnesses, func(peer cluster.SlotHolder) bool { return !holders[digest].Has(peer.Slot) })
-		s.storePage(reply, after == nil)
+		s.storePage(reply, after)
 	})
 }
 
-func (s *installation) storePage(reply *wire.FetchSnapshotReply, isFirst bool) {
+func (s *installation) storePage(reply *wire.FetchSnapshotReply, after []byte) {
 	r, err := s.repairer, errSnapshotRefused
 	r.throttle.recordCost(roleTarget, getPageCost(reply))
-	r.replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, isFirst) })
+	r.replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, after) })
 	switch {
 	case err != nil:
 		s.skipPeer(err)
 	case isLastPage(reply):
 		s.finish(true)
 	default:
-		s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+		s.fetchNextPage(reply)
 	}
 }
 
 func (s *installation) skipPeer(cause error) {
 	s.repairer.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
 	if errors.Is(cause, wire.ErrNoSpace) {
-		// Another peer's snapshot would not fit either. The delay bounds the futile transfers, as in skipToDeletion.
-		s.repairer.Environment.Clock.AfterFunc(foregroundPeerTimeout, func() { s.finish(false) })
+		// Another peer's snapshot would not fit either. The delay bounds the futile transfers, and the snapshots that they leave open.
+		clock := s.repairer.Environment.Clock
+		s.repairer.recordLackOfSpace(s.allocation)
+		clock.AfterFunc(noSpaceRetryDelay+min(clock.GetElapsed()-s.startedAt, time.Minute)*noSpacePauseFactor, func() { s.finish(false) })
 		return
 	}
 	if errors.Is(cause, errSnapshotRefused) {
@@ -175,14 +219,15 @@ func getPageCost(reply *wire.FetchSnapshotReply) time.Duration {
 	return time.Duration(len(reply.Page)) * readCost / 2
 }
 
-func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, isFirst bool) error {
-	if err := replica.CheckPageFits(&reply.State, reply.Page, isFirst); err != nil {
+func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, after []byte) error {
+	page := makeSnapshotPage(reply, after)
+	if err := replica.CheckPageFits(&reply.State, page); err != nil {
 		return err
 	}
-	if isFirst && !replica.BeginSnapshot(reply.State) {
+	if after == nil && !replica.BeginSnapshot(reply.State) {
 		return errSnapshotRefused
 	}
-	err := replica.InstallSnapshotPage(reply.Page)
+	err := replica.InstallSnapshotPage(page)
 	if err == nil && isLastPage(reply) {
 		return replica.FinishSnapshot()
 	}

@@ -373,9 +373,12 @@ func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
 	require.Equal(t, wire.StatusNotReady, target.replica.Inspect().Status)
 	require.False(t, target.replica.BeginSnapshot(history.State{}))
 	require.True(t, target.replica.BeginSnapshot(snapshot.State))
-	for page := snapshot.ReadPage(nil, 1); len(page) > 0; page = snapshot.ReadPage(page[len(page)-1].Key, 1) {
-		require.NoError(t, target.replica.InstallSnapshotPage(page))
+	var after []byte
+	for entries := snapshot.ReadPage(after, 1); len(entries) > 0; entries = snapshot.ReadPage(after, 1) {
+		require.NoError(t, target.replica.InstallSnapshotPage(&replica.SnapshotPage{After: after, Entries: entries}))
+		after = entries[0].Key
 	}
+	require.NoError(t, target.replica.InstallSnapshotPage(&replica.SnapshotPage{After: after, IsLast: true}))
 	require.NoError(t, target.replica.FinishSnapshot())
 
 	require.Equal(t, promised, target.replica.GetHeader().Promised)

@@ -124,11 +124,8 @@ func (r *Replica) beginInstallation(state history.State) {
 	r.undoTail(t, r.GetCommitted().Version+1)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
-	r.writeTransaction(t)
 	// The records of missing blobs stay until FinishSnapshot, because only they know the damaged fragments.
-	for _, space := range kv.ReplicatedSpaces {
-		r.deleteKeys(space, func([]byte) bool { return true })
-	}
+	r.writeTransaction(t)
 }
 
 // GetSnapshotHead returns the committed head of the snapshot that is being installed. It returns false
@@ -137,19 +134,56 @@ func (r *Replica) GetSnapshotHead() (history.Head, bool) {
 	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
 }
 
-// InstallSnapshotPage stores a page that Snapshot.ReadPage returned.
-func (r *Replica) InstallSnapshotPage(page []kv.Mutation) error {
+// SnapshotPage is a result of Snapshot.ReadPage. It has all keys above After, up to its last entry, or to the end if IsLast.
+type SnapshotPage struct {
+	After   []byte
+	Entries []kv.Mutation
+	IsLast  bool
+}
+
+func (p *SnapshotPage) listChanges(reader kv.Reader) []kv.Mutation {
+	return slices.DeleteFunc(slices.Clone(p.Entries), func(entry kv.Mutation) bool { return bytes.Equal(reader.Get(entry.Key), entry.Value) })
+}
+
+// CountChangedBytes returns the size of the entries that reader lacks.
+func (p *SnapshotPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
+	for _, entry := range p.listChanges(reader) {
+		byteCount += int64(len(entry.Key) + len(entry.Value))
+	}
+	return byteCount
+}
+
+func (p *SnapshotPage) lacksKey(key []byte) bool {
+	_, isFound := slices.BinarySearchFunc(p.Entries, key, func(entry kv.Mutation, key []byte) int { return bytes.Compare(entry.Key, key) })
+	return !isFound
+}
+
+// InstallSnapshotPage makes the keys in the page's range equal to it. It writes only the differences, which may fit on a full disk.
+func (r *Replica) InstallSnapshotPage(page *SnapshotPage) error {
 	if !r.header.Installing {
 		return fmt.Errorf("allocation %v: no snapshot is being installed", r.allocation)
 	}
-	for _, entry := range page {
+	for _, entry := range page.Entries {
 		if len(entry.Key) < kv.PrefixLength || len(entry.Value) == 0 ||
 			!slices.Contains(kv.ReplicatedSpaces, kv.Space(entry.Key[0])) || cluster.ParseAllocationKey(entry.Key[1:]) != r.allocation {
 			return fmt.Errorf("allocation %v: snapshot has the invalid entry %q", r.allocation, entry.Key)
 		}
 	}
-	if len(page) > 0 {
-		r.syncPosition = r.store.Write(page)
+	for _, space := range kv.ReplicatedSpaces {
+		lower := kv.MakeKey(space, r.allocation, 0)
+		upper := kv.GetPrefixEnd(lower)
+		if bytes.Compare(page.After, lower) >= 0 {
+			lower = append(bytes.Clone(page.After), 0)
+		}
+		if !page.IsLast && bytes.Compare(page.Entries[len(page.Entries)-1].Key, upper) < 0 {
+			upper = page.Entries[len(page.Entries)-1].Key
+		}
+		if bytes.Compare(lower, upper) < 0 {
+			r.deleteKeyRange(lower, upper, page.lacksKey)
+		}
+	}
+	if changes := page.listChanges(r.store); len(changes) > 0 {
+		r.syncPosition = r.store.Write(changes)
 	}
 	return nil
 }
@@ -225,11 +259,14 @@ func (r *Replica) Erase() {
 
 // deleteKeys deletes the allocation's keys in space that match, in writes of bounded length.
 func (r *Replica) deleteKeys(space kv.Space, matches func(key []byte) bool) {
-	if r.savepoint != nil {
-		panic(fmt.Sprintf("allocation %v: a deletion of space %c cannot be repeated, but runs within TryCached", r.allocation, space))
-	}
 	lower := kv.MakeKey(space, r.allocation, 0)
-	upper := kv.GetPrefixEnd(lower)
+	r.deleteKeyRange(lower, kv.GetPrefixEnd(lower), matches)
+}
+
+func (r *Replica) deleteKeyRange(lower, upper []byte, matches func(key []byte) bool) {
+	if r.savepoint != nil {
+		panic(fmt.Sprintf("allocation %v: a deletion of space %c cannot be repeated, but runs within TryCached", r.allocation, lower[0]))
+	}
 	for {
 		var mutations []kv.Mutation
 		for key := range kv.ScanRange(r.store, lower, upper) {

@@ -59,29 +59,23 @@ func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, exten
 	return budget >= 0
 }
 
-// checkSnapshotFits refuses a snapshot whose current files alone exceed the budget. The replica then keeps its present state.
-func (r *Replica) checkSnapshotFits(state *history.State) error {
-	const minFileBytes = 64
-	return r.checkBudget(state.FileCount * minFileBytes)
-}
-
 // CheckPageFits returns an error for wire.ErrNoSpace unless the member has space for a page of the snapshot with state.
 // That of a deleted allocation always fits, because it frees all else.
-func (r *Replica) CheckPageFits(state *history.State, page []kv.Mutation, isFirst bool) error {
-	if state.Deleted {
+func (r *Replica) CheckPageFits(state *history.State, page *SnapshotPage) error {
+	if state.Deleted || !IsBudgetLimited(r.store) {
 		return nil
 	}
-	if isFirst {
-		if err := r.checkSnapshotFits(state); err != nil {
-			return err
-		}
+	byteCount := page.CountChangedBytes(r.store)
+	if r.GetCommitted().Version == 0 {
+		// An empty replica does not begin a snapshot whose current files alone exceed the budget.
+		const minFileBytes = 64
+		byteCount = max(byteCount, state.FileCount*minFileBytes)
 	}
-	byteCount := 0
-	for _, entry := range page {
-		byteCount += len(entry.Key) + len(entry.Value)
-	}
-	return r.checkBudget(int64(byteCount))
+	return r.checkBudget(byteCount)
 }
+
+// IsBudgetLimited reports whether store has so little space that metadata must be measured before it is written.
+func IsBudgetLimited(store kv.Store) bool { return store.GetMetadataBudget() < unlimitedBudget }
 
 func (r *Replica) checkBudget(byteCount int64) error {
 	if byteCount > r.store.GetMetadataBudget() {

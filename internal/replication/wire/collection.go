@@ -30,8 +30,14 @@ type CheckPruneReply struct {
 	Committed  uint64
 	MaxHorizon uint64
 	// IsBlocked means that the version after MaxHorizon superseded paths whose current files lack fragments,
-	// and that repair has proved all of those files lost.
+	// and that repair has proved all of those files lost. For a member below CheckPrune.Version, see LacksSpace.
 	IsBlocked bool
+}
+
+// LacksSpace reports whether the member is behind request because its next batch does not fit.
+// Earlier releases ignore IsBlocked in the reply of a member that is behind.
+func (r *CheckPruneReply) LacksSpace(request *CheckPrune) bool {
+	return r.IsBlocked && r.Committed < request.Version
 }
 
 // Code implements codec.Value.
