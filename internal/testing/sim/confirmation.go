@@ -135,16 +135,17 @@ func (m *allocationModel) countHoldersBeforeLastAttempt(e *contentEvidence, exte
 }
 
 // isListingConfirmed reports whether the restore of a prefix confirmed, before its commit, all that its listing showed as replaced.
-// Content that was still current after the restore began can be confirmed only afterwards.
+// A file that was still current at its path when the restore began can be confirmed only afterwards.
 func (m *allocationModel) isListingConfirmed(o *operation, extents []history.Extent) bool {
-	listed := slices.Clone(extents)
-	for version := o.declaredAtStart; version < o.result.Version; version++ {
-		for _, path := range paths {
-			if file := m.getFile(path, version); file != nil {
-				listed = slices.DeleteFunc(listed, func(extent history.Extent) bool { return slices.Contains(file.Extents, extent) })
-			}
+	var replaced []history.Extent
+	pastVersion := o.submission.Operation.Changes[0].Version
+	for index, path := range paths {
+		past, atStart := m.getFile(path, pastVersion), m.getFile(path, max(pastVersion, o.declaredAtStart))
+		if o.targetPaths>>index&1 != 0 && past != nil && (atStart == nil || atStart.Version != past.Version) {
+			replaced = append(replaced, past.Extents...)
 		}
 	}
+	listed := slices.DeleteFunc(slices.Clone(extents), func(extent history.Extent) bool { return !slices.Contains(replaced, extent) })
 	return m.countHoldersBeforeLastAttempt(o.evidence, listed) >= cluster.WriteQuorum
 }
 
