@@ -20,9 +20,21 @@ Found by an independent test of the core, the S3 gateway and the clients, by a m
 
 **Test.** `TestConflictCheckCoversWholeWrite`, `TestBypassedWriteConflictsWithWriteDuringItsFirstAttempt`, `TestBaseVersionOfUndoneBatchHidesNoConflict`. The fault checker now forbids any put to replace one that began over 1 s after it (`TestSmallPutsWithLongOverlap`).
 
-**Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks, and is refused at a gateway without a read quorum (`core_forwarded_writes_need_members_at_origin`).
+**Cost.** One read for a slow forwarded write, and two or three rounds after a slow lookup. Such a write can get a false conflict within the skew of the members' clocks. At first it was [refused at a gateway without a read quorum](bug-partitioned-gateways.md).
 
 **What no server can detect.** Take two runs. In the first, save A is sent and delayed before any server sees it, and save B begins and is acknowledged meanwhile. In the second, A is sent after B's acknowledgement.
 Each server receives the same bytes at the same times. A must succeed in the second run, so it does in the first. A sender's timestamp would make data depend on its clock. Only a condition separates the runs.
 
-**Open.** A number can still be reused if the recovery sees no holder of the undone batch, or if a member undoes several batches.
+**Three later gaps.** A further independent test, by a model, found the first two.
+
+| Case | Cause | Fix | Test | Cost |
+|---|---|---|---|---|
+| `engine_copy_misses_conflict_during_packet_loss` | A copy took its base from a read of any duration | It reads and backdates a base first | `TestConflictCheckCoversWholeWrite/delayed-copy` | One read for each copy without a condition |
+| `engine_late_put_overwrites_save_after_prune` | The search by time stopped at the horizon | The retained records, or else the file's time, give the base | `TestConflictCheckCoversWholeWrite/pruned-start` | Beyond those records, a write to several paths is refused if one has a file |
+| A member or a reader undoes several batches | Only a writer's recovery filled their versions | Every recovery does | `TestRecoveryFillsEachVersionThatItUndoes` | Further empty versions |
+
+**Open.** A number is still reused if the recovery sees no holder of the undone batch (`TestKnownBugBaseVersionOfUnseenBatchHidesConflict`). Two certificates among six replies may belong to an
+acknowledged write, so the base must include that version. Three ways out were worked through, and none was built. A base with the batch's hash needs a new format. Empty batches after each takeover that
+lacks two replies would follow nearly every takeover. A recovery before each repeated attempt would preempt the home that the write is about to use.
+
+A small write also begins only when its coordinator, or its origin's read, reaches the members. A delay on both ways hides a conflict (`TestKnownBugDelayedWriteReplacesLaterSave`).

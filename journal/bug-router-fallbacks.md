@@ -26,7 +26,7 @@ The simulator no longer fails a lost call to a node within 1 s.
 | 10 + 100 | 5, 0 | 24, 9 |
 | 10 + 200 | 12, 9 | none, 7 |
 
-The remaining failures of the last row were not traced.
+The remaining failures of the last row had [another cause](bug-writes-give-up-with-a-quorum.md).
 
 **Alternatives.** A read before each forwarded write to an idle allocation would cost most writes a round. A round time in `Prepare` needs a new wire version.
 

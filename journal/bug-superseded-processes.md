@@ -18,11 +18,11 @@ Found by an independent test of membership and of the core, by a model (`members
 
 **Failed attempt.** The first version compared only the address and the certificate. A further test moved a copied disk behind a stable address, which changes neither.
 
-**Test.** `internal/transport/rpc/superseded_test.go`, `internal/replication/coordinator/readmission_test.go`, `TestRegistrationAtANewAddressFencesTheEarlierProcess`. The simulator no longer takes a reply of an earlier membership as a witness for a base version.
+**Test.** `internal/transport/rpc/superseded_test.go`, `internal/replication/coordinator/readmission_test.go`, `TestRegistrationAtANewAddressFencesTheEarlierProcess`, `TestHomeThatMembersDenyReportsItselfUnavailable`. The simulator no longer takes a reply of an earlier membership as a witness for a base version.
 
 **A regression.** At first a new incarnation failed the calls of its peer's connections. A restarted node listens before it registers, so that also hit
 connections to the new process, and reads failed with 7 members up. Two cluster tests showed it under load. Such a dial is now repeated, and an open
 connection ends after its pending calls: `TestRegistrationDuringADialFailsNoCall`, `TestRegistrationFailsNoPendingCall`.
 
-**Cost.** After a new address, as after a new member, a process without the controllers cannot use the group. A node record has a further JSON field. If the old processes, enough members for a quorum and the writer all lack the new map, they still form a quorum.
+**Cost.** After a new address, a process without the controllers [cannot use that member](bug-partitioned-gateways.md). A node record has a further JSON field. If the old processes, enough members for a quorum and the writer all lack the new map, they still form a quorum.
 Acceptances from before the new map count too, so in [the model](model-check-of-fixes.md) two copied disks whose originals still run can lose a write. One cannot.

@@ -13,6 +13,10 @@ Found by an independent test of the core and the clients, by a model (`core_conf
 | Unknown outcomes with 3 members down and 1 full | Down members counted as having space | The write is refused for lack of space before it is sent | `TestWriteIsRefusedIfDownAndFullMembersPreventQuorum` |
 | `ErrInvalid` for 33,400 conditional copies | Each copy added a condition | Repeated and pinned sources add none; an excess is "unavailable" | `TestCopiesAddNoRedundantConditions` |
 
-**Open.** The relay covers 240 batches or 8 MiB. It must share one `Accept` with the chain, because a separate one would store a certificate of the new ballot that covers less than an earlier one. A member that is further behind needs a peer, and a user cannot relay a prune. Lifting that needs a new message.
+**The relay's first form** shared one `Accept` with the chain, because a separate one would store a certificate of the new ballot that covers less than an earlier one. That limited it to 240 batches
+(`core_writes_fail_when_isolated_member_lags_over_240_versions`). `RelayHistory` has no ballot, and the member treats it like a page from a peer, so the test now misses 532 versions.
+It checks the sender's rights (`TestRelayedBatchRequiresRightsOfItsSender`). A node of the previous release refuses the request, which only ends the relay, so it needs no new wire version.
+
+**Open.** No snapshot is relayed, and a user cannot relay a prune or a change of the settings (`TestKnownBugUserCannotRelayAdminBatch`). Otherwise a user could forge those.
 
 **Cost.** With 3 members down, one that is low on space now refuses small puts too, as it does large ones.

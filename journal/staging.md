@@ -75,7 +75,7 @@ The product is only 10 statements shorter: callbacks cost nearly what the channe
 
 ## What remains
 
-- A delayed first attempt of a copy that was confirmed without lookups has no condition. If a rename replaces the source after the second attempt's lookup, and the first then applies, the acknowledgement rests on the first confirmation.
+- A delayed first attempt of a copy that was confirmed without lookups has no condition. If a rename replaces the source after the second attempt's lookup, and the first then applies, the acknowledgement rested on the first confirmation. Such a copy now confirms its target afterwards (`TestEarlierAttemptOfACopyWithoutConditionNeedsItsOwnConfirmation`).
 - A simulated upload has one part, because any part but the last needs 5 MiB. A simulated write with content has one change. Listings of several pages are in `shared_content_test.go`.
 - No simulated node lags by 48 fragments, so only the tests of `transfer` cover the skipping of a backlogged node.
 

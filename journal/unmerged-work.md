@@ -14,7 +14,7 @@ and each fix was ported or rewritten, with a test.
 | `discard-group` deleted a group whose sixth member had just been heard | Fixed |
 | `--lost-file-timeout` destroyed a version too early | Fixed |
 | `DeleteObjects` was refused halfway | Fixed. It also happened without that change's admission control |
-| Homes preempted each other when rounds were slow | Fixed in part: 9 of 12 simulated runs still fail at 200 ms of jitter |
+| Homes preempted each other when rounds were slow | [Fixed](bug-writes-give-up-with-a-quorum.md) |
 | Nodes exited or hung without space, inodes or descriptors; compaction began too late | Fixed |
 | A failed accept disabled a controller's peer port | Fixed |
 | Stalled downloads exhausted a gateway's memory | Fixed, without the `--memory` budget |

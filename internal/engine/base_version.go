@@ -29,7 +29,8 @@ type BaseVersion struct {
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
 func (b *BaseVersion) lowerTo(other BaseVersion) {
-	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && (b.isEstimate || b.allocation != other.allocation || other.version <= b.version)) {
+	prefersOther := b.isEstimate || b.allocation != other.allocation || other.version <= b.version
+	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && prefersOther) {
 		*b = other
 	}
 }

@@ -52,13 +52,14 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	m.Operation.Author = c.author
 	m.Operation.CheckOtherPaths()
 	m.Base.lowerTo(c.base)
-	if err = m.Operation.Validate(); err != nil {
+	switch err = m.Operation.Validate(); {
+	case err != nil:
 		err = MakeInvalidError("%v", err)
-	} else if m.Base.isEstimate {
+	case m.Base.isEstimate:
 		result, err = c.commitToEstimate(ctx, m)
-	} else if m.Base != (BaseVersion{}) {
+	case m.Base != (BaseVersion{}):
 		result, err = c.commitToBase(ctx, m)
-	} else {
+	default:
 		result, err = c.commitToName(ctx, m)
 	}
 	if err != nil {

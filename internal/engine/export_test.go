@@ -86,7 +86,9 @@ func (h *Handle) CommitChange(ctx context.Context, change history.Change) error 
 // partitionedTransport reaches no node with an odd ID.
 type partitionedTransport struct{ wire.Transport }
 
-func (p partitionedTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+func (p partitionedTransport) Call(
+	node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error),
+) {
 	if node%2 == 0 {
 		p.Transport.Call(node, class, request, reply, done)
 	} else {

@@ -145,6 +145,24 @@ func testPrunedWriteAndDeletion(t *testing.T, f *clienttest.Fixture) {
 	f.RequireAbsent("file")
 }
 
+func TestKnownBugBatchMissesDeletionBeyondRetainedLog(t *testing.T) {
+	t.Parallel()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	f.PutFile("file", nil)
+	begun, err := f.BeginWrite(t.Context())
+	require.NoError(t, err)
+	batch := begun.NewBatch()
+	require.NoError(t, batch.Put(t.Context(), "file", strings.NewReader("batch"), client.PutOptions{}))
+	f.Cluster.MustRun("rm", "film/file")
+	for range history.RetainedRecords {
+		f.PutFile("other", nil)
+	}
+	pruneHistory(t, f)
+	_, err = batch.Commit(t.Context())
+	require.NoError(t, err, "if this is a conflict, the bug is fixed, and this test must require it")
+	t.Skip("known bug: a batch recreates a file whose deletion overlapped it, once the deletion's record is pruned")
+}
+
 // pruneHistory returns once the tombstones of all earlier deletions are pruned.
 func pruneHistory(t *testing.T, f *clienttest.Fixture) {
 	version := f.PutFile("other", nil).Version

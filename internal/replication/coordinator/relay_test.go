@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -26,6 +27,38 @@ func TestCoordinatorRelaysHistoryToMemberWithoutPeers(t *testing.T) {
 	client := c.NewClient(allocation)
 	client.Put("file", "content")
 	require.Equal(t, "content", client.Get("file"))
+}
+
+func submitPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client) (err error) {
+	isDone := false
+	client.Coordinator.Submit(client.MakePut("file", "content"), func(_ history.Result, cause error) { isDone, err = true, cause })
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
+	return err
+}
+
+func TestKnownBugUserCannotRelayAdminBatch(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	admin := c.NewClient(c.CreateAllocation())
+	c.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return from.ID == 1 && to != 1 }
+	c.KillNodes(1)
+	admin.RequireApplied(admin.MakeChange(history.Change{Kind: history.ChangeSettings}))
+	c.Clock.Advance(2 * time.Second)
+	c.RestartNodes(1)
+	c.KillNodes(2, 3, 4)
+	c.Clock.Advance(2 * time.Second)
+	user := c.NewClient(admin.Allocation)
+	user.LacksAdminRights = true
+	require.Error(t, submitPut(t, c, user), "the bug is fixed, so this test must require success")
+	require.NoError(t, submitPut(t, c, admin))
+	t.Skip("known bug: a user's write fails if it needs a member that reaches no peer, and that has missed a change of the settings")
+}
+
+func TestKnownBugWriteFailsIfEachRoundTakesSeconds(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	client := c.NewClient(c.CreateAllocation())
+	c.ExtraLatency = 2500 * time.Millisecond
+	require.Error(t, submitPut(t, c, client), "the bug is fixed, so this test must require success")
+	t.Skip("known bug: a write fails with 10 members up if its rounds together exceed the timeout")
 }
 
 func TestCoordinatorAdoptsNodesThatItsEpochLacked(t *testing.T) {

@@ -62,3 +62,14 @@ func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
 	require.Equal(t, history.StatusOK, write.result.Status, "the bug is fixed, so this test must require the conflict")
 	t.Skip("known bug: a write replaces a concurrent one that has reused the number of its base version")
 }
+
+// The members see the same requests as for a write that began after the other's acknowledgement. So they do for an SDK's repetition.
+func TestKnownBugDelayedWriteReplacesLaterSave(t *testing.T) {
+	s := newScenario(t)
+	delayed := s.newClient()
+	write := delayed.put("x", "delayed")
+	s.decideWrite(allMembers, "x", "later")
+	delayed.run(allMembers)
+	write.requireApplied()
+	t.Skip("known bug: a write that is delayed before any member sees it replaces a later one without a conflict")
+}

@@ -1,0 +1,35 @@
+# Two safety fixes stopped partitioned gateways
+
+Status: current
+
+Found by independent tests of those fixes, by a model. The previous release passes both scripts.
+
+## Without the controllers
+
+**Symptom.** A gateway had lost only the controllers. After one node restarted at another address, it answered 503 (`membership_address_change_stops_gateway_without_controllers`).
+
+**Cause.** [The fence of superseded processes](bug-superseded-processes.md) raises the epoch, and only the controllers supplied it.
+
+**Fix.** If a refresh is unanswered for 300 ms, the process asks the members with `FetchGroup`. It takes their epoch, and treats each slot as unreachable whose member, address or incarnation differs from its own map.
+That is the view of a process with the current map and some members down, so no quorum rule changes. Any new map discards it. It also covers a change of members.
+
+**Alternative.** Taking the members' node records too would reach the moved node. It would make nodes a second source of the map, also across a recovery of the controllers.
+
+**Test.** `TestDirectoryWithoutControllersTakesEpochFromMembers`, `TestCoordinatorAdoptsNodesThatItsEpochLacked`.
+
+**Cost.** A new request, which a node of the previous release refuses. While a refresh is overdue, each group in use gets one every 50 ms. The changed members count as down until the controllers answer.
+
+## Without a read quorum
+
+**Symptom.** A gateway that reached 5 nodes forwarded quick writes, but refused one whose key lookup took 0.1 s (`core_forwarded_writes_need_members_at_origin`).
+
+**Cause.** [A late base version](bug-late-base-versions.md) needs a read at the origin.
+
+**Fix.** Once 5 members are down or silent, the gateway forwards the write with a version that it knew before the write began. That can only be too low, so a success is right.
+After a conflict it needs the read, and so answers 503. By then the reply has told it the current version, for the client's retry.
+
+**Alternative.** Forwarding the write's age would be exact, but needs a new wire version.
+
+**Test.** `TestConflictCheckCoversWholeWrite/no-read-quorum`, `TestVersionKnownBeforeExcludesLaterReplies`.
+
+**Cost.** Such a conflict is in the log, although its caller got 503. The delayed creation of a multipart upload is still refused there, as its parts and its completion are.
