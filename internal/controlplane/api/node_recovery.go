@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -53,18 +55,21 @@ func (n *NodeClient) submitWitness(ctx context.Context) error {
 	if n.incarnation != 0 {
 		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
 	}
-	if _, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission); err != nil {
+	reply, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission)
+	if err != nil {
 		return err
 	}
 	if n.listCatalog != nil {
-		entries := n.listCatalog()
-		if err := n.SubmitCatalog(ctx, entries); err != nil {
-			return err
-		}
+		entries, digests := n.listCatalog(), map[cluster.GroupID]uint64{}
 		for _, entry := range entries {
-			if !slices.Contains(submission.CatalogGroups, entry.ID.Group) {
-				submission.CatalogGroups = append(submission.CatalogGroups, entry.ID.Group)
-			}
+			digests[entry.ID.Group] ^= entry.GetFingerprint()
+		}
+		submission.CatalogGroups = slices.Sorted(maps.Keys(digests))
+		// Heartbeats wait meanwhile, so the node omits the groups that the controllers have as it does.
+		knownDigests := cmp.Or(reply.ForNode, &NodeDelta{}).CatalogDigests
+		isKnown := func(entry CatalogEntry) bool { return knownDigests[entry.ID.Group] == digests[entry.ID.Group] }
+		if err := n.SubmitCatalog(ctx, slices.DeleteFunc(slices.Clone(entries), isKnown)); err != nil {
+			return err
 		}
 	}
 	submission.IsComplete = true

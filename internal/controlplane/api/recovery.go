@@ -73,6 +73,7 @@ type WitnessSubmission struct {
 	// CatalogGroups has the groups of its catalog entries. Those include the replicas of release 0.1.0, which have no record in Topology.
 	CatalogGroups []cluster.GroupID `json:"catalog_groups,omitempty"`
 	// IsComplete means that the node has also submitted its catalog entries. Only then is the reply a map.
+	// Otherwise it has only NodeDelta.CatalogDigests, which controllers of an earlier release omit.
 	IsComplete bool `json:"is_complete,omitempty"`
 }
 

@@ -138,7 +138,7 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 	delta.Groups = slices.DeleteFunc(delta.Groups, isWithheld)
 	extra := &api.NodeDelta{
 		Origin: s.header.Origin, Counters: s.getCounters(),
-		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: map[cluster.GroupID]uint64{},
+		Disks: map[cluster.NodeID]api.DiskPosition{}, CatalogDigests: s.listCatalogDigests(id),
 		ReductionCounts: map[string]uint64{},
 	}
 	for peer := range s.getPeers(id) {
@@ -146,11 +146,7 @@ func (s *state) addNodeDelta(delta *api.MapDelta, from caller) {
 			extra.Disks[peer] = *disk
 		}
 	}
-	for _, group := range s.groupsByNode[id] {
-		if !isWithheld(group) {
-			extra.CatalogDigests[group.ID] = s.catalogDigests[group.ID]
-		}
-	}
+	maps.DeleteFunc(extra.CatalogDigests, func(group cluster.GroupID, _ uint64) bool { return isWithheld(s.groups[group]) })
 	addRevocations := func(record *keyRecord) bool {
 		if record.IsRevoked {
 			extra.RevokedKeys = append(extra.RevokedKeys, record.ID)

@@ -185,3 +185,21 @@ func TestPositionWithOnlyALaterRevisionIsNotIncluded(t *testing.T) {
 	position.Revision++
 	require.False(t, s.includesPosition(position))
 }
+
+// The first recovery never learns the public key that the backup has, and so does not list it as replaced.
+func TestLatestDiskKeepsItsNameAfterALaterRestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	c.createAllocation("film")
+	backupPath := c.writeBackup()
+	c.wipeControllersWithout(nodes)
+	c.restartNodes(nodes[1:]...)()
+	nodes[0] = &testNode{name: nodes[0].name, directory: t.TempDir()}
+	c.restartNodes(nodes[0])()
+
+	c.configs[0].RestoreFrom = backupPath
+	c.wipeControllersWithout(nodes)
+	c.restartNodes(nodes...)()
+	require.False(t, nodes[0].LostState)
+}

@@ -33,7 +33,8 @@ func (c *controller) mergeWitness(ctx context.Context, from caller, submission *
 		}
 	}
 	if !submission.IsComplete {
-		return &api.MapDelta{}, nil
+		digests := readState(c.mirror, func(s *state) map[cluster.GroupID]uint64 { return s.listCatalogDigests(cluster.NodeID(from.ID)) })
+		return &api.MapDelta{ForNode: &api.NodeDelta{CatalogDigests: digests}}, nil
 	}
 	delta, err := c.buildRecoveredMap(from, submission)
 	if err != nil {
@@ -63,6 +64,7 @@ func (c *controller) storeWitness(ctx context.Context, from caller, submission *
 			if !isMerged || !submission.IsComplete {
 				return nil
 			}
+			t.replaceOutdatedCertificate(from.Peer, submission.Progress)
 			isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
 			if !isWaiting && t.adoptCertificate(from.Peer) == nil {
 				t.witnesses.put(id, t.newWitnessRecord(id, submission))
@@ -319,6 +321,18 @@ func (t *transaction) demoteWhereForgotten(id cluster.NodeID, seenGroups map[clu
 		t.putGroup(demoted)
 	}
 	return true
+}
+
+// replaceOutdatedCertificate lets the holder of a node's latest disk keep the name. A lost history that had itself
+// recovered the name without a public key could not list the state's certificate as replaced.
+func (t *transaction) replaceOutdatedCertificate(peer security.Peer, progress api.Progress) {
+	id := cluster.NodeID(peer.ID)
+	name, disk := t.names.get(formatNameKey(peer.Role, peer.Name)), t.disks.get(id)
+	hasOtherCertificate := name != nil && name.ID == peer.ID && name.PublicKey != nil && !bytes.Equal(name.PublicKey, peer.PublicKey[:])
+	hasLatestDisk := disk != nil && disk.Incarnation == progress.Disks[id].Incarnation
+	if hasOtherCertificate && hasLatestDisk && !t.isReplaced(peer.PublicKey[:]) && !t.base.includesPosition(progress.Position) {
+		t.replacedKeys.put(hex.EncodeToString(name.PublicKey), name.PublicKey)
+	}
 }
 
 // adoptCertificate binds a name to a certificate that the authority issued in a lost history. It writes nothing after an error.

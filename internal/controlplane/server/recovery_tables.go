@@ -137,6 +137,14 @@ func (s *state) toggleCatalogDigest(allocation api.Allocation) {
 	s.catalogDigests[allocation.ID.Group] ^= (&api.CatalogEntry{Allocation: allocation}).GetFingerprint()
 }
 
+func (s *state) listCatalogDigests(node cluster.NodeID) map[cluster.GroupID]uint64 {
+	digests := map[cluster.GroupID]uint64{}
+	for id := range s.groupsByNode[node] {
+		digests[id] = s.catalogDigests[id]
+	}
+	return digests
+}
+
 // getWitness returns nil unless the node has submitted its records to the last recovery.
 func (s *state) getWitness(id cluster.NodeID) *witnessRecord {
 	if record := s.witnesses[id]; record != nil && record.RecoverySerial == s.header.getRecoverySerial() {
