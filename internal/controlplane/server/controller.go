@@ -239,7 +239,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 		TLSConfig:         c.credentials.NewControllerServerConfig(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       attachConnection,
-		ConnState:         c.liveness.handleConnectionState,
+		ConnState:         c.handleConnectionState,
 		ReadHeaderTimeout: 10 * time.Second,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       2 * time.Minute,

@@ -61,6 +61,8 @@ type peerPort struct {
 	rejoinMutex sync.Mutex
 	// refusals has those of the API too, for this controller's report.
 	refusals refusalLog
+	// refreshes are those of the API, for this controller's report.
+	refreshes refreshLog
 }
 
 func openPeerPort(config *Config, tlsInfo transport.TLSInfo, positions *positionFile) (*peerPort, error) {
