@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/rand"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -10,6 +11,37 @@ import (
 // Members check only the first write of each path, and excuse it if its result equals the concurrent write's.
 // That exception is right only for the path's final result.
 func forceConflictChecks(changes []history.Change) []history.Change {
+	checked := history.Operation{Changes: insertConflictChecks(changes)}
+	// The other half is for the conditions. A smaller batch keeps its renames for the log.
+	if len(checked.Changes) <= history.MaxChanges && checked.GetEncodedSize() <= history.MaxBatchBytes/2 {
+		return checked.Changes
+	}
+	return insertConflictChecks(foldRenames(changes))
+}
+
+// foldRenames turns a put and the rename of its file into a put of the target and a deletion, which need no inserted change.
+// It requires that no other change names either path. The puts keep their order, which is that of their payloads.
+func foldRenames(changes []history.Change) []history.Change {
+	useCounts, putIndexes := map[string]int{}, map[string]int{}
+	for index := range changes {
+		useCounts[changes[index].Path]++
+		useCounts[changes[index].Source]++
+	}
+	folded := slices.Clone(changes)
+	for index, change := range changes {
+		if change.Kind == history.ChangePut {
+			putIndexes[change.Path] = index
+		}
+		putIndex, hasPut := putIndexes[change.Source]
+		if change.Kind == history.ChangeRename && hasPut && useCounts[change.Source] == 2 && useCounts[change.Path] == 1 {
+			folded[putIndex].Path = change.Path
+			folded[index] = history.Change{Kind: history.ChangeDelete, Path: change.Source, IgnoreAbsent: true}
+		}
+	}
+	return folded
+}
+
+func insertConflictChecks(changes []history.Change) []history.Change {
 	lastWrite := make(map[string]int, len(changes))
 	isResultRead := make([]bool, len(changes))
 	for index := range changes {

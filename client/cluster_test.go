@@ -49,6 +49,7 @@ func TestCluster(t *testing.T) {
 		"IdentityAfterRecreation": testIdentityAfterRecreation,
 		"PrunedFile":              testPrunedFile,
 		"WriteDuringQuotaCheck":   testWriteDuringQuotaCheck,
+		"LogOfPrunedVersion":      testLogOfPrunedVersion,
 		"QuotaBeforeUpload":       testQuotaBeforeUpload,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, strings.ToLower(name))) })
