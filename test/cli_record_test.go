@@ -39,6 +39,11 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"unsaved-first":  checkDownloadWithoutRecordHasBases,
 		"two-types":      checkPutGivesNoNameTwoTypes,
 		"recorded-link":  checkRecordedLinkIsNotFollowed,
+		"entry-targets":  checkTargetsOfOneFetchedEntry,
+		"withheld-type":  checkWithheldDeletionBlocksItsReplacement,
+		"obsolete-base":  checkBaseEndsWithItsFileType,
+		"restored-types": checkRestoreOfNamesWithOtherTypes,
+		"pipe-parent":    checkPipeWithTheNameOfADirectory,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

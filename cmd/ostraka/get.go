@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,14 +60,16 @@ and the exit code is 3.`,
 				}
 				// Following a working copy's link would overwrite another of its files.
 				name := strings.TrimSuffix(path, linkSuffix)
-				isLink, err := isLinkEntry(command.Context(), view, local, name)
-				if err != nil {
-					return err
-				}
-				if isLink {
-					download.policy.Force, download.isLocalEdit = true, selector.isSet()
-					download.selectEntry(local, name)
-					return download.runDownload(command, &selector, allocation, name, false)
+				for _, target := range slices.Compact([]string{local, resolveLocalTarget(local, name)}) {
+					isLink, err := isLinkEntry(command.Context(), view, target, name)
+					if err != nil {
+						return err
+					}
+					if isLink {
+						download.policy.Force, download.isLocalEdit = true, selector.isSet()
+						download.selectEntry(target, name)
+						return download.runDownload(command, &selector, allocation, name, false)
+					}
 				}
 				return getSingleFile(command, view, path, local, !selector.isSet())
 			})
@@ -129,8 +132,14 @@ func (d *treeDownload) getPath(
 	case replacesLink, isLink && isSymbolicLink(local) && filepath.Base(local) == path.Base(remotePath):
 		d.selectEntry(local, remotePath)
 	default:
+		if isFile && isSymbolicLink(local) {
+			if local, err = followNamedLink(ctx, allocation, local, remotePath); err != nil {
+				return err
+			}
+		}
 		d.selectEntry(resolveLocalTarget(local, remotePath), remotePath)
 	}
+	d.isLocalEdit = selector.isSet() && !isDirectory
 	return d.runDownload(command, selector, allocation, remotePath, isDirectory && isFile)
 }
 

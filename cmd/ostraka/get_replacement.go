@@ -57,6 +57,13 @@ func (d *treeDownload) stageReplacements(ctx context.Context, files []*workingco
 
 // deleteReplacedFiles stops at the first file that it cannot delete, because a link that remains would redirect the writes below its name.
 func (d *treeDownload) deleteReplacedFiles(files []*workingcopy.File) error {
+	for _, file := range files {
+		if isDeletion(file) && file.Type.IsDir() && file.Local.Mode&ownerPermissions != ownerPermissions {
+			// The deletions report a failure of the first call. The second is for a directory that remains.
+			_ = d.setPermissions(file.Name, file.Local.Mode|ownerPermissions)
+			defer func() { _ = d.setPermissions(file.Name, file.Local.Mode) }()
+		}
+	}
 	for _, file := range slices.Backward(files) {
 		if !isDeletion(file) {
 			continue

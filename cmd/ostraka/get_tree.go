@@ -230,7 +230,7 @@ func (d *treeDownload) classifyLocalError(file *workingcopy.File, err error) err
 
 // openParent saves each operation on name a walk through its directories.
 func (d *treeDownload) openParent(name string) (*os.Root, error) {
-	parent, err := d.root.OpenRoot(path.Dir(name))
+	parent, err := d.root.OpenRoot(path.Dir(name) + "/.") // Without the suffix, it would wait for the writer of a named pipe.
 	if !errors.Is(err, fs.ErrNotExist) {
 		return parent, err
 	}

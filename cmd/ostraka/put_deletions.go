@@ -33,6 +33,26 @@ func findUnstoredFiles(files []*workingcopy.File) unstoredFiles {
 	return unstored
 }
 
+// blockReplacements skips the new files of each type change whose deletion the plan already withholds, or the name would have two types.
+func (u *treeUpload) blockReplacements(files []*workingcopy.File) {
+	// A skipped file can withhold further deletions.
+	for hasSkipped := true; hasSkipped; {
+		unstored, isBlocked := findUnstoredFiles(files), map[string]bool{}
+		for _, file := range files {
+			if isDeletion(file) && !file.Type.IsDir() && file.ReplacedName != "" && u.findWithholdingReason(file, &unstored) != "" {
+				isBlocked[file.ReplacedName] = true
+			}
+		}
+		hasSkipped = false
+		for _, file := range files {
+			if file.Action == workingcopy.Transfer && file.Stored == nil && isBlocked[file.ReplacedName] {
+				file.Action, hasSkipped = workingcopy.Blocked, true
+				u.group.skipEntry(u.getLocalPath(file.Name), "it replaces a file that may have been renamed to one that was not stored")
+			}
+		}
+	}
+}
+
 // withholdDeletions keeps each stored file that the user may have renamed to, or replaced by, a file that was not stored.
 func (u *treeUpload) withholdDeletions(files []*workingcopy.File) {
 	unstored, hasKeptFile := findUnstoredFiles(files), map[string]bool{}

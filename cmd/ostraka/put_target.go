@@ -20,7 +20,7 @@ func checkNoFileHasName(ctx context.Context, allocation *client.Allocation, path
 			return err
 		}
 		if len(paths) > 0 {
-			return fmt.Errorf("%w: %s is not a directory; delete it, or run put -r on its parent directory",
+			return fmt.Errorf("%w: %s is not a directory; delete it, or run the command on its parent directory",
 				client.ErrConflict, formatRemote(allocation, paths[0]))
 		}
 	}

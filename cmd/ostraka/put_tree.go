@@ -34,6 +34,7 @@ func (u *treeUpload) putTree(ctx context.Context) error {
 	if err := u.checkPlan(files); err != nil {
 		return err
 	}
+	u.blockReplacements(files)
 	if u.isDryRun {
 		u.withholdDeletions(files)
 		u.previewFiles(files, "store")

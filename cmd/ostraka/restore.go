@@ -20,6 +20,8 @@ type restoreRequest struct {
 	isForced, isDryRun bool
 	// isFile and hasExisted describe path at version, or else now.
 	isFile, hasExisted bool
+	// hasDeletedDirectory means that a directory had the name of the file at version, and is absent now. rm -r deletes both.
+	hasDeletedDirectory bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -65,6 +67,9 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 	if err := r.checkNoReplacement(ctx); err != nil {
 		return err
 	}
+	if err := r.findDeletedDirectory(ctx); err != nil {
+		return err
+	}
 	if r.isDryRun {
 		return r.printChanges(command)
 	}
@@ -81,17 +86,42 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 		return newUsageError("%s had no file at version %d, so the restore would only delete; "+
 			"--force does that, and 'ostraka log' shows the versions", remote, r.version)
 	}
-	restore, path := r.allocation.RestorePrefix, makePrefix(r.path)
-	if r.isFile {
-		restore, path = r.allocation.Restore, r.path
-	}
-	result, err := restore(ctx, path, r.version)
+	result, err := r.commitRestore(ctx)
 	if err != nil {
 		return err
 	}
 	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "restored %s to version %d: %d files changed, version %d\n", remote, r.version, result.FileCount, result.Version)
 	})
+}
+
+func (r *restoreRequest) commitRestore(ctx context.Context) (directory client.ChangeResult, err error) {
+	if !r.isFile || r.hasDeletedDirectory {
+		directory, err = r.allocation.RestorePrefix(ctx, makePrefix(r.path), r.version)
+	}
+	if !r.isFile || err != nil {
+		return directory, err
+	}
+	result, err := r.allocation.Restore(ctx, r.path, r.version)
+	if err != nil && directory.FileCount > 0 {
+		err = fmt.Errorf("restored %d files, then stopped: %w", directory.FileCount, err)
+	}
+	result.FileCount += directory.FileCount
+	return result, err
+}
+
+// findDeletedDirectory sets hasDeletedDirectory.
+func (r *restoreRequest) findDeletedDirectory(ctx context.Context) error {
+	if !r.isFile || !r.hasExisted {
+		return nil
+	}
+	wasDirectory, err := hasDirectory(ctx, r.allocation.AtVersion(r.version), r.path)
+	if !wasDirectory {
+		return err
+	}
+	isDirectory, err := hasDirectory(ctx, r.allocation, r.path)
+	r.hasDeletedDirectory = !isDirectory
+	return err
 }
 
 // checkNoReplacement refuses to leave the restored entry beside one of another type that has taken its name. No version had both.
@@ -111,7 +141,10 @@ func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
 				client.ErrConflict, formatRemote(r.allocation, path), r.version)
 		}
 	}
-	return err
+	if err != nil || len(current) > 0 {
+		return err
+	}
+	return checkNoFileHasName(ctx, r.allocation, getParentName(strings.TrimSuffix(name, "/")))
 }
 
 // deletesEveryFile reports whether the directory has files now, and had only directory markers at the version.
@@ -195,7 +228,9 @@ func (r *restoreRequest) listVersions(ctx context.Context, view *client.Allocati
 			return versions, nil
 		}
 		versions[r.path] = info.Version
-		return versions, err
+		if err != nil || !r.hasDeletedDirectory {
+			return versions, err
+		}
 	}
 	for entry, err := range view.List(ctx, client.ListOptions{Prefix: makePrefix(r.path)}) {
 		if err != nil {

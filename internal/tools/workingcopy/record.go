@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"go.etcd.io/bbolt"
 
@@ -310,7 +311,9 @@ func (r *Record) DeleteAbsentBases(stored []*File) {
 		delete(others, r.makeKey(f))
 	}
 	for key := range others {
-		if _, err := os.Lstat(r.getLocalPath(key)); errors.Is(err, fs.ErrNotExist) {
+		info, err := os.Lstat(r.getLocalPath(key))
+		hasOtherType := err == nil && key != strings.TrimRight(key, "/\x00")+keySuffixes[info.Mode().Type()]
+		if hasOtherType || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 			r.addUpdate(key, nil)
 		}
 	}

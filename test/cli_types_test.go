@@ -1,0 +1,74 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func checkTargetsOfOneFetchedEntry(p *copyPair) {
+	volume := writeTree(p.T, map[string]string{"target": "old"})
+	require.NoError(p, os.Symlink("target", volume+"/a"))
+	p.runCommand(0, "get", "-r", "--force", p.remote+"/a", volume+"/a")
+	require.Equal(p, "a0", readTree(p.T, volume)["target"])
+
+	versionFlag := fmt.Sprint("--at-version=", p.getVersion())
+	p.writeFile(p.first, "a", "a1")
+	require.NoError(p, errors.Join(os.Symlink("a", p.first+"/latest"), os.Symlink("b", p.second+"/latest")))
+	p.put(0, p.first)
+	p.runCommand(0, "get", "-r", versionFlag, p.remote+"/a", p.first)
+	p.put(0, p.first)
+	require.Equal(p, "a0", p.readStored("a"))
+
+	p.runCommand(0, "get", p.remote+"/latest", p.second)
+	require.Equal(p, describeTree(p.T, p.first)["/latest"], describeTree(p.T, p.second)["/latest"])
+}
+
+func checkWithheldDeletionBlocksItsReplacement(p *copyPair) {
+	putFile(p.T, p.allocation, "tree/taken", []byte("other"))
+	expected := fetchTree(p.T, p.cluster, p.remote)
+	require.NoError(p, errors.Join(os.Rename(p.first+"/a", p.first+"/taken"), os.Mkdir(p.first+"/a", 0o755)))
+	p.writeFile(p.first, "a/inner", "file")
+	p.put(exitConflict, p.first)
+	p.requireStored(expected)
+}
+
+func checkBaseEndsWithItsFileType(p *copyPair) {
+	original := p.makeRestoreFlag()
+	p.runCommand(0, "rm", p.remote+"/a")
+	putFile(p.T, p.allocation, "tree/a/stored", nil)
+	require.NoError(p, errors.Join(os.Remove(p.first+"/a"), os.Mkdir(p.first+"/a", 0o755)))
+	p.get(0, p.first)
+	p.runCommand(0, "restore", p.remote, original)
+	p.writeFile(p.first, "a/local", "file")
+	p.put(exitConflict, p.first)
+	require.Equal(p, "a0", p.readStored("a"))
+}
+
+func checkRestoreOfNamesWithOtherTypes(p *copyPair) {
+	original := p.makeRestoreFlag()
+	putFile(p.T, p.allocation, "tree/sub", []byte("file"))
+	withBothTypes := p.makeRestoreFlag()
+	p.runCommand(0, "rm", "-r", p.remote+"/sub")
+	require.Contains(p, p.runCommand(0, "restore", p.remote+"/sub", withBothTypes, "--dry-run").Stdout, "would restore tree/sub/c")
+	p.runCommand(0, "restore", p.remote+"/sub", withBothTypes)
+	require.Equal(p, "file c0", p.readStored("sub")+" "+p.readStored("sub/c"))
+
+	p.runCommand(0, "rm", "-r", p.remote+"/sub/")
+	p.runCommand(exitConflict, "restore", p.remote+"/sub/c", original)
+}
+
+func checkPipeWithTheNameOfADirectory(p *copyPair) {
+	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), syscall.Mkfifo(p.first+"/sub", 0o600)))
+	download := p.cluster.NewCommand("get", "-r", p.remote, p.first)
+	require.NoError(p, download.Start())
+	defer time.AfterFunc(clustertest.ConvergenceTimeout, func() { _ = download.Process.Kill() }).Stop()
+	_ = download.Wait() // The exit code has its error.
+	require.Equal(p, exitFailure, download.ProcessState.ExitCode())
+}
