@@ -161,6 +161,7 @@ func (c *controller) buildDelta(from caller, request *api.MapRequest, isFinal bo
 }
 
 func (c *controller) getMap(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
+	c.peers.refreshes.recordRefresh(ctx, from, request)
 	return c.buildDelta(from, request, true)
 }
 

@@ -55,6 +55,9 @@ func (l *refreshLog) forgetConnection(remoteAddress string) {
 
 func (c *controller) handleConnectionState(conn net.Conn, state http.ConnState) {
 	c.liveness.handleConnectionState(conn, state)
+	if state == http.StateClosed {
+		c.peers.refreshes.forgetConnection(conn.RemoteAddr().String())
+	}
 }
 
 func (l *refreshLog) listRefreshes(now time.Time) (current []mapRefresh) {

@@ -3,6 +3,10 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +75,30 @@ func TestMemberThatStoppedForAHandoverDoesNotCountTowardSaves(t *testing.T) {
 	}
 	status := s.buildStatus()
 	require.Equal(t, 1, countFindings(status)[findingNoQuorum], "%v", status.Causes)
+}
+
+func TestGatewayWithoutHeartbeatsServesWhileItRefreshesItsMap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	config, err := c.joinCluster(security.RoleGateway, "gateway-0", t.TempDir())
+	require.NoError(t, err)
+	gateway, err := api.ConnectGateway(t.Context(), config, "gateway-0.invalid:1")
+	require.NoError(t, err)
+	gateway.Close()
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Credentials.NewControllerClientConfig()}}
+	for _, address := range c.addresses {
+		waitUntil(t, func() bool { return countFindings(c.getStatus())[findingNoGateway] == 1 })
+		waitUntil(t, func() bool {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+api.PathPrefix+api.GetMapEndpoint.Path,
+				strings.NewReader(`{"gateway_report": {}}`))
+			require.NoError(t, err)
+			api.SetBuildHeader(request.Header)
+			response, err := client.Do(request)
+			require.NoError(t, err)
+			_, err = io.Copy(io.Discard, response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			return countFindings(c.getStatus())[findingNoGateway] == 0
+		})
+		client.CloseIdleConnections()
+	}
 }

@@ -34,6 +34,7 @@ type controllerReport struct {
 func (p *peerPort) makeReport(member *etcdMember) *controllerReport {
 	report := &controllerReport{IsVoting: member.checkQuorum() == nil && member.isVoter() && !p.isDisputed.Load()}
 	report.Build, report.Refusals = wire.GetBuild(), p.refusals.listRefusals()
+	report.Refreshes = p.refreshes.listRefreshes(time.Now())
 	if certificate := p.config.DashboardCertificate; certificate != nil {
 		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
 	}
