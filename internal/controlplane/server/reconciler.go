@@ -25,7 +25,7 @@ const (
 	maxReplacedFraction = 0.05
 )
 
-// reconciler is the leader's loop that moves slots. Its timers are soft state, so a new leader starts them again.
+// reconciler is the leader's loop that moves slots. Its timers are soft state. A new leader keeps only the downtimes.
 type reconciler struct {
 	*controller
 	periods map[cluster.NodeID]livenessPeriod
@@ -48,7 +48,8 @@ type livenessPeriod struct {
 func (c *controller) runReconciler(ctx context.Context) error {
 	r := &reconciler{controller: c, periods: map[cluster.NodeID]livenessPeriod{}}
 	for interval := minReconcileInterval; ; {
-		changed, due := c.mirror.changed.getChannel(), time.Now().Add(interval)
+		start := time.Now()
+		changed, due := c.mirror.changed.getChannel(), start.Add(interval)
 		time.Sleep(minReconcileInterval)
 		select {
 		case <-changed:
@@ -59,8 +60,10 @@ func (c *controller) runReconciler(ctx context.Context) error {
 			return ctx.Err()
 		}
 		// A controller that was paused has not watched the nodes meanwhile.
-		if c.checkReadiness(leaderOnly) != nil || time.Since(due) > maxMonitorGap {
-			clear(r.periods)
+		if now := time.Now(); c.checkReadiness(linearizable) != nil || now.Sub(due) > maxMonitorGap {
+			r.followPeriods(readState(c.mirror, (*state).copyTopology), now, now.Sub(start))
+		} else if c.member.checkLeader() != nil {
+			r.followPeriods(readState(c.mirror, (*state).copyTopology), now, 0)
 		} else if err := r.reconcile(ctx); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot update the placement groups", "error", err)
 		}
