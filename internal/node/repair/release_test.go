@@ -104,3 +104,25 @@ func TestSalvagedFragmentOfRunningUploadIsStaged(t *testing.T) {
 	require.Nil(t, c.Nodes[1].Store.Get(replica.MakeFragmentKey(client.Allocation, address)))
 	c.Nodes[1].Node.WithReplica(client.Allocation, func(locked *replica.Replica) { require.False(t, locked.LacksStagedFragment(address)) })
 }
+
+func TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("file", "content")
+	c.Clock.Advance(time.Second)
+	release := repair.Release{
+		Transport: c.Nodes[1].Process, Group: c.Group, Allocation: client.Allocation, Store: c.Nodes[1].Store,
+		Committed: c.Inspect(1, client.Allocation).Committed, HasTail: true,
+	}
+	var results []error
+	recordResult := func(err error) { results = append(results, err) }
+	release.Check(recordResult)
+	c.Clock.Advance(time.Second)
+	require.Error(t, results[0])
+
+	c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
+	c.RequireConverged(time.Minute)
+	release.Group = c.Group
+	release.Check(recordResult)
+	c.Clock.Advance(time.Second)
+	require.NoError(t, results[1])
+}

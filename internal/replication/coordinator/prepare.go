@@ -269,6 +269,10 @@ func (c *Coordinator) activateTerm(t *term) {
 		t.appendEntry(kept, c.now, true)
 	}
 	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
+	for _, kept := range plan.kept {
+		// An interrupted recovery has recorded these rollbacks already.
+		t.undone = slices.DeleteFunc(t.undone, func(id cluster.UniqueID) bool { return slices.Contains(kept.batch.Undone, id) })
+	}
 	if c.options.SkipsUndoneVersions {
 		t.lastUndoneVersion = plan.lastUndoneVersion
 	}

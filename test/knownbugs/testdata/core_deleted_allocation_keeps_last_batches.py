@@ -1,6 +1,6 @@
 """A deleted allocation keeps its last 32 batches, with all their paths, on every member for ever. A replaced disk copies them again.
 
-Steps: store 64,000 files with names of 600 bytes in 32 batches, and delete the allocation. Then replace one member's disk.
+Steps: store 16,000 files with names of 600 bytes in 32 batches, and delete the allocation. Then replace one member's disk.
 Expected: the space is freed, so the new disk of a cluster without files stays nearly empty.
 CONTROL=1 writes 32 small batches before the deletion.
 """
@@ -8,13 +8,11 @@ CONTROL=1 writes 32 small batches before the deletion.
 import signal
 import subprocess
 import time
+from pathlib import Path
 
-from core_file_loader import put_files
-
-from lib.harness import IS_CONTROL, Cluster, check_promise, is_running, start_cluster, wait_until
+from lib.harness import IS_CONTROL, Cluster, check_promise, is_running, require, start_cluster, wait_until
 
 BATCH_COUNT = 32
-BATCH_SIZE = 2000
 MAX_INDEX_MEBIBYTES = 5
 
 
@@ -28,7 +26,8 @@ with start_cluster() as cluster:
     client = cluster.create_s3_client()
     client.put("empty")  # This keeps the group.
     client.put("film")
-    put_files(cluster, "film", BATCH_COUNT * BATCH_SIZE, BATCH_SIZE, name_length=600)
+    source: Path = Path(__file__).resolve().with_suffix("") / "main.go"
+    require(subprocess.run(["go", "run", source], env=cluster.create_environment()).returncode == 0, "creation of the files")
     for index in range(BATCH_COUNT if IS_CONTROL else 0):
         client.put(f"film/{index}")
     cluster.require_cli("allocation", "delete", "film", "--force")
