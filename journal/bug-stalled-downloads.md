@@ -15,4 +15,9 @@ then fetches two shards at a time until 6 MiB have passed without a stall.
 
 **Test.** `TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes`.
 
-**Cost.** Dropped stripes are fetched again. A stalled download still holds one stripe of 1.5 MiB if that had to be reconstructed.
+**Cost.** Dropped stripes are fetched again.
+
+**Follow-up.** On a loaded machine the script still failed at times, with 548 to 613 MiB against its bound of 556, and with 3 nodes down always, with 653 to 683 MiB.
+A stalled download held a whole stripe if that had to be reconstructed. Such a stripe is now copied into buffers of one shard, which alone gave 472 to 564 and 532 to 569 MiB.
+With 32 shared stripes in addition, the figures are 472 to 517 and 438 to 457 MiB (3 or 4 runs each). That costs a degraded read one more copy, and more than 4 concurrent
+downloads some of their read-ahead; neither was timed.

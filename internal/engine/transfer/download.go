@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +28,13 @@ const (
 
 // maxSharedReadAhead is the number of stripes, in transit or fetched, from which the process's downloads read no further ahead.
 // It bounds what receivers that have stalled hold until their timers notice.
-const maxSharedReadAhead = staging.SharedWindow
+const maxSharedReadAhead = staging.SharedWindow / 2
 
 // fetchCount is the number of stripes in transit for all downloads of the process. readAheadCount is the sum of their len(inFlight).
 var fetchCount, readAheadCount atomic.Int64
+
+// decodeBuffers are used only during the reconstruction of a stripe, so all downloads share them.
+var decodeBuffers = makeFreeList(stripePool)
 
 // Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
 type Download struct {
@@ -48,7 +52,6 @@ type Download struct {
 	current    *segment
 	advancedAt time.Duration
 	window     int
-	buffers    freeList
 
 	// stallTimer is nil unless it is armed. hasProgress is set by each ReadSegment since it last ran.
 	stallTimer  wire.Timer
@@ -64,10 +67,9 @@ type segment struct {
 	start, end int // within the stripe
 
 	isFetched chan struct{}
-	// unread aliases payloads, or decoded if the stripe had to be reconstructed.
+	// unread aliases payloads.
 	unread   [][]byte
 	payloads [cluster.MemberCount][]byte
-	decoded  *[]byte
 	err      error
 }
 
@@ -75,7 +77,7 @@ type segment struct {
 func NewDownload(
 	ctx context.Context, env *wire.Environment, allocation cluster.AllocationID, extents []history.Extent, mayStopEarly bool,
 ) *Download {
-	d := &Download{env: env, allocation: allocation, unrequested: extents, window: minReadAhead, buffers: makeFreeList(stripePool)}
+	d := &Download{env: env, allocation: allocation, unrequested: extents, window: minReadAhead}
 	if mayStopEarly {
 		d.window = 1
 	}
@@ -178,28 +180,25 @@ func (d *Download) releaseReadAhead() {
 		select {
 		case <-s.isFetched:
 			if s.err == nil {
-				d.releaseSegment(s)
+				s.releasePayloads()
 			}
 		default:
 		}
 	}
 	readAheadCount.Add(-int64(len(d.inFlight)))
 	d.inFlight = nil
-	d.buffers.returnToPool()
 }
 
 func (d *Download) releaseCurrent() {
 	if d.current != nil {
-		d.releaseSegment(d.current)
+		d.current.releasePayloads()
 	}
 	d.current = nil
 }
 
-func (d *Download) releaseSegment(s *segment) {
+func (s *segment) releasePayloads() {
 	bufferpool.Release(s.payloads[:]...)
-	if s.decoded != nil {
-		d.buffers.releaseBuffer(s.decoded)
-	}
+	clear(s.payloads[:])
 }
 
 func (d *Download) takeSegment() *segment {
@@ -245,11 +244,16 @@ func (d *Download) fetchSegment(s *segment) {
 	if s.unread != nil {
 		return
 	}
-	s.decoded = d.buffers.acquireBuffer()
-	if _, err := erasure.Decode((*s.decoded)[:0], fragments, stripeSize); err != nil {
+	decoded := decodeBuffers.acquireBuffer()
+	defer decodeBuffers.releaseBuffer(decoded)
+	if _, err := erasure.Decode((*decoded)[:0], fragments, stripeSize); err != nil {
 		s.err = fmt.Errorf("%w: decode stripe %d of blob %v: %w", wire.ErrUnavailable, s.stripe, s.blob.ID, err)
 	}
-	s.unread = [][]byte{(*s.decoded)[s.start:s.end]}
-	bufferpool.Release(s.payloads[:]...)
-	clear(s.payloads[:])
+	s.releasePayloads()
+	// A receiver that stalls keeps the buffer that it is reading, so none is larger than a shard.
+	for shard := range slices.Chunk((*decoded)[s.start:s.end], erasure.ShardSize) {
+		buffer := append(bufferpool.Acquire(len(shard))[:0], shard...)
+		s.payloads[len(s.unread)] = buffer
+		s.unread = append(s.unread, buffer)
+	}
 }

@@ -28,6 +28,7 @@ func TestStalledDownloadDropsItsReadAheadAndKeepsItsBytes(t *testing.T) {
 			for offset, readCount := 0, 0; offset < len(content); readCount++ {
 				data, err := download.ReadSegment()
 				require.NoError(t, err)
+				require.Less(t, cap(data), 2*erasure.ShardSize, "a receiver that stalls keeps this buffer")
 				if readCount%37 < 3 {
 					time.Sleep(2 * stallTimeout)
 					download.mutex.Lock()
