@@ -13,4 +13,15 @@ An empty last range asks for that, so the encoding is unchanged. Fetching the fr
 
 **Cost.** In that state, each member reads its part of an upload once more. Not measured.
 
-**Limit.** Committed content that a copy, restore or completion shares is not read again. The scrub covers it.
+## Seven holders for any reason, and shared content
+
+A later review by a model found that three full or lagging members leave as few holders, and that copies and restores verified nothing.
+
+**Fix.** A stripe needs 8 holders by the index, or 7 by checksum. The check waits for the eighth reply as long as a rebuild would. A copy or restore of up to 16 files looks up its extents unless 8 members have all content.
+
+**Tests.** `TestStripeWithSevenHoldersIsVerifiedWhileAllMembersAnswer`, `TestSharedStripeWithSevenHoldersIsVerified`, `TestStripeWithEightHoldersIsConfirmedInOneRound`.
+
+**Cost.** A confirmation waits for the eighth reply: 150 ms of virtual time in a test with a paused member that was not yet known to be slow. With three members down, a copy takes three more rounds, and reads up to 64 MiB on each member.
+
+**Open.** Shared content beyond 256 stripes is not read, nor is that of a completion, a prefix restore or a larger batch while 7 members have all content (`TestKnownBugBulkConfirmationCountsUnreadDamage`).
+Reading terabytes would outlast the timeouts of clients, so these writes would never succeed with three members down. Their fragments were confirmed by an earlier write, and the scrub covers them.

@@ -16,5 +16,5 @@ Each `CheckPrune` selects at most half of the metadata budget, and the prune tha
 
 **Cost.** These fragments use space that deletions could use. A member below half of its reserve asks its peers for history at each `CheckPrune`. No format or message changes.
 
-**Limit.** If a member's fragments of one blocking file, or the history that it lacks, exceed that budget, the allocation's pruning waits, and nothing is destroyed.
-Deleting that file helps in the first case; enlarging or draining the node helps in both.
+**Limit.** If a member's fragments of the blocking files exceed that budget, the allocation's pruning waits, and nothing is destroyed.
+Enlarging or draining the node helps. [A later fix](bug-deletion-exceeds-full-member.md) covers deletions that it cannot store.

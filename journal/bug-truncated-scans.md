@@ -22,4 +22,4 @@ Comparing digests of the content between members would not do: the truncated mem
 
 **Cost.** One unthrottled scan of the index on one core after the upgrade, one more for each snapshot and scrub, and 16 bytes of memory for each extent of the allocation during it. Two new local keys.
 
-**Limits.** Absent abort records, time steps and records of small unshared blobs are not detected; a batch that reads one makes the digests differ, and the audit then replaces the replica. A truncated replica answers reads until its check has run.
+**Limits.** Absent abort records, time steps and records of small unshared blobs are not detected; a batch that reads one makes the digests differ, and the audit then replaces the replica. [A later fix](bug-absent-and-different-keys.md) covers unchecked replicas, and compares the content.

@@ -17,3 +17,6 @@ Found by an independent test of the core, by a model (`core_two_recent_images_ro
 **Cost.** A certified write waits for the eighth reply. With 3 members down it takes two more round trips and one sync.
 
 **Open.** The promise stays at one such disk. The wait ends after 1 s. A fast-path write can still be undone by two old disks while three further members are silent. A put with 5 fragments is reported as lost.
+
+No rule can close this: a put that 7 members acknowledged has 5 fragments after two of them revert, and 6 are needed. Requiring 8 would refuse writes with three members down.
+`TestKnownBugTwoOldDisksRollBackAcknowledgedWrite` shows the fast-path case.

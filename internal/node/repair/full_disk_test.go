@@ -155,3 +155,21 @@ func TestFullMemberRefusesRelayedBatchesThatDoNotFit(t *testing.T) {
 	require.NoError(t, client.CallNode(1, request, reply))
 	require.Equal(t, wire.StatusNoSpace, reply.Status)
 }
+
+func TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory(t *testing.T) {
+	c, client := startCluster(t)
+	putFilesWithMetadata(client, 20)
+	c.Clock.Advance(time.Second)
+	for _, id := range []cluster.NodeID{1, 2, 3} {
+		c.Nodes[id].Store.SetSpaceLevel(kv.SpaceExhausted)
+	}
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeRenamePrefix, Source: "directory/", Path: "renamed/"}))
+	c.Clock.Advance(time.Second)
+	c.KillNodes(10)
+	var err error
+	deletion := client.MakeChange(history.Change{Kind: history.ChangeDelete, Path: "renamed/0"})
+	client.Coordinator.Submit(deletion, func(_ history.Result, result error) { err = result })
+	c.Clock.Advance(time.Minute)
+	require.Error(t, err, "the bug no longer shows: require the deletion, and remove the known issue")
+	t.Skip("known bug: a deletion fails with 9 reachable members, of which 3 have no space for an earlier batch")
+}

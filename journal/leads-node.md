@@ -1,0 +1,72 @@
+# Leads on nodes, storage, repair and pruning
+
+Status: current
+
+A model checked each suspicion from earlier reviews. "Ran" names a test or a script; "read" means the code only.
+
+## Truncated and differing replicas
+
+| Case | State | Evidence |
+|---|---|---|
+| Truncated copies confirm each other, or several handovers leave too few fragments | Fixed earlier: [truncated scans](bug-truncated-scans.md) | Ran `TestConfirmedSnapshotWithoutAllFilesIsRefused`, with 7 truncated sources |
+| Other scans end early too | Fixed earlier, in the iterator that all of them use | Ran `TestSnapshotScanContinuesAfterMissOfValueBlock`; read |
+| An absent reference count lets a prune release a shared blob | Fixed now for a replica that awaits its check: [absent keys](bug-absent-and-different-keys.md) | Ran its tests |
+| A prune panics on a truncated replica | Reproduced, and fixed there | Ran |
+| A member whose content differs is never repaired | Reproduced, and fixed there | Ran |
+| A snapshot drops the records of damage | Fixed earlier | Ran `TestSnapshotKeepsTheRecordsOfDamagedFragments` |
+
+## Damage and old disks
+
+| Case | State | Evidence |
+|---|---|---|
+| A damaged, unread fragment is one of 7 holders at a commit | [Fixed](bug-damaged-holder.md) for uploads, and for copies and restores of up to 384 MiB. Open for the rest | Ran `TestKnownBugBulkConfirmationCountsUnreadDamage` |
+| A prefix restore does not confirm a file that is overwritten meanwhile | Fixed earlier: it confirms its targets after the commit | Ran the simulator, which checks it |
+| The scrub reads through the page cache | [Fixed now](bug-scrub-reads-page-cache.md) | Ran |
+| A restart ends a scrub before its repairs | Fixed earlier | Ran `TestScrubAwaitsItsRepairsAfterARestart` |
+| The scrub skips a file that is renamed behind its cursor, if the earlier name is pruned during the scan | Open; the next pass covers it | Read |
+| Two undetected old or copied disks roll back a write | [No complete fix is possible](bug-two-old-disks.md) | Ran `TestKnownBugTwoOldDisksRollBackAcknowledgedWrite` |
+| The status is healthy beside unread damage | No fix: only a read finds it | Read |
+| A node exits after its index is unreadable for 10 s | By design: it would otherwise deny files | Read |
+
+## Space
+
+| Case | State | Evidence |
+|---|---|---|
+| Refused saves use the log's headroom; relayed batches bypass the budget; the capacity ignores a foreign store | Reproduced, and [fixed now](bug-refused-saves-use-space.md) | Ran |
+| A snapshot's size is underestimated | [Fixed now](bug-deletion-exceeds-full-member.md) | Ran a package test. The earlier script no longer reached it |
+| A filesystem that reports size 0 is refused | Fixed earlier: it counts as unlimited | Read |
+| A full filesystem shows as a down node | [Fixed earlier](bug-exhausted-resources.md) | Ran the script of the refused saves, which gets 507. A frozen one was not tried |
+| A readable file is logged as lost, and stops pruning | [Fixed earlier](bug-lost-file-timeout.md) | Ran its test |
+| A lost earlier version keeps the status degraded | [Fixed earlier](bug-status-of-space-and-losses.md), below 100 of them | Ran its test |
+| A departed node's undecided batch blocks its erasure | Not reproduced: the successor's admission decides that version, and a handover copies the batch | Ran `TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode`; read the handover |
+| A member that is down, or cannot fit a current file, stops pruning | Open. [Passing it lost data](bug-prune-past-full-members.md), and [a floor on its reserve](bug-deletion-exceeds-full-member.md) did not help | `space_down_member_stops_pruning`, `space_file_larger_than_full_member_blocks_pruning` |
+| Three members without space for their missing history, and one down, stop deletions | Open: [copying it regardless](bug-full-members-block-deletions.md) hung the nodes | Ran `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` |
+| Deleted files keep their space for the retention, also on a full cluster | By design: the retention is a promise | Read |
+| Overwrites are refused with 75% live data | Open. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
+| A copied range keeps its whole source | Open. References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
+| A deleted allocation keeps 32 batches | Open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
+| A new pruning member restarts the ages of versions | A documented limit. It only delays a prune | Read |
+
+## Load and hostile keys
+
+| Case | State | Evidence |
+|---|---|---|
+| The log shows two rollbacks of one batch | Reproduced, and fixed now: a recovery repeated the record of an interrupted one, whose batch it kept | Ran `TestRecoveryDoesNotRepeatAKeptRollbackRecord` |
+| Prefix conditions cost quadratic time | Reproduced (over 40 s for 100,000), and fixed now by a binary search. Only a modified client sends several | Ran `TestLookupOfGuardedPrefixesIsNotQuadratic` |
+| A listing of an earlier version holds the lock | [Fixed earlier](bug-long-work-under-the-lock.md). It can still time out | Ran its test |
+| A write key replaces stored fragments | [Fixed earlier](bug-replaced-fragments.md). Clients coordinate, so a modified one can still supply a missing fragment or forge the author | Ran its test |
+| A read key guesses the blob IDs of release 0.1.0; a write key sees an undecided batch from before its grant | Open, with a modified client. The IDs are stored data, and a recovery needs that batch | Read |
+| One key occupies the disk workers, or commits a huge blob that does not exist | Open: nodes limit connections, not allocations | Read |
+| A slow disk stalls a connection's reader; urgent catch-ups are not throttled; writes fail under saturation | Open, and documented. They cost time, not answers | Read |
+
+## Handovers and reports
+
+These were not tried. Each is a documented wait or a late report, and destroys nothing.
+
+| Case | State |
+|---|---|
+| A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot |
+| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open, never observed |
+| A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, never observed |
+| An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
+| A node that was replaced before its salvage does not serve from its earlier store | Open. It keeps that store until the members prove that they have the data |
