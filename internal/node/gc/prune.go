@@ -97,8 +97,8 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire
 		done(errMemberUnavailable)
 		return
 	}
-	callPeers(c, group, request, func(peerReplies []*wire.CheckPruneReply) {
-		if len(peerReplies)+1 < cluster.MemberCount {
+	callPeers(c, group, request, func(replies []*wire.CheckPruneReply) {
+		if len(replies)+1 < cluster.MemberCount {
 			// A member that is unreachable may miss many versions before it returns.
 			c.mutex.Lock()
 			t.requiredVersion = 0
@@ -107,7 +107,7 @@ func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire
 			return
 		}
 		own, _ := c.checkReplica(request)
-		replies := append(peerReplies, own)
+		replies = append(replies, own)
 		c.answerForFullMembers(request, replies)
 		c.finishCheck(request.Allocation, group, t, replies, done)
 	})

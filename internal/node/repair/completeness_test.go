@@ -140,7 +140,8 @@ func TestQueryThatNeedsAnAbsentRecordReplacesTheReplica(t *testing.T) {
 	c, client := startCluster(t)
 	writeEveryKeyKind(c, client)
 	truncateSpace(c, kv.SpaceHistory, 1)
-	request, reply := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryLog}, WithAnswer: true}, &wire.ReadReply{}
+	request := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryLog}, WithAnswer: true}
+	reply := &wire.ReadReply{}
 	require.NoError(t, client.CallNode(1, request, reply))
 	require.Equal(t, wire.StatusNotReady, reply.Status)
 	c.RequireConverged(time.Minute)

@@ -146,7 +146,8 @@ func TestFullMemberRefusesRelayedBatchesThatDoNotFit(t *testing.T) {
 	c.Clock.Advance(time.Second)
 	decided := c.Inspect(2, client.Allocation).Committed
 	ballot := cluster.Ballot{Epoch: c.Group.Epoch, Counter: wire.GetClockCounter(client.Environment.Clock) + 1}
-	request, page := &wire.Accept{Allocation: client.Allocation, Ballot: ballot, Decided: decided, Certified: decided.Version}, &wire.FetchHistoryReply{}
+	request := &wire.Accept{Allocation: client.Allocation, Ballot: ballot, Decided: decided, Certified: decided.Version}
+	page := &wire.FetchHistoryReply{}
 	require.NoError(t, client.CallNode(2, &wire.FetchHistory{Allocation: client.Allocation}, page))
 	for _, encoded := range page.Batches {
 		request.Batches = append(request.Batches, wire.BatchPayload{Encoded: encoded, WithoutFragments: true})
