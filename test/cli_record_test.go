@@ -44,6 +44,9 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"obsolete-base":  checkBaseEndsWithItsFileType,
 		"restored-types": checkRestoreOfNamesWithOtherTypes,
 		"pipe-parent":    checkPipeWithTheNameOfADirectory,
+		"moved-back":     checkOlderNestedSubdirectoryRevertsNothing,
+		"refetched":      checkBaseKeepsItsHistory,
+		"partial-type":   checkInterruptedTypeChangeIsCompleted,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

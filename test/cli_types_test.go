@@ -62,6 +62,15 @@ func checkRestoreOfNamesWithOtherTypes(p *copyPair) {
 
 	p.runCommand(0, "rm", "-r", p.remote+"/sub/")
 	p.runCommand(exitConflict, "restore", p.remote+"/sub/c", original)
+	p.runCommand(0, "restore", p.remote+"/sub/c", withBothTypes)
+}
+
+func checkInterruptedTypeChangeIsCompleted(p *copyPair) {
+	require.NoError(p, errors.Join(os.Remove(p.first+"/a"), os.Mkdir(p.first+"/a", 0o755)))
+	putFile(p.T, p.allocation, "tree/a/", nil)
+	p.get(exitFailure, p.first)
+	p.put(0, p.first)
+	p.requireStored(readTree(p.T, p.first))
 }
 
 func checkPipeWithTheNameOfADirectory(p *copyPair) {

@@ -4,11 +4,15 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
+
+// fileTimeResolution exceeds the tick of the clock that dates files.
+const fileTimeResolution = 20 * time.Millisecond
 
 func checkCopiedSubdirectoryRevertsNothing(p *copyPair) {
 	for _, flags := range []string{"-Rp", "-R"} {
@@ -18,6 +22,7 @@ func checkCopiedSubdirectoryRevertsNothing(p *copyPair) {
 		p.writeFile(p.first, "sub/new"+flags, flags)
 		p.put(0, p.first)
 		p.get(0, p.second)
+		time.Sleep(fileTimeResolution)
 		require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), exec.Command("cp", flags, backup, p.second+"/sub").Run()))
 		p.put(exitConflict, p.second, "--delete")
 		p.writeFile(p.second, "sub/c", "edit of the backup")
@@ -25,6 +30,50 @@ func checkCopiedSubdirectoryRevertsNothing(p *copyPair) {
 		p.requireStored(readTree(p.T, p.first))
 		p.get(0, p.second, "--force")
 	}
+}
+
+func checkOlderNestedSubdirectoryRevertsNothing(p *copyPair) {
+	backup := p.TempDir() + "/shots"
+	for _, name := range []string{"010/scene", "020/scene"} {
+		putFile(p.T, p.allocation, "tree/shots/"+name, []byte("first"))
+	}
+	p.get(0, p.first)
+	require.NoError(p, os.Rename(p.first+"/shots", backup))
+	time.Sleep(fileTimeResolution)
+	for _, name := range []string{"020/scene", "030/scene"} {
+		putFile(p.T, p.allocation, "tree/shots/"+name, []byte("second"))
+	}
+	p.get(0, p.first)
+	expected := readTree(p.T, p.first)
+	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/shots"), os.Rename(backup, p.first+"/shots")))
+	p.writeFile(p.first, "shots/020/scene", "edit of the backup")
+	p.put(exitConflict, p.first, "--delete")
+	p.requireStored(expected)
+}
+
+func checkBaseKeepsItsHistory(p *copyPair) {
+	writeSubdirectory := func(names ...string) {
+		time.Sleep(fileTimeResolution)
+		require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), os.Mkdir(p.first+"/sub", 0o755)))
+		for _, name := range names {
+			p.writeFile(p.first, "sub/"+name, "first")
+		}
+	}
+	writeSubdirectory("c", "merged", "obsolete")
+	p.put(0, p.first)
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.get(0, p.first)
+	writeSubdirectory("c", "merged")
+	p.put(0, p.first, "--delete")
+	putFile(p.T, p.allocation, "tree/sub/c", []byte("second"))
+	putFile(p.T, p.allocation, "tree/sub/merged", []byte("second"))
+	p.writeFile(p.first, "sub/merged", "third")
+	p.runCommand(0, "put", p.first+"/sub/merged", p.remote+"/sub/")
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.get(0, p.first)
+	writeSubdirectory("c", "merged")
+	p.put(exitConflict, p.first, "--delete")
+	p.requireStored(map[string]string{"a": "a0", "b": "b0", "sub/c": "second", "sub/merged": "third"})
 }
 
 func checkRegeneratedSubdirectoryIsAnEdit(p *copyPair) {

@@ -65,6 +65,7 @@ func scanDownload(ctx context.Context, w *workingCopy, remotePath string) ([]*wo
 			s.statChildren(file.Name)
 		}
 	}
+	w.record.DeleteAbsentBases(slices.Collect(maps.Values(s.files))) // A file that is skipped below keeps its Base.
 	for _, file := range stored {
 		s.skipIfBelowLink(file)
 	}

@@ -49,7 +49,6 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 		return nil
 	}
 	d.deleteBasesOfAbsentFiles(files)
-	d.record.DeleteAbsentBases(files)
 	d.beginTransfers(files, d.record.BeginDownload)
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
@@ -96,8 +95,7 @@ func (d *treeDownload) writeFiles(ctx context.Context, files []*workingcopy.File
 func (d *treeDownload) deleteBasesOfAbsentFiles(files []*workingcopy.File) {
 	for _, file := range files {
 		if file.Action == workingcopy.Transfer && file.Local == nil && file.Base != nil {
-			d.record.DeleteBase(file)
-			file.Base = nil
+			d.record.DetachBase(file)
 		}
 	}
 }

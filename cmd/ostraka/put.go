@@ -101,7 +101,7 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 		}
 		return putSingleFile(command, u.allocation, local, filePath, options)
 	}
-	if err := checkNoFileHasName(command.Context(), u.allocation, u.prefix); err != nil {
+	if err := checkNoFileHasName(command.Context(), u.allocation, nil, u.prefix); err != nil {
 		return err
 	}
 	defer deferSignals(command)()

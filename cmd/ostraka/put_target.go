@@ -13,13 +13,20 @@ import (
 )
 
 // checkNoFileHasName refuses to create the directory path, or one above it, beside a file or link, which downloads would then skip.
-func checkNoFileHasName(ctx context.Context, allocation *client.Allocation, path string) error {
+// It accepts a file that also exists in earlier, which may be nil.
+func checkNoFileHasName(ctx context.Context, allocation, earlier *client.Allocation, path string) error {
 	for name := strings.TrimSuffix(path, "/"); name != ""; name = getParentName(name) {
 		paths, err := findStoredForms(ctx, allocation, name)
 		if err != nil || slices.Contains(paths, makePrefix(name)) {
 			return err
 		}
-		if len(paths) > 0 {
+		isAccepted := len(paths) == 0
+		if !isAccepted && earlier != nil {
+			if isAccepted, err = hasFile(ctx, earlier, paths[0]); err != nil {
+				return err
+			}
+		}
+		if !isAccepted {
 			return fmt.Errorf("%w: %s is not a directory; delete it, or run the command on its parent directory",
 				client.ErrConflict, formatRemote(allocation, paths[0]))
 		}
@@ -44,7 +51,7 @@ func checkSingleTarget(ctx context.Context, allocation *client.Allocation, local
 	case slices.Contains(paths, makePrefix(path)):
 		return fmt.Errorf("%w: %s is a directory; delete it, or give the file another name", client.ErrConflict, formatRemote(allocation, path))
 	default:
-		return checkNoFileHasName(ctx, allocation, getParentName(path))
+		return checkNoFileHasName(ctx, allocation, nil, getParentName(path))
 	}
 }
 

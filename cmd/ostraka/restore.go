@@ -144,7 +144,7 @@ func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
 	if err != nil || len(current) > 0 {
 		return err
 	}
-	return checkNoFileHasName(ctx, r.allocation, getParentName(strings.TrimSuffix(name, "/")))
+	return checkNoFileHasName(ctx, r.allocation, r.allocation.AtVersion(r.version), getParentName(strings.TrimSuffix(name, "/")))
 }
 
 // deletesEveryFile reports whether the directory has files now, and had only directory markers at the version.

@@ -161,7 +161,11 @@ func recordSingleFile(
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {
 		return err
 	}
-	file.Local, file.IsUploaded = local, kind == uploadedFile
+	if kind == uploadedFile {
+		replaced, err := allocation.AtVersion(info.Version-1).Stat(ctx, info.Path)
+		file.IsOwnUpload = isMissingFile(err) || (err == nil && file.Base != nil && replaced.ETag == file.Base.ETag)
+	}
+	file.Local = local
 	w.record.SetBase(file)
 	if err = w.record.Save(); err != nil {
 		w.record.MarkOutdatedBase(file)

@@ -70,7 +70,9 @@ func (l *Local) HasSameStat(other *Local) bool {
 // isOlderFile reports whether l is another file than base, and has not changed since before base did.
 // A rename updates ChangeTime, so l came with a replaced directory, and is no edit of base.
 func (l *Local) isOlderFile(base *Local) bool {
-	return l.Inode != base.Inode && l.ChangeTime < base.ChangeTime
+	// A rollback of the filesystem can keep the inode. A small difference alone can be due to rounding.
+	isOtherFile := l.Inode != base.Inode || l.Size != base.Size || base.ChangeTime-l.ChangeTime > int64(timestampResolution)
+	return isOtherFile && l.ChangeTime < base.ChangeTime
 }
 
 // Stored is the state of a file in the allocation.
@@ -102,6 +104,8 @@ type Base struct {
 	HasFetchedChange bool
 	// EarlierDigests identifies the content of the previous Bases, oldest first.
 	EarlierDigests string
+	// DirectoryInode is that of the file's directory on a filesystem without birth times, and otherwise 0.
+	DirectoryInode uint64
 }
 
 // Comparison is the result of reading a file's content on both sides.
@@ -131,11 +135,13 @@ type File struct {
 	Action Action
 	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.
 	ReplacedName string
-	// IsUploaded means that this command has written Stored.
-	IsUploaded bool
+	// IsOwnUpload means that this command has written Stored, and replaced no other writer's change.
+	IsOwnUpload bool
+	// deletedBase is the Base before Record.DetachBase.
+	deletedBase *Base
 	// isInRecreatedDirectory means that Base was recorded in an earlier directory than that of Local, which are both not nil.
 	isInRecreatedDirectory bool
-	// isInCopiedDirectory means that a file in that directory has a preserved time.
+	// isInCopiedDirectory means that this directory, or one above it, is older than the recorded one, or a copy with preserved times.
 	isInCopiedDirectory bool
 }
 

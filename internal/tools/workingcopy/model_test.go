@@ -279,3 +279,9 @@ func TestForcedDownloadKeepsUnrecordedContentOfDirectory(t *testing.T) {
 	Policy{Force: true}.PlanTree([]*File{link, {Name: "a", Type: fs.ModeDir, Local: &Local{}}, notes})
 	require.Equal(t, Ignore, notes.Action)
 }
+
+func TestUnrecordedEmptyDirectoryIsNotReplaced(t *testing.T) {
+	file, directory := &File{Name: "a", Stored: &Stored{}}, &File{Name: "a", Type: fs.ModeDir, Local: &Local{}}
+	Policy{}.PlanTree([]*File{file, directory})
+	require.Equal(t, []Action{Blocked, Ignore}, []Action{file.Action, directory.Action})
+}

@@ -106,6 +106,7 @@ func (p Policy) decideTypeChange(group []*File) Action {
 		hasBase = hasBase || f.Base != nil
 		hasDirectory = hasDirectory || f.Type.IsDir() || f.Name != group[0].Name
 	}
+	isDestinationEdited = isDestinationEdited || p.hasUnrecordedDirectory(group)
 	// An interrupted command can leave both types. The next one completes the replacement.
 	isReplacementNeeded := isSourceEdited || isPartlyReplaced
 	switch {
@@ -118,4 +119,18 @@ func (p Policy) decideTypeChange(group []*File) Action {
 	default:
 		return Conflict
 	}
+}
+
+// hasUnrecordedDirectory reports whether only the destination has a directory without a Base at or below it.
+func (p Policy) hasUnrecordedDirectory(group []*File) bool {
+	hasBaseBelow := map[string]bool{}
+	for _, f := range group {
+		for parent := range IterateParents(f.Name) {
+			hasBaseBelow[parent] = hasBaseBelow[parent] || f.Base != nil
+		}
+	}
+	return slices.ContainsFunc(group, func(f *File) bool {
+		hasSource, _ := p.findSides(f)
+		return !hasSource && f.Type.IsDir() && f.Base == nil && !hasBaseBelow[f.Name]
+	})
 }

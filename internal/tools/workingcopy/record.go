@@ -2,6 +2,7 @@ package workingcopy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +32,8 @@ type Record struct {
 	// bases and isTracked are as Load read them.
 	bases     map[string]*Base
 	isTracked bool
+	// hasBirthTimes describes the Location's directory, which must exist.
+	hasBirthTimes func() bool
 
 	saveMutex sync.Mutex // orders the calls of Save, and guards the fields below
 	// isSaved means that the database has the scope of prefix.
@@ -62,6 +65,7 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 		bases: map[string]*Base{}, updates: map[string][]byte{}, hiddenKeys: map[string]*scope{},
 	}
 	r.scopes = map[string]*scope{r.prefix: r.statScope(r.prefix)}
+	r.hasBirthTimes = sync.OnceValue(func() bool { return r.statScope(r.prefix).birthTime != 0 })
 	return r, nil
 }
 
@@ -69,10 +73,13 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 func (b *Base) Code(c *codec.Codec) {
 	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
 	codec.Int(c, &b.Local.ModTime.Seconds)
-	if c.HasTrailingFields(b.MayBeOutdated || b.HasFetchedChange || b.EarlierDigests != "") {
+	if c.HasTrailingFields(b.MayBeOutdated || b.HasFetchedChange || b.EarlierDigests != "" || b.DirectoryInode != 0) {
 		c.Bool(&b.MayBeOutdated)
 		c.Bool(&b.HasFetchedChange)
 		c.String(&b.EarlierDigests)
+	}
+	if c.HasTrailingFields(b.DirectoryInode != 0) {
+		codec.Uint(c, &b.DirectoryInode)
 	}
 }
 
@@ -190,8 +197,15 @@ func (r *Record) AttachBases(files ...*File) {
 		}
 	}
 	isRecreated := r.markRecreatedDirectories(files, isMoved, isReplaced)
+	r.extendToParents(isReplaced, files)
 	for _, f := range files {
-		if f.Base == nil || f.Local != nil {
+		if f.Base == nil || len(isReplaced)+len(isRecreated) == 0 {
+			continue
+		}
+		if f.Local != nil {
+			if !hasRecordedChangeTime(f) && isBelowAny(r.makeKey(f), isReplaced) && !isMoved(f) {
+				f.isInRecreatedDirectory, f.isInCopiedDirectory = true, true
+			}
 			continue
 		}
 		// A copy without preserved times looks like a regenerated directory. Neither shows that the user deleted another writer's file.
@@ -258,11 +272,15 @@ func (r *Record) FindDirectories() map[string]bool {
 // SetBase records that both sides of f have the same content. Like DeleteBase, it may run concurrently, also with Save.
 func (r *Record) SetBase(f *File) {
 	base := f.MakeBase()
-	base.HasFetchedChange = !f.IsUploaded && (r.isTracked || len(r.bases) > 0)
-	if previous := f.Base; previous != nil && (previous.Version == base.Version || previous.Local.Digest == base.Local.Digest) {
+	if !r.hasBirthTimes() && !f.Type.IsDir() {
+		base.DirectoryInode = r.readDirectoryInode(r.makeKey(f))
+	}
+	base.HasFetchedChange = !f.IsOwnUpload && (r.isTracked || len(r.bases) > 0)
+	previous := cmp.Or(f.Base, f.deletedBase)
+	if previous != nil && (previous.Version == base.Version || previous.Local.Digest == base.Local.Digest) {
 		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange, previous.EarlierDigests
 	} else if previous != nil {
-		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange || !f.IsUploaded, previous.appendEarlierDigest()
+		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange || !f.IsOwnUpload, previous.appendEarlierDigest()
 	}
 	if f.Base == nil || base != *f.Base {
 		r.addUpdate(r.makeKey(f), codec.Encode(&base))
@@ -287,6 +305,12 @@ func (r *Record) BeginDownload(f *File) {
 
 // DeleteBase records that f exists on neither side.
 func (r *Record) DeleteBase(f *File) { r.addUpdate(r.makeKey(f), nil) }
+
+// DetachBase is DeleteBase for a file that is about to be fetched again. Its next Base continues the history of this one.
+func (r *Record) DetachBase(f *File) {
+	r.DeleteBase(f)
+	f.Base, f.deletedBase = nil, f.Base
+}
 
 // RetainBases deletes the Bases of all other files than these.
 func (r *Record) RetainBases(files []*File) {

@@ -2,8 +2,10 @@ package workingcopy
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -67,7 +69,7 @@ func (r *Record) markRecreatedDirectories(files []*File, isMoved func(*File) boo
 		if directory.key == r.findScope(key).key {
 			continue // The identity of a scope proves that it is the recorded directory.
 		}
-		birthTime := cmp.Or(directory.birthTime, estimateBirthTime(children))
+		birthTime := cmp.Or(directory.birthTime, r.estimateBirthTime(key, children))
 		children = slices.DeleteFunc(children, func(f *File) bool { return birthTime <= f.Base.Local.ChangeTime })
 		if slices.ContainsFunc(children, hasRecordedChangeTime) {
 			continue // An overlay filesystem has copied the directory up, or the change times are modification times, as on FAT.
@@ -76,10 +78,33 @@ func (r *Record) markRecreatedDirectories(files []*File, isMoved func(*File) boo
 		isCopy := slices.ContainsFunc(children, hasPreservedTime)
 		for _, f := range children {
 			isRecreated[directory.key], isReplaced[key] = true, isReplaced[key] || isCopy
-			f.isInRecreatedDirectory, f.isInCopiedDirectory = f.Local != nil, isCopy
+			f.isInRecreatedDirectory = f.Local != nil
 		}
 	}
 	return isRecreated
+}
+
+// extendToParents adds each subdirectory above a replaced one that has no unchanged file, because it may have come with it.
+func (r *Record) extendToParents(isReplaced map[string]bool, files []*File) {
+	maps.DeleteFunc(isReplaced, func(_ string, isSet bool) bool { return !isSet })
+	if len(isReplaced) == 0 {
+		return
+	}
+	hasUnchangedFile := map[string]bool{}
+	for _, f := range files {
+		if f.Base != nil && !f.Type.IsDir() && hasRecordedChangeTime(f) {
+			for parent := range IterateParents(r.makeKey(f)) {
+				hasUnchangedFile[parent+"/"] = true
+			}
+		}
+	}
+	for _, key := range slices.Collect(maps.Keys(isReplaced)) {
+		for parent := range IterateParents(key) {
+			if len(parent) > len(r.findScope(key).key) && !hasUnchangedFile[parent+"/"] {
+				isReplaced[parent+"/"] = true
+			}
+		}
+	}
 }
 
 func hasRecordedChangeTime(f *File) bool {
@@ -99,7 +124,11 @@ func (r *Record) findExistingDirectory(key string) *scope {
 
 // estimateBirthTime is for a filesystem without birth times. If a directory was created again, each of its files was created since.
 // The result is 0 if one is the recorded file, or none remains.
-func estimateBirthTime(children []*File) (birthTime int64) {
+func (r *Record) estimateBirthTime(key string, children []*File) (birthTime int64) {
+	// A new directory can reuse the inode, but the replacement of a single file is far more common.
+	if inode := children[0].Base.DirectoryInode; len(children) == 1 && inode != 0 && inode == r.readDirectoryInode(key) {
+		return 0
+	}
 	for _, f := range children {
 		if f.Local == nil {
 			continue
@@ -110,6 +139,13 @@ func estimateBirthTime(children []*File) (birthTime int64) {
 		birthTime = min(cmp.Or(birthTime, f.Local.ChangeTime), f.Local.ChangeTime)
 	}
 	return birthTime
+}
+
+// readDirectoryInode returns 0 after an error.
+func (r *Record) readDirectoryInode(key string) uint64 {
+	var status syscall.Stat_t
+	_ = syscall.Lstat(r.getLocalPath(getDirectoryKey(key)), &status)
+	return status.Ino
 }
 
 func isBelowAny(key string, directoryKeys map[string]bool) bool {
