@@ -43,6 +43,8 @@ type fetchQueue[Value any] struct {
 	next *fetchResult[Value]
 	// isInvalidated means that the running fetch may return an outdated value.
 	isInvalidated bool
+	// isExpired means that its value may serve only as a fallback.
+	isExpired bool
 	// wake ends the pause between two fetches.
 	wake chan struct{}
 }
@@ -153,7 +155,7 @@ func (c *cache[Value]) takeNext(name string, queue *fetchQueue[Value]) *fetchRes
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	result := queue.next
-	queue.next, queue.isInvalidated = nil, false
+	queue.next, queue.isInvalidated, queue.isExpired = nil, false, false
 	if result == nil {
 		delete(c.queues, name)
 	}
@@ -174,6 +176,9 @@ func (c *cache[Value]) storeResult(name string, queue *fetchQueue[Value], result
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
+	case result.err == nil && !queue.isInvalidated && queue.isExpired:
+		c.expiredValues.Store(name, result.value)
+		return
 	case result.err == nil && !queue.isInvalidated:
 		c.values.Store(name, result.value)
 		c.prefetch.recordMiss()
@@ -211,12 +216,18 @@ func (c *cache[Value]) expireAll() {
 	for name, value := range c.values.Range {
 		c.expiredValues.Store(name, value)
 	}
+	for _, queue := range c.queues {
+		queue.isExpired = true
+	}
 	c.dropValues()
 }
 
 func (c *cache[Value]) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, queue := range c.queues {
+		queue.isInvalidated = true
+	}
 	c.dropValues()
 }
 
@@ -227,7 +238,4 @@ func (c *cache[Value]) dropValues() {
 	}
 	c.values.Clear()
 	c.prefetch.recordClear()
-	for _, queue := range c.queues {
-		queue.isInvalidated = true
-	}
 }

@@ -103,3 +103,27 @@ func TestExpiredValueIsUsedOnlyWhileControllersAreUnavailable(t *testing.T) {
 		time.Sleep(2 * minFetchInterval)
 	})
 }
+
+func TestLookupThatRacesExpiryRemainsAsAFallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values := make(chan *int)
+		c := newCache(t.Context(), func(context.Context, string) (*int, error) {
+			if value, isAvailable := <-values; isAvailable {
+				return value, nil
+			}
+			return nil, ErrUnavailable
+		})
+		c.enqueueFetch("name")
+		synctest.Wait()
+		c.expireAll()
+		values <- new(1)
+		close(values)
+		synctest.Wait()
+		require.Nil(t, c.getCached("name"))
+
+		value, err := c.get(t.Context(), "name")
+		time.Sleep(2 * minFetchInterval)
+		require.NoError(t, err)
+		require.Equal(t, 1, *value)
+	})
+}

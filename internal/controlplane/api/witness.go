@@ -50,6 +50,8 @@ type Topology struct {
 	DeletedGroups map[cluster.GroupID]bool           `json:"deleted_groups"`
 	// Nodes includes every removed node. Up is always false.
 	Nodes map[cluster.NodeID]cluster.Node `json:"nodes"`
+	// Gateways has those that are not removed. Up is always false.
+	Gateways map[cluster.GatewayID]cluster.Gateway `json:"gateways,omitempty"`
 }
 
 // Revocations only grow.
@@ -89,6 +91,7 @@ func loadWitness(disk Disk, changeSerial uint64) (*witnessKeeper, error) {
 		Progress: Progress{Position: HistoryPosition{ChangeSerial: changeSerial}, UpgradeSerial: changeSerial},
 		Topology: Topology{
 			Groups: map[cluster.GroupID]*cluster.Group{}, DeletedGroups: map[cluster.GroupID]bool{}, Nodes: map[cluster.NodeID]cluster.Node{},
+			Gateways: map[cluster.GatewayID]cluster.Gateway{},
 		},
 		Revocations: Revocations{
 			Keys: map[string]bool{}, Gateways: map[cluster.GatewayID]string{}, Certificates: map[string]bool{},
@@ -112,7 +115,9 @@ func (k *witnessKeeper) copyWitness() Witness {
 	topology, revocations := k.witness.Topology, k.witness.Revocations
 	return Witness{
 		Progress: k.witness.Progress,
-		Topology: Topology{maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.Nodes)},
+		Topology: Topology{
+			maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.Nodes), maps.Clone(topology.Gateways),
+		},
 		Revocations: Revocations{
 			maps.Clone(revocations.Keys), maps.Clone(revocations.Gateways), maps.Clone(revocations.Certificates),
 			maps.Clone(revocations.ReductionCounts),
@@ -150,6 +155,10 @@ func (k *witnessKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
 	for _, gateway := range delta.Gateways {
 		if gateway.IsRemoved {
 			setEntry(k, revocationsRecord, revocations.Gateways, gateway.ID, gateway.Name)
+			delete(k.witness.Topology.Gateways, gateway.ID)
+		} else {
+			gateway.Up = false
+			setEntry(k, topologyRecord, k.witness.Topology.Gateways, gateway.ID, gateway)
 		}
 	}
 	return k.recordTopology(delta.Nodes, delta.Groups) || isRaised

@@ -19,7 +19,9 @@ func TestControllerOnAFullFilesystemWaitsWithItsState(t *testing.T) {
 	c.configs[0].Logger = log.newLogger()
 	c.configs[0].readFreeBytes = func(string) (int64, bool) { return freeBytes.Load(), true }
 	c.startAllControllers()
-	waitUntil(t, func() bool { return len(log.findLines("waits for free space"))+len(log.findLines("controller started")) > 0 })
+	waitUntil(t, func() bool {
+		return len(log.findLines("waits for free space"))+len(log.findLines("controller started")) > 0
+	})
 	require.Empty(t, log.findLines("controller started"))
 
 	freeBytes.Store(minFreeBytes)

@@ -171,7 +171,7 @@ func (s *membershipStep) storeConfirmed(t *transaction) error {
 	}
 	maps.DeleteFunc(s.updated, func(id cluster.GroupID, _ *cluster.Group) bool {
 		// A slot that moved to a conflicting node would replace the data that the node keeps.
-		return !t.header.isConfirmed(s.view.groups[id]) || len(s.view.groups[id].ConflictingNodes) > 0
+		return t.header.checkEpochMayRise(s.view.groups[id]) != nil || len(s.view.groups[id].ConflictingNodes) > 0
 	})
 	s.events = slices.DeleteFunc(s.events, func(event membershipEvent) bool { return s.updated[event.group] == nil })
 	return s.store(t)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -202,4 +203,33 @@ func TestLatestDiskKeepsItsNameAfterALaterRestore(t *testing.T) {
 	c.wipeControllersWithout(nodes)
 	c.restartNodes(nodes...)()
 	require.False(t, nodes[0].LostState)
+}
+
+func TestRecoveryKnowsAGatewayThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount)
+	c.startGateway().Close()
+	c.wipeControllersWithout(nodes)
+	c.restartNodes(nodes...)()
+	require.Equal(t, 1, c.getStatus().GatewaysTotal)
+	require.NoError(t, c.admin.RemoveGateway(t.Context(), "gateway-0"))
+}
+
+// The absent members may have a later record, over which a raised epoch would prevail.
+func TestIncompleteStateRaisesNoEpochOfAnUnheardGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount + cluster.DataCount)
+	group := c.fetchGroup(c.createAllocation("film").ID.Group)
+	members, others := splitMembers(nodes, group)
+	c.restartControllersWithout(nodes)
+	c.restartNodes(slices.Concat(members[:4], others[:2])...)()
+	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: members[9].name, Force: true}))
+	require.Equal(t, group.Epoch, c.fetchGroup(group.ID).Epoch)
+
+	c.restartNodes(members[4:cluster.DataCount]...)()
+	require.False(t, c.isCurrent())
+	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: members[8].name, Force: true}))
+	require.Greater(t, c.fetchGroup(group.ID).Epoch, group.Epoch)
 }

@@ -49,3 +49,35 @@ func TestForceOnAVerifiedStateConfirmsNoGroupWithoutItsMembers(t *testing.T) {
 	c.restartNodes(members...)()
 	waitUntil(t, func() bool { return getError(c.admin.ResolveAllocation(t.Context(), "film")) == nil })
 }
+
+// The old state has no group in which the registration could end the node's vote.
+func TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount + cluster.MemberCount)
+	stale, members := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
+	for _, node := range stale {
+		node.Close()
+	}
+	waitUntil(t, func() bool { return c.countNodesUp() == len(members) })
+	rollBack := c.copyOnlyController()
+	film := c.createAllocation("film")
+	rollBack(members...)
+	c.restartNodes(stale...)()
+	empty := &testNode{name: members[0].name, directory: t.TempDir()}
+	c.restartNodes(empty)()
+
+	c.restartNodes(members[1:]...)()
+	empty.Close()
+	c.restartNodes(empty)()
+	group := c.fetchGroup(film.ID.Group)
+	slot, _ := group.FindSlot(empty.getID())
+	require.Greater(t, group.Members[slot].JoinEpoch, film.ID.CreationEpoch)
+}
+
+func TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery(t *testing.T) {
+	s := newStateWithRemovedMember(t, 0)
+	s.header.Recovery.IsActive = true
+	require.NoError(t, s.checkVerified())
+	require.ErrorIs(t, newTransaction(s, nil).checkDiskCanBeJudged(cluster.MemberCount+1), errRecovering)
+}

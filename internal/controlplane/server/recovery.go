@@ -85,6 +85,16 @@ func (h *header) checkConfirmed(group *cluster.Group) error {
 		"the controllers' recovery has heard fewer than %d members of group %d; `ostraka status` has the next step", cluster.DataCount, group.ID)
 }
 
+// checkEpochMayRise refuses a change of a record that may be outdated. With a higher epoch, it would prevail in a recovery.
+func (h *header) checkEpochMayRise(group *cluster.Group) error {
+	if h.IsIncomplete && slices.Contains(h.UnheardGroups, group.ID) {
+		return api.NewError(api.ErrUnavailable,
+			"fewer than %d members of group %d have called since the controllers started; `ostraka status` has the next step",
+			cluster.DataCount, group.ID)
+	}
+	return h.checkConfirmed(group)
+}
+
 // beginRecovery takes the highest ChangeSerial that the lost history is known to have reached.
 // The time separates two recoveries from one image, and only orders them.
 func (t *transaction) beginRecovery(lostSerial uint64) {
@@ -92,6 +102,7 @@ func (t *transaction) beginRecovery(lostSerial uint64) {
 	nextSerial := max(max(h.ChangeSerial, lostSerial)+restoredSerialGap, uint64(max(time.Now().UnixMicro(), 0)))
 	h.Restorations = append(slices.Clip(h.Restorations), restoration{SurvivingSerial: h.ChangeSerial, NextSerial: nextSerial})
 	h.ChangeSerial, h.VerifiedTerm = nextSerial, 0
+	h.assignProofsToRecovery()
 	h.skipIDs(h.getCounters())
 	if !h.isRecovering() {
 		h.Recovery = recoveryProgress{StartedAt: getTimestamp(), IsActive: true}
@@ -195,8 +206,8 @@ func (t *transaction) hasHeardPeers(id cluster.NodeID) bool {
 // checkGroupsAreConfirmed must precede a change of the epochs of the node's groups.
 func (t *transaction) checkGroupsAreConfirmed(id cluster.NodeID) error {
 	for group := range t.groups.scan(t.base.groupsByNode[id]) {
-		if slices.Contains(group.GetNodes(), id) && !t.header.isConfirmed(group) {
-			return t.header.checkConfirmed(group)
+		if err := t.header.checkEpochMayRise(group); err != nil && slices.Contains(group.GetNodes(), id) {
+			return err
 		}
 	}
 	return nil

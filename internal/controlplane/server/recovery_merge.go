@@ -64,6 +64,7 @@ func (c *controller) storeWitness(ctx context.Context, from caller, submission *
 			if !isMerged || !submission.IsComplete {
 				return nil
 			}
+			t.mergeGateways(submission.Topology.Gateways)
 			t.replaceOutdatedCertificate(from.Peer, submission.Progress)
 			isWaiting = !t.demoteWhereForgotten(id, submission.Topology.Groups)
 			if !isWaiting && t.adoptCertificate(from.Peer) == nil {
@@ -233,11 +234,30 @@ func (t *transaction) mergeNodes(sender cluster.NodeID, submission *api.WitnessS
 		}
 	}
 	for id, disk := range submission.Progress.Disks {
-		t.judgeProvisionalProof(id, disk)
+		if isSenderAhead {
+			t.judgeProvisionalProof(id, disk)
+		}
 		t.mergeDisk(id, disk)
 	}
 	if submission.Running != nil {
 		t.mergeDisk(sender, *submission.Running)
+	}
+}
+
+// mergeGateways adds unknown gateways as down, so that the status names them and an admin can remove them. It follows mergeRevocations.
+func (t *transaction) mergeGateways(gateways map[cluster.GatewayID]cluster.Gateway) {
+	for id, gateway := range gateways {
+		key := formatNameKey(security.RoleGateway, gateway.Name)
+		name := *cmp.Or(t.names.get(key), &nameRecord{ID: uint32(id)})
+		if name.ID < uint32(id) && t.isRevoked(security.RoleGateway, name.ID) {
+			name.ID, name.PublicKey = uint32(id), nil
+		}
+		if t.gateways.get(id) != nil || name.ID != uint32(id) || validateLabel("name", gateway.Name) != nil {
+			continue
+		}
+		gateway.ID, gateway.Up = id, false
+		t.gateways.put(id, gateway)
+		t.names.put(key, name)
 	}
 }
 

@@ -35,7 +35,7 @@ type witnessRecord struct {
 func (t *transaction) newWitnessRecord(node cluster.NodeID, submission *api.WitnessSubmission) witnessRecord {
 	progress := submission.Progress
 	record := witnessRecord{
-		Node: node, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk,
+		Node: node, RecoverySerial: t.header.getRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk || t.hasStartedEmpty(node, progress),
 		Groups: slices.Sorted(maps.Keys(submission.Topology.Groups)), UnseenSerial: progress.Position.ChangeSerial + 1,
 	}
 	unrecorded := slices.DeleteFunc(slices.Clone(submission.CatalogGroups), func(id cluster.GroupID) bool {

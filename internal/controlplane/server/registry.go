@@ -145,9 +145,7 @@ func (t *transaction) startIncarnation(
 	} else if stored != nil && stored.Address != node.Address {
 		t.raiseEpochs(node.ID, func(group *cluster.Group) { group.FenceProcess(node.ID) })
 	}
-	if !lostState {
-		t.keepProvisionalProof(node.ID, proof)
-	}
+	t.keepProvisionalProof(node.ID, proof)
 	t.putNode(node)
 	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
 	t.disks.put(node.ID, proof.DiskPosition)
@@ -193,12 +191,12 @@ func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
 }
 
 // raiseEpochs stores each group of the node whose epoch change raises.
-// It omits a group that a recovery has yet to confirm, whose next epoch may have been issued before.
+// It omits a group whose next epoch may have been issued before.
 func (t *transaction) raiseEpochs(id cluster.NodeID, change func(*cluster.Group)) {
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
 		raised := *group
 		change(&raised)
-		if raised.Epoch != group.Epoch && t.header.isConfirmed(group) {
+		if raised.Epoch != group.Epoch && t.header.checkEpochMayRise(group) == nil {
 			t.putGroup(raised)
 		}
 	}

@@ -45,6 +45,8 @@ type header struct {
 	VerifiedTerm uint64 `json:"verified_term,omitempty"`
 	// IsIncomplete means that the verified state has yet to hear more than maxUnheardNodes.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// UnheardGroups is the result of verifiers.listUnheardGroups while IsIncomplete. It is immutable.
+	UnheardGroups []cluster.GroupID `json:"unheard_groups,omitempty"`
 	// ChangeSerial rises with every transaction that writes more than disk positions.
 	ChangeSerial uint64           `json:"change_serial"`
 	Restorations []restoration    `json:"restorations,omitempty"`
@@ -53,7 +55,7 @@ type header struct {
 	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
 	// DiscardedEpochs has the epoch in which an admin discarded each group's outside data, or 0 for a deleted group. It is immutable.
 	DiscardedEpochs map[cluster.GroupID]cluster.Epoch `json:"discarded_epochs,omitempty"`
-	// ProvisionalProofs is empty unless a recovery is active. It is immutable.
+	// ProvisionalProofs is empty unless a recovery is active, or the state is incomplete. It is immutable.
 	ProvisionalProofs map[cluster.NodeID]provisionalProof `json:"provisional_proofs,omitempty"`
 }
 

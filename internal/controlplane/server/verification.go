@@ -161,20 +161,59 @@ func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
 	return isVerified, unheardCount <= s.countToleratedUnheardNodes() && v.hasHeardEveryGroup(s)
 }
 
-// hasHeardEveryGroup requires the mutex. Any DataCount members include a holder of each write, and a voter of the group's next epoch.
+// hasHeardEveryGroup requires the mutex.
 func (v *verifiers) hasHeardEveryGroup(s *state) bool {
 	for _, group := range s.groups {
-		heardCount := 0
-		for _, member := range group.Members {
-			if v.nodes[member.Node].hasOwnRecords() {
-				heardCount++
-			}
-		}
-		if heardCount < cluster.DataCount {
+		if !v.hasHeardQuorum(group) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasHeardQuorum requires the mutex. Any DataCount members include a holder of each write, and a voter of the group's next epoch.
+func (v *verifiers) hasHeardQuorum(group *cluster.Group) bool {
+	heardCount := 0
+	for _, member := range group.Members {
+		if v.nodes[member.Node].hasOwnRecords() {
+			heardCount++
+		}
+	}
+	return heardCount >= cluster.DataCount
+}
+
+// listUnheardGroups returns, in order, the groups of which an absent member may have a later record than any heard one.
+func (v *verifiers) listUnheardGroups(s *state) (ids []cluster.GroupID) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isAbsent := func(member cluster.Member) bool {
+		return v.nodes[member.Node] == 0 && s.removedNodes[member.Node] == nil
+	}
+	for id, group := range s.groups {
+		if !v.hasHeardQuorum(group) && slices.ContainsFunc(group.Members[:], isAbsent) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// updateHeader reports whether the evidence has changed h, which is a copy of the header of s or a successor.
+func (v *verifiers) updateHeader(s *state, h *header, term uint64) (isChanged bool) {
+	isVerified, isComplete := v.evaluateState(s)
+	// An earlier operation of the batch may have forced the verification.
+	if !isVerified || (h.VerifiedTerm == term && !h.IsIncomplete) {
+		return false
+	}
+	var unheardGroups []cluster.GroupID
+	if !isComplete {
+		unheardGroups = v.listUnheardGroups(s)
+	} else if !h.Recovery.IsActive {
+		h.ProvisionalProofs = nil
+	}
+	isChanged = h.VerifiedTerm != term || isComplete || !slices.Equal(h.UnheardGroups, unheardGroups)
+	h.VerifiedTerm, h.IsIncomplete, h.UnheardGroups = term, !isComplete, unheardGroups
+	return isChanged
 }
 
 // findMajorityStartTerm returns the term since which the answers show a majority of the controllers to have run, or 0.
@@ -197,18 +236,11 @@ func findMajorityStartTerm(answers map[string]positions, controllerCount int) ui
 func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID, added evidenceSet) (evidenceSet, error) {
 	term := c.member.etcd.Server.Term()
 	shown := c.verifiers.addEvidence(term, id, added)
-	isDue := readState(c.mirror, func(s *state) bool {
-		isVerified, isComplete := c.verifiers.evaluateState(s)
-		return isVerified && (s.header.VerifiedTerm != term || s.header.IsIncomplete == isComplete)
-	})
-	if !isDue {
+	if !readState(c.mirror, func(s *state) bool { return c.verifiers.updateHeader(s, new(s.header), term) }) {
 		return shown, nil
 	}
 	return shown, c.writer.write(ctx, func(t *transaction) error {
-		// An earlier operation of the batch may have forced the verification.
-		isForced := t.header.VerifiedTerm == term && !t.header.IsIncomplete
-		if isVerified, isComplete := c.verifiers.evaluateState(t.base); isVerified && !isForced {
-			t.header.VerifiedTerm, t.header.IsIncomplete = term, !isComplete
+		if c.verifiers.updateHeader(t.base, &t.header, term) {
 			t.putHeader()
 		}
 		return nil

@@ -267,9 +267,14 @@ func TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState(t *testing.T) {
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
 	stale, current := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
-	rollBack := c.copyOnlyController()
+	var images []memoryDisk
 	for _, node := range stale {
+		images = append(images, node.disk.copyImage())
+	}
+	rollBack := c.copyOnlyController()
+	for index, node := range stale {
 		node.Close()
+		node.disk = images[index]
 	}
 	film := c.createAllocation("film")
 	for _, node := range current {
