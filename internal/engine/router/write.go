@@ -24,7 +24,7 @@ const (
 	maxRepeatCount = 64
 	// maxTimeoutRestarts bounds the attempts whose confirmation restarts the timeout.
 	maxTimeoutRestarts = 8
-	// The duration of the first maxContendedAttempts does not count if a quorum has answered them, and it is at least minSlowAttempt.
+	// Each of the first maxContendedAttempts restarts the timeout if a quorum has answered it, and it took at least minSlowAttempt.
 	// With shorter rounds, the timeout has space for enough attempts.
 	maxContendedAttempts = 32
 	minSlowAttempt       = 250 * time.Millisecond
@@ -180,9 +180,7 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	if ended.IsBaseVersionFixed {
 		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
 	}
-	if duration := now - w.attemptStartedAt; w.hasAttemptReachedQuorum(home, ended, duration) {
-		w.Deadline += duration
-	}
+	w.extendDeadline(home, ended, now-w.attemptStartedAt)
 	switch err := ended.Err; {
 	case err == nil:
 		w.recordKnownVersion()
@@ -206,15 +204,19 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	}
 }
 
-// hasAttemptReachedQuorum reports whether the duration of a failed attempt at home was no wait for a quorum.
-func (w *routedWrite) hasAttemptReachedQuorum(home wire.Home, ended wire.Attempt, duration time.Duration) bool {
+// extendDeadline follows an attempt at home that took duration. Only the wait for a quorum counts towards the deadline.
+func (w *routedWrite) extendDeadline(home wire.Home, ended wire.Attempt, duration time.Duration) {
 	isContended := errors.Is(ended.Err, wire.ErrContended)
-	if duration > RefusalTimeout {
-		// Only progress, or a pause of this process, lets an attempt last this long.
-		return isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)
-	}
 	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
-	return isContended && (!ended.Holder.IsZero() || !home.IsZero()) && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts
+	hasReachedQuorum := isContended && (!ended.Holder.IsZero() || !home.IsZero())
+	switch {
+	case duration > RefusalTimeout && (isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)):
+		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
+		w.Deadline += duration
+	case hasReachedQuorum && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:
+		// The quorum may have been lost at any time since the start of the attempt.
+		w.Deadline = max(w.Deadline, w.attemptStartedAt+RefusalTimeout)
+	}
 }
 
 // isQuorumFailure reports whether a coordinator found no quorum, before or after it sent the write.

@@ -232,5 +232,5 @@ func TestSlowContentionDoesNotUseUpTheTimeout(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0] = fakeGateway{writeLatency: 2 * time.Second, replies: slices.Repeat([]wire.WriteReply{makeRefusal(wire.ErrContended)}, 3)}
 	b.requireCommit()
-	require.Greater(t, b.getRequest(0, 3).Timeout, 4*time.Second)
+	require.Greater(t, b.getRequest(0, 3).Timeout, 2*time.Second)
 }
