@@ -25,10 +25,18 @@ func buildFaultTest(t *testing.T) func(arguments ...string) string {
 	}
 }
 
+// choosePartitionMode requires partitions of a process that has the privileges and the programs for them.
+func choosePartitionMode(t *testing.T) string {
+	if exec.CommandContext(t.Context(), "unshare", "--net", "ip", "link", "add", "type", "veth").Run() == nil {
+		return "on"
+	}
+	return "auto"
+}
+
 // runEpisodes returns the report. The command itself requires each kind of fault and operation to have occurred.
 func runEpisodes(t *testing.T, episodes string) string {
 	output := buildFaultTest(t)("run", "--binary", clustertest.GetBinary(t), "--rate=600", "--episodes", episodes,
-		"--recovery-timeout", clustertest.ConvergenceTimeout.String(),
+		"--recovery-timeout", clustertest.ConvergenceTimeout.String(), "--partitions", choosePartitionMode(t),
 		fmt.Sprint("--port-base=", clustertest.ReservePorts(t, injector.PortCount)))
 	require.Contains(t, output, "read back with 4 members down")
 	return output

@@ -89,7 +89,7 @@ func (s *modelState) applyWrite(operation *record.Operation) bool {
 	if slices.ContainsFunc(operation.Request.Changes, s.lacksSource) {
 		return false
 	}
-	version := getFileVersion(operation)
+	version := operation.Response.Version
 	for _, change := range operation.Request.Changes {
 		switch change.Kind {
 		case record.KindPut, record.KindRestore:
@@ -104,21 +104,6 @@ func (s *modelState) applyWrite(operation *record.Operation) bool {
 		}
 	}
 	return true
-}
-
-// getFileVersion returns the version of the files that a write stores, or 0 if its response does not reveal it.
-// A batch of several files reports the preceding version if the same version overwrote one of them.
-func getFileVersion(write *record.Operation) uint64 {
-	fileCount := 0
-	for _, change := range write.Request.Changes {
-		if change.Kind != record.KindDelete {
-			fileCount++
-		}
-	}
-	if fileCount > 1 {
-		return 0
-	}
-	return write.Response.Version
 }
 
 // isConstraining reports whether operation reveals or may change the directory's state.

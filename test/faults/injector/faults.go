@@ -47,9 +47,16 @@ func (i *injector) retryStep(step func(context.Context) error) {
 	})
 }
 
-// runAction repeats an operator's action until it succeeds, and counts it.
+// runAction repeats an operator's action until it succeeds, and counts it and its failed attempts.
 func (i *injector) runAction(name, subject string, action func(context.Context) error) {
-	i.retryStep(action)
+	i.retryStep(func(ctx context.Context) error {
+		err := action(ctx)
+		if err != nil {
+			i.logEvent("  %s %s failed: %v", name, subject, err)
+			i.timeline.Actions["failed "+name]++
+		}
+		return err
+	})
 	if i.err == nil {
 		i.logEvent("  %s %s", name, subject)
 		i.timeline.Actions[name]++
