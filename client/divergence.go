@@ -18,8 +18,16 @@ func (a *Allocation) isBeyondRepair(ctx context.Context, id cluster.AllocationID
 	if errors.Is(commitError, wire.ErrUnavailable) {
 		return a.isLost(ctx, id)
 	}
+	if a.countResponsiveMembers(id) < cluster.WriteQuorum {
+		return false
+	}
 	inspection, err := a.inspectGroup(ctx, id)
 	return err == nil && isDivergent(inspection.Members)
+}
+
+// countResponsiveMembers uses the transport's estimates, and so does not wait.
+func (a *Allocation) countResponsiveMembers(id cluster.AllocationID) int {
+	return wire.CountResponsiveMembers(a.getEngine().GetNodePool(), a.getEngine().GetControl().GetGroup(id.Group))
 }
 
 // isDivergent reports whether the members have committed different batches, so that no write quorum has a common history.

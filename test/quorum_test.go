@@ -146,3 +146,17 @@ func TestForcedDeletionWithoutAQuorumFailsInTime(t *testing.T) {
 	require.ErrorIs(t, admin.DeleteAllocation(t.Context(), "film", client.DeleteAllocationOptions{Force: true}), client.ErrUnavailable)
 	require.Less(t, time.Since(start), 5*time.Second)
 }
+
+func TestForcedDeletionWithUnknownOutcomeFailsInTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	members, admin := getMembers(t, createAllocation(t, c, "film")), c.NewClient()
+	// With the ballot of this write, the deletion is sent before the client knows that the members are silent.
+	_, err := admin.Allocation("film").PutBytes(t.Context(), "file", nil, client.PutOptions{})
+	require.NoError(t, err)
+	c.Pause(members[:4]...)
+	defer c.Resume(members[:4]...)
+	start := time.Now()
+	require.Error(t, admin.DeleteAllocation(t.Context(), "film", client.DeleteAllocationOptions{Force: true}))
+	require.Less(t, time.Since(start), 5*time.Second)
+}

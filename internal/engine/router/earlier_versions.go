@@ -47,14 +47,6 @@ func (r *Router) GetVersionKnownBefore(allocation cluster.AllocationID, instant 
 
 // CanOnlyForward reports whether this process is a gateway to which too few of the allocation's members respond for a read.
 func (r *Router) CanOnlyForward(allocation cluster.AllocationID) bool {
-	group, responsiveCount := r.env.Directory.GetGroup(allocation.Group), 0
-	if group == nil || r.isGoClient() {
-		return false
-	}
-	for _, member := range group.Members {
-		if r.env.Transport.GetHealth(member.Node) < wire.HealthSilent {
-			responsiveCount++
-		}
-	}
-	return responsiveCount < cluster.DataCount
+	group := r.env.Directory.GetGroup(allocation.Group)
+	return group != nil && !r.isGoClient() && wire.CountResponsiveMembers(r.env.Transport, group) < cluster.DataCount
 }

@@ -74,6 +74,16 @@ type Transport interface {
 	ShouldSendSpares() bool
 }
 
+// CountResponsiveMembers returns the number of members that are neither silent nor down. group may be nil.
+func CountResponsiveMembers(transport Transport, group *cluster.Group) (count int) {
+	for slot := 0; group != nil && slot < cluster.MemberCount; slot++ {
+		if transport.GetHealth(group.Members[slot].Node) < HealthSilent {
+			count++
+		}
+	}
+	return count
+}
+
 // Clock provides timeouts and timestamps. No safety rule depends on it.
 type Clock interface {
 	// GetElapsed returns monotonic time since an arbitrary start.

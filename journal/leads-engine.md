@@ -1,0 +1,66 @@
+# Leads in the engine, the protocol and their tests
+
+Status: current
+
+The state of each suspicion that earlier reviews had left open. "Ran" means that the named test or script was run. "Read" means that only the code was read.
+
+## Conflicts and durability
+
+| Case | State | Evidence |
+|---|---|---|
+| Two saves that overlap by about a travel time both succeed | [No fix possible](bug-late-base-versions.md). A delay between a gateway and the members has the same effect. A timestamp could expose that one, but not the delay before the gateway | Ran `TestKnownBugDelayedWriteReplacesLaterSave` |
+| A write that leaves a hung home starts its conflict check again | [Already fixed](bug-late-base-versions.md) | Ran `core_bypassed_write_misses_conflict` |
+| A write that waits for the controllers replaces a later save | Already fixed; [two gaps](bug-late-base-versions.md) fixed now | Ran both `*_during_name_lookup` scripts |
+| The number of a base version is reused after a rollback | Fixed now for the recoveries of members and readers. Open if the recovery sees no holder | Ran `TestKnownBugBaseVersionOfUnseenBatchHidesConflict` |
+| A write outlasts the retention of a deletion | [Fixed now](bug-pruned-deletions.md) for uploads. Open for batches after 32 versions | Ran `TestKnownBugBatchMissesDeletionBeyondRetainedLog` |
+| A prefix restore confirms no file that is overwritten meanwhile | [Already fixed](bug-unconfirmed-repetitions.md) | Ran 12,000 schedules |
+| The delayed first attempt of a copy applies after a rename | [Fixed now](staging.md) | Ran `TestEarlierAttemptOfACopyWithoutConditionNeedsItsOwnConfirmation` |
+| Unread damage counts as a holder | [Fixed](bug-damaged-holder.md) where only 7 members hold the content; otherwise open | Read `TestKnownBugBulkConfirmationCountsUnreadDamage` |
+| Four members return wrong bytes for a while, beside an undetected old disk | Open, and beyond P2. Waiting instead would block the allocation for good if the damage is permanent | Ran `TestKnownBugTransientWrongChecksumsBesideOldDiskLoseWrite`, which loses the write |
+| Two undetected old disks | [Open](bug-two-old-disks.md) | Ran `TestKnownBugTwoUndetectedOldDisksLoseWrite` |
+| A batch returns a version that has none of its files | [Already fixed](bug-batch-packing.md) | Ran the fault test, which now compares that version |
+| A modified client commits without a quorum | [No fix possible](bug-replaced-fragments.md) while clients coordinate and members sign nothing | Ran `TestKnownBugModifiedClientCommitsWithoutQuorum` |
+| A modified client sends the highest ballot, and members with slow clocks refuse its successors | Open, as a part of the previous row. It lasts for the skew, in one allocation | Read |
+
+## Availability
+
+| Case | State | Evidence |
+|---|---|---|
+| A bypass has an unknown outcome because the history is pruned | [Already fixed](bug-router-fallbacks.md) for a lagging gateway. Open with a retention below 10 minutes: the evidence is gone, and avoiding that costs a read before each write | Ran `TestKnownBugBypassAfterPruneHasUnknownOutcome` |
+| A write keeps losing ballots until its deadline | [Fixed now](bug-writes-give-up-with-a-quorum.md) for slow rounds | Ran the simulator |
+| Writes fail under saturation, or with rounds of seconds | [Open](bug-writes-give-up-with-a-quorum.md) | Ran the fault test on 2 cores |
+| A slow first read leaves a write 0.5 s | Open. A read shows 6 members, not 7, so more time would break the refusal within 5 s | Read |
+| Several reads of under 0.6 s and a refused write exceed 5 s together | No bug: the limit counts from the last progress | Read |
+| Requests fail during a change of members without the controllers | [Fixed now](bug-partitioned-gateways.md) while enough members are unchanged. A member that is stopped for a handover still needs them | Ran the script of the address change |
+| A copy or a completion needs 7 members at its origin | Open. The origin confirms the content; another gateway serves it | Read |
+| A repeated completion has an unknown outcome if its file was replaced | Open, and documented. The answer is not wrong | Read |
+| With 4 members lost, a path with an undecided write is unreadable | No fix possible: 6 members cannot tell whether it was acknowledged. A page that reports the allocation's version depends on every path | Read |
+| An unreadable tentative fragment blocks a recovery with three joining members | Kept on purpose: counting it as lost rolls back an acknowledged write | Ran `TestReadErrorsDoNotRollBackAnAcknowledgedWrite` |
+| A forwarded write waits on a silent connection while probes succeed | Already fixed | Ran `TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds` |
+| Calls fail after silent connection drops, although new connections work | Open: 5 s for small calls, and 15 s for transfers. An earlier redial would also abandon the connections to busy nodes; it was not built | Ran `TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout` |
+| A download waits 30 s for hung nodes | [Already fixed](bug-fixed-timeouts.md): 4 s without progress | Read |
+| A large prefix operation outlasts the timeout | [Already fixed](bug-fixed-timeouts.md): it gets 10 s more | Read |
+| Conditional copies exceed the limits of an operation | [Already fixed](bug-writes-beside-impaired-members.md) | Ran `TestCopiesAddNoRedundantConditions` |
+| XML attributes escape the limit on tags | Already fixed in `countTagsAndAttributes` | Read |
+
+## Loosened tests
+
+| Case | State |
+|---|---|
+| The simulator accepts a prefix restore's confirmation after its commit | Reviewed by a model that did not write it. It requires the same 7 holders before the acknowledgement, but accepts later answers than the released check. It also excused content that was current at any other path. That is now tightened to the restored path's own file, and 12,000 schedules pass |
+| The fault checker required a conflict only of stalled uploads | `checkLongOverlap` requires it of a put of any size that replaces one which began over 1 s later. It does not cover copies, deletions or batches |
+| It excuses failures during a change of members without a quorum of controllers, and counts a controller's fault as a node's then | Both stay: a stopped member and a change of over 3 members still need the controllers |
+| It did not compare the version of a batch | Excuse deleted |
+| It allows for TCP's backoff after a partition | Stays, for the silent connections above |
+| Operator actions were repeated without a trace | Each failure is now logged and counted. In one run, the only ones were waits for a new node's registration. No rule judges them |
+| Partitions were dropped with a warning | The test now requires them if it can create a namespace with a link |
+| CI omits five episodes, and has one seed | Unchanged. Ran those five and three others with seed 7: 45,559 operations, no violation. Six more with seed 11 found [one bug](bug-slow-forced-deletion.md) |
+| `-race` omits the fault test below 8 cores, and connects 64 clients before they write | Both stay, for the saturation above |
+| `-race` omits the operator procedures | Unchanged. Ran five of them on instrumented servers: 44,820 operations, no violation and no data race |
+| The simulator failed a lost call within 1 s | [Already deleted](bug-router-fallbacks.md) |
+| The simulator excuses an unknown outcome after a prune | Stays. Without it, 5 of 8,000 schedules fail |
+| The final inspection need not cover a version that only a later read returned | Read: each write is still covered, and the collector adds versions after the inspection |
+| Limits on garbage, the premises of three cluster tests, and four weaker successors of tests | Not examined again. [A review](test-review.md) accepted them |
+| Starts failed with "address already in use" | [Already fixed](bug-test-port-collision.md). The first reply of `PromoteMember` was not examined |
+| Tests that skip | Read: they lack a tool or an opt-in, or are the `TestKnownBug` ones |
+| No simulator or model covers the controllers' recovery | Unchanged |
