@@ -9,13 +9,16 @@ import (
 
 // guardedPaths are the paths for which an operation's conditions replace the check of its base version.
 type guardedPaths struct {
-	isAll    bool
-	paths    map[string]bool
+	isAll bool
+	paths map[string]bool
+	// prefixes is sorted, and none starts with another, so only the last one up to a path can match it.
 	prefixes []string
 }
 
 func (g *guardedPaths) hasPath(path string) bool {
-	return g.isAll || g.paths[path] || slices.ContainsFunc(g.prefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })
+	index, isPrefix := slices.BinarySearch(g.prefixes, path)
+	hasPrefix := index > 0 && strings.HasPrefix(path, g.prefixes[index-1])
+	return g.isAll || g.paths[path] || isPrefix || hasPrefix
 }
 
 // collectGuardedPaths returns the paths that conditions name.
@@ -32,6 +35,14 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 			guarded.paths[condition.Path] = true
 		}
 	}
+	slices.Sort(guarded.prefixes)
+	outermost := guarded.prefixes[:0]
+	for _, prefix := range guarded.prefixes {
+		if len(outermost) == 0 || !strings.HasPrefix(prefix, outermost[len(outermost)-1]) {
+			outermost = append(outermost, prefix)
+		}
+	}
+	guarded.prefixes = outermost
 	return guarded
 }
 
