@@ -14,6 +14,7 @@ Found by an independent test of the nodes, by a model (`node_full_member_cannot_
 - A member with a valid state and under 4 GiB of budget first transfers the snapshot without storing it, and begins only if it fits. The earlier estimate of 64 bytes for each file let it discard its state in vain.
 
 **Tests.** `TestDeletionThatFullMembersCannotStoreFreesTheirSpace`, `TestPrunePassesNoFileThatFullMembersLack`, `TestFullMemberKeepsItsStateIfALaterPageDoesNotFit`. The simulator's batches are too small to reach the new rule, and its check of prunes is unchanged.
+`TestRandomDeletionsBesideFullMembers` mixes such deletions with overwrites. It passed 300 schedules, with 465 crashes between the pages of a snapshot.
 
 **Cost.** The expired versions of a deleted path can go while its deletion is committed on only 7 members. A read still finds that deletion, because any 6 members include one of them. Small disks transfer such a snapshot twice. No format or message changes.
 
