@@ -18,4 +18,4 @@ the allocations that lack only fragments of lost earlier versions. The status le
 `TestOnlyFragmentsOfLostEarlierVersionsLeaveTheClusterHealthy`.
 
 **Cost.** Reports have optional new fields. An allocation with 100 or more lost versions still keeps the status `degraded`. By reading, a crash loop also
-restarted the timer of each alert; the rule `OstrakaUnstable` for it has not run in Prometheus.
+restarted the timer of each alert; the rule `OstrakaUnstable` for it passed `promtool test rules` on a series that is healthy one minute in four.

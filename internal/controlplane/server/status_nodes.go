@@ -70,17 +70,18 @@ func (b *statusBuilder) addDownNode(node *cluster.Node, isConnected bool) {
 		Description: "is down, in failure domain " + node.FailureDomain,
 		NextStep:    "start it, or run `ostraka nodes remove " + node.Name + "` if it is lost for good",
 	}
-	if cause := b.refusals[node.ID]; cause != "" && !isConnected {
+	switch cause := b.refusals[node.ID]; {
+	case cause != "" && !isConnected:
 		finding.Description = "runs, but waits to register (" + cause + ")"
 		finding.NextStep = "check that its own disk is mounted at its --data-dir, before you remove it"
-	} else if b.hungNodes[node.ID] {
+	case b.hungNodes[node.ID]:
 		finding.Description = "runs, but its disk completes no write"
 		finding.NextStep = "check its disk and its filesystem; other nodes take its slots after --replace-after"
-	} else if isConnected {
+	case isConnected:
 		b.SlowNodes = append(b.SlowNodes, node.Name)
 		finding.Description = "did not report in time, and its last heartbeat is recent"
 		finding.NextStep = "check whether its process hangs, or its disk hangs or is full"
-	} else if b.nodesOfFollowers[node.ID] != nil || b.evidence.first.isReached(node.ID) {
+	case b.nodesOfFollowers[node.ID] != nil || b.evidence.first.isReached(node.ID):
 		finding.Description = "accepts connections, but its heartbeats do not reach the leading controller"
 		finding.NextStep = "check the network between them, its --controllers, and whether its disk hangs or is full; do not remove it"
 	}

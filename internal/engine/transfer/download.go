@@ -252,7 +252,8 @@ func (d *Download) fetchSegment(s *segment) {
 	s.releasePayloads()
 	// A receiver that stalls keeps the buffer that it is reading, so none is larger than a shard.
 	for shard := range slices.Chunk((*decoded)[s.start:s.end], erasure.ShardSize) {
-		buffer := append(bufferpool.Acquire(len(shard))[:0], shard...)
+		buffer := bufferpool.Acquire(len(shard))
+		copy(buffer, shard)
 		s.payloads[len(s.unread)] = buffer
 		s.unread = append(s.unread, buffer)
 	}

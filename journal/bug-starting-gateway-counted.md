@@ -1,0 +1,17 @@
+# The status counted a gateway that refused connections
+
+Status: current
+
+Found by an independent test, by a model (`status_counts_starting_gateway_as_serving`).
+
+**Symptom.** With 7 nodes down after a restart of the controllers, the only gateway refused S3 connections for 5 to 7 s after its start, while the status counted it as up.
+
+**Cause.** A gateway sends heartbeats before it has loaded the keys and names, and opens its port afterwards.
+
+**Fix.** It adds its report to the heartbeats only once the port is open, and the status counts it from that report. The leader holds a heartbeat without a report for only 50 ms.
+
+**Test.** `TestGatewayServesOnlyFromItsFirstReport`.
+
+**Cost.** A gateway counts up to 1 s late if a probe of its first report hangs.
+
+**Limits.** The start still takes those seconds, because controllers with an incomplete catalog refuse to list it.

@@ -1,0 +1,37 @@
+# Leads on the gateway and the status
+
+Status: current
+
+A model went through the suspicions and open findings of earlier entries. "Ran" means real processes unless a unit test is named; "read" means that only the code was read.
+
+| Case | State | Evidence |
+|---|---|---|
+| A node in a crash loop fires no alert | Already fixed | Ran `promtool test rules`: `OstrakaUnstable` fires if one minute in four is healthy. Read: such a node is not replaced, because each start ends its downtime |
+| A member that stopped for a handover counts toward saves | [Fixed](bug-status-without-leader.md) | Ran the unit test |
+| The status is unavailable if four members cannot reach the leader | [Fixed](bug-status-without-leader.md) | Ran, with rejected and dropped packets. The leader does not step down |
+| Dead nodes without slots lower the fair load | Fixed | Ran `TestReplacedNodesDoNotLowerTheShareOfANewNode`: a new node got 1,105 allocations, where 1,286 are nine tenths of its share |
+| A disk that is mounted late leaves its node down | Changed, not verified | The mount unit now wants the node. Ran only `systemctl --root enable`, which creates that link. Nothing repeats a failed mount |
+| A node with a hung disk, or during frequent elections, is never replaced | [Fixed](bug-replacement-never-begins.md) | Ran the first on a frozen filesystem, and the unit test of the second |
+| A full filesystem shows as a node that is down, and saves time out | Already fixed | Ran with four full filesystems: `node_full` and `no_space`; one save got 500, and the next four 507 |
+| The status is healthy beside one failed link between idle nodes | Stands | Ran: 2 of 40 statuses. Saves do not use that link. Probing all pairs would take [30,000 handshakes](health-model.md#reachability) at 600 nodes |
+| It is healthy while a firewall blocks the S3 port | No fix possible | Ran. No process of the cluster has the users' path; the manual says so |
+| It is healthy beside damage that nothing has read, a blocked forwarding port, or a follower's blocked API port | Stands | Read. Only the scrub or a read can find the first. Clients work around the other two |
+| It misses a running upload's incomplete stripe for 1.5 s | Stands, harmless | Read: nothing of that stripe is acknowledged, and its commit confirms 7 holders |
+| It compares no hashes of an allocation that is being written | Not tried | Read: a member with another history cannot append the next batch, and so shows as lagging |
+| For a node that can dial nobody, the findings name its targets | Stands | Ran. Each names both nodes, and the health is `degraded` |
+| A lost earlier version keeps the status degraded | [Already fixed](bug-status-of-space-and-losses.md) | Ran its script |
+| `domain_overloaded` stays with very uneven domains | Stands; the finding is true | Ran the planner with domains of 5, 4, 1, 1, 1 and 1 nodes: 4 of 24 groups kept 4 members in one, because it bounds a node's load. The finding asks for more nodes |
+| A released member reports `unknown_group`; a node without contact during a recovery counts as unheard | Not tried | Read: the first now needs a group that the controllers or its members lack, and the second a node that is down |
+| A slow lookup of a key hides a conflict | [Already fixed](bug-late-base-versions.md) | Ran its script |
+| XML attributes escape the limit on tags | Already fixed | Ran the new `TestAttributesCountTowardTheLimitOnTags` |
+| After silent drops of connections, a GET takes 16 s to fail | Not reproduced | Ran with all of a gateway's connections to the nodes dropped. No GET took over 4.1 s, but GETs failed for 5 s for a small file, and for 22 s for one of 4 MiB |
+| rclone drops empty directories and their permissions | [No fix possible](bug-rclone-directory-permissions.md) | Ran |
+| rclone and restic repeat an upload after a conflict, and replace the other save | No fix possible | Ran rclone (`s3_rclone_repeats_conflicting_upload`). It runs the whole command again, also after 403, so the repetition equals a new command. `--retries 1` keeps the save. restic was not run |
+| An SDK's final 503 can follow an applied attempt | No fix possible | Read: the gateway that answers 503 reaches no quorum, and so cannot learn the earlier outcome |
+| DeleteBucket of an emptied bucket destroys its earlier versions | Stands, by design | Ran: 204. It needs an admin key. A refusal would fail `aws s3 rb --force` for the whole retention, and S3 has no call here to delete versions. The manual now says so |
+| A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then no fix possible | Ran `TestS3/modified-since-the-future`. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
+| A copied range's ETag is not its MD5 | Stands, documented | Ran. The MD5 would need a read of every copied part |
+| Without `--domain`, a virtual-host request reaches another bucket | [Already fixed](bug-misread-s3-requests.md) | Ran its script |
+| A restart of a gateway fails long transfers | [Already fixed](bug-s3-transfer-timeouts.md) | Ran its script. The systemd unit still ends the wait after an hour, or one slow client could block a reboot |
+| Many downloads exhaust a gateway's memory | [Fixed further](bug-stalled-downloads.md) | Ran: the script failed with nodes down |
+| The manual says that a stalled upload is never aborted, and that the gateway closes it after a minute | Both hold, for different things | Read. Nodes keep the data while the uploading process runs. The gateway ends one silent request, which holds buffers; the stored parts of its upload stay |
