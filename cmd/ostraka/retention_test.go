@@ -52,3 +52,16 @@ func TestAgeCountsFromTheTimeOfTheMembers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, memberTime.Add(-90*time.Minute), instant)
 }
+
+type deniedClock struct{ fakeHistory }
+
+func (deniedClock) GetTime(context.Context) (time.Time, error) {
+	return time.Time{}, client.ErrPermission
+}
+
+func TestAgeCountsFromTheLocalTimeIfTheMembersDenyTheirs(t *testing.T) {
+	value := timeValue{age: new(time.Hour)}
+	instant, err := value.resolveTime(t.Context(), deniedClock{})
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(-time.Hour), instant, time.Minute)
+}

@@ -106,6 +106,9 @@ func (v *timeValue) resolveTime(ctx context.Context, allocation versionFinder) (
 		return v.instant, nil
 	}
 	now, err := allocation.GetTime(ctx)
+	if errors.Is(err, client.ErrPermission) {
+		now, err = time.Now(), nil // A node of the format 2 release gives its time only to a key that may write.
+	}
 	return now.Add(-*v.age), err
 }
 
