@@ -70,3 +70,8 @@ These were not tried. Each is a documented wait or a late report, and destroys n
 | A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, never observed |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
 | A node that was replaced before its salvage does not serve from its earlier store | Open. It keeps that store until the members prove that they have the data |
+
+## Regression tests
+
+Each regression test under `internal/node` from the format 2 release up to this entry was run with its fix removed through `go test -overlay`, except the randomized one and two that accompany the conflict markers.
+All failed but one half of `TestUncheckedReplicaAnswersNoReadAndPermitsNoPrune`, whose node was not ready yet. It was rewritten, and now fails too.

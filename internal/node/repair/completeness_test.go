@@ -8,10 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -148,24 +146,32 @@ func TestQueryThatNeedsAnAbsentRecordReplacesTheReplica(t *testing.T) {
 	require.Equal(t, readReplicatedKeys(c, 10), readReplicatedKeys(c, 1))
 }
 
-// replyRecorder is a node.Responder for a request that precedes all timers of the node.
-type replyRecorder struct{ reply codec.Value }
-
-func (r *replyRecorder) Reply(reply codec.Value) { r.reply = reply }
-func (*replyRecorder) Fail(error)                {}
-
 func TestUncheckedReplicaAnswersNoReadAndPermitsNoPrune(t *testing.T) {
 	c, client := startCluster(t)
 	writeEveryKeyKind(c, client)
 	truncateSpace(c, kv.SpaceFile, 1)
 	upgradeNodes(c, 1)
-	member, recorder := c.Nodes[1].Node, new(replyRecorder)
-	read := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "z"}, WithAnswer: true}
-	member.Handle(client.Process, read.GetKind(), codec.Encode(read), recorder)
-	require.Equal(t, wire.StatusNotReady, recorder.reply.(*wire.ReadReply).Status)
+	getRepairer(c, 1).StallCompletenessChecks()
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, c.Nodes[1].Node.IsReady))
 
-	collector := gc.New(member.GetRepairer().Config, gc.Options{}, member, member.GetRepairer())
-	collector.Serve(&wire.CheckPrune{Allocation: client.Allocation, Epoch: 1, Version: 2}, recorder.Reply)
-	c.Nodes[1].Store.Sync()
-	require.Zero(t, recorder.reply.(*wire.CheckPruneReply).MaxHorizon)
+	request := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "z"}, WithAnswer: true}
+	reply := &wire.ReadReply{}
+	require.NoError(t, client.CallNode(1, request, reply))
+	require.Equal(t, wire.StatusNotReady, reply.Status)
+
+	settings := history.SettingsUpdate{Retention: new(time.Second)}
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeSettings, Settings: settings}))
+	c.Clock.Advance(time.Minute)
+	require.NotZero(t, c.RequestCounts[wire.KindCheckPrune])
+	require.Zero(t, client.Read(history.Query{Kind: history.QueryState}).Answer.State.Horizon)
+}
+
+func TestFirstReadAfterAnUpgradeOfAllNodesWaitsForTheChecks(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	upgradeNodes(c, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	for id := cluster.NodeID(1); id <= cluster.MemberCount; id++ {
+		c.Nodes[id].AfterFunc(time.Second, getRepairer(c, id).StallCompletenessChecks())
+	}
+	require.Equal(t, "last", client.Get("z"))
 }

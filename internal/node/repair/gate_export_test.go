@@ -5,3 +5,10 @@ func (r *Repairer) StallAdmissions() {
 	isStalled := func() bool { return true }
 	r.catchUps.gate.isPaused, r.admissions.gate.isPaused = isStalled, isStalled
 }
+
+// StallCompletenessChecks keeps the replicas unchecked. After resume, a request starts the checks.
+func (r *Repairer) StallCompletenessChecks() (resume func()) {
+	isStalled := true
+	r.completenessChecks.gate = &gate{throttle: r.throttle, isPaused: func() bool { return isStalled }}
+	return func() { isStalled = false }
+}
