@@ -8,6 +8,9 @@ Found by an independent test of the core and of the clients, by a model (`core_c
 
 **Fix.** Ages count from the members' time (`Allocation.GetTime`). `log` and `stat` print nanoseconds. Letting a time include its whole second was not chosen: a time noted just before a mistake would then include it.
 
-**Tests.** `TestCommandsChangeOnlyTheirEntries/output`. Only the script covers the wrong clock.
+**Tests.** `TestCommandsChangeOnlyTheirEntries/output`. `TestAgeCountsFromTheTimeOfTheMembers` and `TestRetentionInMinutesThatDestroysVersionsIsRefused` cover the wrong clock.
 
 **Cost.** Two further rounds for a relative time.
+
+**Failed attempt.** The request for the time needed a write grant, so a read key got "permission denied" (`cli_relative_time_refused_for_read_key`, found by a model's test of the fix).
+A read grant now suffices (`TestGrantReachesOnlyTheVersionsSinceItWasGiven`). With nodes of the format 2 release, the CLI uses its own clock for such a key, as that release did.

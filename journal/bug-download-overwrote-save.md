@@ -16,4 +16,9 @@ Found by an independent test of the clients, by a model (`client_get_overwrites_
 
 **Cost.** One read of each replaced file. For 10,000 new files of 4 KiB, with all fixes of the working copies, in alternating runs at a load average of 54 to 72 on 32 cores: `put -r` took 0.67, 0.68 and 1.02 s instead of 0.46, 0.63 and 0.67 s, and `get -r` 1.1, 1.1 and 1.6 s instead of 1.4, 1.6 and 12.8 s.
 
-**Limits.** NFS has no atomic exchange, so the window remains there. A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.
+**Without an exchange,** as on NFS, the file is renamed to a temporary name and checked there, and the download is published by a hard link, which replaces nothing. A changed file returns in the same way.
+With `renameat2` made to fail and renames delayed by 3 ms through strace, the format 2 release lost 2 of 1,500 saves in its second round, and this one none in 40 s. No real NFS was available.
+The cost is that the name is absent between the two calls, which a concurrent reader saw in that test. After a kill at that moment, the next `get -r` fetches the file again.
+A hard link as the backup, with a plain rename, would avoid that, but misses a save by rename.
+
+**Limits.** A filesystem with neither an exchange, nor a rename without replacement, nor hard links offers no atomic step, so a file that is created between two calls is replaced. A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.

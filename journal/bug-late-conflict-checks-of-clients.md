@@ -8,7 +8,7 @@ Found by an independent test of the clients, of S3 and of guards, by a model (`c
 
 **Fix.** The quota is checked in the shared upload path, after the base version is known. `PutBytes` with `BeforeCommit` is `Put`. `cp`, `mv`, `rm` and `restore` take one base version at their start, through `Allocation.BeginWrite`.
 
-**Tests.** `TestCluster/WriteDuringBeforeCommit`, `TestCluster/QuotaBeforeUpload`, `TestCommandsChangeOnlyTheirEntries/copy`. Only their scripts cover the order of the quota check, and the removal of over 100,000 files.
+**Tests.** `TestCluster/WriteDuringBeforeCommit`, `TestCluster/QuotaBeforeUpload`, `TestCommandsChangeOnlyTheirEntries/copy`. `TestCluster/WriteDuringQuotaCheck` covers the order of the quota check, and `TestWriteRemote` a removal in several versions.
 
 **Cost.** One read for each of those commands, and for `Restore`.
 

@@ -13,11 +13,11 @@ Found by an independent test of the clients, by a model (`client_resolved_confli
 - An upload first saves its Base without the digest, so an undo after a kill is an edit.
 - `--atomic` records ETags, and `get -r` drops the Bases of absent files.
 
-**Tests.** `TestWorkingCopyRecords/resolved`, `TestWorkingCopyRecords/outdated`, `TestWorkingCopyRecords/own-upload`, `TestUndoAfterAnUnrecordedUploadIsAnEdit`. Only the script covers Ctrl-C.
+**Tests.** `TestWorkingCopyRecords/resolved`, `TestWorkingCopyRecords/outdated`, `TestWorkingCopyRecords/own-upload`, `TestUndoAfterAnUnrecordedUploadIsAnEdit`. `TestWorkingCopies/signal` and `TestWriteRemote` cover signals.
 
 **Cost.** One read of the allocation for a single-file command of a user who has records, and one further transaction for `put -r`.
 
-**Limits.** Where the history ends at a deletion or the retention, the local change time is compared with the time of the write, which depends on clocks. An exact undo after an upload that could not write its record at all is still not seen; its content is in the history.
+**Limits.** Where the history ends at a deletion or the retention, the local change time is compared with the time of the write, which depends on clocks, unless the [transfer left a mark](bug-undo-after-unrecorded-transfer.md).
 
 **Failed attempt with permissions.** `get` of one file kept a local chmod and recorded it in the new Base, so no `put -r` stored it (`client_single_get_hides_local_permission_change`, found by a model's test of the fix).
 The Base of a replaced file now keeps its earlier mode. That of a new file does not, or the umask would count as an edit (`TestWorkingCopyRecords/local-chmod`).

@@ -17,8 +17,7 @@ Not chosen: an ID file or an extended attribute, which a copy carries along; the
 
 **Cost.** Four stat calls for each directory. A top directory that is deleted and created again has no record. The previous release does not read a migrated record.
 
-**Limits.** A subdirectory that is restored by copying has new change times, and counts as an edit. A filesystem snapshot that is rolled back keeps the directory's identity.
-A record of the first format knows no mounts, so the first command after the upgrade does not notice a missing disk.
+**Later fixes** cover [a subdirectory that is restored by copying](bug-restored-subdirectory.md), and [a missing disk at the migration](bug-migration-of-records.md).
 
 **Failed attempt.** A test of the first fix, by a model, found four gaps, each now with a test in `scope_test.go`. A subdirectory renamed within the working copy counted as a replaced one. A mount's scope did not serve its subdirectories.
 Bases from before a mount applied again after the unmount. A first command on a subdirectory migrated its Bases into a scope of their own.

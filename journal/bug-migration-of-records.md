@@ -1,0 +1,16 @@
+# The migration of a record misjudged subdirectories
+
+The first case was known from the code. An independent test of upgrades, by a model, found the second (`cli_migration_drops_record_after_subdirectory_rename`).
+
+**Symptom.** As the first command on a working copy of the format 2 release, `put -r --delete` deleted the files of an unmounted disk. And after the rename of a subdirectory, each changed file of the tree lost its Base.
+
+**Cause.** That release's record knows no mounts. One older file made the whole tree count as another directory.
+
+**Fix.** The Base of an absent file is not migrated while its nearest existing subdirectory has none of its recorded files. It stays for the disk's return.
+A file that is recorded under another name is no sign of another directory, nor is an older file in a subdirectory while another file is unchanged.
+
+**Tests.** `TestRecordOfTheFirstFormatDeletesNothingBelowAMountPoint`, `TestRecordOfTheFirstFormatSurvivesARenamedSubdirectory`. Scripts ran both cases on records of the released binary.
+
+**Cost.** If a subdirectory was emptied but kept before the first command, the deletion of its files needs `--force`.
+
+**Limits.** A mount point that is removed with its disk cannot be told from a deleted directory, in that one command.

@@ -1,0 +1,22 @@
+# An undo after an unrecorded transfer was overwritten
+
+Found by an independent test of the clients, by a model (`client_undo_after_unrecorded_upload_is_lost`, `client_full_disk_record_crashes_later_commands`).
+
+**Symptom.** After a `put -r` that could not save its record, the user restored the file's earlier content, and `get -r` overwrote that. After a first `get -r` without a record, each edit was a conflict.
+
+**Cause.** With the outdated Base, the undo looks like a `touch` beside another writer's edit. An unrecorded download had the same effect.
+
+**Fix.**
+
+- A command that cannot save its record marks the directories of its transfers with an extended attribute. There, a rewritten file conflicts with a stored edit. The mark is on the directory because many editors replace the file.
+- Without extended attributes, a new modification time always conflicts with a stored edit.
+- `get -r` saves a flag in each Base before it replaces the file, which covers a killed command.
+- A file that `get -r` could not record carries its Base in an attribute. That Base describes the content's origin, so it stays true in a copy. A save by rename drops it, which gives a conflict.
+
+Not chosen: a second record in the temporary directory, which is usually on the same full disk; a hidden file in the working copy, which each job without a home directory would leave; a refusal, which keeps an edit from its second copy.
+
+**Tests.** `TestWorkingCopyRecords/unsaved-undo` and `/unsaved-first`, `TestUndoAfterAKilledDownloadIsAnEdit`. These and `TestWorkingCopies/stale` need extended attributes in the temporary directory.
+
+**Cost.** One further transaction for a `get -r` that replaces files. On a filesystem without extended attributes, a `touch` can now cause a conflict.
+
+**Limits.** A command that can write neither its record nor the directory's attributes, although the filesystem has them, leaves no trace.
