@@ -233,3 +233,17 @@ func TestIncompleteStateRaisesNoEpochOfAnUnheardGroup(t *testing.T) {
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: members[8].name, Force: true}))
 	require.Greater(t, c.fetchGroup(group.ID).Epoch, group.Epoch)
 }
+
+// Neither recovery hears a node, so neither can know what the other has issued.
+func TestTwoForcedRecoveriesOfOneBackupIssueDifferentGroupIDs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(10)
+	c.configs[0].RestoreFrom = c.writeBackup()
+	forceAndCreate := func(stopped []*testNode) cluster.GroupID {
+		c.wipeControllersWithout(stopped)
+		require.NoError(t, c.admin.ForceRecovery(t.Context()))
+		return c.createAllocation("film").ID.Group
+	}
+	require.NotEqual(t, forceAndCreate(nodes), forceAndCreate(nil))
+}

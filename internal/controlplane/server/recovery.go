@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 	restoredSerialGap = 1 << 32
 	restoredIDGap     = 100_000
 	restoredEpochGap  = 1000
+	// maxForcedIDLeap leaves 32 bits room for over 1,000 forces.
+	maxForcedIDLeap = 2_000_000
 )
 
 const (
@@ -128,6 +131,14 @@ func (h *header) skipIDs(lost api.Counters) {
 	h.LastGatewayID = max(h.LastGatewayID, lost.Gateway+restoredIDGap)
 	h.LastGroupID = max(h.LastGroupID, lost.Group+restoredIDGap)
 	h.Maintenance.ScrubSerial = max(h.Maintenance.ScrubSerial, lost.Scrub)
+}
+
+// skipRandomIDs separates the IDs of two forced recoveries from one state, which may have heard no common node.
+func (h *header) skipRandomIDs() {
+	gap := restoredIDGap + rand.Uint32N(maxForcedIDLeap)
+	h.LastNodeID += cluster.NodeID(gap)
+	h.LastGatewayID += cluster.GatewayID(gap)
+	h.LastGroupID += cluster.GroupID(gap)
 }
 
 // isHeard reports whether the node has submitted records that could name a lost change.
@@ -322,7 +333,7 @@ func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empt
 		h := &t.header
 		h.Recovery.IsForced = h.Recovery.IsForced || h.Recovery.IsActive
 		h.VerifiedTerm, h.IsIncomplete, t.planner = c.member.etcd.Server.Term(), false, nil
-		h.skipIDs(h.getCounters())
+		h.skipRandomIDs()
 		t.putHeader()
 		return nil
 	})
