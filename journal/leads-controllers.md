@@ -45,11 +45,11 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A lost allocation's space stays if members restart before its neighbors are deleted | Not reproduced with 5 removed members: a holder went from 11 to 3 MiB. A lost group with joining members was not tried, so the manual keeps its advice | Ran twice; measured once |
 | Just after a lost allocation's forced deletion, a client gets "unavailable" | Unchanged. The error is definite, and ends with the client's next map | Read `TestDeletionWithoutQuorumFreesTheSpace` |
 | A member that has stopped for a handover stays stopped without the controllers; placement on unreachable nodes | Belongs to the membership, and was not examined here | |
-| Certificates never expire; a process without controllers honours a revoked key | By design, and stated in the manual | Read |
+| Certificates never expire; a process without controllers honours a revoked key | By design | Read |
 
 ## Do the tests fail without their fixes?
 
-Each fix was disabled with `go test -overlay`, one at a time, for the tests of the recovery, the rejoin, the limits, the caches and the registry that were added since the format 2 release.
+Each fix was disabled with `go test -overlay`, one at a time, for the tests in `internal/controlplane` of the recovery, the rejoin, the limits, the caches and the registry that were added since the format 2 release.
 All failed or hung, with two exceptions:
 
 - `TestImageFromBeforeTheFirstGroupNeitherEndsARecoveryNorVotes` covers only the first half of its fix, because the verification refuses the node first. `TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery` now covers the second.
