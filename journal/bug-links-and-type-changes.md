@@ -19,6 +19,7 @@ Found by an independent test of the clients, by a model. Each script's name star
 
 **Failed attempts.** A further test by a model found two false conflicts. `restore` refused a parent that had both types at the version too (`restore_refused_below_name_of_unchanged_file`, `/restored-types`).
 `get -r` dropped the Base of a stored file that it skipped (`get_prevents_completion_of_interrupted_type_change`, `/partial-type`).
+Keeping that Base in every case let `put -r` delete the file (`put_deletes_file_that_get_skipped`), so it stays only if the user has created the directory.
 
 **Cost.** Three reads for each missing parent of `REMOTE`, and for a `put` of one file in a working copy. The restore of both types takes two versions.
 

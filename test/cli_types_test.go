@@ -71,6 +71,13 @@ func checkInterruptedTypeChangeIsCompleted(p *copyPair) {
 	p.get(exitFailure, p.first)
 	p.put(0, p.first)
 	p.requireStored(readTree(p.T, p.first))
+
+	// A directory that the download creates is no type change.
+	require.NoError(p, os.Remove(p.first+"/b"))
+	putFile(p.T, p.allocation, "tree/b/below", nil)
+	p.get(exitFailure, p.first)
+	p.cluster.Run("put", "-r", p.first, p.remote)
+	require.Equal(p, "b0", p.readStored("b"))
 }
 
 func checkPipeWithTheNameOfADirectory(p *copyPair) {

@@ -91,6 +91,9 @@ func (s *downloadScanner) skipNamesOfDirectories() {
 		if isDirectory[file.Name] && !file.Type.IsDir() && file.Local == nil {
 			s.group.skipEntry(file.Stored.Path, directoryNameReason)
 			delete(s.files, key)
+			if !s.isLocalDirectory[file.Name] {
+				s.record.DeleteBase(file) // The directory that this command creates would otherwise count as its replacement.
+			}
 		}
 	}
 }
