@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -20,4 +21,19 @@ func TestWriteIsRefusedIfDownAndFullMembersPreventQuorum(t *testing.T) {
 	client.run(firstSeven)
 	require.ErrorIs(t, write.err, wire.ErrNoSpace)
 	require.False(t, write.submission.MayBeApplied())
+}
+
+func TestSlowRefusalsOfAllMembersAreFinal(t *testing.T) {
+	s := newScenario(t)
+	client := s.newClient()
+	write := client.submit(makeChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "directory/"}))
+	client.prepare(allMembers)
+	for replyCount := 0; replyCount < 50 && !write.isDone; replyCount++ {
+		client.advanceClock(maxRetryDelay)
+		for _, message := range client.takeMessages(wire.KindAccept, string(allMembers[replyCount%len(allMembers)])) {
+			message.reply.(*wire.AcceptReply).Status = wire.StatusNoSpace
+			message.done(nil)
+		}
+	}
+	require.ErrorIs(t, write.err, wire.ErrNoSpace)
 }

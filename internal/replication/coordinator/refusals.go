@@ -12,6 +12,7 @@ import (
 // It reports whether there were any. The caller then ends the term, so that the other submissions get new batches.
 func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
 	const maxRefusalCount = cluster.MemberCount - cluster.WriteQuorum
+	t.awaitsRefusals = false
 	if t.errors.FindFailed(nil) == 0 {
 		return false
 	}
@@ -24,7 +25,11 @@ func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
 				continue
 			case superseded&^acceptors != 0 && s.Operation.IsExpiry():
 				c.failSubmission(s, fmt.Errorf("%w: the retention may have changed since the prune was computed", wire.ErrUnavailable))
-			case (full&^acceptors).Count() > maxRefusalCount && !s.Operation.MayUseWholeReserve() && c.isRefusalFinal(s, entry):
+			case (full&^acceptors).Count() > maxRefusalCount && !s.Operation.MayUseWholeReserve():
+				if !c.isRefusalFinal(t, s, entry) {
+					t.awaitsRefusals = t.getAcceptors(t.decided.Version+1) == 0
+					continue
+				}
 				c.failSubmission(s, fmt.Errorf("%w: the change does not fit on %d of the allocation's %d nodes; "+
 					"delete fewer files at once, and lower the retention", wire.ErrNoSpace, full.Count(), cluster.MemberCount))
 			default:
@@ -37,8 +42,11 @@ func (c *Coordinator) failRefusedSubmissions(t *term) (hasFailed bool) {
 }
 
 // refusalTimeout bounds the wait for the other members' refusals, without which the outcome is unknown.
+// It does not apply while no member has accepted the batch, and a responsive one is evaluating it.
 const refusalTimeout = 500 * time.Millisecond
 
-func (c *Coordinator) isRefusalFinal(s *Submission, entry *chainEntry) bool {
-	return !s.MayBeApplied() || c.now >= entry.createdAt+refusalTimeout
+func (c *Coordinator) isRefusalFinal(t *term, s *Submission, entry *chainEntry) bool {
+	busy := cluster.AllSlots &^ (c.getIdleMembers() | getGroupHealth(c.env.Transport, t.group).getUnresponsive())
+	expectsRefusal := busy != 0 && t.getAcceptors(t.decided.Version+1) == 0
+	return !s.MayBeApplied() || (c.now >= entry.createdAt+refusalTimeout && !expectsRefusal)
 }

@@ -29,7 +29,9 @@ func (c *Coordinator) sendAccepts(t *term, health groupHealth) {
 			continue
 		}
 		if m.failed {
-			if m.callCount > 0 || len(t.chain) == 0 || !c.waitUntil(m.retryAt) {
+			// The first repetition may omit the fragments that the member has refused.
+			isRefusedAgain := t.awaitsRefusals && m.retryDelay > minRetryDelay
+			if m.callCount > 0 || len(t.chain) == 0 || isRefusedAgain || !c.waitUntil(m.retryAt) {
 				continue
 			}
 			m.failed, m.sent, m.certificateSent = false, m.accepted, m.certified

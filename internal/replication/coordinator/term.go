@@ -27,6 +27,8 @@ type term struct {
 	lowSpace cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
 	isBacklogged bool
+	// awaitsRefusals stops the repetition of failed Accepts, because a pending one would keep a refused write's outcome unknown.
+	awaitsRefusals bool
 
 	// chain holds the undecided batches, after those decided ones that a member may still need.
 	chain []*chainEntry
