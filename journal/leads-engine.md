@@ -37,7 +37,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | With 4 members lost, a path with an undecided write is unreadable | No fix possible: 6 members cannot tell whether it was acknowledged. A page that reports the allocation's version depends on every path | Read |
 | An unreadable tentative fragment blocks a recovery with three joining members | Kept on purpose: counting it as lost rolls back an acknowledged write | Ran `TestReadErrorsDoNotRollBackAnAcknowledgedWrite` |
 | A forwarded write waits on a silent connection while probes succeed | Already fixed | Ran `TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds` |
-| Calls fail after silent connection drops, although new connections work | Open: 5 s for small calls, and 15 s for transfers. An earlier redial would also abandon the connections to busy nodes; it was not built | Ran `TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout` |
+| Calls fail after silent connection drops, although new connections work | [Shortened, but open](bug-silent-connections.md) | Ran `TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout` |
 | A download waits 30 s for hung nodes | [Already fixed](bug-fixed-timeouts.md): 4 s without progress | Read |
 | A large prefix operation outlasts the timeout | [Already fixed](bug-fixed-timeouts.md): it gets 10 s more | Read |
 | Conditional copies exceed the limits of an operation | [Already fixed](bug-writes-beside-impaired-members.md) | Ran `TestCopiesAddNoRedundantConditions` |

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // monitor enforces the timeouts of many connections with one timer. Its goroutine exists
@@ -99,10 +101,25 @@ func (c *clientConnection) checkProgress(now, interval time.Duration) bool {
 		c.sendPingLocked()
 	}
 	if c.health.silence >= c.callTimeout/2 {
-		go c.fail(fmt.Errorf("%w: nothing received for %v", ErrTimeout, c.callTimeout/2))
+		// On a saturated link, the silence of one connection says nothing about the others.
+		affectsOthers := c.class == wire.ClassForeground && !isDialing && c.peer.pool.getSilenceLimit(now) == minSilence
+		go c.failAfterSilence(affectsOthers)
 		return false
 	}
 	return true
+}
+
+// failAfterSilence fails the connection. If affectsOthers is set, it also closes the peer's idle and stalled ones:
+// whatever has dropped this one has probably dropped those, and each would need its own, longer timeout.
+func (c *clientConnection) failAfterSilence(affectsOthers bool) {
+	cause := fmt.Errorf("%w: nothing received for %v", ErrTimeout, c.callTimeout/2)
+	for _, other := range c.peer.listConnections() {
+		if affectsOthers && other.class != wire.ClassForeground && (other.health.isStalled.Load() || countPendingCalls(other) == 0) {
+			c.peer.detachConnection(other, nil)
+			other.close(c.peer.wrapError(cause))
+		}
+	}
+	c.fail(cause)
 }
 
 // expireCalls requires c.mutex.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // droppingWriter discards its input once isDropping is set, like a firewall that has lost the state of a connection.
@@ -22,27 +24,47 @@ func (w *droppingWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-func TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, serveEcho)
+func (f *fixture) startCallInClass(class wire.TrafficClass) <-chan error {
+	result := make(chan error, 1)
+	f.pool.Call("server", class, &testMessage{}, &testMessage{}, func(err error) { result <- err })
+	return result
+}
+
+// openDroppingConnection leaves the pool with a connection of class that carries no further request.
+func (f *fixture) openDroppingConnection(class wire.TrafficClass) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	defer listener.Close()
 	serverAddress := f.address.Swap(new(listener.Addr().String()))
-	firstResult := f.startCall(&testMessage{}, &testMessage{})
+	defer f.address.Store(serverAddress)
+	result := f.startCallInClass(class)
 	clientSocket, err := listener.Accept()
-	require.NoError(t, err)
-	defer clientSocket.Close()
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { clientSocket.Close() })
 	serverSocket, err := net.Dial("tcp", *serverAddress)
-	require.NoError(t, err)
-	defer serverSocket.Close()
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { serverSocket.Close() })
 	requests := &droppingWriter{Writer: serverSocket}
 	go func() { _, _ = io.Copy(requests, clientSocket) }()
 	go func() { _, _ = io.Copy(clientSocket, serverSocket) }()
-	require.NoError(t, receiveValue(t, firstResult))
-
-	f.address.Store(serverAddress)
+	require.NoError(f.t, receiveValue(f.t, result))
 	requests.isDropping.Store(true)
+}
+
+func TestSilentForegroundConnectionClosesIdleOnes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, serveEcho)
+	f.openDroppingConnection(wire.ClassBulk)
+	f.openDroppingConnection(wire.ClassForeground)
+	require.Error(t, f.callServer(nil))
+	f.waitForHealth(wire.HealthUp)
+	require.NoError(t, receiveValue(t, f.startCallInClass(wire.ClassBulk)))
+}
+
+func TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, serveEcho)
+	f.openDroppingConnection(wire.ClassForeground)
 	require.ErrorIs(t, f.callServer(nil), ErrTimeout, "if the call ends sooner, the bug is fixed")
 	t.Skip("known bug: calls wait for 5 s on a connection that drops packets, and then fail, although a new connection would work")
 }
