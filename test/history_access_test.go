@@ -43,6 +43,8 @@ func TestGrantReachesOnlyTheVersionsSinceItWasGiven(t *testing.T) {
 	require.Contains(t, log, "put script")
 	require.NotContains(t, log, "contract")
 
+	requireTimeForReadKey(t, c)
+
 	past := u.allocation.AtVersion(earlier.Version)
 	calls := map[string]func() error{
 		"get":  func() error { _, _, err := past.Get(t.Context(), "contract"); return err },
@@ -111,4 +113,17 @@ func TestUserWritesBesidePruning(t *testing.T) {
 		})
 	}
 	require.NoError(t, writers.Wait())
+}
+
+func requireTimeForReadKey(t *testing.T, c *clustertest.Cluster) {
+	configPath := t.TempDir() + "/reader.toml"
+	c.MustRun("key", "create", "reader", "--read=film", "--output", configPath)
+	config, err := client.LoadConfig(configPath)
+	require.NoError(t, err)
+	reader, err := client.Open(t.Context(), config)
+	require.NoError(t, err)
+	defer reader.Close()
+	now, err := reader.Allocation("film").GetTime(t.Context())
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), now, time.Minute)
 }
