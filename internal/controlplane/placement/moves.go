@@ -137,7 +137,14 @@ func (p *Planner) getFairLoad() float64 {
 	for _, n := range p.nodesByID {
 		slotCount += n.allocationCount
 	}
-	return float64(slotCount) / float64(len(p.nodes))
+	// A node that is down and has lost its slots takes no share.
+	totalWeight := 0.0
+	for _, n := range p.nodes {
+		if n.Up || n.allocationCount > 0 {
+			totalWeight += n.weight
+		}
+	}
+	return float64(slotCount) / totalWeight
 }
 
 // getLoad returns the allocations per unit of weight that the node would have with addedCount more.
