@@ -11,6 +11,9 @@ large one joined, so its group stayed at nine fragments.
 both fragments and space hands its slot to a node with space, if six other members are complete. The handover waits until the successor has every fragment,
 and the predecessor keeps its own until all ten members are complete.
 
+**Failed attempt.** The first version chose its target as a drain does. An independent test, by a model, saw it give a rack a fifth member, so that the loss of
+that rack made every file unreadable. The move now never worsens the spread (`TestStalledMemberKeepsItsSlotIfEachSpareWorsensTheSpread`).
+
 **Tests.** `TestNewAllocationsAvoidNodesWhileTheyAreFull`, `TestRebuildLeavesANodeThatIsTooSmall`, `TestSlotMovesOnlyIfItsMemberLacksBothFragmentsAndSpace`,
 `TestStalledMemberHandsOverOnlyToACompleteSuccessor`.
 

@@ -31,7 +31,20 @@ func (p *Planner) RestrictTargets(excluded, lowOnSpace map[cluster.NodeID]bool) 
 
 // PlanDrain is PlanReplacement for a member that still works.
 func (p *Planner) PlanDrain(id cluster.GroupID, slot cluster.Slot) (cluster.NodeID, bool) {
-	if !slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.isLowOnSpace && p.groups[id].canAdd(n) }) {
+	return p.planMove(id, slot, cluster.MemberCount)
+}
+
+// PlanMoveForSpace is PlanDrain for a move that no operator requested, which must not worsen the spread over failure domains.
+func (p *Planner) PlanMoveForSpace(id cluster.GroupID, slot cluster.Slot) (cluster.NodeID, bool) {
+	g := p.groups[id]
+	return p.planMove(id, slot, g.countInDomain(g.members[slot], slot))
+}
+
+// planMove needs a node with free space, whose failure domain has at most maxDomainCount other members.
+func (p *Planner) planMove(id cluster.GroupID, slot cluster.Slot, maxDomainCount int) (cluster.NodeID, bool) {
+	g := p.groups[id]
+	isTarget := func(n *node) bool { return !n.isLowOnSpace && g.canAdd(n) && g.countInDomain(n, slot) <= maxDomainCount }
+	if !slices.ContainsFunc(p.nodes, isTarget) {
 		return 0, false
 	}
 	return p.PlanReplacement(id, slot)

@@ -32,7 +32,7 @@ func (s *membershipStep) startCopyOfStalledMember(group *cluster.Group, evidence
 		return
 	}
 	for slot := range evidence.findStalledMembers().All() {
-		if target, isFound := s.getPlanner().PlanDrain(group.ID, slot); isFound {
+		if target, isFound := s.getPlanner().PlanMoveForSpace(group.ID, slot); isFound {
 			s.startCopy(group, cluster.SlotHolder{Node: target, Slot: slot})
 			return
 		}

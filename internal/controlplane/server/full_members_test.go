@@ -36,3 +36,14 @@ func TestStalledMemberHandsOverOnlyToACompleteSuccessor(t *testing.T) {
 		require.Equal(t, missingCount == 0, step.updated[1] != nil && step.updated[1].IsHandingOver())
 	}
 }
+
+func TestStalledMemberKeepsItsSlotIfEachSpareWorsensTheSpread(t *testing.T) {
+	step, evidence := newStep()
+	evidence.lowOnSpace.Add(3)
+	evidence.members[3].MissingFragments = 1
+	step.view.nodes[4].FailureDomain = "rack-2"
+	step.plan()
+	require.Empty(t, step.updated)
+	step.view.nodes[13].FailureDomain = "rack-2"
+	require.Equal(t, cluster.SlotHolder{Node: 13, Slot: 3}, step.planGroup().Incoming)
+}
