@@ -152,10 +152,10 @@ func TestConfirmationWithoutAQuorumFailsInTime(t *testing.T) {
 // A holder of the first blob answers, and then dies while the second blob is rebuilt.
 func TestConfirmationChecksAgainAfterARebuild(t *testing.T) {
 	f := newStagingFixture(t)
-	first, second := f.client.StageBlob([]byte("first"), lastSeven), f.client.StageBlob([]byte("second"), 0b111111)
+	first, second := f.client.StageBlob([]byte("first"), lastEight), f.client.StageBlob([]byte("second"), 0b111111)
 	f.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
 		if request.GetKind() == wire.KindStage {
-			f.KillNodes(10)
+			f.KillNodes(9, 10)
 		}
 		return false
 	}
@@ -188,20 +188,21 @@ func TestMemberRefusesACheckOfAnOlderEpoch(t *testing.T) {
 // A holder of the first page is replaced while the second page is checked.
 func TestConfirmationCountsOneEpoch(t *testing.T) {
 	f := newStagingFixture(t)
-	blobs := []history.Blob{f.client.StageBlob([]byte("first"), lastSeven)}
+	blobs := []history.Blob{f.client.StageBlob([]byte("first"), lastEight)}
 	for complete := f.client.StageBlob([]byte("second"), cluster.AllSlots); len(blobs) < 2000; {
 		blobs = append(blobs, complete)
 	}
 	clear(f.RequestCounts)
 	f.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, _ wire.Request) bool {
 		if f.RequestCounts[wire.KindCheckStripes] == cluster.MemberCount+1 && f.Group.Epoch == 1 {
+			f.ReplaceMember(8, 9, memstore.New(memstore.SyncManual))
 			f.ReplaceMember(9, 10, memstore.New(memstore.SyncManual))
 		}
 		return false
 	}
 	epoch, err := f.confirmStaged(blobs...)
 	require.NoError(t, err)
-	require.Equal(t, cluster.Epoch(2), epoch)
+	require.Equal(t, cluster.Epoch(3), epoch)
 	require.GreaterOrEqual(t, f.countHolders(blobs[0]), cluster.WriteQuorum)
 }
 

@@ -21,13 +21,13 @@ const (
 func (r *Replica) appendHeader(t *transaction) {
 	promised := r.header.Promised
 	mayOmit := len(t.mutations) == 0 && r.store.GetSpaceLevel() == kv.SpaceExhausted
-	if r.promiseBound.IsBelow(promised) {
+	if mayOmit && r.promiseBound.IsBelow(promised) && promised.Counter < maxBoundedCounter {
 		r.promiseBound = promised
-		if mayOmit && promised.Counter < maxBoundedCounter {
-			r.promiseBound.Counter += promiseBoundMargin
-		}
+		r.promiseBound.Counter += promiseBoundMargin
 	}
-	r.header.Promised = r.promiseBound
+	if promised.IsBelow(r.promiseBound) {
+		r.header.Promised = r.promiseBound
+	}
 	encoded := codec.Encode(&r.header)
 	r.header.Promised = promised
 	if !mayOmit || !bytes.Equal(encoded, r.store.Get(r.headerKey)) {

@@ -68,7 +68,7 @@ type Replica struct {
 	joinEpoch  cluster.Epoch
 	machine    *history.Machine
 	header     Header
-	// promiseBound is the promise in the stored header. See appendHeader.
+	// promiseBound replaces a lower promise in the stored header. See appendHeader.
 	promiseBound cluster.Ballot
 	// tail holds the tentative batches. Each one's writes overlay those of the one before.
 	tail         []tailEntry
@@ -104,7 +104,6 @@ func newReplica(store kv.Store, allocation cluster.AllocationID, slot cluster.Sl
 func (r *Replica) loadHeader() {
 	if value := r.store.Get(r.headerKey); value != nil {
 		decodeStored(value, &r.header)
-		r.promiseBound = r.header.Promised
 	}
 }
 
