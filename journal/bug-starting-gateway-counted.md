@@ -9,8 +9,9 @@ Found by an independent test, by a model (`status_counts_starting_gateway_as_ser
 **Cause.** A gateway sends heartbeats before it has loaded the keys and names, and opens its port afterwards.
 
 **Fix.** It adds its report to the heartbeats only once the port is open, and the status counts it from that report. The leader holds a heartbeat without a report for only 50 ms.
+A stopping gateway had the same fault while it finished its transfers, and now withdraws its report when it closes the port.
 
-**Test.** `TestGatewayServesOnlyFromItsFirstReport`.
+**Test.** `TestGatewayServesOnlyFromItsFirstReport`, `TestS3/stopping-gateway`.
 
 **Cost.** A gateway counts up to 1 s late if a probe of its first report hangs.
 

@@ -48,7 +48,7 @@ func TestS3(t *testing.T) {
 		{"kept-attributes", testEditOmitsTheOldChecksum}, {"upload-order", testUploadsAreListedByCreationTime},
 		{"absent-source", testStreamedCopyOfAnAbsentSource}, {"late-deletion", testWriteCountsFromItsArrival},
 		{"abandoned-lookup", testWriteAbandonedDuringLookup}, {"dropped-key", testBodyIsReadWithoutACachedKey},
-		{"defective-s3fs", testDefectiveS3fsMayOnlyRead},
+		{"defective-s3fs", testDefectiveS3fsMayOnlyRead}, {"stopping-gateway", testStoppingGatewayIsNotCounted},
 		{"equal-uploads", testEqualUploadsDoNotConflict}, {"colliding-writes", testEqualMD5HidesNoConflict},
 		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},

@@ -84,12 +84,15 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	}
 	config.Logger.Info("gateway is serving", "s3_address", listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
 	config.Monitor.SetSource(s3Handler.metrics)
-	// The status counts the gateway as serving from its first report.
+	// The status counts the gateway as serving while its heartbeats have a report, which is while the port is open.
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup
 	defer reports.Wait()
 	defer stopReports()
-	reports.Go(func() { runReports(reportContext, s3Handler.control, s3Handler.engine, s3Handler.metrics.certificate) })
+	reports.Go(func() {
+		runReports(reportContext, s3Handler.control, s3Handler.engine, s3Handler.metrics.certificate)
+		time.AfterFunc(config.ShutdownDelay, func() { s3Handler.control.SetGatewayReport(nil) })
+	})
 	return http1.Serve(ctx, listener, server)
 }
 

@@ -51,7 +51,7 @@ func (b *statusBuilder) summarizeGateways() {
 		default:
 			b.addFindings(api.Finding{
 				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
-				Description: "is down, is starting, or does not reach the controllers",
+				Description: "is down, is starting or stopping, or does not reach the controllers",
 				NextStep:    "start it, or read its log; if you no longer use it, run `ostraka gateways remove " + gateway.Name + "`",
 			})
 			continue
