@@ -247,3 +247,17 @@ func TestTwoForcedRecoveriesOfOneBackupIssueDifferentGroupIDs(t *testing.T) {
 	}
 	require.NotEqual(t, forceAndCreate(nodes), forceAndCreate(nil))
 }
+
+func TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty(t *testing.T) {
+	s, group := newState(), &cluster.Group{ID: 1}
+	for slot := range group.Members {
+		group.Members[slot].Node = cluster.NodeID(slot + 1)
+	}
+	s.applyGroup(group)
+	checkVote := func() error {
+		return newTransaction(s, nil).checkVoteIsDispensable(cluster.Node{ID: 1}, func(cluster.NodeID) bool { return false })
+	}
+	require.NoError(t, checkVote())
+	s.header.IsIncomplete = true
+	require.ErrorIs(t, checkVote(), api.ErrUnavailable)
+}

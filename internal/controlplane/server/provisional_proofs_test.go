@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func TestOldDiskThatRegistersInAForcedRecoveryDoesNotVote(t *testing.T) {
@@ -80,4 +82,26 @@ func TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery(t *testing.T) {
 	s.header.Recovery.IsActive = true
 	require.NoError(t, s.checkVerified())
 	require.ErrorIs(t, newTransaction(s, nil).checkDiskCanBeJudged(cluster.MemberCount+1), errRecovering)
+}
+
+func TestIncompleteStateAdmitsOnlyFourEmptyDisksWithoutAGroup(t *testing.T) {
+	s := newState()
+	s.header.FormatVersion, s.header.ClusterVersion = formatVersion, wire.MinVersion
+	register := func(id cluster.NodeID, incarnation uint64) (err error) {
+		node := cluster.Node{ID: id, Build: wire.GetBuild()}
+		proof := api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: incarnation}}
+		applyTransaction(t, s, func(pending *transaction) {
+			_, err = pending.startIncarnation(node, proof, nil)
+			pending.putHeader()
+		})
+		return err
+	}
+	for id := range cluster.NodeID(maxReplacedCount + 1) {
+		require.NoError(t, register(id+1, 1))
+	}
+	s.header.IsIncomplete = true
+	for id := range cluster.NodeID(maxReplacedCount) {
+		require.NoError(t, register(id+1, 3))
+	}
+	require.ErrorIs(t, register(maxReplacedCount+1, 3), api.ErrUnavailable)
 }

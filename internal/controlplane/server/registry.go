@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"regexp"
@@ -138,7 +139,7 @@ func (t *transaction) startIncarnation(
 		if err := t.checkGroupsAreConfirmed(node.ID); err != nil {
 			return false, err
 		}
-		if err := t.checkVoteIsDispensable(node, isRunning); err != nil {
+		if err := cmp.Or(t.checkVoteIsDispensable(node, isRunning), t.checkUnknownGroupKeepsVoters(node)); err != nil {
 			return false, err
 		}
 		t.raiseJoinEpochs(node.ID)
@@ -160,7 +161,8 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node, isRunning func(c
 		nonVoting := t.getNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
 		isLossAccepted := nonVoting.Count() > maxReplacedCount
-		if !isMember || nonVoting.Has(slot) || isLossAccepted || !t.hasAllocations(group.ID) {
+		isKnownEmpty := !t.header.IsIncomplete && !t.hasAllocations(group.ID)
+		if !isMember || nonVoting.Has(slot) || isLossAccepted || isKnownEmpty {
 			continue
 		}
 		voterCount := 0
