@@ -26,3 +26,11 @@ after the member was full (`node_rebuild_for_prune_exhausts_reserve`): rebuildin
 **Failed attempt.** Below half of the reserve, the member rebuilt only files whose prune frees as much. The script still failed, because the files did not fit and the history used the rest. It was not kept.
 
 Pruning a version that the member never had would end this case, and lower no file's redundancy. But the current file would then not be on all ten members, as promised. Keeping single versions behind the horizon needs a new format.
+
+## Gaps that a test of the fix found
+
+A further independent test, by a model, showed two. Both are open, and draining or enlarging the node ends both.
+
+- A save to one of the deleted paths stops the prune again (`node_saving_deleted_path_blocks_prune_past_full_member`). The member lacks that current file, so this is the case above.
+- If the metadata of later files does not fit, the passed member keeps its pruned fragments, while the others free theirs (`TestKnownBugPassedMemberKeepsPrunedFragments`).
+  It would have to delete fragments before it has stored and checked the snapshot. That was not tried, because a truncated snapshot would then destroy data.

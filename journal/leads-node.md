@@ -61,11 +61,11 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 
 ## Handovers and reports
 
-These were not tried. Each is a documented wait or a late report, and destroys nothing.
+Only the first was tried. Each is a documented wait or a late report, and destroys nothing.
 
 | Case | State |
 |---|---|
-| A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot |
+| A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot (`TestKnownBugStoppedMemberNeedsTheControllersToResume`) |
 | The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open, never observed |
 | A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, never observed |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |

@@ -78,3 +78,14 @@ func TestFullMemberKeepsItsStateIfALaterPageDoesNotFit(t *testing.T) {
 	f.fillMembers(kv.SpaceAvailable)
 	f.RequireConverged(time.Minute)
 }
+
+func TestKnownBugPassedMemberKeepsPrunedFragments(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.putLargeRecords("deleted/", 4)
+	f.Nodes[fullNode].Store.SetSpaceLevel(kv.SpaceExhausted)
+	f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
+	f.putLargeRecords("later/", 3)
+	f.requireFragmentCount(5*time.Minute, 3)
+	require.Equal(t, 4, f.countKeys(fullNode, kv.SpaceFragment), "the bug no longer shows: remove the known issue")
+	t.Skip("known bug: a full member frees no pruned fragment while the metadata of later files does not fit")
+}
