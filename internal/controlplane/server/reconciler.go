@@ -102,6 +102,8 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	if step.hasChosenNode() {
 		step.unfit = r.findUnfitNodes(ctx, view)
 		maps.Copy(step.unfit.lowOnSpace, overfilled)
+		// Like a full node, an unreachable one gets only a vacant slot that no other can take.
+		maps.Copy(step.unfit.lowOnSpace, r.listUnreachableNodes())
 		step.plan()
 	}
 	if len(step.updated) == 0 {

@@ -21,7 +21,7 @@ type transaction struct {
 	byteCount int
 	// planner is nil until it is needed, and again after a node changes.
 	planner *placement.Planner
-	// fullNodes are those that new allocations avoid.
+	// fullNodes are those that new allocations avoid. They include unreachable nodes.
 	fullNodes map[cluster.NodeID]bool
 
 	names       overlay[string, nameRecord]

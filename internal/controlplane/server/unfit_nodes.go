@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,28 @@ func (c *controller) findUnfitNodes(ctx context.Context, view *topology) unfitNo
 		}
 	}
 	return c.reports.collectReports(ctx, requests).listUnfitNodes()
+}
+
+// listUnreachableNodes returns the nodes that no gateway reaches. If those are most nodes, the gateways are at fault, and it returns none.
+func (c *controller) listUnreachableNodes() map[cluster.NodeID]bool {
+	probes := newReachability(nil, &round{}, c.getGatewayReports(readState(c.mirror, (*state).listGateways)))
+	unreachable := map[cluster.NodeID]bool{}
+	for id := range probes.failures {
+		if probes.isCutOffFromGateways(id) {
+			unreachable[id] = true
+		}
+	}
+	if 2*len(unreachable) > readState(c.mirror, func(s *state) int { return len(s.nodes) }) {
+		return nil
+	}
+	return unreachable
+}
+
+// listAvoidedNodes returns the running nodes on which a new allocation could not store a file.
+func (c *controller) listAvoidedNodes() map[cluster.NodeID]bool {
+	avoided := c.overview.listFullNodes()
+	maps.Copy(avoided, c.listUnreachableNodes())
+	return avoided
 }
 
 // updateOverfilledNodes returns the nodes that a copy has filled within replaceAfter, and since their last start.

@@ -1,0 +1,15 @@
+# New allocations and replacements got unreachable nodes
+
+Found by an independent test of the status, by a model ([its report](independent-test-health.md)).
+
+**Symptom.** A node with a wrong `--advertise` address got slots although other nodes were free, so those groups had nine working members.
+
+**Cause.** Placement knew only the heartbeats, which show that a node reaches the controllers.
+
+**Fix.** A node that no gateway reaches ranks like [a full one](bug-placement-on-full-nodes.md), unless that holds for most nodes.
+
+**Test.** `TestAllocationsAndReplacementsAvoidNodesThatNoGatewayReaches`.
+
+**Cost.** A drain starts no copy to such a node.
+
+**Limit.** Without a gateway, nothing probes a node until it has a slot. The status then reports it.
