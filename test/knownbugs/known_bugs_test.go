@@ -3,6 +3,7 @@ package knownbugs
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +29,9 @@ const (
 var (
 	bugLinePattern    = regexp.MustCompile(`(?m)^BUG: (.*)`)
 	scriptLinkPattern = regexp.MustCompile(`\(test/knownbugs/(testdata/\w+\.py)\)`)
+
+	testDeclarationPattern = regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+	testLinkPattern        = regexp.MustCompile(`\]\((\S+ "TestKnownBug\w+")\)`)
 )
 
 func listScripts(t *testing.T) []string {
@@ -44,6 +48,29 @@ func TestReadmeLinksEachScriptOnce(t *testing.T) {
 		linked = append(linked, match[1])
 	}
 	require.ElementsMatch(t, listScripts(t), linked)
+}
+
+func TestReadmeLinksEachPackageTestOnce(t *testing.T) {
+	repository := os.DirFS(repositoryRoot)
+	var declared, linked []string
+	for _, directory := range []string{"client", "cmd", "internal"} {
+		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			source, err := fs.ReadFile(repository, path)
+			for _, match := range testDeclarationPattern.FindAllSubmatch(source, -1) {
+				declared = append(declared, fmt.Sprintf("%s %q", path, match[1]))
+			}
+			return err
+		}))
+	}
+	readme, err := fs.ReadFile(repository, "README.md")
+	require.NoError(t, err)
+	for _, match := range testLinkPattern.FindAllStringSubmatch(string(readme), -1) {
+		linked = append(linked, match[1])
+	}
+	require.ElementsMatch(t, declared, linked)
 }
 
 // Some bugs are races, and some scripts need root or a tool. So a bug that does not show is a skip, unless the mode is strict.
