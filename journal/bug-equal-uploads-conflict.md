@@ -12,7 +12,10 @@ Found by an independent test of the S3 gateway, by a model (`s3_equal_multipart_
 the file has the compared version. `s3-completion` then lists the digests of both requests, so either can be repeated. The
 [first attempt](bug-s3-copies-and-completions.md) lacked the comparison of bytes and the second digest; the three scripts that broke it pass.
 
+**Follow-up.** In an independent test, by a model, 3 of 50 concurrent equal completions conflicted, and 2 repetitions got 500. The attempts were limited to 32, and a repetition
+confirmed a version that the next equal completion had replaced. Both now continue while equal completions precede them.
+
 **Test.** `TestS3/equal-uploads`, `TestS3/equal-md5`.
 
-**Cost.** The second completion reads both contents, unless they have the same extents. A file keeps 32 digests, and a completion gives up after 32 equal ones have preceded it
-during its comparisons. A gateway of the earlier release answers `NoSuchUpload` to a repetition if the file has several digests.
+**Cost.** The second completion reads both contents, unless they have the same extents. It compares again for each equal one that precedes it meanwhile.
+A file keeps the last 128 digests. A gateway of the earlier release answers `NoSuchUpload` to a repetition if the file has several digests.

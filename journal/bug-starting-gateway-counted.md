@@ -13,6 +13,6 @@ A stopping gateway had the same fault while it finished its transfers, and now w
 
 **Test.** `TestGatewayServesOnlyFromItsFirstReport`, `TestS3/stopping-gateway`.
 
-**Cost.** A gateway counts up to 1 s late if a probe of its first report hangs.
+**Cost.** A gateway counts one heartbeat after it has opened its port. While it starts or stops, it sends heartbeats more often.
 
 **Limits.** The start still takes those seconds, because controllers with an incomplete catalog refuse to list it.

@@ -17,8 +17,8 @@ const (
 	// CompletionAttribute lists the digests of the S3 requests that completed a file, newest first and separated by spaces.
 	// It differs for each upload, so the members take no two such files for equal.
 	CompletionAttribute = "s3-completion"
-	// maxEqualCompletionCount bounds those digests, and the attempts of a completion that equal ones keep preceding.
-	maxEqualCompletionCount = 32
+	// maxEqualCompletionCount bounds those digests, which every read of the file returns.
+	maxEqualCompletionCount = 128
 )
 
 // CommitCompletion commits a ChangeCompleteUpload without a condition. An overlapping write is no conflict if it has stored equal bytes.
@@ -38,7 +38,8 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 	if !errors.Is(conflict, ErrConcurrentWrite) {
 		return result, conflict
 	}
-	for range maxEqualCompletionCount {
+	// Each further attempt follows the success of another write with equal content.
+	for {
 		pair, err := c.findFileWithUploadETag(ctx, &completion)
 		if err != nil {
 			return history.Result{}, err

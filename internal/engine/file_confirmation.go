@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -12,10 +13,15 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
+// ErrFileReplaced is the error of ConfirmFile for a path that no longer has the version.
+var ErrFileReplaced = fmt.Errorf("%w: an earlier request stored the file, but it was replaced or deleted", ErrOutcomeUnknown)
+
 // ConfirmFile brings the file that an earlier request stored at path with version to a write quorum, so that a repetition
 // of that request may be acknowledged. Every error is ErrOutcomeUnknown, because the write is applied but may not be durable.
 func (c Call) ConfirmFile(ctx context.Context, path string, version uint64) error {
-	if err := c.confirmExtents(ctx, path, version); err != nil {
+	if err := c.confirmExtents(ctx, path, version); errors.Is(err, ErrFileReplaced) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: an earlier request stored the file, but its content is not confirmed: %s", ErrOutcomeUnknown, err.Error())
 	}
 	return nil
@@ -28,7 +34,7 @@ func (c Call) confirmExtents(ctx context.Context, path string, version uint64) e
 	}
 	file := result.Answer.File
 	if file == nil || file.Version != version {
-		return fmt.Errorf("the file of version %d was replaced or deleted", version)
+		return ErrFileReplaced
 	}
 	now := c.engine.env.Clock.GetElapsed()
 	request := coordinator.ConfirmationRequest{

@@ -16,21 +16,26 @@ import (
 
 func testEqualUploadsDoNotConflict(f *fixture) {
 	var input s3.CompleteMultipartUploadInput
-	content := makeData(1 << 20)
+	content := makeData(300 << 10)
 	createUpload := func(owner string) *testUpload {
 		upload := f.createUpload("file", s3.CreateMultipartUploadInput{Metadata: map[string]string{"owner": owner}})
 		upload.appendPart(f, content)
 		return upload
 	}
-	equalUploads := []*testUpload{createUpload("a"), createUpload("a"), createUpload("a"), createUpload("a")}
+	var equalUploads []*testUpload
+	for range 50 {
+		equalUploads = append(equalUploads, createUpload("a"))
+	}
 	otherUpload := createUpload("b")
-	// The second pass repeats each completion, as after a lost response.
+	// Each completion is repeated, as after a lost response, both during the others and after them.
 	for range 2 {
 		var completions sync.WaitGroup
 		for _, upload := range equalUploads {
 			completions.Go(func() {
-				_, err := upload.complete(input, upload.parts...)
-				assert.NoError(f, err)
+				for range 2 {
+					_, err := upload.complete(input, upload.parts...)
+					assert.NoError(f, err)
+				}
 			})
 		}
 		completions.Wait()

@@ -78,12 +78,15 @@ func (h *handler) completeMultipartUpload(r *request) error {
 		return err
 	})
 	// A condition is evaluated before the upload is looked up, so a retry that races the first request can fail either way.
-	if errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed) {
+	for mayBeRetry := errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed); mayBeRetry; {
+		mayBeRetry = false
 		switch info, statError := r.allocation.Stat(r.ctx, r.key); {
 		case statError == nil && slices.Contains(strings.Fields(info.Attributes[completionAttribute]), attributes[completionAttribute]):
 			// The first request may have ended before enough members held the file.
 			etag, attributes = info.ETag, info.Attributes
 			err = (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, info.Version)
+			// The file of an equal completion lists this request too.
+			mayBeRetry = errors.Is(err, engine.ErrFileReplaced)
 		case statError != nil && !errors.Is(statError, client.ErrNotFound):
 			err = statError
 		}

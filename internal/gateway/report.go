@@ -18,6 +18,13 @@ func runReports(ctx context.Context, controlClient *api.Client, store *engine.En
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	schedule, report := probeSchedule{}, &api.GatewayReport{}
+	publishReport := func() {
+		if certificate != nil {
+			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
+		}
+		controlClient.SetGatewayReport(report)
+	}
+	publishReport() // The gateway already serves, and a probe may take reportInterval.
 	for {
 		nodes := controlClient.GetMap().Nodes
 		down := listDownNodes(nodes)
@@ -25,10 +32,7 @@ func runReports(ctx context.Context, controlClient *api.Client, store *engine.En
 		// The failures of nodes that are down are omitted, because they would outlast the start of such a node as findings.
 		report = &api.GatewayReport{Probes: slices.DeleteFunc(controlClient.ProbeNodes(store.GetNodePool(), targets, reportInterval),
 			func(probe api.Probe) bool { return probe.Error != "" && slices.Contains(down, probe.Node) })}
-		if certificate != nil {
-			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
-		}
-		controlClient.SetGatewayReport(report)
+		publishReport()
 		select {
 		case <-ctx.Done():
 			return
