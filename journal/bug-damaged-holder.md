@@ -21,7 +21,10 @@ A later review by a model found that three full or lagging members leave as few 
 
 **Tests.** `TestStripeWithSevenHoldersIsVerifiedWhileAllMembersAnswer`, `TestSharedStripeWithSevenHoldersIsVerified`, `TestStripeWithEightHoldersIsConfirmedInOneRound`.
 
-**Cost.** A confirmation waits for the eighth reply: 150 ms of virtual time in a test with a paused member that was not yet known to be slow. With three members down, a copy takes three more rounds, and reads up to 64 MiB on each member.
+**Cost.** A confirmation waits for the eighth reply: 150 ms of virtual time in a test with a paused member that was not yet known to be slow. With three members down, a copy takes three more rounds, and reads up to 1 MiB on each member.
 
-**Open.** Shared content beyond 256 stripes is not read, nor is that of a completion, a prefix restore or a larger batch while 7 members have all content (`TestKnownBugBulkConfirmationCountsUnreadDamage`).
+**Failed attempt.** A copy first verified up to 256 stripes. An independent test by a model (`node_copy_verification_starves_saves`) showed that 256 concurrent copies then delayed other saves by 9 to 17 s,
+on disks with 10 ms for each read. `TestCopyVerifiesAtMostFourStripes` covers the present limit.
+
+**Open.** Shared content beyond 4 stripes is not read, nor is that of a completion, a prefix restore or a larger batch while 7 members have all content (`TestKnownBugBulkConfirmationCountsUnreadDamage`).
 Reading terabytes would outlast the timeouts of clients, so these writes would never succeed with three members down. Their fragments were confirmed by an earlier write, and the scrub covers them.

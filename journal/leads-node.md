@@ -19,7 +19,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 
 | Case | State | Evidence |
 |---|---|---|
-| A damaged, unread fragment is one of 7 holders at a commit | [Fixed](bug-damaged-holder.md) for uploads, and for copies and restores of up to 384 MiB. Open for the rest | Ran `TestKnownBugBulkConfirmationCountsUnreadDamage` |
+| A damaged, unread fragment is one of 7 holders at a commit | [Fixed](bug-damaged-holder.md) for uploads, and for copies and restores of up to 6 MiB. Open for the rest | Ran `TestKnownBugBulkConfirmationCountsUnreadDamage` |
 | A prefix restore does not confirm a file that is overwritten meanwhile | Fixed earlier: it confirms its targets after the commit | Ran the simulator, which checks it |
 | The scrub reads through the page cache | [Fixed now](bug-scrub-reads-page-cache.md) | Ran |
 | A restart ends a scrub before its repairs | Fixed earlier | Ran `TestScrubAwaitsItsRepairsAfterARestart` |

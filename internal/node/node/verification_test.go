@@ -76,6 +76,23 @@ func TestSharedStripeWithSevenHoldersIsVerified(t *testing.T) {
 	client.RequireFragments(0, blob, []byte("content"))
 }
 
+func TestCopyVerifiesAtMostFourStripes(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	client := c.NewClient(c.CreateAllocation())
+	c.KillNodes(8, 9, 10)
+	blob := client.PutStaged("source", make([]byte, 4*erasure.StripeSize+1), 0b1111111)
+	var verifiedCount uint64
+	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+		if check, isCheck := request.(*wire.CheckStripes); isCheck && check.IsVerification() && to == 1 {
+			verifiedCount += check.CountItems()
+		}
+		return false
+	}
+	request := coordinator.ConfirmationRequest{Shared: []history.Extent{{Blob: blob, Length: blob.Size}}}
+	require.NoError(t, confirmContent(t, c, client, request))
+	require.EqualValues(t, 4, verifiedCount)
+}
+
 // A completion, the restore of a prefix and a large batch of copies are confirmed like this.
 func TestKnownBugBulkConfirmationCountsUnreadDamage(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)

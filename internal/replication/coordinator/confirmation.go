@@ -15,8 +15,8 @@ import (
 const (
 	// maxConfirmationPasses ends a confirmation whose members keep changing, or keep losing fragments.
 	maxConfirmationPasses = 8
-	// maxVerifiedSharedStripes bounds the reads for a write that transfers nothing. Clients do not wait minutes for a copy or a completion.
-	maxVerifiedSharedStripes = 256
+	// maxVerifiedSharedStripes bounds the reads for a write that transfers nothing. Tools send hundreds of copies at once.
+	maxVerifiedSharedStripes = 4
 )
 
 // ErrContentIncomplete means that a write quorum has answered, but too few members have all content up to
