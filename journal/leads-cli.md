@@ -8,6 +8,10 @@
 | `put -r` below a stored file | [Fixed now](bug-links-and-type-changes.md) | Ran |
 | The log of a pruned version has no error; `log PATH` omits rollbacks; `stat` omits uploads | [Fixed now](bug-omissions-of-log-and-stat.md) | Ran |
 | `get -r` replaces a save on a filesystem without an exchange | [Fixed now](bug-download-overwrote-save.md) where it has hard links | Ran with injected errors, not on NFS |
+| A randomized run stored a file again that was deleted in the allocation | That run's driver was not kept, so it is not traced. One such path is fixed now: a restored backup's file lost its Base, and then counted as new | Ran `TestWorkingCopyRecords/withdrawn` |
+| `--delete` keeps a file that the working copy had | The [rule for a recreated subdirectory](bug-restored-subdirectory.md) does that. The message now says so | Ran 562 random commands in 15 schedules against a model of the documented table. Two differed, both by a kept file in such a directory |
+| `get -r` with an unreadable local directory causes false conflicts later | Fixed now: its files counted as absent, and lost their Bases | Ran `TestFileInAnUnreadableDirectoryKeepsItsBase` |
+| `mv FILE DIRECTORY` without a slash, and `cp -r` after a type change, store both types | Unchanged, and now documented. S3 does the same, and no content is replaced | Read the code |
 | A program writes through a descriptor that it opened before `get -r` replaced the file | No fix: any atomic replacement leaves that descriptor on the old inode | Read the code |
 | A writer pauses in mid-save for a whole upload | No fix: the file really had that content. The next `put -r` stores the rest | Read the code |
 | `rm -r film/shots/$UNSET` deletes `shots` | No fix: the command receives the text of an intended deletion. `restore` undoes it | Read the code |

@@ -47,6 +47,7 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"moved-back":     checkOlderNestedSubdirectoryRevertsNothing,
 		"refetched":      checkBaseKeepsItsHistory,
 		"partial-type":   checkInterruptedTypeChangeIsCompleted,
+		"withdrawn":      checkBackupUndoesNoDeletion,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

@@ -51,6 +51,23 @@ func checkOlderNestedSubdirectoryRevertsNothing(p *copyPair) {
 	p.requireStored(expected)
 }
 
+func checkBackupUndoesNoDeletion(p *copyPair) {
+	backup := p.TempDir() + "/sub"
+	require.NoError(p, exec.Command("cp", "-Rp", p.first+"/sub", backup).Run())
+	time.Sleep(fileTimeResolution)
+	p.writeFile(p.first, "sub/c", "c1")
+	p.put(0, p.first)
+	p.get(0, p.second)
+	p.runCommand(0, "rm", p.remote+"/sub/c")
+	time.Sleep(fileTimeResolution)
+	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", backup, p.first+"/sub").Run()))
+	require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), os.Rename(backup, p.second+"/sub")))
+	for _, directory := range []string{p.first, p.first, p.second, p.second} {
+		p.put(exitConflict, directory)
+	}
+	p.requireStored(map[string]string{"a": "a0", "b": "b0"})
+}
+
 func checkBaseKeepsItsHistory(p *copyPair) {
 	writeSubdirectory := func(names ...string) {
 		time.Sleep(fileTimeResolution)

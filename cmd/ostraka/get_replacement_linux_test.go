@@ -13,11 +13,26 @@ import (
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
-func TestReadOnlyDirectoryIsReplaced(t *testing.T) {
-	// Permissions then bind root too. The thread stays locked, so it ends with the test.
+// dropCapabilities lets permissions bind root too. The thread stays locked, so it ends with the test.
+func dropCapabilities(t *testing.T) {
 	runtime.LockOSThread()
 	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]))
+}
 
+func TestFileInAnUnreadableDirectoryKeepsItsBase(t *testing.T) {
+	dropCapabilities(t)
+	var d treeDownload
+	var err error
+	d.directory = t.TempDir()
+	d.record, err = workingcopy.NewRecord(t.TempDir(), workingcopy.Location{Directory: d.directory})
+	require.NoError(t, errors.Join(err, os.Mkdir(d.directory+"/private", 0)))
+	file := &workingcopy.File{Name: "private/notes", Base: &workingcopy.Base{}, Action: workingcopy.Transfer}
+	d.deleteBasesOfAbsentFiles([]*workingcopy.File{file})
+	require.NotNil(t, file.Base)
+}
+
+func TestReadOnlyDirectoryIsReplaced(t *testing.T) {
+	dropCapabilities(t)
 	root, err := os.OpenRoot(t.TempDir())
 	require.NoError(t, err)
 	defer root.Close()

@@ -95,7 +95,10 @@ func (d *treeDownload) writeFiles(ctx context.Context, files []*workingcopy.File
 func (d *treeDownload) deleteBasesOfAbsentFiles(files []*workingcopy.File) {
 	for _, file := range files {
 		if file.Action == workingcopy.Transfer && file.Local == nil && file.Base != nil {
-			d.record.DetachBase(file)
+			// A file in an unreadable directory may exist, and put -r deletes nothing there.
+			if _, err := os.Lstat(d.getLocalPath(file.Name)); !errors.Is(err, fs.ErrPermission) {
+				d.record.DetachBase(file)
+			}
 		}
 	}
 }

@@ -238,7 +238,7 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 	switch file.Action {
 	case workingcopy.Conflict:
 		w.group.reportConflict(local, describeConflict(file))
-		if file.IsRestoredContent() {
+		if file.IsRestoredContent() && file.Stored != nil {
 			w.record.DeleteBase(file) // A later edit of this file would still lack the stored changes.
 		}
 	case workingcopy.Blocked:
@@ -281,7 +281,8 @@ func (w *workingCopy) reportKeptFile(file *workingcopy.File) {
 	case file.Stored == nil:
 		w.group.progress.printMessage("not stored: %s was deleted or replaced in the allocation; --force stores it again", local)
 	case file.Local == nil:
-		w.group.progress.printMessage("not deleted: %s never had %s; --force deletes it", w.directory, file.Stored.Path)
+		w.group.progress.printMessage("not deleted: %s never had %s, or its directory was replaced; --force deletes it",
+			w.directory, file.Stored.Path)
 	}
 }
 

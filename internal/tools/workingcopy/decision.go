@@ -193,7 +193,7 @@ func (p Policy) decideDeletion(f *File) Action {
 // decideCreation lets a download restore a deleted local file, but no upload undo the deletion of a stored one.
 func (p Policy) decideCreation(f *File) Action {
 	switch {
-	case !p.IsUpload || p.Force || f.Base == nil:
+	case !p.IsUpload || p.Force, f.Base == nil && !f.isOlderThanDeletedFile:
 		return Transfer
 	case p.classifyLocal(f) == edited:
 		return Conflict

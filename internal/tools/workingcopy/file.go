@@ -137,6 +137,8 @@ type File struct {
 	ReplacedName string
 	// IsOwnUpload means that this command has written Stored, and replaced no other writer's change.
 	IsOwnUpload bool
+	// isOlderThanDeletedFile means that Local is older than the recorded file, which was deleted in the allocation.
+	isOlderThanDeletedFile bool
 	// deletedBase is the Base before Record.DetachBase.
 	deletedBase *Base
 	// isInRecreatedDirectory means that Base was recorded in an earlier directory than that of Local, which are both not nil.

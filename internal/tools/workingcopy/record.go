@@ -193,7 +193,11 @@ func (r *Record) AttachBases(files ...*File) {
 		r.applyUnrecordedTransfers(f)
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
 		if isOlder && !isMoved(f) {
-			f.Base, r.updates[key], isReplaced[getDirectoryKey(key)] = nil, nil, true
+			isReplaced[getDirectoryKey(key)] = true
+			f.Base, f.isOlderThanDeletedFile = nil, f.Stored == nil
+			if f.Stored != nil { // Otherwise the next upload would take f for a new file.
+				r.updates[key] = nil
+			}
 		}
 	}
 	isRecreated := r.markRecreatedDirectories(files, isMoved, isReplaced)
