@@ -28,6 +28,10 @@ That is the view of a process with the current map and some members down, so no 
 **Fix.** Once 5 members are down or silent, the gateway forwards the write with a version that it knew before the write began. That can only be too low, so a success is right.
 After a conflict it needs the read, and so answers 503. By then the reply has told it the current version, for the client's retry.
 
+**A regression.** A copy took the estimate too, and then began another read of 4 s, so it failed after 5.5 s (`engine_copy_without_quorum_takes_over_5_seconds`, found by a model's test of the fix).
+It now waits for the first read. The same test showed that several reads of under 0.6 s delayed a refusal to 5.7 s. Up to 1.5 s of those now count
+towards the deadline (`TestConsecutiveShortReadsCountUpToALimit`), which leaves the write that much less time.
+
 **Alternative.** Forwarding the write's age would be exact, but needs a new wire version.
 
 **Test.** `TestConflictCheckCoversWholeWrite/no-read-quorum`, `TestVersionKnownBeforeExcludesLaterReplies`.

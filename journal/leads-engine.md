@@ -30,7 +30,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | A write keeps losing ballots until its deadline | [Fixed now](bug-writes-give-up-with-a-quorum.md) for slow rounds | Ran the simulator |
 | Writes fail under saturation, or with rounds of seconds | [Open](bug-writes-give-up-with-a-quorum.md) | Ran the fault test on 2 cores |
 | A slow first read leaves a write 0.5 s | Open. A read shows 6 members, not 7, so more time would break the refusal within 5 s | Read |
-| Several reads of under 0.6 s and a refused write exceed 5 s together | No bug: the limit counts from the last progress | Read |
+| Several reads of under 0.6 s and a refused write exceed 5 s together | [Fixed now](bug-partitioned-gateways.md) for up to 1.5 s of them. Beyond that, the limit counts from the last progress | Ran `TestConsecutiveShortReadsCountUpToALimit` |
 | Requests fail during a change of members without the controllers | [Fixed now](bug-partitioned-gateways.md) while enough members are unchanged. A member that is stopped for a handover still needs them | Ran the script of the address change |
 | A copy or a completion needs 7 members at its origin | Open. The origin confirms the content; another gateway serves it | Read |
 | A repeated completion has an unknown outcome if its file was replaced | Open, and documented. The answer is not wrong | Read |

@@ -21,15 +21,15 @@ type BaseVersion struct {
 	// startedAt is when the write began, and existingPath its only path, if that had a file. Only readBaseVersion sets them.
 	startedAt    time.Time
 	existingPath string
-	// isEstimate means that version may be too low. See commitToEstimate.
-	isEstimate bool
+	// pendingRead is nil unless version is an estimate, which may be too low. See commitToEstimate.
+	pendingRead *BaseTracker
 	// isLowerBound means that version is too low, and that the history no longer has the exact one.
 	isLowerBound bool
 }
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
 func (b *BaseVersion) lowerTo(other BaseVersion) {
-	prefersOther := b.isEstimate || b.allocation != other.allocation || other.version <= b.version
+	prefersOther := b.pendingRead != nil || b.allocation != other.allocation || other.version <= b.version
 	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && prefersOther) {
 		*b = other
 	}
@@ -129,7 +129,7 @@ func (c Call) waitForBase(ctx context.Context, t *BaseTracker, partitionChecks <
 		case <-ctx.Done():
 			return BaseVersion{}, ctx.Err()
 		case <-partitionChecks:
-			if base, isNeeded := c.estimateBase(ctx, t.startedAt); isNeeded {
+			if base, isNeeded := c.estimateBase(ctx, t); isNeeded {
 				return base, nil
 			}
 		}

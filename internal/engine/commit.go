@@ -55,7 +55,7 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	switch err = m.Operation.Validate(); {
 	case err != nil:
 		err = MakeInvalidError("%v", err)
-	case m.Base.isEstimate:
+	case m.Base.pendingRead != nil:
 		result, err = c.commitToEstimate(ctx, m)
 	case m.Base != (BaseVersion{}):
 		result, err = c.commitToBase(ctx, m)

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -20,7 +21,7 @@ func (c Call) requireBaseOrEstimate(ctx context.Context, t *BaseTracker) (BaseVe
 	return c.waitForBase(ctx, t, time.Tick(partitionCheckInterval))
 }
 
-func (c Call) estimateBase(ctx context.Context, startedAt time.Time) (base BaseVersion, isNeeded bool) {
+func (c Call) estimateBase(ctx context.Context, t *BaseTracker) (base BaseVersion, isNeeded bool) {
 	// The read reports a lookup that fails, and must not wait for a second one.
 	ctx, cancel := context.WithTimeout(ctx, partitionCheckInterval)
 	defer cancel()
@@ -28,17 +29,24 @@ func (c Call) estimateBase(ctx context.Context, startedAt time.Time) (base BaseV
 	if err != nil || !c.engine.router.CanOnlyForward(id) {
 		return BaseVersion{}, false
 	}
-	version := c.engine.router.GetVersionKnownBefore(id, c.engine.env.Clock.GetElapsed()-time.Since(startedAt))
-	return BaseVersion{allocation: id, version: version, startedAt: startedAt, isEstimate: true}, true
+	version := c.engine.router.GetVersionKnownBefore(id, c.engine.env.Clock.GetElapsed()-time.Since(t.startedAt))
+	return BaseVersion{allocation: id, version: version, startedAt: t.startedAt, pendingRead: t}, true
+}
+
+// needsExactBase is true for a change that needs a read quorum anyway, or whose false conflict would appear only at a completion.
+func needsExactBase(change history.Change) bool {
+	return slices.Contains(history.SharingKinds, change.Kind) || change.Kind == history.ChangeCreateCheckedUpload
 }
 
 // commitToEstimate repeats a write with an exact base version, if the estimate or its cached allocation ID may have caused a failure.
-func (c Call) commitToEstimate(ctx context.Context, m *Mutation) (history.Result, error) {
-	result, err := c.CommitTo(ctx, m.Base.allocation, m)
-	if !errors.Is(err, ErrConcurrentWrite) && !errors.Is(err, ErrAllocationNotFound) {
-		return result, err
+func (c Call) commitToEstimate(ctx context.Context, m *Mutation) (result history.Result, err error) {
+	if !slices.ContainsFunc(m.Operation.Changes, needsExactBase) {
+		result, err = c.CommitTo(ctx, m.Base.allocation, m)
+		if !errors.Is(err, ErrConcurrentWrite) && !errors.Is(err, ErrAllocationNotFound) {
+			return result, err
+		}
 	}
-	if m.Base, err = c.readBaseVersion(ctx, m.Operation.GetOnlyPath(), m.Base.startedAt); err != nil {
+	if m.Base, err = c.requireBase(ctx, m.Base.pendingRead); err != nil {
 		return history.Result{}, err
 	}
 	return c.commitToBase(ctx, m)
@@ -46,16 +54,11 @@ func (c Call) commitToEstimate(ctx context.Context, m *Mutation) (history.Result
 
 // commitAfterDelay commits a mutation that has no base version, and that began at startedAt, too early for a coordinator's.
 func (c Call) commitAfterDelay(ctx context.Context, m *Mutation, startedAt time.Time) (_ history.Result, err error) {
-	requireBase := c.requireBaseOrEstimate
-	if m.Operation.Changes[0].Kind == history.ChangeCreateCheckedUpload {
-		// The false conflict of an estimate would appear only at the completion.
-		requireBase = c.requireBase
-	}
 	tracker := c.WithHandle(c.WithStartTime(startedAt)).startBaseTracker(ctx, m.Operation.GetOnlyPath())
-	if m.Base, err = requireBase(ctx, tracker); err != nil {
+	if m.Base, err = c.requireBaseOrEstimate(ctx, tracker); err != nil {
 		return history.Result{}, err
 	}
-	if m.Base.isEstimate {
+	if m.Base.pendingRead != nil {
 		return c.commitToEstimate(ctx, m)
 	}
 	return c.commitToBase(ctx, m)

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -58,6 +59,10 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	_, err = delayed.PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	f.RequireFile("concurrent", []byte("concurrent"))
+
+	ctx := engine.WithCommitCheck(t.Context(), func() error { return errors.New("a copy was submitted with an estimate") })
+	_, err = delayed.Copy(ctx, "bytes", "copy", client.CopyOptions{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }
 
 func testPrunedStart(t *testing.T, f *clienttest.Fixture) {

@@ -15,10 +15,13 @@ import (
 const (
 	// Timeout is how long a call may wait for a write quorum.
 	Timeout = 4 * time.Second
-	// minStall is the shortest read that counts. A shorter one is progress, and its sum with Timeout stays below 5 s.
+	// minStall is the shortest read that counts alone. A shorter one is progress, and its sum with Timeout stays below 5 s.
 	minStall = 600 * time.Millisecond
 	// maxStallGap ends a stall. A call that has not waited for this long has the whole Timeout again.
 	maxStallGap = 500 * time.Millisecond
+	// Shorter reads that are at most maxSeriesGap apart count once they total minStall. They are progress, so they cost at most maxSeriesCost.
+	maxSeriesGap  = 50 * time.Millisecond
+	maxSeriesCost = 1500 * time.Millisecond
 )
 
 // Deadline belongs to one call, and is safe for concurrent use. The zero value has the whole Timeout left.
@@ -26,6 +29,8 @@ type Deadline struct {
 	mutex sync.Mutex
 	// stallStart and stallEnd bound the last series of slow reads. stallEnd is 0 if there is none.
 	stallStart, stallEnd time.Duration
+	// seriesStart and seriesEnd bound the last series of shorter reads.
+	seriesStart, seriesEnd time.Duration
 }
 
 // GetTime returns the deadline of a step that begins at now. It may be earlier than now.
@@ -35,16 +40,23 @@ func (d *Deadline) GetTime(now time.Duration) time.Duration {
 	if d.isStalledAt(now) {
 		return d.stallStart + Timeout
 	}
+	if duration := d.seriesEnd - d.seriesStart; duration >= minStall && now-d.seriesEnd <= maxSeriesGap {
+		return now + Timeout - min(duration, maxSeriesCost)
+	}
 	return now + Timeout
 }
 
 // RecordRead counts a wait for a read quorum. Waits that overlap count once.
 func (d *Deadline) RecordRead(start, end time.Duration) {
-	if end-start < minStall {
-		return
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if end-start < minStall {
+		if d.seriesEnd == 0 || start-d.seriesEnd > maxSeriesGap {
+			d.seriesStart = start
+		}
+		d.seriesEnd = max(d.seriesEnd, end)
+		return
+	}
 	if start < d.stallStart || !d.isStalledAt(start) {
 		d.stallStart = start
 	}
@@ -55,7 +67,7 @@ func (d *Deadline) RecordRead(start, end time.Duration) {
 func (d *Deadline) RecordWriteQuorum() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.stallEnd = 0
+	d.stallEnd, d.seriesEnd = 0, 0
 }
 
 func (d *Deadline) isStalledAt(now time.Duration) bool {

@@ -34,3 +34,21 @@ func TestOnlyRecentStallsCount(t *testing.T) {
 	d.RecordWriteQuorum()
 	require.Equal(t, now+Timeout, d.GetTime(now))
 }
+
+func TestConsecutiveShortReadsCountUpToALimit(t *testing.T) {
+	var d Deadline
+	var now time.Duration
+	simulateReads := func(readCount int) {
+		for range readCount {
+			now += minStall / 2
+			d.RecordRead(now-minStall/2, now)
+		}
+	}
+	simulateReads(3)
+	require.Equal(t, Timeout, d.GetTime(now))
+	simulateReads(100)
+	require.Equal(t, now+Timeout-maxSeriesCost, d.GetTime(now))
+	require.Equal(t, now+maxStallGap+Timeout, d.GetTime(now+maxStallGap))
+	d.RecordWriteQuorum()
+	require.Equal(t, now+Timeout, d.GetTime(now))
+}
