@@ -30,7 +30,7 @@ Each server receives the same bytes at the same times. A must succeed in the sec
 | Case | Cause | Fix | Test | Cost |
 |---|---|---|---|---|
 | `engine_copy_misses_conflict_during_packet_loss` | A copy took its base from a read of any duration | It reads and backdates a base first | `TestConflictCheckCoversWholeWrite/delayed-copy` | One read for each copy without a condition |
-| `engine_late_put_overwrites_save_after_prune` | The search by time stopped at the horizon | The retained records, or else the file's time, give the base | `TestConflictCheckCoversWholeWrite/pruned-start` | Beyond those records, a write to several paths is refused if one has a file |
+| `engine_late_put_overwrites_save_after_prune` | The search by time stopped at the horizon | The retained records, or else the files' times, give the base. At first a write to several paths was refused instead, which failed `rm -r` on a slow link (`engine_recursive_deletion_refused_on_slow_link`) | `TestConflictCheckCoversWholeWrite/pruned-start` | Beyond those records, a write to several paths first lists them |
 | A member or a reader undoes several batches | Only a writer's recovery filled their versions | Every recovery does | `TestRecoveryFillsEachVersionThatItUndoes` | Further empty versions |
 
 **Open.** A number is still reused if the recovery sees no holder of the undone batch (`TestKnownBugBaseVersionOfUnseenBatchHidesConflict`). Two certificates among six replies may belong to an

@@ -23,13 +23,13 @@ type BaseVersion struct {
 	existingPath string
 	// pendingRead is nil unless version is an estimate, which may be too low. See commitToEstimate.
 	pendingRead *BaseTracker
-	// isLowerBound means that version is too low, and that the history no longer has the exact one.
-	isLowerBound bool
+	// prunedStartTime, unless 0, is startedAt by the members' clocks. Its batch is pruned, so version may be too high.
+	prunedStartTime int64
 }
 
 // lowerTo keeps the earlier of two base versions of one write. other may be zero, or belong to a deleted allocation of the same name.
 func (b *BaseVersion) lowerTo(other BaseVersion) {
-	prefersOther := b.pendingRead != nil || b.allocation != other.allocation || other.version <= b.version
+	prefersOther := b.pendingRead != nil || other.prunedStartTime != 0 || b.allocation != other.allocation || other.version <= b.version
 	if *b == (BaseVersion{}) || (other != (BaseVersion{}) && prefersOther) {
 		*b = other
 	}

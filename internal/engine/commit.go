@@ -94,6 +94,9 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
+		err = c.backdateByFileTimes(ctx, m)
+	}
+	if err == nil {
 		err = c.checkHiddenConflict(ctx, m)
 	}
 	if err == nil {
@@ -101,9 +104,6 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 	}
 	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)
-	}
-	if m.Base.isLowerBound && errors.Is(err, ErrConcurrentWrite) {
-		return history.Result{}, errStartPruned
 	}
 	if errors.Is(err, ErrAllocationNotFound) {
 		c.engine.control.InvalidateAllocation(c.name)

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -15,8 +17,6 @@ const (
 	// A longer wait, as for the controllers, could hide a complete write of another process.
 	maxBaseDelay = 25 * time.Millisecond
 )
-
-var errStartPruned = fmt.Errorf("%w: the history since the start of the write is pruned, so a conflict cannot be ruled out", ErrUnavailable)
 
 // WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
 func (h *Handle) WithStartTime(startedAt time.Time) *Handle {
@@ -77,12 +77,68 @@ func (c Call) backdateBelowHorizon(ctx context.Context, base *BaseVersion, start
 		hasRecords = answer.Truncated
 	}
 	// Every remaining record and tombstone is later than startTime. Only the time of a file shows that it is earlier.
-	if pathAnswer != nil && pathAnswer.File != nil && pathAnswer.File.Time <= startTime {
+	switch {
+	case pathAnswer == nil:
+		base.prunedStartTime = startTime
+	case pathAnswer.File != nil && pathAnswer.File.Time <= startTime:
 		base.version = pathAnswer.File.Version
-	} else {
-		base.version, base.isLowerBound = 0, pathAnswer == nil && base.version > 0
+	default:
+		base.version = 0
 	}
 	return nil
+}
+
+// backdateByFileTimes lowers a base with a prunedStartTime below each later file that m may replace.
+func (c Call) backdateByFileTimes(ctx context.Context, m *Mutation) error {
+	if m.Base.prunedStartTime == 0 || !m.Operation.MayConflict() {
+		return nil
+	}
+	var queries []history.Query
+	for index := range m.Operation.Changes {
+		change := &m.Operation.Changes[index]
+		query := history.Query{Kind: history.QueryList, Path: change.Path, WithoutAttributes: true}
+		if !change.Kind.IsPrefix() {
+			// A path is the first entry of its own prefix.
+			query.Limit = 1
+		}
+		queries = append(queries, query)
+		if change.Kind == history.ChangeRename || change.Kind == history.ChangeRenamePrefix {
+			query.Path = change.Source
+			queries = append(queries, query)
+		}
+	}
+	versions := make([]uint64, len(queries))
+	listings, ctx := errgroup.WithContext(ctx)
+	listings.SetLimit(maxConcurrentPathChecks)
+	for index, query := range queries {
+		listings.Go(func() (err error) {
+			versions[index], err = c.findVersionBelowLaterFiles(ctx, &m.Base, query)
+			return err
+		})
+	}
+	err := listings.Wait()
+	m.Base.version = slices.Min(versions)
+	return err
+}
+
+// findVersionBelowLaterFiles reads one page of query if it has a limit, and otherwise all.
+func (c Call) findVersionBelowLaterFiles(ctx context.Context, base *BaseVersion, query history.Query) (uint64, error) {
+	for version := base.version; ctx.Err() == nil; {
+		answer, err := c.queryBaseAllocation(ctx, base, query)
+		if err != nil {
+			return 0, err
+		}
+		for index := range answer.Entries {
+			entry := &answer.Entries[index]
+			if query.StartAfter = entry.Path; entry.File.Time > base.prunedStartTime {
+				version = min(version, entry.File.Version-1)
+			}
+		}
+		if !answer.Truncated || query.Limit != 0 {
+			return version, nil
+		}
+	}
+	return 0, ctx.Err()
 }
 
 func (c Call) queryBaseAllocation(ctx context.Context, base *BaseVersion, query history.Query) (*history.Answer, error) {

@@ -66,13 +66,14 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 }
 
 func testPrunedStart(t *testing.T, f *clienttest.Fixture) {
-	f.PutFile("earlier-0", nil)
-	f.PutFile("earlier-1", nil)
+	for _, path := range []string{"earlier-0", "earlier-1", "directory-0/file", "directory-1/file"} {
+		f.PutFile(path, nil)
+	}
 	delayed := (*client.Allocation)(f.GetHandle().WithStartTime(time.Now()))
 	time.Sleep(2 * time.Second)
 	f.PutFile("concurrent", []byte("concurrent"))
 	// In the first round, the log still has the batches since the start.
-	for round, expectedOfPrefix := range []error{client.ErrConcurrentWrite, client.ErrUnavailable} {
+	for round := range 2 {
 		for range 1 + round*history.RetainedRecords {
 			f.PutFile("other", nil)
 		}
@@ -82,7 +83,9 @@ func testPrunedStart(t *testing.T, f *clienttest.Fixture) {
 		_, err = delayed.PutBytes(t.Context(), fmt.Sprint("earlier-", round), []byte("delayed"), client.PutOptions{})
 		require.NoError(t, err)
 		err = (*engine.Handle)(delayed).CommitChange(t.Context(), history.Change{Kind: history.ChangeDeletePrefix, Path: "concurrent"})
-		require.ErrorIs(t, err, expectedOfPrefix)
+		require.ErrorIs(t, err, client.ErrConcurrentWrite)
+		deletion := history.Change{Kind: history.ChangeDeletePrefix, Path: fmt.Sprint("directory-", round)}
+		require.NoError(t, (*engine.Handle)(delayed).CommitChange(t.Context(), deletion))
 	}
 }
 
