@@ -65,14 +65,17 @@ func (k *keepAlive) sendIfDue() {
 	}
 	r := k.request
 	userAgent, elapsed := r.Header.Get("user-agent"), time.Since(r.startTime)
+	isBotocore := strings.Contains(userAgent, "Botocore/") || strings.Contains(userAgent, "aws-cli/")
+	// Other clients, such as s3fs, may take status 200 for success without reading the body.
+	isAWSClient := isBotocore || strings.Contains(userAgent, "aws-sdk-")
 	switch isCpp := strings.Contains(userAgent, "aws-sdk-cpp"); {
 	case isCpp && k.hasMovedData && elapsed > cppEarlyHeaderDelay:
 		r.sendKeepAlive()
-	case isCpp || r.hasParameter("uploadId") || strings.HasPrefix(userAgent, "rclone/"):
+	case isCpp || (isAWSClient && r.hasParameter("uploadId")) || strings.HasPrefix(userAgent, "rclone/"):
 		if elapsed > earlyHeaderDelay {
 			r.sendKeepAlive()
 		}
-	case strings.Contains(userAgent, "Botocore/") || strings.Contains(userAgent, "aws-cli/"):
+	case isBotocore:
 		if time.Since(k.lastInterimTime) > interimInterval {
 			k.lastInterimTime = time.Now()
 			r.response.SendInterim()

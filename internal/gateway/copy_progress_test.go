@@ -122,3 +122,14 @@ func TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "OperationAborted")
 }
+
+func TestSlowCompletionByAnUnknownClientReportsItsErrorInTheStatus(t *testing.T) {
+	target := *newSlowCopyClient(t).Options().BaseEndpoint + "/film/conflicting?uploadId=0a"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, target, http.NoBody)
+	require.NoError(t, err)
+	request.Header.Set("User-Agent", "s3fs/1.97 (commit hash unknown; OpenSSL)")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusConflict, response.StatusCode)
+}
