@@ -47,6 +47,8 @@ type round struct {
 	releaseTimes           map[cluster.NodeID]time.Time
 	reports                map[cluster.NodeID]timedReport
 	halfComplete, complete chan struct{}
+	// requiredCount reports complete the round.
+	requiredCount int
 }
 
 type timedReport struct {
@@ -74,9 +76,16 @@ func (r *reportCollector) listRequests(id cluster.NodeID, lastReceived uint64) (
 
 // collectReports numbers and sends requests, and returns once all are answered or the round times out.
 func (r *reportCollector) collectReports(ctx context.Context, requests map[cluster.NodeID]*api.ReportRequest) *round {
+	return r.collectFirstReports(ctx, requests, len(requests))
+}
+
+// collectFirstReports is collectReports, but returns once requiredCount requests are answered.
+func (r *reportCollector) collectFirstReports(
+	ctx context.Context, requests map[cluster.NodeID]*api.ReportRequest, requiredCount int,
+) *round {
 	current := &round{
 		start: time.Now(), requests: requests, reports: map[cluster.NodeID]timedReport{},
-		halfComplete: make(chan struct{}), complete: make(chan struct{}),
+		halfComplete: make(chan struct{}), complete: make(chan struct{}), requiredCount: min(requiredCount, len(requests)),
 	}
 	if len(requests) == 0 {
 		return current
@@ -131,7 +140,7 @@ func (r *reportCollector) addReport(id cluster.NodeID, submission *api.ReportSub
 		if len(open.reports) == (len(open.requests)+1)/2 {
 			close(open.halfComplete)
 		}
-		if len(open.reports) == len(open.requests) {
+		if len(open.reports) == open.requiredCount {
 			close(open.complete)
 		}
 	}
