@@ -10,6 +10,7 @@ Found by an independent test of the status, by a model ([its report](independent
 
 **Test.** `TestAllocationsAndReplacementsAvoidNodesThatNoGatewayReaches`.
 
-**Cost.** A drain starts no copy to such a node.
+**Cost.** A drain starts no copy to such a node. An independent test, by a model, found that the status called such a drain running
+(`TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked`).
 
 **Limit.** Without a gateway, nothing probes a node until it has a slot. The status then reports it.

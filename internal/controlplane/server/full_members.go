@@ -16,10 +16,10 @@ func (o *overviewState) listFullNodes() map[cluster.NodeID]bool {
 	return full
 }
 
-// findStalledMembers returns the members that lack fragments of current files, and the space for them.
+// findStalledMembers returns the members that lack history or fragments of current files, and the space for them.
 func (e *groupEvidence) findStalledMembers() (stalled cluster.SlotSet) {
 	for slot := range e.lowOnSpace.All() {
-		if report := e.members[slot]; report != nil && report.MissingFragments > report.ExpiringFragments {
+		if report := e.members[slot]; report != nil && (report.Lagging > 0 || report.MissingFragments > report.ExpiringFragments) {
 			stalled.Add(slot)
 		}
 	}

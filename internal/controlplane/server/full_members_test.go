@@ -47,3 +47,29 @@ func TestStalledMemberKeepsItsSlotIfEachSpareWorsensTheSpread(t *testing.T) {
 	step.view.nodes[13].FailureDomain = "rack-2"
 	require.Equal(t, cluster.SlotHolder{Node: 13, Slot: 3}, step.planGroup().Incoming)
 }
+
+func TestFullMemberThatCannotFinishJoiningHandsOverIfOthersAreComplete(t *testing.T) {
+	for _, state := range []cluster.NodeState{cluster.NodeActive, cluster.NodeDraining} {
+		for _, incompleteCount := range []int{0, 4} {
+			step, evidence := newStep()
+			step.view.nodes[10].State = state
+			evidence.group.Incoming, evidence.group.Members[9].JoinEpoch = cluster.SlotHolder{Node: 11, Slot: 9}, 2
+			evidence.group.Joining.Add(9)
+			evidence.lowOnSpace.Add(9)
+			evidence.members[9].Lagging, evidence.members[9].Joining = 1, 1
+			for _, report := range evidence.members[:incompleteCount] {
+				report.MissingFragments = 1
+			}
+			evidence.incoming = &api.GroupReport{Epoch: 1, Copy: api.CopyReport{IsReady: true}}
+			step.plan()
+			require.Equal(t, incompleteCount == 0, step.updated[1] != nil && step.updated[1].IsHandingOver(), "state=%v", state)
+		}
+	}
+}
+
+func TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked(t *testing.T) {
+	step, evidence := newStep()
+	waits := &membershipWaits{view: step.view, evidence: step.evidence}
+	waits.reachability.failuresByGateway = []map[cluster.NodeID]bool{{11: true, 12: true, 13: true, 14: true, 15: true}}
+	require.Equal(t, "a spare node is reachable", waits.findSpareWait(evidence.group, evidence.summarize()).cause)
+}

@@ -164,9 +164,12 @@ func (t *topology) mustKeepPredecessor(group *cluster.Group, evidence *groupEvid
 	if summary.complete.Has(slot) {
 		return false
 	}
-	isCopyIncomplete := group.Joining.Has(slot) || evidence.incoming == nil || evidence.incoming.MissingFragments > 0
+	// A stalled member never finishes joining. No disk of it has a last copy while the others can rebuild everything.
+	complete := summary.complete &^ evidence.findIncompleteStaging()
+	isDispensable := evidence.findStalledMembers().Has(slot) && complete.Count() >= cluster.DataCount
+	isCopyIncomplete := (group.Joining.Has(slot) && !isDispensable) || evidence.incoming == nil || evidence.incoming.MissingFragments > 0
 	if !isDraining(t.nodes[group.Members[slot].Node]) {
-		return isCopyIncomplete || !evidence.findStalledMembers().Has(slot)
+		return isCopyIncomplete || !isDispensable
 	}
 	// A drain must also end for a member whose reports are late, so it relies on the successor's.
 	hasLostDisk := group.Members[slot].JoinEpoch > 1

@@ -124,6 +124,8 @@ func (w *membershipWaits) findSpareWait(group *cluster.Group, summary groupSumma
 	for id, spare := range spares {
 		switch report := w.evidence.first.reports[id]; {
 		case !isAvailable(spare):
+		case w.reachability.isCutOffFromGateways(id):
+			wait = makeBlockedWait("a spare node is reachable", "check the spare nodes' --advertise addresses and the network, or add a node")
 		case report.isVolatile() || report.isLowOnSpace() || w.overfilled[id]:
 			wait = makeBlockedWait("a spare node has free space and an intact store", "add a node, or free space on a spare and restart it")
 		default:
