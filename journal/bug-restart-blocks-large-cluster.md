@@ -20,5 +20,6 @@ Below 28 nodes nothing changes. A recovery still waits for all but 6, because a 
 
 **Tests.** `TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers`, `TestLargeClusterAcknowledgesNoGroupThatOnlyAQuarterHasWitnessed`. Neither the model nor the simulator runs the controllers' recovery.
 
-**Cost.** From 28 nodes, a creation needs over a quarter of them. One that forms a group waits for a round of reports, by its constants 0.2 s at 600 nodes; concurrent ones share it.
+**Cost.** From 28 nodes, a creation needs over a quarter of them. One that forms a group waits for that many reports; concurrent ones share a round.
+The first 5,000 creations of `BenchmarkCreateAllocation` (600 nodes) ran at 722 and 731 a second, against 1,264 without the rounds, on a loaded machine. A first version waited for every node, and reached 188.
 A group that an earlier release has formed is witnessed only by the next heartbeats.

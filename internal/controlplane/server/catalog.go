@@ -20,7 +20,7 @@ func (c *controller) createAllocation(ctx context.Context, _ caller, request *ap
 	if err := api.ValidateAllocationName(request.Name); err != nil {
 		return nil, err
 	}
-	fullNodes := c.overview.listFullNodes()
+	fullNodes := c.listAvoidedNodes()
 	allocation, err := writeWithReply(ctx, c.writer, func(t *transaction) (api.Allocation, error) {
 		t.fullNodes = fullNodes
 		return t.createAllocation(request)

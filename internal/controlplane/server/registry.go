@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"regexp"
 	"slices"
@@ -65,7 +66,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)
 	}
 	if err == nil && isNew {
-		c.runWitnessRound(ctx)
+		c.runWitnessRound(ctx, &c.witnessRounds.all, math.MaxInt)
 	}
 	return reply, err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,4 +127,25 @@ func splitMembers(nodes []*testNode, group *cluster.Group) (members, others []*t
 		}
 	}
 	return members, others
+}
+
+func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &controller{
+			mirror: newMirror(nil), liveness: newLiveness(), reports: newReportCollector(),
+			peers: &peerPort{config: &Config{AdvertiseAddress: "leader.invalid:1"}},
+		}
+		c.mirror.state.applyNode(&cluster.Node{ID: 1, Up: true})
+		c.liveness.recordCheck(time.Now())
+		var refusal *api.Error
+		require.ErrorAs(t, c.witnessChange(t.Context()), &refusal)
+		require.Equal(t, api.ErrOutcomeUnknown, refusal.Code)
+		require.Equal(t, c.peers.config.AdvertiseAddress, refusal.Leader)
+
+		for range failoverPeriod / monitorInterval {
+			time.Sleep(monitorInterval)
+			c.liveness.recordCheck(time.Now())
+		}
+		require.NoError(t, c.witnessChange(t.Context()), "the node has had the time to call")
+	})
 }
