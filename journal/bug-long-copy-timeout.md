@@ -13,7 +13,7 @@ So does a completion by one of AWS's SDKs, whose repetition keeps the upload's b
 
 **Failed attempt.** At first every client's completion got the early status. An independent test, by a model, showed that s3fs 1.97 ignores the error in the body, so `fsync`
 succeeded for a file that was never stored (`gateway_s3fs_close_succeeds_after_failed_completion`). Unknown clients now get no early status, also for UploadPartCopy
-(`TestSlowCompletionByAnUnknownClientReportsItsErrorInTheStatus`).
+(`TestSlowCompletionByAnUnknownClientReportsItsErrorInTheStatus`). Against a build that always sends that error in the body, the AWS CLI, s5cmd, rclone and pyarrow reported it.
 
 **Test.** `TestSlowCopyRestartsTheReadTimeoutOfBotocoreAndKeepsItsStatus`, `TestSlowCompletionSendsAnEarlyHeaderWithoutMovingData`.
 On a link of 36 Mbit/s, four concurrent copies without retries took 151 to 207 s (one run): those of boto3, the AWS CLI and rclone succeeded, and one that overlapped a save got its conflict.

@@ -24,7 +24,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A released member reports `unknown_group`; a node without contact during a recovery counts as unheard | Not tried | Read: the first now needs a group that the controllers or its members lack, and the second a node that is down |
 | A slow lookup of a key hides a conflict | [Already fixed](bug-late-base-versions.md) | Ran its script |
 | XML attributes escape the limit on tags | Already fixed | Ran the new `TestAttributesCountTowardTheLimitOnTags` |
-| After silent drops of connections, a GET takes 16 s to fail | Not reproduced | Ran with all of a gateway's connections to the nodes dropped. No GET took over 4.1 s, but GETs failed for 5 s for a small file, and for 22 s for one of 4 MiB |
+| After silent drops of connections, a GET takes 16 s to fail | Not reproduced | Ran with all of a gateway's connections to the nodes dropped. No GET took over 4.1 s, but GETs failed for 5 s for a small file, and for 22 s for one of 4 MiB, which a [later fix](bug-silent-connections.md) shortened |
 | rclone drops empty directories and their permissions | [No fix possible](bug-rclone-directory-permissions.md) | Ran |
 | rclone and restic repeat an upload after a conflict, and replace the other save | No fix possible | Ran rclone (`s3_rclone_repeats_conflicting_upload`). It runs the whole command again, also after 403, so the repetition equals a new command. `--retries 1` keeps the save. restic was not run |
 | An SDK's final 503 can follow an applied attempt | No fix possible | Read: the gateway that answers 503 reaches no quorum, and so cannot learn the earlier outcome |
@@ -35,3 +35,4 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A restart of a gateway fails long transfers | [Already fixed](bug-s3-transfer-timeouts.md) | Ran its script. The systemd unit still ends the wait after an hour, or one slow client could block a reboot |
 | Many downloads exhaust a gateway's memory | [Fixed further](bug-stalled-downloads.md) | Ran: the script failed with nodes down |
 | The manual says that a stalled upload is never aborted, and that the gateway closes it after a minute | Both hold, for different things | Read. Nodes keep the data while the uploading process runs. The gateway ends one silent request, which holds buffers; the stored parts of its upload stay |
+| The status is briefly unavailable during a rolling restart | Not reproduced | Ran 126 restarts of controllers, nodes and one of two gateways: none of 1,452 statuses |

@@ -17,6 +17,8 @@ const (
 	surveyProbeTimeout = 150 * time.Millisecond
 	// confirmationProbeTimeout is below minRoundTimeout, so that the failures arrive before the round ends.
 	confirmationProbeTimeout = 400 * time.Millisecond
+	// finalProbeTimeout is below maxRoundTimeout, and covers the round trips of a probe on a path with a long delay.
+	finalProbeTimeout = 1200 * time.Millisecond
 )
 
 // assignProbes makes one random member that is up probe each other node of its group. requests has every node.
@@ -64,13 +66,34 @@ func (c *controller) confirmProbes(ctx context.Context, view *topology, first *r
 	for _, report := range gateways {
 		addSuspects(report.Probes)
 	}
+	confirmation := c.probeFromPeers(ctx, view, first, isSuspect, confirmationProbeTimeout)
+	// A node that no peer has reached, and for which each has only a short timeout, is probed once more.
+	for _, report := range confirmation.reports {
+		for _, probe := range report.Probes {
+			isSuspect[probe.Node] = isSuspect[probe.Node] && probe.IsInconclusive
+		}
+	}
+	for id, final := range c.probeFromPeers(ctx, view, confirmation, isSuspect, finalProbeTimeout).reports {
+		report := confirmation.reports[id]
+		report.Probes = append(report.Probes, final.Probes...)
+	}
+	return confirmation
+}
+
+// probeFromPeers makes the nodes that answered in previous probe the suspects of their groups.
+func (c *controller) probeFromPeers(
+	ctx context.Context, view *topology, previous *round, isSuspect map[cluster.NodeID]bool, timeout time.Duration,
+) *round {
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for _, group := range view.groups {
 		for _, target := range group.GetNodes() {
 			if isSuspect[target] {
-				requestProbes(requests, group, target, first)
+				requestProbes(requests, group, target, previous)
 			}
 		}
+	}
+	for _, request := range requests {
+		request.ProbeTimeout = timeout
 	}
 	return c.reports.collectReports(ctx, requests)
 }

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// answerProbeRequests reports as a node whose probes each take probeDuration.
+func answerProbeRequests(ctx context.Context, reports *reportCollector, id cluster.NodeID, probeDuration time.Duration) {
+	for lastRound := uint64(0); wait.Sleep(ctx, 10*time.Millisecond); {
+		requests, _ := reports.listRequests(id, lastRound)
+		for _, request := range requests {
+			wait.Sleep(ctx, min(probeDuration, request.ProbeTimeout))
+			submission := &api.ReportSubmission{Round: request.Round}
+			for _, target := range request.ProbeTargets {
+				probe := api.Probe{Node: target}
+				if probeDuration > request.ProbeTimeout {
+					probe.Error, probe.IsInconclusive = "no answer", true
+				}
+				submission.Report.Probes = append(submission.Report.Probes, probe)
+			}
+			reports.addReport(id, submission)
+			lastRound = request.Round
+		}
+	}
+}
+
+func TestNodeWithALongDelayIsReachable(t *testing.T) {
+	for probeDuration, expected := range map[time.Duration]api.Health{time.Second: api.HealthHealthy, time.Hour: api.HealthUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector()}
+			for id, report := range s.reports.reports {
+				report.Probes = []api.Probe{{Node: id%cluster.MemberCount + 1, Error: "no answer", IsInconclusive: true}}
+				go answerProbeRequests(t.Context(), c.reports, id, probeDuration)
+			}
+			s.confirmation = c.confirmProbes(t.Context(), s.view, s.reports, nil)
+			require.Equal(t, expected, s.buildStatus().Health, "probes take %v", probeDuration)
+		})
+	}
+}
