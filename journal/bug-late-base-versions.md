@@ -37,4 +37,4 @@ Each server receives the same bytes at the same times. A must succeed in the sec
 acknowledged write, so the base must include that version. Three ways out were worked through, and none was built. A base with the batch's hash needs a new format. Empty batches after each takeover that
 lacks two replies would follow nearly every takeover. A recovery before each repeated attempt would preempt the home that the write is about to use.
 
-A small write also begins only when its coordinator, or its origin's read, reaches the members. A delay on both ways hides a conflict (`TestKnownBugDelayedWriteReplacesLaterSave`).
+A small write that is [delayed briefly, or before its coordinator has it](bug-base-version-after-wait.md), misses its conflict too (`TestKnownBugDelayedWriteReplacesLaterSave`).

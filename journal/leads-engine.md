@@ -8,7 +8,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 
 | Case | State | Evidence |
 |---|---|---|
-| Two saves that overlap by about a travel time both succeed | [No fix possible](bug-late-base-versions.md). A delay between a gateway and the members has the same effect. A timestamp could expose that one, but not the delay before the gateway | Ran `TestKnownBugDelayedWriteReplacesLaterSave` |
+| Two saves that overlap by about a travel time both succeed | [No fix possible](bug-late-base-versions.md). A delay on the way to the home has the same effect. A wait at the coordinator is [fixed now](bug-base-version-after-wait.md) | Ran `TestKnownBugDelayedWriteReplacesLaterSave` |
 | A write that leaves a hung home starts its conflict check again | [Already fixed](bug-late-base-versions.md) | Ran `core_bypassed_write_misses_conflict` |
 | A write that waits for the controllers replaces a later save | Already fixed; [two gaps](bug-late-base-versions.md) fixed now | Ran both `*_during_name_lookup` scripts |
 | The number of a base version is reused after a rollback | Fixed now for the recoveries of members and readers. Open if the recovery sees no holder | Ran `TestKnownBugBaseVersionOfUnseenBatchHidesConflict` |

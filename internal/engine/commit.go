@@ -117,7 +117,11 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		return history.Result{}, err
 	}
 	m.allocation, m.Operation.Author = id, c.author
-	result, err := c.commitWrite(ctx, c.engine.router, m.makeWrite())
+	write := m.makeWrite()
+	if !write.Submission.BaseVersionFixed && m.Operation.MayConflict() {
+		write.Backdate = c.makeBackdater(ctx, id, m.Operation)
+	}
+	result, err := c.commitWrite(ctx, c.engine.router, write)
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
 		err = ConvertStatus(history.Status(status))
 	} else if err == nil && result.Status != history.StatusOK {

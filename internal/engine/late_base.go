@@ -2,12 +2,15 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/engine/router"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -30,6 +33,26 @@ func (h *Handle) getStartTime() time.Time {
 		return time.Now()
 	}
 	return h.startedAt
+}
+
+// makeBackdater returns the router.Backdater of an operation that is submitted to the allocation id without a base version.
+func (c Call) makeBackdater(ctx context.Context, id cluster.AllocationID, operation history.Operation) router.Backdater {
+	startedAt := c.getStartTime()
+	return func(done func(uint64, error)) {
+		go func() {
+			base, err := c.readBaseVersion(ctx, operation.GetOnlyPath(), startedAt)
+			if errors.Is(err, ErrAllocationNotFound) || (err == nil && base.allocation != id) {
+				// The next attempt reports the deletion, or the result of an earlier one.
+				done(0, nil)
+				return
+			}
+			m := Mutation{Operation: operation, Base: base}
+			if err == nil {
+				err = c.backdateByFileTimes(ctx, &m)
+			}
+			done(m.Base.version, err)
+		}()
+	}
 }
 
 // backdateBase lowers a base version that was read late, so that it excludes the batches created after its write began.

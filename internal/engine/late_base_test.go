@@ -24,7 +24,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *clienttest.Fixture){
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
 		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
-		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy,
+		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy, "delayed-put": testDelayedPut,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -91,6 +91,17 @@ func testPrunedStart(t *testing.T, f *clienttest.Fixture) {
 
 func testDelayedCopy(t *testing.T, f *clienttest.Fixture) {
 	f.PutFile("source", []byte("source"))
+	_, err := openDelayedHandle(t, f).Copy(t.Context(), "source", "target", client.CopyOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+}
+
+func testDelayedPut(t *testing.T, f *clienttest.Fixture) {
+	_, err := openDelayedHandle(t, f).PutBytes(t.Context(), "target", []byte("delayed"), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+}
+
+// openDelayedHandle returns a handle whose first requests reach the nodes after another client has written "target".
+func openDelayedHandle(t *testing.T, f *clienttest.Fixture) *client.Allocation {
 	origin := f.OpenOtherHandle()
 	_, err := (*engine.Handle)(origin).ResolveID(t.Context(), client.AccessWrite)
 	require.NoError(t, err)
@@ -99,8 +110,7 @@ func testDelayedCopy(t *testing.T, f *clienttest.Fixture) {
 		_, err := f.PutBytes(t.Context(), "target", []byte("concurrent"), client.PutOptions{})
 		assert.NoError(t, err)
 	}))
-	_, err = origin.Copy(t.Context(), "source", "target", client.CopyOptions{})
-	require.ErrorIs(t, err, client.ErrConcurrentWrite)
+	return origin
 }
 
 func beginWrite(t *testing.T, f *clienttest.Fixture, path string) (commitWrite func() error) {

@@ -64,6 +64,10 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
 		Displaced: request.Displaced, ReturnsIfCutOff: request.ReturnsIfCutOff,
 	}
+	if !request.BaseVersionFixed && request.Operation.MayConflict() {
+		// The origin has read a base version by then.
+		submission.BaseDeadline = r.getElapsed() + maxBaseWait
+	}
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
 		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes

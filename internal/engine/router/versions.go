@@ -31,7 +31,8 @@ func (w *routedWrite) readBaseVersion(done func()) {
 			w.recordKnownVersion()
 		}
 		w.events.Run(func() {
-			w.originBase = baseVersion
+			w.originBase = min(w.originBase, baseVersion)
+			w.hasTimelyBase = w.hasTimelyBase || (baseVersion != history.NoBaseVersion && w.router.getElapsed() <= w.baseDeadline)
 			done()
 		})
 	})

@@ -42,6 +42,8 @@ type Write struct {
 	Deadline time.Duration
 	// Confirm is required for an operation with staged or shared content, and precedes each attempt.
 	Confirm Confirmer
+	// Backdate, if set, replaces a base version that took longer than maxBaseWait.
+	Backdate Backdater
 	// FinalChanges, if set, receives the changes of a decided operation, with any inline blob IDs that this process last assigned.
 	FinalChanges *[]history.Change
 }
@@ -78,6 +80,10 @@ type routedWrite struct {
 	// needsBase is false if the caller supplied the base version. originBase is history.NoBaseVersion until it is read.
 	needsBase, isBaseRequested bool
 	originBase                 uint64
+	// hasTimelyBase means that the base version was found by baseDeadline, or is backdated.
+	// isBaseRefused means that this process's coordinator has returned the write for lack of one.
+	hasTimelyBase, isBaseRefused bool
+	baseDeadline                 time.Duration
 }
 
 // Commit calls done once, possibly before it returns. A result is decided, and its status is neither StatusStale nor
@@ -89,6 +95,7 @@ func (r *Router) Commit(write Write, done func(history.Result, error)) (cancel f
 	w := &routedWrite{Write: write, router: r, entry: r.coordinators.getEntry(write.Allocation), done: done}
 	w.Deadline = cmp.Or(w.Deadline, now+RefusalTimeout)
 	w.needsBase, w.originBase = !w.Submission.BaseVersionFixed, history.NoBaseVersion
+	w.baseDeadline = now + maxBaseWait
 	w.assignID()
 	w.events.Run(w.confirmContent)
 	return w.cancelWrite
@@ -119,6 +126,10 @@ func (w *routedWrite) getTimeout(now time.Duration) time.Duration {
 func (w *routedWrite) confirmContent() {
 	if w.needsVersionRefresh(w.router.getElapsed()) {
 		w.refreshKnownVersion()
+		return
+	}
+	if now := w.router.getElapsed(); w.needsBackdating(now) {
+		w.backdateBase(now)
 		return
 	}
 	if w.Confirm == nil {
@@ -168,8 +179,15 @@ func (w *routedWrite) submitLocally() {
 			w.endAttempt(self, makeAttempt(s, history.Result{}, w.cancelCause))
 		}
 	}
+	s.BaseDeadline = 0
+	if w.lacksTimelyBase() {
+		s.BaseDeadline = w.baseDeadline
+	}
 	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) {
-		w.events.Run(func() { w.endAttempt(self, ended) })
+		w.events.Run(func() {
+			w.hasTimelyBase = w.hasTimelyBase || s.HasTimelyBase
+			w.endAttempt(self, ended)
+		})
 	})
 }
 
@@ -179,12 +197,20 @@ func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.HasUnresolvedCopy
 	if ended.IsBaseVersionFixed {
 		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
+		w.hasTimelyBase = w.hasTimelyBase || now <= w.baseDeadline
 	}
 	w.extendDeadline(home, ended, now-w.attemptStartedAt)
 	switch err := ended.Err; {
 	case err == nil:
 		w.recordKnownVersion()
 		w.handleResult(home, ended.Result, now)
+	case errors.Is(err, coordinator.ErrBaseLate):
+		if now-w.attemptStartedAt >= minSlowAttempt {
+			// The attempt has waited for a ballot, so a quorum has just answered.
+			w.Deadline = max(w.Deadline, now+RefusalTimeout-minAttemptTimeout)
+		}
+		w.isBaseRefused = true
+		w.retryWrite(now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
 		w.retryWrite(now)

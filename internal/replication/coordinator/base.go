@@ -30,6 +30,8 @@ type arrivalGroup struct {
 	submissionCount int
 	// asked members have been sent a request since the group's last submission arrived.
 	asked cluster.SlotSet
+	// boundAt is when the group first had a bound, or never.
+	boundAt time.Duration
 }
 
 // baseTracker has the arrival groups of a coordinator's pending submissions.
@@ -62,7 +64,7 @@ func (b *baseTracker) addSubmission(s *Submission) {
 	}
 	if last := b.getLastGroup(); last == nil || last.asked != 0 {
 		b.lastSerial++
-		b.groups = append(b.groups, &arrivalGroup{serial: b.lastSerial})
+		b.groups = append(b.groups, &arrivalGroup{serial: b.lastSerial, boundAt: never})
 	}
 	s.arrival = b.getLastGroup()
 	s.arrival.submissionCount++
@@ -77,7 +79,7 @@ func (b *baseTracker) removeSubmission(s *Submission) {
 	if version := min(s.confirmedBase, group.getVersion()); version != history.NoBaseVersion {
 		s.Operation.BaseVersion, s.BaseVersionFixed = version, true
 	}
-	s.arrival = nil
+	s.arrival, s.HasTimelyBase = nil, group.boundAt <= s.BaseDeadline
 	group.submissionCount--
 	if group.submissionCount == 0 {
 		b.groups = slices.DeleteFunc(b.groups, func(other *arrivalGroup) bool { return other == group })
@@ -105,6 +107,23 @@ func (b *baseTracker) addReport(
 			return
 		}
 	}
+}
+
+// recordBoundTimes follows each event that may have added a report.
+func (b *baseTracker) recordBoundTimes(now time.Duration) {
+	for _, group := range slices.Backward(b.groups) {
+		if group.boundAt != never {
+			return
+		}
+		if group.hasQuorum() {
+			group.boundAt = now
+		}
+	}
+}
+
+// isBaseLate reports whether neither the members nor t had given s a base version by its BaseDeadline.
+func (s *Submission) isBaseLate(t *term) bool {
+	return s.BaseDeadline != 0 && s.arrival != nil && min(s.arrival.boundAt, max(s.submittedAt, t.firstBatchAt)) > s.BaseDeadline
 }
 
 // assignBaseVersion sets the base version of a copy of the operation that enters a batch of the present term.

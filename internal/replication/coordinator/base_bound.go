@@ -19,6 +19,9 @@ type baseBound struct {
 	epoch     cluster.Epoch
 	reporters cluster.SlotSet
 	reports   [cluster.MemberCount]wire.Acknowledgements
+	// earlierVersion is the bound from the replies of earlier epochs, if hasEarlierVersion is set.
+	earlierVersion    uint64
+	hasEarlierVersion bool
 }
 
 // isEarlierMembership reports whether promised comes from a superseded process, or from a node that lacks the map
@@ -37,6 +40,7 @@ func (b *baseBound) addReport(group *cluster.Group, slot cluster.Slot, promised 
 		return false
 	}
 	if epoch > b.epoch {
+		b.earlierVersion, b.hasEarlierVersion = b.getVersion(), true
 		b.epoch, b.reporters = epoch, 0
 	}
 	previous := b.reports[slot]
@@ -54,8 +58,15 @@ func (b *baseBound) addReport(group *cluster.Group, slot cluster.Slot, promised 
 func (b *baseBound) hasQuorum() bool { return b.reporters.Count() >= cluster.DataCount }
 
 // getVersion returns the bound, or history.NoBaseVersion without a quorum.
-// A decision needs the Accept replies of all members or the certificates of W, and a silent member may have sent either.
 func (b *baseBound) getVersion() uint64 {
+	if b.hasEarlierVersion {
+		return min(b.earlierVersion, b.computeEpochBound())
+	}
+	return b.computeEpochBound()
+}
+
+// A decision needs the Accept replies of all members or the certificates of W, and a silent member may have sent either.
+func (b *baseBound) computeEpochBound() uint64 {
 	if !b.hasQuorum() {
 		return history.NoBaseVersion
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -162,6 +163,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
 func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, recoveries []*Submission) {
 	lacksSpace := t.lowSpace != 0 && (t.lowSpace|health.getUnresponsive()).Count() > toleratedCount
+	t.firstBatchAt = cmp.Or(t.firstBatchAt, c.now)
 	takenCount, byteCount := 0, 0
 	packing := batchPacking{term: t}
 	var deferred []*Submission
@@ -184,6 +186,8 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 				c.env.Directory.RequestRefresh()
 			}
 			c.completeSubmission(s, history.Result{}, wire.ErrUnconfirmed)
+		case s.isBaseLate(t):
+			c.completeSubmission(s, history.Result{}, ErrBaseLate)
 		case packing.tryAddOperation(s):
 			writes = append(writes, s)
 			byteCount += s.byteCount

@@ -203,6 +203,7 @@ func (c *Coordinator) beginEvent() {
 
 func (c *Coordinator) endEvent() {
 	c.wakeAt = never
+	c.bases.recordBoundTimes(c.now)
 	c.advance()
 	c.releaseResults()
 	c.sendProbes()

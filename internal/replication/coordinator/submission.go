@@ -10,6 +10,9 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// ErrBaseLate ends a submission that has missed its BaseDeadline. An origin repeats a write after any wire.ErrVersionBehind.
+var ErrBaseLate = fmt.Errorf("%w: the write got its base version too late", wire.ErrVersionBehind)
+
 // Submission is one write. The coordinator owns it from Submit until it calls done or Withdraw returns.
 type Submission struct {
 	// Operation must be valid and have its ID. The coordinator assigns its inline blob IDs.
@@ -23,6 +26,10 @@ type Submission struct {
 	// BaseVersionFixed says that Operation.BaseVersion includes every write that was acknowledged before this one began.
 	// The coordinator may lower the version. It sets both fields when the submission ends, if it has such a version by then.
 	BaseVersionFixed bool
+	// BaseDeadline, unless 0, is the elapsed time after which the coordinator's base version could hide complete writes of others.
+	BaseDeadline time.Duration
+	// HasTimelyBase is an output. It means that the members had given Operation.BaseVersion by BaseDeadline.
+	HasTimelyBase bool
 	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.

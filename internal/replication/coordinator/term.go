@@ -35,6 +35,8 @@ type term struct {
 	// decided.Version <= certifiable <= head.Version.
 	head, decided history.Head
 	decidedAt     time.Duration
+	// firstBatchAt is 0 until the term first takes submissions from the queue.
+	firstBatchAt time.Duration
 	// certifiable is the version up to which each batch has had its fragments on W members.
 	certifiable uint64
 	// fastPathLimit is the last version that is kept from an earlier ballot, or has chainEntry.allowsFastPath.
