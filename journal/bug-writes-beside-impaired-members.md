@@ -17,6 +17,9 @@ Found by an independent test of the core and the clients, by a model (`core_conf
 (`core_writes_fail_when_isolated_member_lags_over_240_versions`). `RelayHistory` has no ballot, and the member treats it like a page from a peer, so the test now misses 532 versions.
 It checks the sender's rights (`TestRelayedBatchRequiresRightsOfItsSender`). A node of the previous release refuses the request, which only ends the relay, so it needs no new wire version.
 
+A copy or a completion failed before its `Accept` could start the relay (`engine_copy_fails_beside_isolated_lagging_member`, found by a model's test of the fix). A confirmation that lasts 500 ms
+now inspects the members, and runs a recovery if the quorum lags (`TestCopySucceedsWithLaggingMemberWithoutPeers`).
+
 **Open.** No snapshot is relayed, and a user cannot relay a prune or a change of the settings (`TestKnownBugUserCannotRelayAdminBatch`). Otherwise a user could forge those.
 
 **Cost.** With 3 members down, one that is low on space now refuses small puts too, as it does large ones.

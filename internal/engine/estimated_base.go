@@ -11,10 +11,13 @@ import (
 )
 
 // A gateway that reaches no read quorum can still forward a write, with a version that it knew before the write began as the base.
-// That estimate hides no conflict. It may be too low, so only a success is final.
+// That estimate hides no conflict from the members. It may be too low, so only a success is final.
 
 // partitionCheckInterval is how often a write that waits for its base version checks the health of the members.
 const partitionCheckInterval = 50 * time.Millisecond
+
+// maxEstimateAge excludes slow writes. They need the checks for pruned deletions and equal ETags, and those need reads.
+const maxEstimateAge = time.Second
 
 // requireBaseOrEstimate is requireBase, but returns an estimate once this process can only forward.
 func (c Call) requireBaseOrEstimate(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
@@ -22,6 +25,9 @@ func (c Call) requireBaseOrEstimate(ctx context.Context, t *BaseTracker) (BaseVe
 }
 
 func (c Call) estimateBase(ctx context.Context, t *BaseTracker) (base BaseVersion, isNeeded bool) {
+	if time.Since(t.startedAt) > maxEstimateAge {
+		return BaseVersion{}, false
+	}
 	// The read reports a lookup that fails, and must not wait for a second one.
 	ctx, cancel := context.WithTimeout(ctx, partitionCheckInterval)
 	defer cancel()

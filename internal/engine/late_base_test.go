@@ -49,19 +49,26 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	origin := (*engine.Handle)(f.OpenOtherHandle())
 	origin.DisconnectHalfOfNodes()
 	origin.ForwardAllWrites()
-	delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-time.Second)))
+	openWithAge := func(age time.Duration) *client.Allocation {
+		return (*client.Allocation)(origin.WithStartTime(time.Now().Add(-age)))
+	}
+	const lookupTime = 50 * time.Millisecond
 	f.PutFile("concurrent", []byte("concurrent"))
-
-	_, err := delayed.PutBytes(t.Context(), "bytes", []byte("content"), client.PutOptions{})
-	require.NoError(t, err)
-	_, err = delayed.Put(t.Context(), "stream", strings.NewReader("content"), client.PutOptions{})
-	require.NoError(t, err)
-	_, err = delayed.PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
+	_, err := openWithAge(lookupTime).PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	f.RequireFile("concurrent", []byte("concurrent"))
 
+	// A stall of the machine can make a write too old for an estimate.
+	require.Eventually(t, func() bool {
+		_, bytesError := openWithAge(lookupTime).PutBytes(t.Context(), "bytes", []byte("content"), client.PutOptions{})
+		_, streamError := openWithAge(lookupTime).Put(t.Context(), "stream", strings.NewReader("content"), client.PutOptions{})
+		return bytesError == nil && streamError == nil
+	}, time.Minute, time.Millisecond)
+	_, err = openWithAge(2*time.Second).PutBytes(t.Context(), "slow", []byte("content"), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+
 	ctx := engine.WithCommitCheck(t.Context(), func() error { return errors.New("a copy was submitted with an estimate") })
-	_, err = delayed.Copy(ctx, "bytes", "copy", client.CopyOptions{})
+	_, err = openWithAge(lookupTime).Copy(ctx, "bytes", "copy", client.CopyOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// maxBaseWait is the time within which a write must get its base version from a coordinator or a read. It exceeds the rounds of a slow link.
+// maxBaseWait is the time within which a write must get its base version from a coordinator or a read. It exceeds a slow round.
 // A coordinator with a stale map, or without links, would otherwise give it one that includes writes which began much later.
 const maxBaseWait = 500 * time.Millisecond
 

@@ -17,6 +17,9 @@ import (
 // parallelLookupCount is the number of reads that a confirmation has pending at a time.
 const parallelLookupCount = 16
 
+// catchUpDelay is how long a confirmation waits for lagging members to catch up from their peers.
+const catchUpDelay = 500 * time.Millisecond
+
 // errTooManySources means that the conditions on the sources of an operation's copies exceed the limits of an operation.
 var errTooManySources = fmt.Errorf("%w: a write with this many sources must wait for the repair of the allocation", wire.ErrUnavailable)
 
@@ -69,6 +72,14 @@ func hasCheapLookups(changes []history.Change) bool {
 // startConfirmation is a router.Confirmer.
 func (w *confirmedWrite) startConfirmation(submission *coordinator.Submission, timeout time.Duration, done func(error)) (cancel func()) {
 	c := w.newConfirmation(submission, timeout, done)
+	if w.decided != nil {
+		// A member takes a committed fragment only once it has the history that names it.
+		timer := w.env.Clock.AfterFunc(catchUpDelay, func() { w.router.GetCoordinator(w.Allocation).RecoverIfQuorumLags(w.decided.Version) })
+		c.done = func(err error) {
+			timer.Stop()
+			done(err)
+		}
+	}
 	c.events.Run(c.checkContent)
 	return c.cancelConfirmation
 }
