@@ -29,8 +29,12 @@ Pruning a version that the member never had would end this case, and lower no fi
 
 ## Gaps that a test of the fix found
 
-A further independent test, by a model, showed two. Both are open, and draining or enlarging the node ends both.
+A further independent test, by a model, showed a regression (`node_snapshot_deletions_fill_filesystem_and_block_store`): the measurement omitted the deleted keys,
+whose 8 MiB filled the filesystem and blocked the store. They now count, and a deleted allocation frees its fragments before its keys (`TestFullMemberBeginsNoSnapshotWhoseDeletionsDoNotFit`).
+In that script the store no longer blocks, but the member stays full.
+
+Two cases are open. Draining or enlarging the node ends both.
 
 - A save to one of the deleted paths stops the prune again (`node_saving_deleted_path_blocks_prune_past_full_member`). The member lacks that current file, so this is the case above.
-- If the metadata of later files does not fit, the passed member keeps its pruned fragments, while the others free theirs (`TestKnownBugPassedMemberKeepsPrunedFragments`).
+- If the deleted keys and the metadata of later files do not fit, the passed member keeps its pruned fragments, while the others free theirs (`TestKnownBugPassedMemberKeepsPrunedFragments`).
   It would have to delete fragments before it has stored and checked the snapshot. That was not tried, because a truncated snapshot would then destroy data.

@@ -89,3 +89,16 @@ func TestKnownBugPassedMemberKeepsPrunedFragments(t *testing.T) {
 	require.Equal(t, 4, f.countKeys(fullNode, kv.SpaceFragment), "the bug no longer shows: remove the known issue")
 	t.Skip("known bug: a full member frees no pruned fragment while the metadata of later files does not fit")
 }
+
+func TestFullMemberBeginsNoSnapshotWhoseDeletionsDoNotFit(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.putLargeRecords("deleted/"+strings.Repeat("n", 4000), 5)
+	f.Nodes[fullNode].Store.SetSpaceLevel(kv.SpaceExhausted)
+	f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
+	f.requireFragmentCount(3*time.Minute, 0)
+	require.Equal(t, 5, f.countKeys(fullNode, kv.SpaceFile))
+
+	f.applyChange(history.Change{Kind: history.ChangeDeleteAllocation})
+	f.Clock.Advance(time.Minute)
+	require.Zero(t, f.countKeys(fullNode, kv.SpaceFile)+f.countKeys(fullNode, kv.SpaceFragment))
+}

@@ -137,7 +137,9 @@ func (s *installation) measurePage(reply *wire.FetchSnapshotReply, after []byte)
 	if after == nil {
 		s.measuredBytes = 0
 	}
-	s.measuredBytes += makeSnapshotPage(reply, after).CountChangedBytes(r.Store)
+	page, view := makeSnapshotPage(reply, after), r.Store.NewSnapshot()
+	s.measuredBytes += page.CountChangedBytes(view) + page.CountDeletedBytes(view, s.allocation)
+	view.Close()
 	switch {
 	case s.measuredBytes > r.Store.GetMetadataBudget():
 		s.skipPeer(wire.ErrNoSpace)

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -153,6 +154,37 @@ func (p *SnapshotPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
 	return byteCount
 }
 
+// CountDeletedBytes returns the size of the keys that reader has in the page's range, and the page lacks. The log stores each deletion.
+func (p *SnapshotPage) CountDeletedBytes(reader kv.Reader, allocation cluster.AllocationID) (byteCount int64) {
+	for lower, upper := range p.listRanges(allocation) {
+		for key := range kv.ScanRange(reader, lower, upper) {
+			if p.lacksKey(key) {
+				byteCount += int64(len(key))
+			}
+		}
+	}
+	return byteCount
+}
+
+// listRanges iterates over the bounds of the page's range in each space.
+func (p *SnapshotPage) listRanges(allocation cluster.AllocationID) iter.Seq2[[]byte, []byte] {
+	return func(yield func(lower, upper []byte) bool) {
+		for _, space := range kv.ReplicatedSpaces {
+			lower := kv.MakeKey(space, allocation, 0)
+			upper := kv.GetPrefixEnd(lower)
+			if bytes.Compare(p.After, lower) >= 0 {
+				lower = append(bytes.Clone(p.After), 0)
+			}
+			if !p.IsLast && bytes.Compare(p.Entries[len(p.Entries)-1].Key, upper) < 0 {
+				upper = p.Entries[len(p.Entries)-1].Key
+			}
+			if bytes.Compare(lower, upper) < 0 && !yield(lower, upper) {
+				return
+			}
+		}
+	}
+}
+
 func (p *SnapshotPage) lacksKey(key []byte) bool {
 	_, isFound := slices.BinarySearchFunc(p.Entries, key, func(entry kv.Mutation, key []byte) int { return bytes.Compare(entry.Key, key) })
 	return !isFound
@@ -169,16 +201,9 @@ func (r *Replica) InstallSnapshotPage(page *SnapshotPage) error {
 			return fmt.Errorf("allocation %v: snapshot has the invalid entry %q", r.allocation, entry.Key)
 		}
 	}
-	for _, space := range kv.ReplicatedSpaces {
-		lower := kv.MakeKey(space, r.allocation, 0)
-		upper := kv.GetPrefixEnd(lower)
-		if bytes.Compare(page.After, lower) >= 0 {
-			lower = append(bytes.Clone(page.After), 0)
-		}
-		if !page.IsLast && bytes.Compare(page.Entries[len(page.Entries)-1].Key, upper) < 0 {
-			upper = page.Entries[len(page.Entries)-1].Key
-		}
-		if bytes.Compare(lower, upper) < 0 {
+	for lower, upper := range page.listRanges(r.allocation) {
+		// CollectDeleted removes the other keys of a deleted allocation, after its fragments have freed space for that.
+		if !r.header.State.Deleted || kv.Space(lower[0]) == kv.SpaceHistory {
 			r.deleteKeyRange(lower, upper, page.lacksKey)
 		}
 	}
@@ -198,7 +223,7 @@ func (r *Replica) FinishSnapshot() error {
 	var named []history.Blob
 	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}
 	for blob, isCurrent := range history.ScanBlobs(r.store, r.allocation) {
-		if !isNamed[blob.ID] {
+		if !isNamed[blob.ID] && !r.header.State.Deleted {
 			isNamed[blob.ID], isSuperseded[blob.ID] = true, !isCurrent
 			named = append(named, blob)
 		}
