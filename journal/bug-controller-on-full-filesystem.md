@@ -11,6 +11,9 @@ In the same run, with one and then with all three filesystems full, no process e
 
 **Tests.** `TestControllerOnAFullFilesystemWaitsWithItsState`, `TestControllerOnAFullFilesystemDoesNotRequestARejoin`. Only the run above covers the restart within the process.
 
-**Cost.** A controller does not start with less than 80 MiB free.
+An independent test of this fix, by a model, found that exhausted inodes passed the check (`control_exhausted_inodes_discard_controller_state`).
+They now count as a full filesystem: `TestFilesystemWithoutFreeInodesCountsAsFull`.
+
+**Cost.** A controller does not start with less than 80 MiB or 32 inodes free.
 
 **What remains.** By reading, etcd ends the process if its own write fails first. The next start then waits.

@@ -17,6 +17,8 @@ import (
 // minFreeBytes covers the segment of 64 MB that etcd preallocates for its log at each start.
 const minFreeBytes = 80 << 20
 
+const minFreeInodeCount = 32
+
 var (
 	errFilesystemFull = errors.New("filesystem of the data directory is full")
 	// errStoppedForSpace ends a run that has released the data directory.
@@ -29,14 +31,22 @@ func checkFreeSpace(config *Config) error {
 	if !isKnown || freeBytes >= minFreeBytes {
 		return nil
 	}
-	return fmt.Errorf("%w: %s has %d MiB free, and needs %d", errFilesystemFull, config.DataDirectory, freeBytes>>20, minFreeBytes>>20)
+	return fmt.Errorf("%w: %s needs %d MiB and %d inodes free", errFilesystemFull, config.DataDirectory, minFreeBytes>>20, minFreeInodeCount)
 }
 
 // readFreeBytes leaves a directory that it cannot examine to the first write, which reports the cause.
 func readFreeBytes(directory string) (freeBytes int64, isKnown bool) {
 	var status syscall.Statfs_t
 	err := syscall.Statfs(directory, &status)
-	return int64(status.Bavail * uint64(status.Bsize)), err == nil && status.Blocks > 0
+	return countUsableBytes(&status), err == nil && status.Blocks > 0
+}
+
+// countUsableBytes returns 0 if etcd could not create its files. A filesystem without a limit on inodes reports none.
+func countUsableBytes(status *syscall.Statfs_t) int64 {
+	if status.Files > 0 && status.Ffree < minFreeInodeCount {
+		return 0
+	}
+	return int64(status.Bavail * uint64(status.Bsize))
 }
 
 // waitForFreeSpace requires the lock of the data directory.

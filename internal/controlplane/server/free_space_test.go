@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +35,11 @@ func TestControllerOnAFullFilesystemDoesNotRequestARejoin(t *testing.T) {
 		readFreeBytes: func(string) (int64, bool) { return 0, true },
 	}}
 	require.ErrorIs(t, getError(peers.rejoin(t.Context(), embed.Config{}, nil, errDamaged)), errFilesystemFull)
+}
+
+func TestFilesystemWithoutFreeInodesCountsAsFull(t *testing.T) {
+	status := syscall.Statfs_t{Bsize: 1, Bavail: minFreeBytes}
+	require.EqualValues(t, minFreeBytes, countUsableBytes(&status))
+	status.Files, status.Ffree = 1000, 1
+	require.Zero(t, countUsableBytes(&status))
 }
