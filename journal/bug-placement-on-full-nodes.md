@@ -14,6 +14,7 @@ space, and history or fragments, hands its slot to a node with space, if six oth
 that rack made every file unreadable. The move now never worsens the spread (`TestStalledMemberKeepsItsSlotIfEachSpareWorsensTheSpread`).
 It also overlooked members without space for the history, which report no missing fragment. Such a replacement never stops joining, so
 an earlier fix had blocked its drain too (`TestFullMemberThatCannotFinishJoiningHandsOverIfOthersAreComplete`).
+And a cluster with all of its groups formed no writable one (`TestOneFurtherGroupIsFormedIfNoneIsWritable`).
 
 **Tests.** `TestNewAllocationsAvoidNodesWhileTheyAreFull`, `TestRebuildLeavesANodeThatIsTooSmall`, `TestSlotMovesOnlyIfItsMemberLacksBothFragmentsAndSpace`,
 `TestStalledMemberHandsOverOnlyToACompleteSuccessor`.

@@ -23,7 +23,17 @@ func (p *Planner) formGroup() (members, bool) {
 		}
 		p.seeds = slices.DeleteFunc(p.seeds, func(n *node) bool { return n == seed })
 	}
-	return members{}, false
+	return p.formWritableGroup()
+}
+
+// formWritableGroup exceeds the limits on groups and peers if no group has a write quorum, and a new one would.
+func (p *Planner) formWritableGroup() (members, bool) {
+	const maxDownCount = cluster.MemberCount - cluster.WriteQuorum
+	if p.minDownCount <= maxDownCount || len(p.nodes) < cluster.MemberCount {
+		return members{}, false
+	}
+	selected := p.selectMembers(nil, p.nodes, comparePeerCounts)
+	return selected, selected.countDown() <= maxDownCount
 }
 
 func (p *Planner) formGroupWith(seed *node) (members, bool) {

@@ -20,7 +20,7 @@ const (
 	// targetGroupCount is the number of groups of a node with the mean capacity.
 	targetGroupCount = 24
 	// maxGroupCount bounds the groups of a very large node, or of one in a small failure domain.
-	// Only the first group of a node that joins later may exceed it.
+	// Only the first group of a node that joins later, and the only writable group, may exceed it.
 	maxGroupCount = 56
 	// choiceCount is the number of random groups among which an allocation takes the least loaded.
 	choiceCount = 4
