@@ -98,6 +98,23 @@ func TestConfirmationOfDurableContentIsOneRound(t *testing.T) {
 	require.Zero(t, f.RequestCounts[wire.KindFetchFragments]+f.RequestCounts[wire.KindStage])
 }
 
+func TestConfirmationBySevenIntactHoldersIsTwoRounds(t *testing.T) {
+	for isMemberPaused, maxDuration := range map[bool]time.Duration{false: time.Millisecond, true: 151 * time.Millisecond} {
+		f := newStagingFixture(t)
+		blobs := []history.Blob{f.client.StageBlob(makeContent(2*erasure.StripeSize+1), lastSeven), f.client.StageBlob([]byte("x"), lastSeven)}
+		if isMemberPaused {
+			f.Nodes[1].Pause()
+		}
+		clear(f.RequestCounts)
+		startedAt := f.Clock.GetElapsed()
+		_, err := f.confirmStaged(blobs...)
+		require.NoError(t, err)
+		require.Less(t, f.Clock.GetElapsed()-startedAt, maxDuration)
+		require.Equal(t, 2*cluster.MemberCount, f.RequestCounts[wire.KindCheckStripes])
+		require.Zero(t, f.RequestCounts[wire.KindFetchFragments]+f.RequestCounts[wire.KindStage])
+	}
+}
+
 func TestConfirmationRebuildsFromSixFragments(t *testing.T) {
 	f := newStagingFixture(t)
 	content := makeContent(2*erasure.StripeSize + 1)
