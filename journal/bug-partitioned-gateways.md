@@ -32,8 +32,8 @@ After a conflict it needs the read, and so answers 503. By then the reply has to
 It now waits for the first read. The same test showed that several reads of under 0.6 s delayed a refusal to 5.7 s. Up to 1.5 s of those now count
 towards the deadline (`TestConsecutiveShortReadsCountUpToALimit`), which leaves the write that much less time.
 
-A slow put with an estimate skipped the check for a pruned deletion (`engine_forwarded_slow_put_misses_pruned_deletion`, by the same test). A write that is older than 1 s now gets no estimate,
-so only a retention below that still allows it.
+A slow put with an estimate skipped the check for a pruned deletion (`engine_forwarded_slow_put_misses_pruned_deletion`, by the same test). A write now gets no estimate if its body took over 100 ms,
+or if it is older than 1 s. Only a retention below the wait for the lookup and the members still allows it.
 
 **Alternative.** Forwarding the write's age would be exact, but needs a new wire version.
 

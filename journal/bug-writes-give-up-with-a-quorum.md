@@ -30,6 +30,8 @@ The deadline counted those rounds as a wait for a quorum, and left the last atte
 | Different maps | 5 | 0 | 8.3 s |
 | Equal maps | 5 | 1 | 9.5 s |
 
+After the [later changes](bug-base-version-after-wait.md) of the router, none of the 24 runs failed.
+
 **Failed attempts.** Six variants of a longer or faster-growing hold, two of which a `Certify` renewed, left 4 to 6 of the 12 runs with different maps failing. Excusing only 7 attempts left 2 of 24.
 Excusing fast attempts too made a write that is always preempted exceed 5 s. Excusing an attempt's whole duration failed no run, but the quorum may be lost during that attempt, and the refusal is due 5 s later.
 

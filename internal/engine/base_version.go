@@ -85,6 +85,8 @@ type BaseTracker struct {
 	// path is empty for a write to several paths.
 	path      string
 	startedAt time.Time
+	// createdAt follows the lookups, and precedes the body.
+	createdAt time.Time
 	timer     *time.Timer
 
 	// isRead is closed when base and err are set.
@@ -95,7 +97,7 @@ type BaseTracker struct {
 
 // startBaseTracker begins the read after baseReadDelay.
 func (c Call) startBaseTracker(ctx context.Context, path string) *BaseTracker {
-	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), isRead: make(chan struct{})}
+	t := &BaseTracker{ctx: ctx, call: c, path: path, startedAt: c.getStartTime(), createdAt: time.Now(), isRead: make(chan struct{})}
 	t.timer = time.AfterFunc(baseReadDelay, t.readBase)
 	return t
 }

@@ -21,6 +21,10 @@ const maxEstimateAge = time.Second
 
 // requireBaseOrEstimate is requireBase, but returns an estimate once this process can only forward.
 func (c Call) requireBaseOrEstimate(ctx context.Context, t *BaseTracker) (BaseVersion, error) {
+	if time.Since(t.createdAt) > minTombstoneAge {
+		// A deletion during the body may be pruned by now.
+		return c.requireBase(ctx, t)
+	}
 	return c.waitForBase(ctx, t, time.Tick(partitionCheckInterval))
 }
 

@@ -66,6 +66,12 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	}, time.Minute, time.Millisecond)
 	_, err = openWithAge(2*time.Second).PutBytes(t.Context(), "slow", []byte("content"), client.PutOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
+	slowOptions := client.PutOptions{BeforeCommit: func(*client.Content) error {
+		time.Sleep(200 * time.Millisecond)
+		return nil
+	}}
+	_, err = openWithAge(0).Put(t.Context(), "slow", strings.NewReader("content"), slowOptions)
+	require.ErrorIs(t, err, client.ErrUnavailable)
 
 	ctx := engine.WithCommitCheck(t.Context(), func() error { return errors.New("a copy was submitted with an estimate") })
 	_, err = openWithAge(lookupTime).Copy(ctx, "bytes", "copy", client.CopyOptions{})
