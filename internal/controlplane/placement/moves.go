@@ -43,7 +43,9 @@ func (p *Planner) PlanMoveForSpace(id cluster.GroupID, slot cluster.Slot) (clust
 // planMove needs a node with free space, whose failure domain has at most maxDomainCount other members.
 func (p *Planner) planMove(id cluster.GroupID, slot cluster.Slot, maxDomainCount int) (cluster.NodeID, bool) {
 	g := p.groups[id]
-	isTarget := func(n *node) bool { return !n.isLowOnSpace && g.canAdd(n) && g.countInDomain(n, slot) <= maxDomainCount }
+	isTarget := func(n *node) bool {
+		return !n.isLowOnSpace && g.canAdd(n) && g.countInDomain(n, slot) <= maxDomainCount
+	}
 	if !slices.ContainsFunc(p.nodes, isTarget) {
 		return 0, false
 	}
