@@ -14,3 +14,5 @@ Found by an independent test of the status, by a model ([its report](independent
 (`TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked`).
 
 **Limit.** Without a gateway, nothing probes a node until it has a slot. The status then reports it.
+The spread over failure domains still ranks first, because a worse one risks data. So a domain that is down, full or unreachable as a whole gets its share
+(`TestKnownBugSpreadOutranksAWriteQuorum`).
