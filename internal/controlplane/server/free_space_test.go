@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -42,4 +44,20 @@ func TestFilesystemWithoutFreeInodesCountsAsFull(t *testing.T) {
 	require.EqualValues(t, minFreeBytes, countUsableBytes(&status))
 	status.Files, status.Ffree = 1000, 1
 	require.Zero(t, countUsableBytes(&status))
+}
+
+func TestDirectoryIsNotOpenedAgainAfterAFailedStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.stopAllControllers()
+	// etcd tests its directory by writing a file of this name.
+	probePath := filepath.Join(getEtcdDirectory(&c.configs[0]), "member", ".touch")
+	require.NoError(t, os.Mkdir(probePath, 0o700))
+	port, etcdConfig := c.openStoppedPeerPort(c.configs[0])
+	defer port.close()
+	_, startErr := port.tryStartMember(t.Context(), *etcdConfig)
+	require.Error(t, startErr)
+
+	require.NoError(t, os.Remove(probePath))
+	require.ErrorIs(t, getError(port.tryStartMember(t.Context(), *etcdConfig)), startErr)
 }

@@ -194,7 +194,8 @@ func (p *peerPort) startVoter(etcdConfig embed.Config) (*etcdMember, error) {
 		return nil, err
 	}
 	member, err := startEtcd(&etcdConfig, p.config, p.positions)
-	if errors.Is(err, errDamaged) {
+	// A failed start can keep a lock in the log's directory, on which the next member of this process would block.
+	if errors.Is(err, errDamaged) || (err != nil && hasEtcdLog(p.config)) {
 		p.damage = err
 	}
 	return member, err
