@@ -12,7 +12,10 @@ const (
 var _ = registerMutants([]mutant{
 	{"reader-waits-for-the-disk", heldReadTest, []edit{{deferralFile, "if a < blockingAttempt {", "if false {"}}},
 	{"write-overtakes-a-deferred-one", orderTest, []edit{{deferralFile, "a == inlineAttempt && len(e.deferredWrites) > 0", "false"}}},
-	{"miss-keeps-partial-changes", simulatorTest, []edit{{savepointFile, "if !isCached {", "if false {"}}},
+	// In the simulator, a wrong count of missing fragments can repeat a rebuild without any advance of the clock.
+	{"miss-keeps-partial-changes", "internal/replication/replica.TestCacheMissUndoesTheChangesSinceTheLastWrite", []edit{
+		{savepointFile, "if !isCached {", "if false {"},
+	}},
 	{"miss-undoes-a-stored-write", simulatorTest, []edit{{replicaFile, "r.updateSavepoint()", ""}}},
 	{"prefetch-stores-its-writes", "internal/node/storage.TestDryRunChangesNothing", []edit{
 		{"base/kv/cached.go", "return 0", "return v.Store.Write(mutations)"},
