@@ -1,33 +1,36 @@
 # A restored subdirectory reverted stored changes
 
-Found by an independent test of the clients, by a model (`client_copied_subdirectory_reverts_stored_changes`).
+Found by an independent test of the clients, by a model (`client_copied_subdirectory_reverts_stored_changes`, `cli_restored_nested_backup_deletes_newer_files`, `cli_moved_back_subdirectory_deletes_newer_files`, `cli_edit_in_moved_back_subdirectory_overwrites_stored_edit`).
 
 **Symptom.** After a backup of a subdirectory was copied into a working copy, `put -r --delete` reverted another writer's edit, and deleted a new file.
 
-**Cause.** Copies have new change times, so they counted as edits, and the absent files as deletions.
+**Cause.** Copies have new change times, so they counted as edits, and the absent files as deletions. For a renamed backup, only the unedited files of one directory were covered.
 
-**Fix.** A subdirectory whose birth time is later than its files' recorded change times was created again. It is a backup if one of its files has a modification time from before its Base,
-and so is each parent that has no unchanged file. A backup's absent files lose their Bases, and its differing files are conflicts if they have such a time, or another writer has changed them.
-For a copy without times, each Base now notes whether another writer has changed the file, and keeps 4 bytes of up to 64 earlier digests.
+**Fix.** A subdirectory is a copied backup if its birth time is later than its Bases, and one of its files has an earlier modification time than the recorded one, or none is newer.
+So is each parent that may have come with it. In a backup, each difference and each deletion is a conflict. The file then keeps a Base that matches neither side, so the conflict lasts until it is resolved.
+A file whose change time has decreased now also counts as older if it has kept its inode, as after the rollback of a filesystem.
 
 Not chosen: no record for any new subdirectory. Each regenerated output directory would then need `--force`, which replaces other writers' edits too.
 
-**Failed attempt.** A test of the first fix, by a model, found these gaps:
+**Failed attempt.** The first fix also guessed at copies without times. Each Base kept 64 earlier digests, and whether another writer had changed the file; without birth times, new inodes counted as a new directory.
+Two tests by models showed that ordinary jobs give the same inputs, so all of that was removed:
 
-| Script | Cause |
+| Script | Regression |
 |---|---|
-| `cli_restored_nested_backup_deletes_newer_files`, `cli_moved_back_subdirectory_deletes_newer_files` | Only the file's own directory counted as replaced |
-| `cli_edit_in_moved_back_subdirectory_overwrites_stored_edit` | An edited file kept its Base |
-| `cli_restored_backup_reverts_refetched_edit`, `cli_delete_keeps_refetched_file_of_regenerated_directory` | A file that was fetched again began a new history |
-| `cli_restored_backup_reverts_merged_edit` | An upload over another writer's change was not noted |
-| `cli_earlier_version_conflicts_without_birth_times` | Without birth times, one replaced file made a directory new. Its inode is now recorded there |
+| `cli_regenerated_file_with_recurring_content_blocks_job` | A status file that returned to "ok" blocked each later run |
+| `cli_atomic_publish_of_rerender_keeps_stale_frames`, `cli_delete_keeps_refetched_file_of_regenerated_directory` | A new render kept the old one's frames, with exit code 0 |
+| `cli_saves_by_rename_look_like_backup_without_birth_times`, `cli_earlier_version_conflicts_without_birth_times` | Saves by rename were conflicts |
 
-A file whose change time has decreased now also loses its Base if it has kept its inode, as after the rollback of a filesystem.
+That attempt also took an old parent for a part of the copy (`cli_extracted_archive_makes_sibling_edits_conflict`), and dropped the Base of a conflict, so that the file later counted as new (`cli_conflict_of_restored_file_revives_deleted_file`).
 
-**Tests.** `TestWorkingCopyRecords/restored`, `/moved-back` and `/refetched`, `TestReplacedOnlyFileIsNoNewDirectoryWithoutBirthTimes`, `TestRolledBackFileWithItsInodeHasNoBase`.
-`/regenerated` guards the opposite case. A script also restored a copy on ramfs, tmpfs and overlayfs. exFAT was not tested, because its mount was refused.
+**Tests.** `TestWorkingCopyRecords/restored`, `/moved-back` and `/withdrawn`, and `TestRolledBackFileWithItsInodeHasNoBase`. `/regenerated` and `/siblings` guard the opposite cases. exFAT was not tested, because its mount was refused.
 
-**Cost.** Up to 270 further bytes for each Base, and one further read for a `put` of one file in a working copy. An archive with old times that replaces a subdirectory needs `--force`.
+**Cost.** A subdirectory that is deliberately replaced by older files, or by a copy with fewer, needs `--force`.
 
-**Limits.** A copy without times, of content that the record never saw, gives the same inputs as a regenerated directory, and is an edit.
-A rollback that only removes files gives the same inputs as their deletion, once the directory has changed again.
+**Open.** The history keeps the replaced content in each case.
+
+| Script | Why it stays |
+|---|---|
+| `client_subdirectory_copied_without_times_reverts_stored_changes` | It gives the same inputs as a regenerated directory. Without birth times, any copy gives those of saves by rename |
+| `client_backup_inside_working_copy_reverts_stored_changes` | It gives the same inputs as the rename of an earlier take to its final name |
+| `client_chmod_of_moved_back_backup_reverts_stored_changes`, `client_subdirectory_command_hides_moved_back_backup` | New change times, or new Bases, remove the evidence. A recorded identity for each directory could keep it; that was not tried |

@@ -9,7 +9,7 @@
 | The log of a pruned version has no error; `log PATH` omits rollbacks; `stat` omits uploads | [Fixed now](bug-omissions-of-log-and-stat.md) | Ran |
 | `get -r` replaces a save on a filesystem without an exchange | [Fixed now](bug-download-overwrote-save.md) where it has hard links | Ran with injected errors, not on NFS |
 | A randomized run stored a file again that was deleted in the allocation | That run's driver was not kept, so it is not traced. One such path is fixed now: a restored backup's file lost its Base, and then counted as new | Ran `TestWorkingCopyRecords/withdrawn` |
-| `--delete` keeps a file that the working copy had | The [rule for a recreated subdirectory](bug-restored-subdirectory.md) does that. The message now says so | Ran 562 random commands in 15 schedules against a model of the documented table. Two differed, both by a kept file in such a directory |
+| `--delete` keeps a file that the working copy had | A [rule for recreated subdirectories](bug-restored-subdirectory.md) did that, and was removed | Before that change, ran 562 random commands in 15 schedules against a model of the documented table. Two differed, both by a kept file in such a directory |
 | `get -r` with an unreadable local directory causes false conflicts later | Fixed now: its files counted as absent, and lost their Bases | Ran `TestFileInAnUnreadableDirectoryKeepsItsBase` |
 | `mv FILE DIRECTORY` without a slash, and `cp -r` after a type change, store both types | Unchanged, and now documented. S3 does the same, and no content is replaced | Read the code |
 | A program writes through a descriptor that it opened before `get -r` replaced the file | No fix: any atomic replacement leaves that descriptor on the old inode | Read the code |

@@ -45,9 +45,9 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"restored-types": checkRestoreOfNamesWithOtherTypes,
 		"pipe-parent":    checkPipeWithTheNameOfADirectory,
 		"moved-back":     checkOlderNestedSubdirectoryRevertsNothing,
-		"refetched":      checkBaseKeepsItsHistory,
 		"partial-type":   checkInterruptedTypeChangeIsCompleted,
 		"withdrawn":      checkBackupUndoesNoDeletion,
+		"siblings":       checkCopiedSubdirectoryLeavesItsSiblings,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

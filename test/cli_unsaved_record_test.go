@@ -15,21 +15,23 @@ import (
 const fileTimeResolution = 20 * time.Millisecond
 
 func checkCopiedSubdirectoryRevertsNothing(p *copyPair) {
-	for _, flags := range []string{"-Rp", "-R"} {
-		backup := p.TempDir() + "/sub"
-		require.NoError(p, exec.Command("cp", flags, p.second+"/sub", backup).Run())
-		p.writeFile(p.first, "sub/c", flags)
-		p.writeFile(p.first, "sub/new"+flags, flags)
-		p.put(0, p.first)
-		p.get(0, p.second)
-		time.Sleep(fileTimeResolution)
-		require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), exec.Command("cp", flags, backup, p.second+"/sub").Run()))
-		p.put(exitConflict, p.second, "--delete")
-		p.writeFile(p.second, "sub/c", "edit of the backup")
-		p.put(exitConflict, p.second, "--delete")
-		p.requireStored(readTree(p.T, p.first))
-		p.get(0, p.second, "--force")
-	}
+	backup := p.TempDir() + "/sub"
+	require.NoError(p, exec.Command("cp", "-Rp", p.second+"/sub", backup).Run())
+	time.Sleep(fileTimeResolution)
+	p.writeFile(p.first, "sub/c", "c1")
+	p.writeFile(p.first, "sub/new", "n1")
+	p.put(0, p.first)
+	p.get(0, p.second)
+	time.Sleep(fileTimeResolution)
+	require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), exec.Command("cp", "-Rp", backup, p.second+"/sub").Run()))
+	require.Contains(p, p.put(exitConflict, p.second, "--delete").Stderr, "conflict: "+p.second+"/sub/new")
+	p.writeFile(p.second, "sub/c", "edit of the backup")
+	p.put(exitConflict, p.second, "--delete")
+	p.requireStored(readTree(p.T, p.first))
+
+	p.runCommand(0, "rm", p.remote+"/sub/c")
+	p.put(exitConflict, p.second)
+	require.Equal(p, map[string]string{"new": "n1"}, fetchTree(p.T, p.cluster, p.remote+"/sub"))
 }
 
 func checkOlderNestedSubdirectoryRevertsNothing(p *copyPair) {
@@ -68,41 +70,36 @@ func checkBackupUndoesNoDeletion(p *copyPair) {
 	p.requireStored(map[string]string{"a": "a0", "b": "b0"})
 }
 
-func checkBaseKeepsItsHistory(p *copyPair) {
-	writeSubdirectory := func(names ...string) {
-		time.Sleep(fileTimeResolution)
-		require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), os.Mkdir(p.first+"/sub", 0o755)))
-		for _, name := range names {
-			p.writeFile(p.first, "sub/"+name, "first")
-		}
-	}
-	writeSubdirectory("c", "merged", "obsolete")
-	p.put(0, p.first)
-	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+func checkCopiedSubdirectoryLeavesItsSiblings(p *copyPair) {
+	putFile(p.T, p.allocation, "tree/sub/plates/frame", nil)
+	time.Sleep(fileTimeResolution)
 	p.get(0, p.first)
-	writeSubdirectory("c", "merged")
+	time.Sleep(fileTimeResolution)
+	plates, backup := p.first+"/sub/plates", p.TempDir()+"/plates"
+	require.NoError(p, errors.Join(os.Rename(plates, backup), exec.Command("cp", "-Rp", backup, plates).Run(), os.Remove(p.first+"/sub/c")))
 	p.put(0, p.first, "--delete")
-	putFile(p.T, p.allocation, "tree/sub/c", []byte("second"))
-	putFile(p.T, p.allocation, "tree/sub/merged", []byte("second"))
-	p.writeFile(p.first, "sub/merged", "third")
-	p.runCommand(0, "put", p.first+"/sub/merged", p.remote+"/sub/")
-	require.NoError(p, os.RemoveAll(p.first+"/sub"))
-	p.get(0, p.first)
-	writeSubdirectory("c", "merged")
-	p.put(exitConflict, p.first, "--delete")
-	p.requireStored(map[string]string{"a": "a0", "b": "b0", "sub/c": "second", "sub/merged": "third"})
+	p.requireStored(readTree(p.T, p.first))
 }
 
 func checkRegeneratedSubdirectoryIsAnEdit(p *copyPair) {
-	p.writeFile(p.second, "sub/obsolete", "output")
-	p.put(0, p.second)
-	p.writeFile(p.first, "sub/c", "c1")
-	p.put(0, p.first)
+	putFile(p.T, p.allocation, "tree/sub/obsolete", nil)
 	p.get(0, p.second)
-	require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), os.Mkdir(p.second+"/sub", 0o755)))
-	p.writeFile(p.second, "sub/c", "c2")
+	for _, status := range []string{"ok", "failed", "ok"} {
+		time.Sleep(fileTimeResolution)
+		require.NoError(p, errors.Join(os.RemoveAll(p.second+"/sub"), os.Mkdir(p.second+"/sub", 0o755)))
+		p.writeFile(p.second, "sub/c", status)
+		require.NoError(p, exec.Command("cp", "-p", p.second+"/a", p.second+"/sub/asset").Run())
+		p.writeFile(p.second, "sub/log-"+status, "")
+		p.put(0, p.second, "--delete", "--atomic")
+		p.requireStored(readTree(p.T, p.second))
+	}
+	// Only the asset has a recorded name.
+	time.Sleep(fileTimeResolution)
+	require.NoError(p, errors.Join(
+		os.RemoveAll(p.second+"/sub"), os.Mkdir(p.second+"/sub", 0o755), exec.Command("cp", "-p", p.second+"/a", p.second+"/sub/asset").Run()))
+	p.writeFile(p.second, "sub/new", "output")
 	p.put(0, p.second, "--delete")
-	p.requireStored(map[string]string{"a": "a0", "b": "b0", "sub/c": "c2"})
+	p.requireStored(readTree(p.T, p.second))
 }
 
 // runWithState runs a command on the records in stateDirectory. Unless isWritable, it can read them, but not save them.
@@ -151,4 +148,13 @@ func checkDownloadWithoutRecordHasBases(p *copyPair) {
 	p.writeFile(directory, "b", "b1")
 	p.runWithState(state, true, exitConflict, "put", "-r", directory, p.remote)
 	p.requireStored(map[string]string{"a": "stored", "b": "b1", "sub/c": "c0"})
+
+	original, err := os.Stat(directory + "/sub/c")
+	require.NoError(p, err)
+	p.writeFile(directory, "sub/c", "c1")
+	state = p.TempDir()
+	p.runWithState(state, false, 0, "put", "-r", directory+"/sub", p.remote+"/sub")
+	p.writeFile(directory, "sub/c", "c0")
+	p.setTime(directory, "sub/c", original.ModTime())
+	p.runWithState(state, false, exitConflict, "get", "-r", p.remote+"/sub", directory+"/sub")
 }

@@ -97,7 +97,8 @@ func (d *treeDownload) deleteBasesOfAbsentFiles(files []*workingcopy.File) {
 		if file.Action == workingcopy.Transfer && file.Local == nil && file.Base != nil {
 			// A file in an unreadable directory may exist, and put -r deletes nothing there.
 			if _, err := os.Lstat(d.getLocalPath(file.Name)); !errors.Is(err, fs.ErrPermission) {
-				d.record.DetachBase(file)
+				d.record.DeleteBase(file)
+				file.Base = nil
 			}
 		}
 	}

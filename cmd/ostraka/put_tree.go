@@ -239,7 +239,6 @@ func (u *treeUpload) uploadFile(ctx context.Context, file *workingcopy.File) (ve
 		result, err = u.allocation.Put(context.WithoutCancel(ctx), stored.Path, u.group.progress.wrapReader(body), options)
 	}
 	if err == nil {
-		file.IsOwnUpload = file.Stored == nil || (file.Base != nil && file.Stored.ETag == file.Base.ETag)
 		file.Local.Digest, file.Stored = body.getDigest(), stored
 	}
 	return result.Version, err

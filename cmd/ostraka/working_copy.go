@@ -141,7 +141,9 @@ func (w *workingCopy) beginTransfers(files []*workingcopy.File, beginTransfer fu
 	defer w.saveMutex.Unlock()
 	if w.saveErr != nil {
 		for _, file := range replacements {
-			w.record.MarkOutdatedBase(file)
+			if w.policy.IsUpload || !file.HasBaseInFile {
+				w.record.MarkOutdatedBase(file)
+			}
 		}
 	}
 }
@@ -238,8 +240,8 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 	switch file.Action {
 	case workingcopy.Conflict:
 		w.group.reportConflict(local, describeConflict(file))
-		if file.IsRestoredContent() && file.Stored != nil {
-			w.record.DeleteBase(file) // A later edit of this file would still lack the stored changes.
+		if file.IsInBackup {
+			w.record.InvalidateBase(file) // A later edit of this file would still lack the stored changes.
 		}
 	case workingcopy.Blocked:
 		w.group.skipEntry(local, "a name in its path is a directory on one side only; --force on a parent directory replaces it")
@@ -259,14 +261,16 @@ func (w *workingCopy) reportAction(file *workingcopy.File) {
 
 func describeConflict(file *workingcopy.File) string {
 	switch {
+	case file.Local == nil && file.ReplacedName == "" && (file.Base == nil || file.Base.Version == 0):
+		return "it is absent locally, but its directory may be an older one that never had it"
 	case file.Local == nil:
 		return "it was deleted or replaced locally, and changed in the allocation"
 	case file.Stored == nil:
 		return "it was changed locally, and deleted or replaced in the allocation"
 	case file.Base == nil:
 		return "the two sides differ, and there is no record of which one changed"
-	case file.IsRestoredContent():
-		return "its directory was created again, and it may be an older copy of the stored file"
+	case file.IsInBackup:
+		return "its directory was replaced by one with older files"
 	default:
 		return "it was changed locally and in the allocation"
 	}
@@ -281,8 +285,7 @@ func (w *workingCopy) reportKeptFile(file *workingcopy.File) {
 	case file.Stored == nil:
 		w.group.progress.printMessage("not stored: %s was deleted or replaced in the allocation; --force stores it again", local)
 	case file.Local == nil:
-		w.group.progress.printMessage("not deleted: %s never had %s, or its directory was replaced; --force deletes it",
-			w.directory, file.Stored.Path)
+		w.group.progress.printMessage("not deleted: %s never had %s; --force deletes it", w.directory, file.Stored.Path)
 	}
 }
 

@@ -142,6 +142,9 @@ func recordSingleFile(
 	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, kind singleTransfer,
 ) error {
 	w, err := findWorkingCopy(ctx, allocation, localPath, info.Path)
+	if w == nil && kind == uploadedFile {
+		workingcopy.DeleteBaseInFile(localPath)
+	}
 	if w == nil || !decodeMetadata(info).mode.IsRegular() {
 		return err
 	}
@@ -160,10 +163,6 @@ func recordSingleFile(
 	// A download that a power loss undid would differ from the new Base, and be uploaded as an edit.
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {
 		return err
-	}
-	if kind == uploadedFile {
-		replaced, err := allocation.AtVersion(info.Version-1).Stat(ctx, info.Path)
-		file.IsOwnUpload = isMissingFile(err) || (err == nil && file.Base != nil && replaced.ETag == file.Base.ETag)
 	}
 	file.Local = local
 	w.record.SetBase(file)

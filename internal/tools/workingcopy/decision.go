@@ -47,14 +47,11 @@ const (
 
 // NeedsDigest reports whether DecideFile depends on f.Local.Digest. Without it, the local file counts as edited.
 func (p Policy) NeedsDigest(f *File) bool {
-	if f.mayRevertFetchedChange() {
-		return true
-	}
 	if !p.isLocalContentUncertain(f) || f.Base.Local.Digest == (Digest{}) {
 		return false
 	}
 	// A new time is transferred like an edit, so the content is irrelevant while the stored file is unchanged.
-	return f.Local.ModTime == f.Base.Local.ModTime || classifyStored(f) != unchanged
+	return f.Local.ModTime == f.Base.Local.ModTime || classifyStored(f) != unchanged || f.IsInBackup
 }
 
 // NeedsComparison reports whether DecideFile depends on f.Comparison. Without it, the contents count as different.
@@ -183,7 +180,7 @@ func (p Policy) decideDeletion(f *File) Action {
 	switch {
 	case p.Force || destination != edited:
 		return Delete
-	case f.Base == nil:
+	case f.Base == nil && !f.hasInvalidBase:
 		return Keep // The source never had the file.
 	default:
 		return Conflict
@@ -193,7 +190,7 @@ func (p Policy) decideDeletion(f *File) Action {
 // decideCreation lets a download restore a deleted local file, but no upload undo the deletion of a stored one.
 func (p Policy) decideCreation(f *File) Action {
 	switch {
-	case !p.IsUpload || p.Force, f.Base == nil && !f.isOlderThanDeletedFile:
+	case !p.IsUpload || p.Force, f.Base == nil && !f.hasInvalidBase:
 		return Transfer
 	case p.classifyLocal(f) == edited:
 		return Conflict
@@ -247,7 +244,7 @@ func (p Policy) decideWithBase(f *File) Action {
 		return Adopt
 	case source == edited && destination == edited:
 		return Conflict
-	case p.classifyLocal(f) == edited && f.IsRestoredContent():
+	case p.classifyLocal(f) == edited && f.IsInBackup:
 		return Conflict
 	case destination == edited:
 		return Keep

@@ -100,12 +100,6 @@ type Base struct {
 	StoredMode fs.FileMode
 	// MayBeOutdated means that a later transfer may be unrecorded, so a local file with this content can be an undo.
 	MayBeOutdated bool
-	// HasFetchedChange means that another writer has created or changed the file since the working copy's first command.
-	HasFetchedChange bool
-	// EarlierDigests identifies the content of the previous Bases, oldest first.
-	EarlierDigests string
-	// DirectoryInode is that of the file's directory on a filesystem without birth times, and otherwise 0.
-	DirectoryInode uint64
 }
 
 // Comparison is the result of reading a file's content on both sides.
@@ -135,16 +129,12 @@ type File struct {
 	Action Action
 	// ReplacedName is set by Policy.PlanTree if the file is at or below a name that changes its type.
 	ReplacedName string
-	// IsOwnUpload means that this command has written Stored, and replaced no other writer's change.
-	IsOwnUpload bool
-	// isOlderThanDeletedFile means that Local is older than the recorded file, which was deleted in the allocation.
-	isOlderThanDeletedFile bool
-	// deletedBase is the Base before Record.DetachBase.
-	deletedBase *Base
-	// isInRecreatedDirectory means that Base was recorded in an earlier directory than that of Local, which are both not nil.
-	isInRecreatedDirectory bool
-	// isInCopiedDirectory means that this directory, or one above it, is older than the recorded one, or a copy with preserved times.
-	isInCopiedDirectory bool
+	// IsInBackup means that a backup has replaced the file's directory, so content that differs from Base is no edit of it.
+	IsInBackup bool
+	// HasBaseInFile means that Base is that of Record.SaveBaseInFile. A download replaces it with the file.
+	HasBaseInFile bool
+	// hasInvalidBase means that Base is nil because it describes another local file. The file is then not new on either side.
+	hasInvalidBase bool
 }
 
 // MakeBase returns the Base for a file whose two sides have the same content.

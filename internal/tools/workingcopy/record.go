@@ -2,7 +2,6 @@ package workingcopy
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,8 +31,6 @@ type Record struct {
 	// bases and isTracked are as Load read them.
 	bases     map[string]*Base
 	isTracked bool
-	// hasBirthTimes describes the Location's directory, which must exist.
-	hasBirthTimes func() bool
 
 	saveMutex sync.Mutex // orders the calls of Save, and guards the fields below
 	// isSaved means that the database has the scope of prefix.
@@ -65,7 +62,6 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 		bases: map[string]*Base{}, updates: map[string][]byte{}, hiddenKeys: map[string]*scope{},
 	}
 	r.scopes = map[string]*scope{r.prefix: r.statScope(r.prefix)}
-	r.hasBirthTimes = sync.OnceValue(func() bool { return r.statScope(r.prefix).birthTime != 0 })
 	return r, nil
 }
 
@@ -73,13 +69,8 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 func (b *Base) Code(c *codec.Codec) {
 	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
 	codec.Int(c, &b.Local.ModTime.Seconds)
-	if c.HasTrailingFields(b.MayBeOutdated || b.HasFetchedChange || b.EarlierDigests != "" || b.DirectoryInode != 0) {
+	if c.HasTrailingFields(b.MayBeOutdated) {
 		c.Bool(&b.MayBeOutdated)
-		c.Bool(&b.HasFetchedChange)
-		c.String(&b.EarlierDigests)
-	}
-	if c.HasTrailingFields(b.DirectoryInode != 0) {
-		codec.Uint(c, &b.DirectoryInode)
 	}
 }
 
@@ -182,7 +173,7 @@ func (r *Record) GetBase(f *File) *Base { return r.bases[r.makeKey(f)] }
 func (r *Record) AttachBases(files ...*File) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isReplaced := map[string]bool{}
+	backups := backupSet{}
 	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
 	// A file that is recorded under another name was moved within the working copy, which is an edit.
 	isMoved := func(f *File) bool { return getChangeTimes().hasFile(f.Local) }
@@ -193,28 +184,22 @@ func (r *Record) AttachBases(files ...*File) {
 		r.applyUnrecordedTransfers(f)
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
 		if isOlder && !isMoved(f) {
-			isReplaced[getDirectoryKey(key)] = true
-			f.Base, f.isOlderThanDeletedFile = nil, f.Stored == nil
-			if f.Stored != nil { // Otherwise the next upload would take f for a new file.
-				r.updates[key] = nil
-			}
+			backups[getDirectoryKey(key)] = 0
+			r.updates[key] = f.invalidateBase()
 		}
 	}
-	isRecreated := r.markRecreatedDirectories(files, isMoved, isReplaced)
-	r.extendToParents(isReplaced, files)
+	r.findCopiedDirectories(backups, files, isMoved)
+	if len(backups) == 0 {
+		return
+	}
+	r.extendToParents(backups, files)
 	for _, f := range files {
-		if f.Base == nil || len(isReplaced)+len(isRecreated) == 0 {
-			continue
-		}
-		if f.Local != nil {
-			if !hasRecordedChangeTime(f) && isBelowAny(r.makeKey(f), isReplaced) && !isMoved(f) {
-				f.isInRecreatedDirectory, f.isInCopiedDirectory = true, true
-			}
-			continue
-		}
-		// A copy without preserved times looks like a regenerated directory. Neither shows that the user deleted another writer's file.
-		if key := r.makeKey(f); isBelowAny(key, isReplaced) || (f.Base.HasFetchedChange && isBelowAny(key, isRecreated)) {
-			f.Base, r.updates[key] = nil, nil
+		switch key := r.makeKey(f); {
+		case f.Base == nil || !backups.hasParentOf(key):
+		case f.Local == nil:
+			r.updates[key] = f.invalidateBase()
+		default:
+			f.IsInBackup = !hasRecordedChangeTime(f) && !isMoved(f)
 		}
 	}
 }
@@ -222,13 +207,11 @@ func (r *Record) AttachBases(files ...*File) {
 // changeTimeSet has the inode and the change time of recorded files.
 type changeTimeSet map[[2]uint64]bool
 
-func (s changeTimeSet) addFile(local *Local) {
-	s[[2]uint64{local.Inode, uint64(local.ChangeTime)}] = true
-}
+func makeFileKey(local *Local) [2]uint64 { return [2]uint64{local.Inode, uint64(local.ChangeTime)} }
 
-func (s changeTimeSet) hasFile(local *Local) bool {
-	return s[[2]uint64{local.Inode, uint64(local.ChangeTime)}]
-}
+func (s changeTimeSet) addFile(local *Local) { s[makeFileKey(local)] = true }
+
+func (s changeTimeSet) hasFile(local *Local) bool { return s[makeFileKey(local)] }
 
 // collectChangeTimes returns all recorded files. A Base that it cannot read only turns an edit into a conflict.
 func (r *Record) collectChangeTimes() changeTimeSet {
@@ -275,18 +258,7 @@ func (r *Record) FindDirectories() map[string]bool {
 
 // SetBase records that both sides of f have the same content. Like DeleteBase, it may run concurrently, also with Save.
 func (r *Record) SetBase(f *File) {
-	base := f.MakeBase()
-	if !r.hasBirthTimes() && !f.Type.IsDir() {
-		base.DirectoryInode = r.readDirectoryInode(r.makeKey(f))
-	}
-	base.HasFetchedChange = !f.IsOwnUpload && (r.isTracked || len(r.bases) > 0)
-	previous := cmp.Or(f.Base, f.deletedBase)
-	if previous != nil && (previous.Version == base.Version || previous.Local.Digest == base.Local.Digest) {
-		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange, previous.EarlierDigests
-	} else if previous != nil {
-		base.HasFetchedChange, base.EarlierDigests = previous.HasFetchedChange || !f.IsOwnUpload, previous.appendEarlierDigest()
-	}
-	if f.Base == nil || base != *f.Base {
+	if base := f.MakeBase(); f.Base == nil || base != *f.Base {
 		r.addUpdate(r.makeKey(f), codec.Encode(&base))
 	}
 }
@@ -309,12 +281,6 @@ func (r *Record) BeginDownload(f *File) {
 
 // DeleteBase records that f exists on neither side.
 func (r *Record) DeleteBase(f *File) { r.addUpdate(r.makeKey(f), nil) }
-
-// DetachBase is DeleteBase for a file that is about to be fetched again. Its next Base continues the history of this one.
-func (r *Record) DetachBase(f *File) {
-	r.DeleteBase(f)
-	f.Base, f.deletedBase = nil, f.Base
-}
 
 // RetainBases deletes the Bases of all other files than these.
 func (r *Record) RetainBases(files []*File) {

@@ -236,14 +236,6 @@ func TestRecordOfTheFirstFormatSurvivesARenamedSubdirectory(t *testing.T) {
 	require.NotNil(t, findFile(record, "link", fs.ModeSymlink).Base)
 }
 
-func TestReplacedOnlyFileIsNoNewDirectoryWithoutBirthTimes(t *testing.T) {
-	record := loadRecord(t, t.TempDir(), Location{Directory: t.TempDir()})
-	f := &File{Local: &Local{Inode: 1, ChangeTime: 7}, Base: &Base{DirectoryInode: record.readDirectoryInode("/")}}
-	require.Zero(t, record.estimateBirthTime("/", []*File{f}))
-	f.Base.DirectoryInode++
-	require.EqualValues(t, 7, record.estimateBirthTime("/", []*File{f}))
-}
-
 func TestRolledBackFileWithItsInodeHasNoBase(t *testing.T) {
 	records, location := t.TempDir(), Location{Directory: t.TempDir()}
 	saveBase(t, records, location, "file")

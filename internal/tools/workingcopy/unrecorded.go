@@ -60,6 +60,11 @@ func (r *Record) SaveBaseInFile(f *File) {
 	_ = unix.Lsetxattr(r.getLocalPath(key), baseAttribute, value, 0) // Without it, the next change of f is a conflict.
 }
 
+// DeleteBaseInFile follows an upload of the file at path that no record covers.
+func DeleteBaseInFile(path string) {
+	_ = unix.Lremovexattr(path, baseAttribute) // Most files have none.
+}
+
 // readBaseInFile returns nil unless SaveBaseInFile has written a Base for key.
 func (r *Record) readBaseInFile(key string) *Base {
 	value, _ := readAttribute(r.getLocalPath(key), baseAttribute)
@@ -81,12 +86,13 @@ func (r *Record) applyUnrecordedTransfers(f *File) {
 		return
 	}
 	key := r.makeKey(f)
+	outdatedTime, isSupported := readOutdatedTime(r.getLocalPath(getDirectoryKey(key)))
 	// With the old modification time, a new change time is no sign of an undo: the attribute itself sets that, and so can a mount.
 	if base := r.readBaseInFile(key); base != nil && (f.Base == nil || f.Base.Local.ChangeTime < base.Local.ChangeTime) {
-		f.Base, base.MayBeOutdated = base, base.Local.ModTime != f.Local.ModTime
+		f.Base, f.HasBaseInFile = base, true
+		base.MayBeOutdated = base.Local.ModTime != f.Local.ModTime || base.Local.ChangeTime <= outdatedTime
 		r.updates[key] = codec.Encode(base)
 	} else if f.Base != nil {
-		outdatedTime, isSupported := readOutdatedTime(r.getLocalPath(getDirectoryKey(key)))
 		isMarked := outdatedTime != 0 && f.Base.Local.ChangeTime <= outdatedTime
 		cannotBeMarked := !isSupported && f.Base.Local.ModTime != f.Local.ModTime
 		f.Base.MayBeOutdated = f.Base.MayBeOutdated || isMarked || cannotBeMarked
