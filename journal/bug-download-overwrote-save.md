@@ -19,6 +19,7 @@ Found by an independent test of the clients, by a model (`client_get_overwrites_
 **Without an exchange,** as on NFS, the file is renamed to a temporary name and checked there, and the download is published by a hard link, which replaces nothing. A changed file returns in the same way.
 With `renameat2` made to fail and renames delayed by 3 ms through strace, the format 2 release lost 2 of 1,500 saves in its second round, and this one none in 40 s. No real NFS was available.
 The cost is that the name is absent between the two calls, which a concurrent reader saw in that test. After a kill at that moment, the next `get -r` fetches the file again.
+A model's test showed that `put -r --delete` then deleted it, if only its time had changed (`cli_killed_get_without_exchange_lets_put_delete_files`). That is now a conflict (`TestFileThatAKilledDownloadMovedAwayIsNotDeleted`).
 A hard link as the backup, with a plain rename, would avoid that, but misses a save by rename.
 
 **Limits.** A filesystem with neither an exchange, nor a rename without replacement, nor hard links offers no atomic step, so a file that is created between two calls is replaced. A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.

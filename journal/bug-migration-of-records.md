@@ -11,6 +11,8 @@ A file that is recorded under another name is no sign of another directory, nor 
 
 **Tests.** `TestRecordOfTheFirstFormatDeletesNothingBelowAMountPoint`, `TestRecordOfTheFirstFormatSurvivesARenamedSubdirectory`. Scripts ran both cases on records of the released binary.
 
-**Cost.** If a subdirectory was emptied but kept before the first command, the deletion of its files needs `--force`.
+**Cost.** If all files of a remaining subdirectory were deleted or replaced before the first command, those deletions are conflicts.
+
+**Failed attempt.** A directory whose only subdirectory was renamed counted as a mount point, and the exit code was 0 (`cli_upgrade_ignores_rename_of_only_subdirectory`, found by a model's test of the fix; `TestDirectoryWithARenamedFileIsNoMountPoint`).
 
 **Limits.** A mount point that is removed with its disk cannot be told from a deleted directory, in that one command.

@@ -20,5 +20,6 @@ Not chosen: a second record in the temporary directory, which is usually on the 
 **Cost.** One further transaction for a `get -r` that replaces files. On a filesystem without extended attributes, a `touch` can now cause a conflict.
 
 **Limits.** A command that can write neither its record nor the directory's attributes, although the filesystem has them, leaves no trace.
+A link or a read-only file takes no attribute, so without a record its next stored change is a conflict (`cli_fetched_link_conflicts_without_record`).
 
 **Failed attempt.** A Base in a file ignored the directory's mark, so an undo by `cp -p` was overwritten (`cli_undo_with_preserved_time_is_lost_without_record`, found by a model's test of the fix). The mark of an upload now applies to it (`/unsaved-first`).

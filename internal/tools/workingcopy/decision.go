@@ -178,6 +178,8 @@ func (p Policy) decideChange(f *File) Action {
 func (p Policy) decideDeletion(f *File) Action {
 	_, destination := p.classifySides(f)
 	switch {
+	case !p.Force && destination == touched && f.Base.MayBeOutdated:
+		return Conflict // A killed download may have moved the local file away.
 	case p.Force || destination != edited:
 		return Delete
 	case f.Base == nil && !f.hasInvalidBase:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -81,8 +82,18 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 	// Beside an unchanged file, an older one in a subdirectory concerns only that, which AttachBases handles.
 	isReplaced := hasOlderTopFile || (hasOlderFile && len(isUnchanged) == 0)
 	isSameDirectory := hasExisted && !isReplaced
+	isSearched := map[string]bool{}
+	hasMovedFile := func(directoryKey string) bool {
+		if !isSearched[directoryKey] {
+			isSearched[directoryKey], hasRecordedFile[directoryKey] = true, containsAnyFile(r.getLocalPath(directoryKey), getChangeTimes())
+		}
+		return hasRecordedFile[directoryKey]
+	}
 	for key, base := range bases {
-		if isSameDirectory && r.mayBeUnmounted(key, hasRecordedFile) {
+		if isSameDirectory && r.mayBeUnmounted(key, hasRecordedFile, hasMovedFile) {
+			if r.bases[key] == nil {
+				r.bases[key] = base.makeInvalidCopy()
+			}
 			continue // A later command migrates it, if the disk returns.
 		}
 		r.migratedKeys = append(r.migratedKeys, key)
@@ -95,7 +106,7 @@ func (r *Record) migrateBases(transaction *bbolt.Tx) error {
 
 // mayBeUnmounted reports whether key is absent from a subdirectory that has none of its recorded files, as a mount point without its disk.
 // The first format does not tell that from a deletion.
-func (r *Record) mayBeUnmounted(key string, hasRecordedFile map[string]bool) bool {
+func (r *Record) mayBeUnmounted(key string, hasRecordedFile map[string]bool, hasMovedFile func(directoryKey string) bool) bool {
 	if hasRecordedFile[getDirectoryKey(key)] {
 		return false
 	}
@@ -103,7 +114,19 @@ func (r *Record) mayBeUnmounted(key string, hasRecordedFile map[string]bool) boo
 		return false
 	}
 	directory := r.findExistingDirectory(getDirectoryKey(key))
-	return directory.key != r.scopes[r.prefix].key && !hasRecordedFile[directory.key]
+	return directory.key != r.scopes[r.prefix].key && !hasRecordedFile[directory.key] && !hasMovedFile(directory.key)
+}
+
+// containsAnyFile ignores what it cannot read.
+func containsAnyFile(directory string, files changeTimeSet) bool {
+	children, _ := os.ReadDir(directory)
+	return slices.ContainsFunc(children, func(child os.DirEntry) bool {
+		if child.IsDir() {
+			return containsAnyFile(directory+"/"+child.Name(), files)
+		}
+		info, err := child.Info()
+		return err == nil && files.hasFile(NewLocal(info))
+	})
 }
 
 func deleteMigratedKeys(transaction *bbolt.Tx, keys []string) error {

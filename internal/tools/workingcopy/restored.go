@@ -24,10 +24,15 @@ func (s backupSet) hasParentOf(key string) bool {
 
 // invalidateBase removes f.Base, and returns the encoding of one that matches neither side. A difference then stays a conflict.
 func (f *File) invalidateBase() []byte {
-	base := Base{Local: f.Base.Local}
-	base.Local.Size = -1
+	base := f.Base.makeInvalidCopy()
 	f.Base, f.hasInvalidBase = nil, true
-	return codec.Encode(&base)
+	return codec.Encode(base)
+}
+
+func (b *Base) makeInvalidCopy() *Base {
+	base := &Base{Local: b.Local}
+	base.Local.Size = -1
+	return base
 }
 
 // InvalidateBase records that the local side of f may not derive from its Base.

@@ -193,10 +193,14 @@ func TestRecordOfTheFirstFormatDeletesNothingBelowAMountPoint(t *testing.T) {
 	require.NoError(t, os.Mkdir(location.Directory+"/sub", 0o700))
 	record.scopes[record.prefix].birthTime = 1
 	require.NoError(t, runTransaction(record.path, false, record.migrateBases))
-	require.Nil(t, findFile(record, "sub/scene", 0).Base)
+	require.Equal(t, Conflict, decideDeletionOfScene(record))
 	require.NotNil(t, findFile(record, "link", fs.ModeSymlink).Base)
 	require.NoError(t, record.Save())
-	require.False(t, hasBase(t, records, location, "sub/scene"))
+	record, err := NewRecord(records, location)
+	require.NoError(t, err)
+	record.scopes[record.prefix].birthTime = 1
+	require.NoError(t, runTransaction(record.path, false, record.migrateBases))
+	require.Equal(t, Conflict, decideDeletionOfScene(record), "the second command")
 	require.NoError(t, runTransaction(record.path, false, func(transaction *bbolt.Tx) error {
 		require.NotNil(t, transaction.Bucket(unscopedBucket).Get([]byte("/project/sub/scene")), "the Base for the return of the disk")
 		return nil
@@ -244,4 +248,37 @@ func TestRolledBackFileWithItsInodeHasNoBase(t *testing.T) {
 	f.Local.ChangeTime--
 	loadRecord(t, records, location).AttachBases(f)
 	require.Nil(t, f.Base)
+}
+
+// decideDeletionOfScene decides on the absent file sub/scene of loadUnscopedRecord, which was stored again with equal content.
+func decideDeletionOfScene(record *Record) Action {
+	f := &File{Name: "sub/scene", Stored: &Stored{Version: 100, ETag: fmt.Sprintf("%x", md5.Sum([]byte("scene"))), Mode: 0o644}}
+	record.AttachBases(f)
+	return Policy{IsUpload: true, Delete: true}.DecideFile(f)
+}
+
+func TestDirectoryWithARenamedFileIsNoMountPoint(t *testing.T) {
+	_, location, record := loadUnscopedRecord(t)
+	path := location.Directory + "/sub/renamed"
+	require.NoError(t, errors.Join(os.Mkdir(location.Directory+"/sub", 0o700), os.WriteFile(path, nil, 0o600)))
+	info, err := os.Lstat(path)
+	require.NoError(t, err)
+	require.NoError(t, runTransaction(record.path, true, func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(unscopedBucket).Put([]byte("/project/previous"), codec.Encode(&unscopedBase{Base{Local: *NewLocal(info)}}))
+	}))
+	require.NoError(t, record.Load())
+	require.Equal(t, Delete, decideDeletionOfScene(record))
+}
+
+func TestFileThatAKilledDownloadMovedAwayIsNotDeleted(t *testing.T) {
+	for _, beginDownload := range []func(*Record, *File){(*Record).BeginDownload, (*Record).MarkOutdatedBase} {
+		records, location := t.TempDir(), Location{Directory: t.TempDir()}
+		saveBase(t, records, location, "file")
+		record := loadRecord(t, records, location)
+		beginDownload(record, findFile(record, "file", 0))
+		require.NoError(t, record.Save())
+		f := &File{Name: "file", Stored: makeSyncedFile("file", 2).Stored}
+		loadRecord(t, records, location).AttachBases(f)
+		require.Equal(t, Conflict, Policy{IsUpload: true, Delete: true}.DecideFile(f))
+	}
 }

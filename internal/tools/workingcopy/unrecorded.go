@@ -79,6 +79,10 @@ func (r *Record) readBaseInFile(key string) *Base {
 
 // applyUnrecordedTransfers corrects f.Base by the extended attributes.
 func (r *Record) applyUnrecordedTransfers(f *File) {
+	if f.Local == nil && !f.Type.IsDir() && classifyStored(f) == touched {
+		outdatedTime, _ := readOutdatedTime(r.getLocalPath(getDirectoryKey(r.makeKey(f))))
+		f.Base.MayBeOutdated = f.Base.MayBeOutdated || f.Base.Local.ChangeTime <= outdatedTime
+	}
 	if f.Local == nil || f.Stored == nil || f.Type.IsDir() {
 		return
 	}
