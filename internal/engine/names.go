@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -56,7 +57,8 @@ const (
 	// namingTimeout bounds the wait for a write quorum. The members also copy the name from the controllers, within seconds.
 	namingTimeout = time.Second
 	// firstNamingTimeout bounds the wait for any member.
-	firstNamingTimeout = 4 * time.Second
+	firstNamingTimeout  = 4 * time.Second
+	namingRetryInterval = 100 * time.Millisecond
 )
 
 // errNameNotStored is no success, because a loss of the controllers' disks would take the allocation with it.
@@ -64,8 +66,21 @@ var errNameNotStored = fmt.Errorf("%w: the controllers have created the allocati
 
 // SendNameToMembers returns once a write quorum has stored the name, or cannot. It fails if no member has.
 func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) error {
+	return repeatNaming(ctx, func(ctx context.Context) error { return e.sendNameOnce(ctx, entry) })
+}
+
+// repeatNaming calls send until it succeeds, for up to firstNamingTimeout. Members refuse while they wait for a hung controller.
+func repeatNaming(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, firstNamingTimeout)
 	defer cancel()
+	err := send(ctx)
+	for err != nil && wait.Sleep(ctx, namingRetryInterval) {
+		err = send(ctx)
+	}
+	return err
+}
+
+func (e *Engine) sendNameOnce(ctx context.Context, entry api.Allocation) error {
 	if e.control.LoadGroupOf(ctx, entry.ID) != nil {
 		return errNameNotStored
 	}
