@@ -20,6 +20,9 @@ It checks the sender's rights (`TestRelayedBatchRequiresRightsOfItsSender`). A n
 A copy or a completion failed before its `Accept` could start the relay (`engine_copy_fails_beside_isolated_lagging_member`, found by a model's test of the fix). A confirmation that lasts 500 ms
 now inspects the members, and runs a recovery if the quorum lags (`TestCopySucceedsWithLaggingMemberWithoutPeers`).
 
+Clients that preempted each other within the relay's delay of 1 s never started it (`engine_competing_clients_prevent_history_relay`, by another such test). The delay is now 100 ms,
+and a relay outlasts its term (`TestRelayCompletesAmongCompetingCoordinators`). It therefore duplicates a slow catch-up from a peer more often.
+
 **Open.** No snapshot is relayed, and a user cannot relay a prune or a change of the settings (`TestKnownBugUserCannotRelayAdminBatch`). Otherwise a user could forge those.
 
 **Cost.** With 3 members down, one that is low on space now refuses small puts too, as it does large ones.

@@ -77,6 +77,8 @@ type Coordinator struct {
 	term          *term
 	termCount     uint64
 	highestBallot cluster.Ballot
+	// relayTargets has the slots with a running historyRelay.
+	relayTargets cluster.SlotSet
 	// contentionLevel rises with each lost ballot and falls with each decision.
 	contentionLevel int
 	// prepareLatency scales the backoff to the cost of a takeover.

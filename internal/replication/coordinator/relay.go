@@ -9,10 +9,15 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// relayDelay is how long a member's own catch-up may make no progress.
-const relayDelay = time.Second
+const (
+	// relayDelay is how long a member's own catch-up may make no progress. Competing coordinators keep a term only briefly.
+	relayDelay = 100 * time.Millisecond
+	// relayRetryDelay follows the end of a relay.
+	relayRetryDelay = time.Second
+)
 
 // historyRelay copies committed batches, one page at a time, to a member that a write needs and that reaches no peer.
+// It needs no ballot, and so outlasts its term.
 type historyRelay struct {
 	*Coordinator
 	relayTerm      *term
@@ -23,10 +28,10 @@ type historyRelay struct {
 func (c *Coordinator) startRelayIfStuck(t *term, slot cluster.Slot) {
 	m, acceptors := &t.members[slot], t.getAcceptors(t.decided.Version+1)
 	isNeeded := t.head != t.decided && acceptors.Count() < cluster.WriteQuorum
-	if !isNeeded || acceptors == 0 || m.isRelaying || c.now < m.relayAt {
+	if !isNeeded || acceptors == 0 || c.relayTargets.Has(slot) || c.now < m.relayAt {
 		return
 	}
-	m.isRelaying = true
+	c.relayTargets.Add(slot)
 	sources := slices.Collect(acceptors.All())
 	relay := &historyRelay{Coordinator: c, relayTerm: t, source: sources[c.env.Random()%uint64(len(sources))], target: slot}
 	reply := new(wire.InspectReply)
@@ -58,7 +63,7 @@ func (r *historyRelay) callMember(slot cluster.Slot, request wire.Request, reply
 	r.env.Transport.Call(r.relayTerm.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 		r.beginEvent()
 		defer r.endEvent()
-		if r.term == r.relayTerm && err == nil && *status == wire.StatusOK {
+		if err == nil && *status == wire.StatusOK {
 			proceed()
 		} else {
 			r.endRelay()
@@ -67,6 +72,6 @@ func (r *historyRelay) callMember(slot cluster.Slot, request wire.Request, reply
 }
 
 func (r *historyRelay) endRelay() {
-	m := &r.relayTerm.members[r.target]
-	m.isRelaying, m.relayAt = false, r.now+relayDelay
+	r.relayTargets.Remove(r.target)
+	r.relayTerm.members[r.target].relayAt = r.now + relayRetryDelay
 }

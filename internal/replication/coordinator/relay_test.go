@@ -29,6 +29,26 @@ func TestCoordinatorRelaysHistoryToMemberWithoutPeers(t *testing.T) {
 	require.Equal(t, "content", client.Get("file"))
 }
 
+func TestRelayCompletesAmongCompetingCoordinators(t *testing.T) {
+	c := nodetest.NewCluster(t, 1)
+	writer := c.NewClient(c.CreateAllocation())
+	c.IsDisconnected = func(from *nodetest.Process, to cluster.NodeID) bool { return from.ID == 1 && to != 1 }
+	c.KillNodes(1)
+	writer.Put("missed", "content")
+	c.Clock.Advance(2 * time.Second)
+	c.RestartNodes(1)
+	c.KillNodes(2, 3, 4)
+	c.Clock.Advance(2 * time.Second)
+	for range 10 {
+		client := c.NewClient(writer.Allocation)
+		submission := client.MakePut("file", "content")
+		submission.PreemptionLimit = 1
+		client.Coordinator.Submit(submission, func(history.Result, error) {})
+		c.Clock.Advance(300 * time.Millisecond)
+	}
+	require.NotZero(t, c.Inspect(1, writer.Allocation).Committed.Version)
+}
+
 func submitPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client) (err error) {
 	isDone := false
 	client.Coordinator.Submit(client.MakePut("file", "content"), func(_ history.Result, cause error) { isDone, err = true, cause })

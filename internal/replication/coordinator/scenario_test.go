@@ -314,6 +314,9 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		readReply := member.replica.BeginRead(request)
 		_ = member.replica.FinishRead(request, readReply) // The reply then has no fragment.
 		reply = readReply
+	case wire.KindInspect:
+		// A scenario copies history itself, so no relay may begin.
+		reply = &wire.InspectReply{Status: wire.StatusNotReady}
 	case wire.KindFetchFragments:
 		fragment, _ := replica.ReadFragment(member.store, testAllocation, decodeRequest[wire.FetchFragments](t, message).Addresses[0])
 		reply = &wire.FetchFragmentsReply{Fragments: [][]byte{fragment}}

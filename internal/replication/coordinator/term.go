@@ -94,9 +94,8 @@ type memberProgress struct {
 	isBehind       bool
 	catchUpVersion uint64
 	caughtUpAt     time.Duration
-	// isRelaying is set during a historyRelay to the member, which begins no earlier than relayAt.
-	isRelaying bool
-	relayAt    time.Duration
+	// relayAt is the earliest start of a historyRelay to the member.
+	relayAt time.Duration
 }
 
 func (t *term) isActive() bool { return t.prepare == nil }
