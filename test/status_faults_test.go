@@ -26,11 +26,15 @@ func TestNodeWithADeadAddressIsNamedAndGetsNoSlot(t *testing.T) {
 			spare = name
 		}
 	}
+	// The copy starts first, because a node that is known to be unreachable gets none.
+	c.MustRun("repair", "pause")
+	c.MustRun("nodes", "drain", members[0])
+	waitUntilTrue(t, "the spare is the incoming node", func() bool { return listNodesByName(c)[spare].IncomingGroups == 1 })
 	c.Kill(spare)
 	stopSpare := startNodeProcess(t, c, spare, "--advertise", fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)))
 	waitForSubjects(t, c, "node_unreachable", "node "+spare)
 
-	c.MustRun("nodes", "drain", members[0])
+	c.MustRun("repair", "resume")
 	waitUntilTrue(t, "the controller has refused the handover", func() bool {
 		return countLogMatches(t, c, "controller-0", "the handover waits, because the incoming node is unreachable") > 0
 	})
