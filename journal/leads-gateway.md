@@ -10,7 +10,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A member that stopped for a handover counts toward saves | [Fixed](bug-status-without-leader.md) | Ran the unit test |
 | The status is unavailable if four members cannot reach the leader | [Fixed](bug-status-without-leader.md) | Ran, with rejected and dropped packets. The leader does not step down |
 | Dead nodes without slots lower the fair load | Fixed | Ran `TestReplacedNodesDoNotLowerTheShareOfANewNode`: a new node got 1,105 allocations, where 1,286 are nine tenths of its share |
-| A disk that is mounted late leaves its node down | Changed, not verified | The mount unit now wants the node. Ran only `systemctl --root enable`, which creates that link. Nothing repeats a failed mount |
+| A disk that is mounted late leaves its node down | Stands: the operator starts it, as `node_down` says | Read. Making the mount unit want the node was undone: by `systemd-analyze`, in an independent test by a model, it also started nodes in rescue mode |
 | A node with a hung disk, or during frequent elections, is never replaced | [Fixed](bug-replacement-never-begins.md) | Ran the first on a frozen filesystem, and the unit test of the second |
 | A full filesystem shows as a node that is down, and saves time out | Already fixed | Ran with four full filesystems: `node_full` and `no_space`; one save got 500, and the next four 507 |
 | The status is healthy beside one failed link between idle nodes | Stands | Ran: 2 of 40 statuses. Saves do not use that link. Probing all pairs would take [30,000 handshakes](health-model.md#reachability) at 600 nodes |
