@@ -90,7 +90,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	defer reports.Wait()
 	defer stopReports()
 	reports.Go(func() {
-		runReports(reportContext, s3Handler.control, s3Handler.engine, s3Handler.metrics.certificate)
+		runReports(reportContext, s3Handler.control, s3Handler.engine.GetNodePool(), s3Handler.metrics.certificate)
 		time.AfterFunc(config.ShutdownDelay, func() { s3Handler.control.SetGatewayReport(nil) })
 	})
 	return http1.Serve(ctx, listener, server)
