@@ -8,12 +8,14 @@ Found by an independent test, by a model (`status_unavailable_with_100_ms_round_
 
 **Cause.** A probe's timeout was at most 400 ms, and the [large ping](bug-status-misjudges-saves.md) had added a round trip to it.
 
-**Fix.** If each peer has only that short timeout for a node, they probe it once more, for 1.2 s.
+**Fix.** If each peer has only that short timeout for a node, three probe it once more, for 1.2 s. At first the check before a handover lacked this,
+so a drain to a node with a delay of 150 ms never ended, as a further such test found (`lead_drain_blocked_on_slow_links`).
 
 **Failed attempt.** Ignoring the timeout of a ping that had less time than its handshake left 3 of 8 statuses `unavailable`.
+With all nine peers in the last round, 0 to 6 of 8 were, because 90 concurrent handshakes took up to 1.2 s in the test's proxy.
 
-**Test.** `TestNodeWithALongDelayIsReachable`.
+**Test.** `TestNodeWithALongDelayIsReachable`. The script gave 24 of 24 healthy statuses at 100 ms, and 8 of 8 at 200 ms, where the last release gave none.
 
-**Cost.** The status takes 1.2 s longer while a path silently drops a probe's packets.
+**Cost.** The status, or that check, takes 1.2 s longer while a path silently drops a probe's packets.
 
-**Limits.** With a delay of 200 ms through a Python proxy on a loaded machine, 16 of 24 statuses were still `unavailable`, against 8 of 8 in the last release.
+**Limits.** A probe that needs over 1.2 s still counts as failed.

@@ -36,13 +36,22 @@ func answerProbeRequests(ctx context.Context, reports *reportCollector, id clust
 func TestNodeWithALongDelayIsReachable(t *testing.T) {
 	for probeDuration, expected := range map[time.Duration]api.Health{time.Second: api.HealthHealthy, time.Hour: api.HealthUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
-			s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector()}
+			s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector(), mirror: newMirror(nil)}
 			for id, report := range s.reports.reports {
 				report.Probes = []api.Probe{{Node: id%cluster.MemberCount + 1, Error: "no answer", IsInconclusive: true}}
 				go answerProbeRequests(t.Context(), c.reports, id, probeDuration)
 			}
 			s.confirmation = c.confirmProbes(t.Context(), s.view, s.reports, nil)
 			require.Equal(t, expected, s.buildStatus().Health, "probes take %v", probeDuration)
+
+			evidence := &survey{first: s.reports, groups: map[cluster.GroupID]*groupEvidence{}}
+			successor := s.addNode("host-0").ID
+			for id, group := range s.view.groups {
+				group.Incoming.Node = successor
+				incoming := &api.GroupReport{Epoch: group.Epoch, Copy: api.CopyReport{IsReady: true}}
+				evidence.groups[id] = &groupEvidence{group: group, incoming: incoming}
+			}
+			require.Equal(t, expected != api.HealthHealthy, c.findUnreachableSuccessors(t.Context(), s.view, evidence)[successor])
 		})
 	}
 }

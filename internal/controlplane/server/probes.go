@@ -19,6 +19,8 @@ const (
 	confirmationProbeTimeout = 400 * time.Millisecond
 	// finalProbeTimeout is below maxRoundTimeout, and covers the round trips of a probe on a path with a long delay.
 	finalProbeTimeout = 1200 * time.Millisecond
+	// maxFinalProberCount bounds the concurrent handshakes with one node, which delay each other.
+	maxFinalProberCount = 3
 )
 
 // assignProbes makes one random member that is up probe each other node of its group. requests has every node.
@@ -66,36 +68,40 @@ func (c *controller) confirmProbes(ctx context.Context, view *topology, first *r
 	for _, report := range gateways {
 		addSuspects(report.Probes)
 	}
-	confirmation := c.probeFromPeers(ctx, view, first, isSuspect, confirmationProbeTimeout)
-	// A node that no peer has reached, and for which each has only a short timeout, is probed once more.
-	for _, report := range confirmation.reports {
-		for _, probe := range report.Probes {
-			isSuspect[probe.Node] = isSuspect[probe.Node] && probe.IsInconclusive
-		}
-	}
-	for id, final := range c.probeFromPeers(ctx, view, confirmation, isSuspect, finalProbeTimeout).reports {
-		report := confirmation.reports[id]
-		report.Probes = append(report.Probes, final.Probes...)
-	}
-	return confirmation
-}
-
-// probeFromPeers makes the nodes that answered in previous probe the suspects of their groups.
-func (c *controller) probeFromPeers(
-	ctx context.Context, view *topology, previous *round, isSuspect map[cluster.NodeID]bool, timeout time.Duration,
-) *round {
 	requests := map[cluster.NodeID]*api.ReportRequest{}
 	for _, group := range view.groups {
 		for _, target := range group.GetNodes() {
 			if isSuspect[target] {
-				requestProbes(requests, group, target, previous)
+				requestProbes(requests, group, target, first)
 			}
 		}
 	}
-	for _, request := range requests {
-		request.ProbeTimeout = timeout
+	return c.collectProbes(ctx, requests)
+}
+
+// collectProbes sends the requests of requestProbes. A node whose probes are all inconclusive is probed again, with finalProbeTimeout.
+func (c *controller) collectProbes(ctx context.Context, requests map[cluster.NodeID]*api.ReportRequest) *round {
+	result, isDecided := c.reports.collectReports(ctx, requests), map[cluster.NodeID]bool{}
+	for _, report := range result.reports {
+		for _, probe := range report.Probes {
+			isDecided[probe.Node] = isDecided[probe.Node] || !probe.IsInconclusive
+		}
 	}
-	return c.reports.collectReports(ctx, requests)
+	repetitions, proberCounts := map[cluster.NodeID]*api.ReportRequest{}, map[cluster.NodeID]int{}
+	for id := range result.reports {
+		targets := slices.DeleteFunc(slices.Clone(requests[id].ProbeTargets), func(target cluster.NodeID) bool {
+			proberCounts[target]++
+			return isDecided[target] || proberCounts[target] > maxFinalProberCount
+		})
+		if len(targets) > 0 {
+			repetitions[id] = &api.ReportRequest{IsRepairOnly: true, ProbeTargets: targets, ProbeTimeout: finalProbeTimeout}
+		}
+	}
+	for id, final := range c.reports.collectReports(ctx, repetitions).reports {
+		report := result.reports[id]
+		report.Probes = append(report.Probes, final.Probes...)
+	}
+	return result
 }
 
 // findUnreachableSuccessors returns the incoming nodes whose copy is ready, but which clients could not use as members.
@@ -109,7 +115,7 @@ func (c *controller) findUnreachableSuccessors(ctx context.Context, view *topolo
 		}
 	}
 	gatewayReports := c.getGatewayReports(readState(c.mirror, (*state).listGateways))
-	result := newReachability(view, c.reports.collectReports(ctx, requests), gatewayReports)
+	result := newReachability(view, c.collectProbes(ctx, requests), gatewayReports)
 	maps.DeleteFunc(isUnreachable, func(id cluster.NodeID, _ bool) bool { return result.isReached[id] && !result.isCutOffFromGateways(id) })
 	return isUnreachable
 }
