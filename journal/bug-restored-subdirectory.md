@@ -7,7 +7,7 @@ Found by an independent test of the clients, by a model (`client_copied_subdirec
 **Cause.** Copies have new change times, so they counted as edits, and the absent files as deletions. For a renamed backup, only the unedited files of one directory were covered.
 
 **Fix.** A subdirectory is a copied backup if its birth time is later than its Bases, and one of its files has an earlier modification time than the recorded one, or none is newer.
-So is each parent that may have come with it. In a backup, each difference and each deletion is a conflict. The file then keeps a Base that matches neither side, so the conflict lasts until it is resolved.
+So is each parent that is as young, unless it has new files beside unchanged copies. A renamed backup reaches up to the directory whose change time shows the rename. In a backup, each difference and each deletion is a conflict. The file then keeps a Base that matches neither side, so the conflict lasts until it is resolved.
 A file whose change time has decreased now also counts as older if it has kept its inode, as after the rollback of a filesystem.
 
 Not chosen: no record for any new subdirectory. Each regenerated output directory would then need `--force`, which replaces other writers' edits too.
@@ -21,9 +21,9 @@ Two tests by models showed that ordinary jobs give the same inputs, so all of th
 | `cli_atomic_publish_of_rerender_keeps_stale_frames`, `cli_delete_keeps_refetched_file_of_regenerated_directory` | A new render kept the old one's frames, with exit code 0 |
 | `cli_saves_by_rename_look_like_backup_without_birth_times`, `cli_earlier_version_conflicts_without_birth_times` | Saves by rename were conflicts |
 
-That attempt also took an old parent for a part of the copy (`cli_extracted_archive_makes_sibling_edits_conflict`), and dropped the Base of a conflict, so that the file later counted as new (`cli_conflict_of_restored_file_revives_deleted_file`).
+That attempt also took an unrelated parent for a part of the copy (`cli_extracted_archive_makes_sibling_edits_conflict`, `cli_moved_in_directory_makes_sibling_save_conflict`, `cli_copied_assets_make_regenerated_output_conflict`), and dropped the Base of a conflict, so that the file later counted as new (`cli_conflict_of_restored_file_revives_deleted_file`).
 
-**Tests.** `TestWorkingCopyRecords/restored`, `/moved-back` and `/withdrawn`, and `TestRolledBackFileWithItsInodeHasNoBase`. `/regenerated` and `/siblings` guard the opposite cases. exFAT was not tested, because its mount was refused.
+**Tests.** `TestWorkingCopyRecords/restored`, `/moved-back` and `/withdrawn`, and `TestRolledBackFileWithItsInodeHasNoBase`. `/regenerated`, `/assets` and `/siblings` guard the opposite cases. exFAT was not tested, because its mount was refused.
 
 **Cost.** A subdirectory that is deliberately replaced by older files, or by a copy with fewer, needs `--force`.
 
@@ -34,3 +34,4 @@ That attempt also took an old parent for a part of the copy (`cli_extracted_arch
 | `client_subdirectory_copied_without_times_reverts_stored_changes` | It gives the same inputs as a regenerated directory. Without birth times, any copy gives those of saves by rename |
 | `client_backup_inside_working_copy_reverts_stored_changes` | It gives the same inputs as the rename of an earlier take to its final name |
 | `client_chmod_of_moved_back_backup_reverts_stored_changes`, `client_subdirectory_command_hides_moved_back_backup` | New change times, or new Bases, remove the evidence. A recorded identity for each directory could keep it; that was not tried |
+| `client_work_in_restored_backup_destroys_stored_changes` | Once its differing files are edited, it gives the same inputs as a regenerated directory with copied assets |

@@ -47,6 +47,7 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"moved-back":     checkOlderNestedSubdirectoryRevertsNothing,
 		"partial-type":   checkInterruptedTypeChangeIsCompleted,
 		"withdrawn":      checkBackupUndoesNoDeletion,
+		"assets":         checkOldFilesLeaveNewOnesBesideThem,
 		"siblings":       checkCopiedSubdirectoryLeavesItsSiblings,
 		"memory-mapping": checkMappedEditIsStored,
 	})

@@ -81,6 +81,22 @@ func checkCopiedSubdirectoryLeavesItsSiblings(p *copyPair) {
 	p.requireStored(readTree(p.T, p.first))
 }
 
+func checkOldFilesLeaveNewOnesBesideThem(p *copyPair) {
+	assets, delivery := writeTree(p.T, map[string]string{"grade": "first"}), writeTree(p.T, map[string]string{"grade": "first"})
+	for _, content := range []string{"c1", "c2"} {
+		time.Sleep(fileTimeResolution)
+		require.NoError(p, errors.Join(
+			os.RemoveAll(p.first+"/sub"), os.Mkdir(p.first+"/sub", 0o755), exec.Command("cp", "-Rp", assets, p.first+"/sub/assets").Run()))
+		p.writeFile(p.first, "sub/c", content)
+		p.put(0, p.first)
+	}
+	p.writeFile(p.first, "save", "c3")
+	require.NoError(p, errors.Join(
+		os.RemoveAll(p.first+"/sub/assets"), os.Rename(delivery, p.first+"/sub/assets"), os.Rename(p.first+"/save", p.first+"/sub/c")))
+	p.put(0, p.first)
+	p.requireStored(readTree(p.T, p.first))
+}
+
 func checkRegeneratedSubdirectoryIsAnEdit(p *copyPair) {
 	putFile(p.T, p.allocation, "tree/sub/obsolete", nil)
 	p.get(0, p.second)

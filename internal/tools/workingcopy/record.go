@@ -184,7 +184,7 @@ func (r *Record) AttachBases(files ...*File) {
 		r.applyUnrecordedTransfers(f)
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
 		if isOlder && !isMoved(f) {
-			backups[getDirectoryKey(key)] = 0
+			r.addRenamedDirectories(backups, f)
 			r.updates[key] = f.invalidateBase()
 		}
 	}
@@ -192,7 +192,6 @@ func (r *Record) AttachBases(files ...*File) {
 	if len(backups) == 0 {
 		return
 	}
-	r.extendToParents(backups, files)
 	for _, f := range files {
 		switch key := r.makeKey(f); {
 		case f.Base == nil || !backups.hasParentOf(key):

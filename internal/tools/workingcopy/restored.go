@@ -1,21 +1,20 @@
 package workingcopy
 
 import (
-	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
-// backupSet has the keys of the subdirectories that a backup has replaced. For a copy, the value is a change time
-// from the recorded directory; a parent that existed by then is no part of the copy. For a renamed directory, it is 0.
-type backupSet map[string]int64
+// backupSet has the keys of the subdirectories that a backup has replaced.
+type backupSet map[string]bool
 
 func (s backupSet) hasParentOf(key string) bool {
 	for parent := range IterateParents(key) {
-		if _, isBackup := s[parent+"/"]; isBackup {
+		if s[parent+"/"] {
 			return true
 		}
 	}
@@ -67,12 +66,24 @@ func (r *Record) findCopiedDirectories(backups backupSet, files []*File, isMoved
 			continue // An overlay filesystem has copied the directory up, or the change times are modification times, as on FAT.
 		}
 		children = slices.DeleteFunc(children, isMoved)
-		hasOnlyCopies := lastModTimes[strings.TrimSuffix(key, "/")].Before(time.Unix(0, birthTime))
-		isUnchangedCopy := hasOnlyCopies && len(children) > 0 && !slices.ContainsFunc(children, hasNewContent)
-		if isUnchangedCopy || slices.ContainsFunc(children, hasEarlierContent) {
-			backups[key] = children[0].Base.Local.ChangeTime
+		hasEarlierFile := slices.ContainsFunc(children, hasEarlierContent)
+		if !hasEarlierFile && (len(children) == 0 || slices.ContainsFunc(children, hasNewContent)) {
+			continue
+		}
+		// Each parent that is as young may be a part of the copy.
+		for owner := r.findScope(key); key != owner.key; key = getParentKey(key) {
+			birthTime = r.statScope(key).birthTime
+			hasOnlyCopies := lastModTimes[strings.TrimSuffix(key, "/")].Before(time.Unix(0, birthTime))
+			if birthTime <= children[0].Base.Local.ChangeTime || (!hasEarlierFile && !hasOnlyCopies) {
+				break
+			}
+			backups[key] = true
 		}
 	}
+}
+
+func getParentKey(directoryKey string) string {
+	return getDirectoryKey(strings.TrimSuffix(directoryKey, "/"))
 }
 
 // hasEarlierContent reports whether f was written before its recorded content. An archive can round the time of that content down.
@@ -89,28 +100,15 @@ func hasNewContent(f *File) bool {
 	return f.Local.ModTime.GetTime().After(f.Base.Local.ModTime.GetTime()) || f.Local.Size != f.Base.Local.Size
 }
 
-// extendToParents adds each subdirectory that may have come with one of backups: it has no recorded file, and is not older than a copy.
-func (r *Record) extendToParents(backups backupSet, files []*File) {
-	hasRecordedFile := map[string]bool{}
-	for _, f := range files {
-		key := r.makeKey(f)
-		if f.Base == nil || f.Local == nil || f.Type.IsDir() || backups.hasParentOf(key) {
-			continue
-		}
-		if hasRecordedChangeTime(f) || f.Local.Inode == f.Base.Local.Inode {
-			for parent := range IterateParents(key) {
-				hasRecordedFile[parent+"/"] = true
-			}
-		}
-	}
-	for key, changeTime := range maps.Clone(backups) {
-		for parent := range IterateParents(key) {
-			if len(parent) <= len(r.findScope(key).key) || hasRecordedFile[parent+"/"] {
-				continue
-			}
-			if changeTime == 0 || r.statScope(parent+"/").birthTime > changeTime {
-				backups[parent+"/"] = changeTime
-			}
+// addRenamedDirectories adds the directories that have brought f, which is older than its Base.
+// A rename updates the change time of the outermost one, so a directory with an earlier time came with its parent.
+func (r *Record) addRenamedDirectories(backups backupSet, f *File) {
+	key := getDirectoryKey(r.makeKey(f))
+	for owner := r.findScope(key); ; key = getParentKey(key) {
+		backups[key] = true
+		var status syscall.Stat_t
+		if key == owner.key || syscall.Lstat(r.getLocalPath(key), &status) != nil || getChangeTime(&status) >= f.Base.Local.ChangeTime {
+			return
 		}
 	}
 }
@@ -123,7 +121,7 @@ func hasChangedStat(f *File) bool { return !f.Local.HasSameStat(&f.Base.Local) }
 func (r *Record) findExistingDirectory(key string) *scope {
 	directory, owner := r.statScope(key), r.findScope(key)
 	for directory.identity == "" && directory.key != owner.key {
-		directory = r.statScope(getDirectoryKey(strings.TrimSuffix(directory.key, "/")))
+		directory = r.statScope(getParentKey(directory.key))
 	}
 	return directory
 }

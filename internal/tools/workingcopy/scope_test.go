@@ -282,3 +282,16 @@ func TestFileThatAKilledDownloadMovedAwayIsNotDeleted(t *testing.T) {
 		require.Equal(t, Conflict, Policy{IsUpload: true, Delete: true}.DecideFile(f))
 	}
 }
+
+func TestBaseInACopiedFileMayBeOutdated(t *testing.T) {
+	location := Location{Directory: t.TempDir()}
+	record := loadRecord(t, t.TempDir(), location)
+	require.NoError(t, os.WriteFile(location.Directory+"/file", nil, 0o600))
+	record.SaveBaseInFile(makeSyncedFile("file", 1))
+	for inodeOffset := range uint64(2) {
+		f := makeSyncedFile("file", 2)
+		f.Local.Inode += inodeOffset
+		record.AttachBases(f)
+		require.Equal(t, inodeOffset > 0, f.Base.MayBeOutdated)
+	}
+}

@@ -94,7 +94,8 @@ func (r *Record) applyUnrecordedTransfers(f *File) {
 	// With the old modification time, a new change time is no sign of an undo: the attribute itself sets that, and so can a mount.
 	if base := r.readBaseInFile(key); base != nil && (f.Base == nil || f.Base.Local.ChangeTime < base.Local.ChangeTime) {
 		f.Base, f.HasBaseInFile = base, true
-		base.MayBeOutdated = base.Local.ModTime != f.Local.ModTime || base.Local.ChangeTime <= outdatedTime
+		isRewritten := base.Local.ModTime != f.Local.ModTime || base.Local.Inode != f.Local.Inode
+		base.MayBeOutdated = isRewritten || base.Local.ChangeTime <= outdatedTime
 		r.updates[key] = codec.Encode(base)
 	} else if f.Base != nil {
 		isMarked := outdatedTime != 0 && f.Base.Local.ChangeTime <= outdatedTime
