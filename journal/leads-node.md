@@ -75,3 +75,6 @@ Only the first was tried. Each is a documented wait or a late report, and destro
 
 Each regression test under `internal/node` from the format 2 release up to this entry was run with its fix removed through `go test -overlay`, except the randomized one and two that accompany the conflict markers.
 All failed but one half of `TestUncheckedReplicaAnswersNoReadAndPermitsNoPrune`, whose node was not ready yet. It was rewritten, and now fails too.
+
+The mutant `miss-keeps-partial-changes` is now detected by a unit test, which is narrower than the simulator. It made one schedule repeat a rebuild without end, so the simulator never reported a result.
+A limit of 2,000,000 timers at one virtual instant did not end that run within 2 minutes, and was not kept.

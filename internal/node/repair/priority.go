@@ -69,7 +69,7 @@ func (r *Repairer) rankAllocations() {
 	next := ranking{map[cluster.GroupID]int{}, map[cluster.AllocationID]int{}}
 	requests := r.makeRankingRequests()
 	if len(requests) == 0 {
-		r.setRanking(ranking{})
+		// The last ranking stays, because a throttled node may need long for the rest of its backlog.
 		r.isRanking.Store(false)
 		return
 	}

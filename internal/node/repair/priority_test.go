@@ -74,6 +74,36 @@ func TestRebuildOrder(t *testing.T) {
 	require.Equal(t, []int{0, 1, 2}, slices.Compact(actual))
 }
 
+func TestRebuildOrderHoldsUntilTheBacklogEnds(t *testing.T) {
+	const allocationCount = 40
+	c, _ := startCluster(t)
+	var blobs []cluster.UniqueID
+	c.KillNodes(10)
+	for index := range allocationCount {
+		if index == allocationCount/2 {
+			c.KillNodes(9)
+		}
+		client := c.NewClient(c.CreateAllocation())
+		blobs = append(blobs, client.PutStaged("file", make([]byte, 512<<10), 0b111111111>>(2*index/allocationCount)).ID)
+		c.Clock.Advance(100 * time.Millisecond)
+		client.Kill()
+	}
+	c.RepairOptions.FixedShare = 0.01
+	c.RestartNodes(9, 10)
+	getRepairer(c, 9).SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+	times := recordRebuildTimes(c)
+	// The second pause outlasts the ranking's interval, with a backlog that is too short for a new ranking.
+	for _, rebuiltCount := range []int{10, allocationCount} {
+		getRepairer(c, 10).SetMaintenance(cluster.Maintenance{IsRepairPaused: true})
+		c.Clock.Advance(20 * time.Second)
+		getRepairer(c, 10).SetMaintenance(cluster.Maintenance{})
+		require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return len(times) >= rebuiltCount }))
+	}
+	compareTimes := func(a, b cluster.UniqueID) int { return cmp.Compare(times[a], times[b]) }
+	withNineSurvivors, withEightSurvivors := blobs[:allocationCount/2], blobs[allocationCount/2:]
+	require.LessOrEqual(t, times[slices.MaxFunc(withEightSurvivors, compareTimes)], times[slices.MinFunc(withNineSurvivors, compareTimes)])
+}
+
 func TestReleasedAndDeletedDataIsNotRebuilt(t *testing.T) {
 	c, pruned := startCluster(t)
 	deleted := c.NewClient(c.CreateAllocation())
