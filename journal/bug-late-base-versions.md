@@ -33,7 +33,12 @@ Each server receives the same bytes at the same times. A must succeed in the sec
 | `engine_late_put_overwrites_save_after_prune` | The search by time stopped at the horizon | The retained records, or else the files' times, give the base. At first a write to several paths was refused instead, which failed `rm -r` on a slow link (`engine_recursive_deletion_refused_on_slow_link`) | `TestConflictCheckCoversWholeWrite/pruned-start` | Beyond those records, a write to several paths first lists them |
 | A member or a reader undoes several batches | Only a writer's recovery filled their versions | Every recovery does | `TestRecoveryFillsEachVersionThatItUndoes` | Further empty versions |
 
-**Open.** A number is still reused if the recovery sees no holder of the undone batch (`TestKnownBugBaseVersionOfUnseenBatchHidesConflict`). Two certificates among six replies may belong to an
+**Skewed clocks.** With 4 slow members, the first 7 replies could date a write's start before an acknowledged batch, which gave a false conflict (`engine_clock_skew_makes_sequential_saves_conflict`, by another such test).
+If the clocks disagree, the read now waits briefly for all replies, and takes the fourth-highest (`TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum`). A conflict within that skew can be missed instead.
+
+**Open.** A step back of the members' clocks, or skew beside absent members, still causes false conflicts for that long (`TestKnownBugClockStepCausesFalseConflict`). Ignoring the times then would lose updates instead.
+
+A number is still reused if the recovery sees no holder of the undone batch (`TestKnownBugBaseVersionOfUnseenBatchHidesConflict`). Two certificates among six replies may belong to an
 acknowledged write, so the base must include that version. Three ways out were worked through, and none was built. A base with the batch's hash needs a new format. Empty batches after each takeover that
 lacks two replies would follow nearly every takeover. A recovery before each repeated attempt would preempt the home that the write is about to use.
 

@@ -127,3 +127,23 @@ func (d delayingTransport) Call(node cluster.NodeID, class wire.TrafficClass, re
 func (h *Handle) DelayCallsToNodes(wait func()) {
 	h.engine.env.Transport = delayingTransport{h.engine.env.Transport, wait}
 }
+
+// steppedTransport moves the members' clocks back by step.
+type steppedTransport struct {
+	wire.Transport
+	step time.Duration
+}
+
+func (s steppedTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	s.Transport.Call(node, class, request, reply, func(err error) {
+		if prepared, isPrepare := reply.(*wire.PrepareReply); err == nil && isPrepare && prepared.WallTime != 0 {
+			prepared.WallTime -= int64(s.step)
+		}
+		done(err)
+	})
+}
+
+// StepMemberClocksBack must precede the engine's first read or write.
+func (h *Handle) StepMemberClocksBack(step time.Duration) {
+	h.engine.env.Transport = steppedTransport{h.engine.env.Transport, step}
+}

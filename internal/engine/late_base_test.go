@@ -194,6 +194,19 @@ func TestKnownBugBatchMissesDeletionBeyondRetainedLog(t *testing.T) {
 	t.Skip("known bug: a batch recreates a file whose deletion overlapped it, once the deletion's record is pruned")
 }
 
+func TestKnownBugClockStepCausesFalseConflict(t *testing.T) {
+	t.Parallel()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	f.PutFile("file", []byte("acknowledged"))
+	origin := (*engine.Handle)(f.OpenOtherHandle())
+	origin.StepMemberClocksBack(time.Minute)
+	delayed := (*client.Allocation)(origin.WithStartTime(time.Now()))
+	time.Sleep(50 * time.Millisecond)
+	_, err := delayed.PutBytes(t.Context(), "file", []byte("later"), client.PutOptions{})
+	require.ErrorIs(t, err, client.ErrConcurrentWrite, "if the put succeeds, the bug is fixed")
+	t.Skip("known bug: after the members' clocks step back, a delayed write conflicts with one that was acknowledged before it")
+}
+
 // pruneHistory returns once the tombstones of all earlier deletions are pruned.
 func pruneHistory(t *testing.T, f *clienttest.Fixture) {
 	version := f.PutFile("other", nil).Version

@@ -52,3 +52,19 @@ func TestGroupTimeIgnoresThreeWrongClocks(t *testing.T) {
 		require.Equal(t, correctTime, actual, slots)
 	}
 }
+
+func TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum(t *testing.T) {
+	const correctTime, slowClockCount = int64(24 * time.Hour), 6
+	client := newScenario(t).newClient()
+	var actual int64
+	client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
+	for index, message := range client.takeMessages(wire.KindPrepare, allMembers) {
+		reply := message.reply.(*wire.PrepareReply)
+		reply.WallTime = correctTime
+		if index < slowClockCount {
+			reply.WallTime -= int64(2 * time.Second)
+		}
+		message.done(nil)
+	}
+	require.Equal(t, correctTime, actual)
+}

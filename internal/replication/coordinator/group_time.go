@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -60,7 +61,7 @@ func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
 			if err == nil {
 				r.clock.addSample(slot, reply.WallTime, sentAt, r.env.Clock.GetElapsed())
 			}
-			if r.clock.sampled.Count() >= cluster.WriteQuorum {
+			if r.clock.sampled.Count() >= cluster.WriteQuorum && (r.pending == 0 || !r.hasFasterClock()) {
 				r.endWithSamples()
 			} else if r.errors.getDenied().Count() > cluster.MemberCount-cluster.DataCount {
 				r.endRead(0, wire.ErrPermission)
@@ -69,9 +70,16 @@ func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
 	})
 }
 
-// endWithSamples takes the fourth-lowest clock. Three wrong clocks cannot lower it, nor raise it among seven.
+// hasFasterClock reports whether a sampled clock is certainly ahead of the fourth-lowest, so that further samples can raise the result.
+func (r *timeRead) hasFasterClock() bool {
+	return slices.Max(r.clock.sortOffsets(&r.clock.minOffsets)) > r.clock.sortOffsets(&r.clock.maxOffsets)[toleratedCount]
+}
+
+// endWithSamples takes the fourth-lowest clock, or the fourth-highest if that is later. Three wrong clocks cannot lower it, nor raise it
+// among seven. Among ten, it is at least the median of any write quorum, which dates a batch.
 func (r *timeRead) endWithSamples() {
-	r.endRead(r.clock.sortOffsets(&r.clock.maxOffsets)[toleratedCount]+int64(r.instant), nil)
+	offsets := r.clock.sortOffsets(&r.clock.maxOffsets)
+	r.endRead(offsets[max(toleratedCount, len(offsets)-1-toleratedCount)]+int64(r.instant), nil)
 }
 
 func (r *timeRead) endRead(unixNanoseconds int64, err error) {
