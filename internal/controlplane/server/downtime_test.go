@@ -16,9 +16,11 @@ func TestFollowerCountsTheDowntimeThatItObserves(t *testing.T) {
 	for _, step := range []struct{ elapsed, unobserved, expected time.Duration }{
 		{0, 0, 0},
 		{20 * time.Minute, 0, 20 * time.Minute},
-		{5 * time.Hour, 5 * time.Hour, 20 * time.Minute},
+		{6 * time.Second, 6 * time.Second, 20 * time.Minute},
 		{20 * time.Minute, 0, 40 * time.Minute},
 		{time.Hour, 0, time.Hour - minWatchPeriod},
+		{6 * time.Second, 6 * time.Second, time.Hour - minWatchPeriod},
+		{6 * time.Second, 6 * time.Second, 0},
 	} {
 		now = now.Add(step.elapsed)
 		r.followPeriods(s.view, now, step.unobserved)

@@ -29,6 +29,8 @@ const (
 type reconciler struct {
 	*controller
 	periods map[cluster.NodeID]livenessPeriod
+	// unobserved is the sum of that argument over the calls of followPeriods since the state was last current.
+	unobserved time.Duration
 	// handovers has the handovers that have begun.
 	handovers map[cluster.GroupID]handoverPeriod
 	// unreachable is that of the last step.
@@ -73,6 +75,7 @@ func (c *controller) runReconciler(ctx context.Context) error {
 // reconcile takes one step for each group that needs one.
 func (r *reconciler) reconcile(ctx context.Context) error {
 	view, now := readState(r.mirror, (*state).copyTopology), time.Now()
+	r.unobserved = 0
 	r.updatePeriods(view, now)
 	step := &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}}
 	for id, node := range view.nodes {
