@@ -95,6 +95,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](bug-rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](bug-rebalancing-released-incomplete-member.md)
+- [The last 32 rebuilds of a backlog lost their order](bug-rebuild-order-dropped.md)
 - [A working copy used the record of another directory](bug-record-of-another-directory.md)
 - [A recovery forgot a gateway that was down](bug-recovery-forgets-gateway.md)
 - [A recovery or verification could not end](bug-recovery-never-ends.md)
@@ -103,6 +104,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Refused saves, relayed batches and foreign stores used a node's last space](bug-refused-saves-use-space.md)
 - [`nodes remove` refused four nodes that died during a save](bug-removal-with-undecided-save.md)
 - [`nodes remove` revoked running nodes without a drain](bug-removal-without-drain.md)
+- [After a failed start of etcd, a controller could not stop](bug-repeated-etcd-start.md)
 - [A write key could replace committed fragments](bug-replaced-fragments.md)
 - [A node with a hung disk was never replaced, nor one during frequent elections](bug-replacement-never-begins.md)
 - [After a restart of the controllers, 7 down nodes blocked a large cluster](bug-restart-blocks-large-cluster.md)
