@@ -192,3 +192,6 @@ func (*Store) GetExhaustion() error { return nil }
 
 // FinishStartup has no effect, because this store reserves no space for a start.
 func (*Store) FinishStartup() {}
+
+// SetForeignBytes has no effect, because this store has no capacity.
+func (*Store) SetForeignBytes(int64) {}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/wait"
-	"github.com/picoleta/ostraka/internal/node/storage"
 )
 
 const (
@@ -16,15 +15,15 @@ const (
 	statBlockSize              = 512
 )
 
-// chargeForeignStores counts the directories at paths toward the capacity of store, until an operator has deleted them.
+// chargeForeignStores counts the directories at paths toward the capacity, until an operator has deleted them.
 // The node's own stores are exempt, because their salvage needs space before it can free any.
-func chargeForeignStores(ctx context.Context, store *storage.Store, paths []string, sampleInterval time.Duration) {
+func chargeForeignStores(ctx context.Context, setForeignBytes func(int64), paths []string, sampleInterval time.Duration) {
 	byteCount := countFileBytes(paths)
-	store.SetForeignBytes(byteCount)
+	setForeignBytes(byteCount)
 	go func() {
 		for byteCount > 0 && wait.Sleep(ctx, sampleInterval) {
 			byteCount = countFileBytes(paths)
-			store.SetForeignBytes(byteCount)
+			setForeignBytes(byteCount)
 		}
 	}()
 }

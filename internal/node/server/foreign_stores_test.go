@@ -20,7 +20,7 @@ func TestForeignStoreCountsTowardTheCapacityUntilItIsDeleted(t *testing.T) {
 	foreignPath := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(foreignPath, "segment"), make([]byte, capacityBytes), 0o600))
 
-	chargeForeignStores(t.Context(), store, []string{foreignPath}, time.Millisecond)
+	chargeForeignStores(t.Context(), store.SetForeignBytes, []string{foreignPath}, time.Millisecond)
 	require.Equal(t, kv.SpaceExhausted, store.GetSpaceLevel())
 	require.NoError(t, os.RemoveAll(foreignPath))
 	require.Eventually(t, func() bool { return store.GetSpaceLevel() == kv.SpaceAvailable }, time.Minute, time.Millisecond)

@@ -61,7 +61,7 @@ func (s *server) startSalvages(ctx context.Context) {
 			go v.run(ctx)
 		}
 	}
-	chargeForeignStores(ctx, s.disk.store, foreignPaths, foreignStoreSampleInterval)
+	chargeForeignStores(ctx, s.disk.store.SetForeignBytes, foreignPaths, foreignStoreSampleInterval)
 }
 
 func (v *salvage) run(ctx context.Context) {
