@@ -18,4 +18,5 @@ With all nine peers in the last round, 0 to 6 of 8 were, because 90 concurrent h
 
 **Cost.** The status, or that check, takes 1.2 s longer while a path silently drops a probe's packets.
 
-**Limits.** A probe that needs over 1.2 s still counts as failed.
+**Open.** A probe that needs over 1.2 s still counts as failed (`TestKnownBugNodeWhoseProbeExceedsTheFinalTimeoutIsUnreachable`). A further independent test saw
+4 of 28 statuses `unavailable` at 150 ms, and 16 of 20 at 250 ms, and did not rule out its proxy.

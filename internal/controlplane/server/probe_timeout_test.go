@@ -55,3 +55,17 @@ func TestNodeWithALongDelayIsReachable(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugNodeWhoseProbeExceedsTheFinalTimeoutIsUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector()}
+		for id, report := range s.reports.reports {
+			report.Probes = []api.Probe{{Node: id%cluster.MemberCount + 1, Error: "no answer", IsInconclusive: true}}
+			// A client allows 2 s for a connection, so its saves succeed.
+			go answerProbeRequests(t.Context(), c.reports, id, 1500*time.Millisecond)
+		}
+		s.confirmation = c.confirmProbes(t.Context(), s.view, s.reports, nil)
+		require.Equal(t, api.HealthUnavailable, s.buildStatus().Health, "the bug is fixed: expect HealthHealthy, and update the README")
+	})
+	t.Skip("known bug: the status is unavailable if a new connection to the nodes and one ping take over 1.2 s")
+}
