@@ -14,4 +14,4 @@ Their intact disks then counted as old, and the file was unreadable. The same ha
 **Cost.** If 5 disks of an empty group are really lost while the state is incomplete, their nodes wait for the absent ones, or for a force.
 
 **What remains.** By reading, the first 4 are admitted without 6 running voters, so an unknown group's write that was not yet on all 10 can still be lost.
-Refusing them too would make 7 replaced disks block creations until a force.
+`TestKnownBugIncompleteStateInvalidatesAnUnmountedDisk` shows the admission. Refusing them too would make 7 replaced disks block creations until a force.
