@@ -5,18 +5,18 @@ internal TLS on. Each run was `scripts/bench-ostraka.sh WORKLOAD` on a new clust
 
 | Workload | Figure | Release | Fixed |
 |---|---|---|---|
-| `studio` | op/s | 29,547; 30,219; 30,852 | 28,361; 27,453; 28,709 |
-| `studio` | p99, ms | 11.8; 10.8; 10.4 | 11.5; 12.4; 11.5 |
-| `put-one` | p50, ms | 1.48; 1.48; 1.65 | 1.76; 1.38; 1.70 |
-| `put-paused` | p99 with one node paused, ms | 6.1; 4.8; 5.2 | 6.3; 5.5; 5.9 |
-| `get-64m` | MiB/s | 6,182; 6,534; 6,534 | 6,336; 6,496; 6,394 |
-| `get-64m` | p99, ms | 242; 233; 232 | 285; 279; 283 |
+| `studio` | op/s | 30,305; 33,763; 27,686 | 30,246; 30,640; 31,204 |
+| `studio` | p99, ms | 11.3; 10.2; 11.6 | 11.3; 11.1; 10.8 |
+| `put-one` | p50, ms | 1.46; 1.40; 1.58 | 1.69; 1.51; 1.42 |
+| `put-paused` | p99 with one node paused, ms | 6.2; 5.5; 5.4 | 5.4; 6.5; 5.5 |
+| `get-64m` | MiB/s | 6,387; 6,362; 6,272 | 6,022; 5,536; 6,029 |
+| `get-64m` | p99, ms | 232; 236; 242 | 272; 289; 266 |
 
-The median of the studio mix is 6% lower. The host withheld 2 to 9% of the CPU in those runs, and 0 to 1% in the release's, so part of that may be noise.
-The p99 of large downloads is a fifth higher.
+The studio mix is within the release's range. The median throughput of large downloads is 5% lower, and their p99 is 16% higher. The host withheld up to 3% of the CPU.
 
-An earlier series, before the last fixes, had 6,363, 27,718 and 27,716 op/s for the release, and 18,169, 27,189 and 25,850 for the fixed code. The host withheld
-50% and 22% of the CPU in its first pair.
+Two series ran with fewer of the fixes. The first had 6,363, 27,718 and 27,716 op/s for the release, and 18,169, 27,189 and 25,850 for the fixed code; the host withheld
+50% and 22% of the CPU in its first pair. The second had 29,547, 30,219 and 30,852 against 28,361, 27,453 and 28,709; the host withheld 2 to 9% from the fixed code.
 
 Not measured here: writes with three members down, which take two more round trips; concurrent writes of one path; and the CLI's large uploads, which now
-compute an MD5. [Each bug's entry](bugs.md) has its changes of availability, format and protocol. The format, wire and cluster versions are unchanged.
+compute an MD5. [Each bug's entry](bugs.md) has its changes of availability, format and protocol. The format, wire and cluster versions are unchanged;
+the wire has two more optional kinds of message, and stores, reports and records have optional keys or fields.
