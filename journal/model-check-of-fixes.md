@@ -43,6 +43,20 @@ So the wait makes a loss to two old disks rarer, but does not exclude it. And de
 
 The exhaustive search has no epochs or committed versions, and was not run.
 
+## Three later rules
+
+Another model added these to a new copy of the protocol model, also after they were committed, and without the six rules above. With one old disk and replacements, there were 0 violations in 5,000,000 schedules,
+and 0 in 1,200,000 with handovers, **if only completed fills are checked**.
+
+| Rule | Times reached | Control (violations / schedules) |
+|---|---|---|
+| A member's recovery fills every undone version | 183,856 | 13 / 543 |
+| A client takes the epoch from the members, without the changed slots | 2,501,202 | 1 / 1,257 |
+| A stored bound on promises is reloaded after a crash | 10,352,419 | 1 / 82,676 |
+
+The first rule is incomplete. A recovery's first `Accept` can undo versions 2 and 3, fill only version 2, and stop. Another write then takes version 3, and a slow write with that base replaces it without a conflict.
+`TestKnownBugInterruptedRecoveryHidesConflict` shows this in the product's code. No fix has been tried; one `Accept` with all the empty batches is the likely one.
+
 ## Changed checks, at 09012ec against f56a65f
 
 | Check | Result |
