@@ -21,6 +21,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Times selected the wrong version](bug-cli-times.md)
 - [Restarts and missing files delayed the freeing of space](bug-collection-after-restart.md)
 - [Two commands on one working copy disturbed each other](bug-concurrent-working-copy-commands.md)
+- [A conflicting completion took over 5 s to fail without a quorum](bug-conflicting-completion-outlasts-quorum.md)
 - [A call to the controllers misjudged its attempts](bug-controller-call-attempts.md)
 - [A controller on a full filesystem exited, and then discarded its state](bug-controller-on-full-filesystem.md)
 - [Controllers lost their quorum, or did not regain it](bug-controllers-lose-quorum.md)

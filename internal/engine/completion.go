@@ -3,14 +3,18 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 const (
@@ -23,7 +27,9 @@ const (
 
 // CommitCompletion commits a ChangeCompleteUpload without a condition. An overlapping write is no conflict if it has stored equal bytes.
 func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (history.Result, error) {
+	var commitStart time.Time
 	commit := func(conditions ...history.Condition) (history.Result, error) {
+		commitStart = time.Now()
 		return c.Commit(ctx, &Mutation{Operation: history.Operation{Conditions: conditions, Changes: []history.Change{completion}}})
 	}
 	index := slices.IndexFunc(completion.Attributes, func(a history.Attribute) bool { return a.Key == CompletionAttribute })
@@ -40,7 +46,9 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 	}
 	// Each further attempt follows the success of another write with equal content.
 	for {
-		pair, err := c.findFileWithUploadETag(ctx, &completion)
+		pair, err := readAfterCommit(ctx, commitStart, func(ctx context.Context) (*fileAndUpload, error) {
+			return c.findFileWithUploadETag(ctx, &completion)
+		})
 		if err != nil {
 			return history.Result{}, err
 		}
@@ -60,6 +68,19 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 		}
 	}
 	return history.Result{}, conflict
+}
+
+// readAfterCommit gives read the rest of the commit's timeout, because a commit can return its result long after it has lost its quorum.
+func readAfterCommit(
+	ctx context.Context, commitStart time.Time, read func(context.Context) (*fileAndUpload, error),
+) (*fileAndUpload, error) {
+	limited, cancel := context.WithTimeout(ctx, max(deadline.Timeout-time.Since(commitStart), deadline.Timeout/8))
+	defer cancel()
+	pair, err := read(limited)
+	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: no read quorum answered for the comparison with an overlapping write", wire.ErrUnavailable)
+	}
+	return pair, err
 }
 
 // checkHiddenUploadConflict is checkHiddenConflict for a completion. Only the members know its base version, so this compares times.
