@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -32,7 +35,7 @@ func (c *Coordinator) startBaseRead() {
 		return
 	}
 	r.isReading, r.waiters = true, nil
-	c.Read(ReadOptions{Query: probeQuery}, func(result *ReadResult, err error) {
+	c.Read(ReadOptions{Query: probeQuery, minimizesBase: true}, func(result *ReadResult, err error) {
 		baseVersion := uint64(history.NoBaseVersion)
 		if err == nil {
 			baseVersion = result.BaseVersion
@@ -45,4 +48,17 @@ func (c *Coordinator) startBaseRead() {
 			done(baseVersion)
 		}
 	})
+}
+
+// shouldAwaitBaseReports reports whether a prompt reply may lower the base version of a read that has its quorum.
+func (r *quorumRead) shouldAwaitBaseReports() bool {
+	if !r.options.minimizesBase || r.phase != phaseQuorum || r.base.getVersion() <= r.rule.decidedVersion {
+		return false
+	}
+	env := r.coordinator.env
+	now := env.Clock.GetElapsed()
+	// The further members get as long again as the first K took.
+	r.baseDeadline = cmp.Or(r.baseDeadline, now+min(max(now-r.startedAt, briefVoteWait), maxHedgeInterval))
+	awaited := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
+	return now < r.baseDeadline && selectHealthy(env.Transport, r.group, awaited) != 0
 }

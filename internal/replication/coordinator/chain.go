@@ -157,6 +157,11 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	}
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
+	if t.head.Version < t.lastUndoneVersion {
+		// The Accept that undoes a tail must fill all its versions, or the next recovery would not find them.
+		// That lengthens no tail, so the limits of the pipeline do not apply.
+		c.appendBatch(t, health)
+	}
 	return true
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The recovery's first Accept undoes versions 2 and 3, and fills only version 2.
-func TestKnownBugInterruptedRecoveryHidesConflict(t *testing.T) {
+// The recovery's first Accept undoes versions 2 and 3, so it must fill both.
+func TestInterruptedRecoveryHidesNoConflict(t *testing.T) {
 	for _, isInterrupted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isInterrupted=", isInterrupted), func(t *testing.T) {
 			s := newScenario(t)
@@ -23,7 +23,7 @@ func TestKnownBugInterruptedRecoveryHidesConflict(t *testing.T) {
 			origin, slow := s.newClient(), makePut("x", "slow")
 			origin.options.SkipsUndoneVersions = true
 			origin.ReadBaseVersion(func(version uint64) { slow.Operation.BaseVersion, slow.BaseVersionFixed = version, true })
-			origin.deliver(wire.KindRead, "012345")
+			origin.run("012345")
 			require.EqualValues(t, 3, slow.Operation.BaseVersion)
 
 			member := s.newClient()
@@ -43,10 +43,6 @@ func TestKnownBugInterruptedRecoveryHidesConflict(t *testing.T) {
 
 			write := origin.submit(slow)
 			origin.run(allMembers)
-			if isInterrupted {
-				write.requireStatus(history.StatusOK)
-				t.Skip("known bug: a write replaces a concurrent one that has taken a version which an interrupted recovery left unfilled")
-			}
 			write.requireStatus(history.StatusConflict)
 		})
 	}

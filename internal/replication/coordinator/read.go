@@ -29,6 +29,9 @@ type ReadOptions struct {
 	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
 	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
 	WithCurrentVersion bool
+	// minimizesBase briefly awaits every healthy member while BaseVersion may be undecided. With only K replies,
+	// it can be the version of a batch with so few holders that a recovery finds none, and lets another write take it.
+	minimizesBase bool
 }
 
 // ReadResult is a decided answer that is no older than any write acknowledged before the read began.
@@ -49,7 +52,9 @@ func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
 	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
 	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
-	if c.env.Transport.ShouldSendSpares() {
+	if options.minimizesBase {
+		r.spareCount = cluster.MemberCount - cluster.DataCount
+	} else if c.env.Transport.ShouldSendSpares() {
 		r.spareCount = spareCount
 	}
 	r.group = c.env.Directory.GetGroup(c.allocation.Group)
@@ -113,6 +118,8 @@ type quorumRead struct {
 	lastSentAt time.Duration
 	contacted  cluster.SlotSet
 	recovery   recoverySchedule
+	// baseDeadline, unless 0, ends the wait of ReadOptions.minimizesBase.
+	baseDeadline time.Duration
 	// conclusion is set once, and runs after the mutex is released.
 	conclusion  func()
 	isConcluded bool
@@ -152,6 +159,8 @@ func (r *quorumRead) advance() {
 			return
 		}
 		r.askMembers(cluster.DataCount-r.rule.replied.Count(), r.rule.replied)
+	case r.shouldAwaitBaseReports():
+		// Every member has been asked. A reply or the timer ends the wait.
 	case !r.rule.isResolved():
 		r.enterPhase(phaseDecision)
 		r.askMembers(r.getAnswerCount(), 0)

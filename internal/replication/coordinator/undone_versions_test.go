@@ -41,8 +41,9 @@ func TestRecoveryFillsEachVersionThatItUndoes(t *testing.T) {
 	require.EqualValues(t, 3, member.GetKnownVersion())
 }
 
-// A base version names a crashed writer's batch by its number. A writer that reaches no holder of that batch takes the number.
-func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
+// commitAfterUnseenBatch returns a write whose base version is read from readSlots while slots 0 and 1 hold a crashed writer's batch.
+// An overlapping write reaches neither holder, and takes that batch's version.
+func commitAfterUnseenBatch(t *testing.T, readSlots string) *testWrite {
 	s := newScenario(t)
 	crashed := s.newClient()
 	crashed.putEmpty("crashed")
@@ -52,15 +53,23 @@ func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
 	origin, slow := s.newClient(), makePut("x", "slow")
 	origin.ReadBaseVersion(func(version uint64) { slow.Operation.BaseVersion, slow.BaseVersionFixed = version, true })
 	origin.deliver(wire.KindRead, "012345")
+	origin.run(readSlots)
 	require.True(t, slow.BaseVersionFixed)
 
 	s.decideWrite(lastSeven, "x", "concurrent").run(allMembers)
 	write := origin.submit(slow)
 	origin.run(allMembers)
-	require.NoError(t, write.err)
-	require.True(t, write.isDone)
-	require.Equal(t, history.StatusOK, write.result.Status, "the bug is fixed, so this test must require the conflict")
-	t.Skip("known bug: a write replaces a concurrent one that has reused the number of its base version")
+	return write
+}
+
+func TestBaseReadExcludesBatchWithFewHolders(t *testing.T) {
+	commitAfterUnseenBatch(t, allMembers).requireStatus(history.StatusConflict)
+}
+
+// Two certificates among six replies may belong to an acknowledged write: journal/bug-reused-base-version.md.
+func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
+	commitAfterUnseenBatch(t, "012345").requireStatus(history.StatusOK)
+	t.Skip("known bug: a write that reached too few members replaces a concurrent one that has reused the number of its base version")
 }
 
 // The members see the same requests as for a write that began after the other's acknowledgement. So they do for an SDK's repetition.
