@@ -93,7 +93,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 		if reply.Status == wire.StatusBehind && request.Decided.Version > entry.replica.GetCommitted().Version {
 			n.repairer.CatchUpForAccept(request, entry.replica.IsVoting())
 		} else if reply.NeedsMember {
-			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot)
+			n.repairer.ResolveForUser(request.Allocation, entry.replica.GetHeader().Slot, request.Ballot)
 		}
 		isFromHolder := reply.Promised == request.Ballot
 		if isFromHolder {

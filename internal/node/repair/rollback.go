@@ -98,13 +98,16 @@ func (r *Repairer) ResolveTail(allocation cluster.AllocationID, done func(error)
 	r.resolveTailIf(allocation, func() bool { return true }, done)
 }
 
-// ResolveForUser is ResolveTail for a user's recovery that cannot finish by itself. It does nothing if the version
-// advances first, as it does when seven members hold the batch, or when a member of a lower slot has resolved it.
-func (r *Repairer) ResolveForUser(allocation cluster.AllocationID, slot cluster.Slot) {
+// ResolveForUser runs a recovery in place of a user's, under userBallot, that cannot finish by itself. It does nothing if the
+// version advances first, as it does when seven members hold the batch, or if another recovery has begun.
+// Waiting users take a new ballot within a few hundred milliseconds, so it waits for no member beyond a quorum.
+func (r *Repairer) ResolveForUser(allocation cluster.AllocationID, slot cluster.Slot, userBallot cluster.Ballot) {
 	version := r.inventory.getEntry(allocation).version
 	r.Environment.Clock.AfterFunc(time.Duration(slot+1)*userStaggerInterval, func() {
-		if r.inventory.getEntry(allocation).version == version {
-			r.ResolveTail(allocation, func(error) {})
+		isDue := false
+		r.replicas.WithReplica(allocation, func(locked *replica.Replica) { isDue = locked.GetHeader().Promised == userBallot })
+		if isDue && r.inventory.getEntry(allocation).version == version {
+			r.runRecoveryWithOptions(allocation, coordinator.Options{}, func(error) {})
 		}
 	})
 }
@@ -131,6 +134,10 @@ func (r *Repairer) resolveTailIf(allocation cluster.AllocationID, isDue func() b
 
 // runRecovery joins the node's running recovery of the allocation, or starts one.
 func (r *Repairer) runRecovery(allocation cluster.AllocationID, done func(error)) {
+	r.runRecoveryWithOptions(allocation, coordinator.Options{WaitForAllMembers: true}, done)
+}
+
+func (r *Repairer) runRecoveryWithOptions(allocation cluster.AllocationID, options coordinator.Options, done func(error)) {
 	r.mutex.Lock()
 	isRunning := len(r.recoveryWaiters[allocation]) > 0
 	r.recoveryWaiters[allocation] = append(r.recoveryWaiters[allocation], done)
@@ -138,9 +145,8 @@ func (r *Repairer) runRecovery(allocation cluster.AllocationID, done func(error)
 	if isRunning {
 		return
 	}
-	coordinator := coordinator.NewCoordinator(r.Environment, allocation, coordinator.Options{
-		WaitForAllMembers: true, SkipsUndoneVersions: true, RecoveryPreemptionLimit: recoveryBallotLimit,
-	})
+	options.SkipsUndoneVersions, options.RecoveryPreemptionLimit = true, recoveryBallotLimit
+	coordinator := coordinator.NewCoordinator(r.Environment, allocation, options)
 	startedAt := r.Environment.Clock.GetElapsed()
 	coordinator.Recover(func(err error) {
 		r.windows.observeRecovery(allocation.Group, startedAt, err)

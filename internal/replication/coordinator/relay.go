@@ -6,6 +6,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -27,8 +28,7 @@ type historyRelay struct {
 // startRelayIfStuck follows a reply with StatusBehind.
 func (c *Coordinator) startRelayIfStuck(t *term, slot cluster.Slot) {
 	m, acceptors := &t.members[slot], t.getAcceptors(t.decided.Version+1)
-	isNeeded := t.head != t.decided && acceptors.Count() < cluster.WriteQuorum
-	if !isNeeded || acceptors == 0 || c.relayTargets.Has(slot) || c.now < m.relayAt {
+	if !t.lacksAcceptors() || acceptors == 0 || c.relayTargets.Has(slot) || c.now < m.relayAt {
 		return
 	}
 	c.relayTargets.Add(slot)
@@ -49,6 +49,9 @@ func (r *historyRelay) copyPage(committedVersion uint64) {
 	r.callMember(r.source, fetch, page, &page.Status, func() {
 		if len(page.Batches) == 0 {
 			r.endRelay()
+			if page.Pruned {
+				r.yieldToAnyHome()
+			}
 			return
 		}
 		r.callMember(r.target, &wire.RelayHistory{Allocation: r.allocation, Batches: page.Batches}, reply, &reply.Status, func() {
@@ -65,10 +68,32 @@ func (r *historyRelay) callMember(slot cluster.Slot, request wire.Request, reply
 		defer r.endEvent()
 		if err == nil && *status == wire.StatusOK {
 			proceed()
-		} else {
-			r.endRelay()
+			return
+		}
+		r.endRelay()
+		if err == nil && *status == wire.StatusInvalid {
+			r.yieldToAnyHome()
 		}
 	})
+}
+
+// yieldToAnyHome follows a member's refusal to send or take a page. It returns a Go client's submissions as contended,
+// so that the router forwards them: a home may read and relay every batch, unlike a user's key.
+func (r *historyRelay) yieldToAnyHome() {
+	t, isGoClient := r.relayTerm, r.options.YieldsToHolder && r.options.Home.IsZero()
+	if !isGoClient || r.term != t || !t.lacksAcceptors() {
+		return
+	}
+	r.endTerm()
+	for _, s := range r.queue {
+		r.completeSubmission(s, history.Result{}, wire.ErrContended)
+	}
+	r.queue = nil
+}
+
+// lacksAcceptors reports whether the first undecided batch is on fewer than W members.
+func (t *term) lacksAcceptors() bool {
+	return t.head != t.decided && t.getAcceptors(t.decided.Version+1).Count() < cluster.WriteQuorum
 }
 
 func (r *historyRelay) endRelay() {

@@ -56,6 +56,7 @@ func submitPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client) (err 
 	return err
 }
 
+// This client has no router, like one that reaches no gateway: journal/bug-user-beside-admin-batch.md.
 func TestKnownBugUserCannotRelayAdminBatch(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	admin := c.NewClient(c.CreateAllocation())
@@ -70,7 +71,7 @@ func TestKnownBugUserCannotRelayAdminBatch(t *testing.T) {
 	user.LacksAdminRights = true
 	require.Error(t, submitPut(t, c, user), "the bug is fixed, so this test must require success")
 	require.NoError(t, submitPut(t, c, admin))
-	t.Skip("known bug: a user's write fails if it needs a member that reaches no peer, and that has missed a change of the settings")
+	t.Skip("known bug: without a gateway, a user's write fails if it needs a member that reaches no peer, and has missed an admin's batch")
 }
 
 func TestKnownBugWriteFailsIfEachRoundTakesSeconds(t *testing.T) {
