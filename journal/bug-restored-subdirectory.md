@@ -27,11 +27,32 @@ That attempt also took an unrelated parent for a part of the copy (`cli_extracte
 
 **Cost.** A subdirectory that is deliberately replaced by older files, or by a copy with fewer, needs `--force`.
 
-**Open.** The history keeps the replaced content in each case.
+## Backups that are renamed back
 
-| Script | Why it stays |
-|---|---|
-| `client_subdirectory_copied_without_times_reverts_stored_changes` | It gives the same inputs as a regenerated directory. Without birth times, any copy gives those of saves by rename |
-| `client_backup_inside_working_copy_reverts_stored_changes` | It gives the same inputs as the rename of an earlier take to its final name |
-| `client_chmod_of_moved_back_backup_reverts_stored_changes`, `client_subdirectory_command_hides_moved_back_backup` | New change times, or new Bases, remove the evidence. A recorded identity for each directory could keep it; that was not tried |
-| `client_work_in_restored_backup_destroys_stored_changes` | Once its differing files are edited, it gives the same inputs as a regenerated directory with copied assets |
+Three cases hid the change times on which that fix relies: a `chmod -R` (`client_chmod_of_moved_back_backup_reverts_stored_changes`), a command on a part (`client_subdirectory_command_hides_moved_back_backup`),
+and a backup that was itself recorded (`client_backup_inside_working_copy_reverts_stored_changes`).
+
+**Fix.** Each Base has the identities of the directories that held its file. They are in each Base, and not once for each directory, so that a command on a part cannot update them for the rest.
+A directory with another identity that is older than the Base was elsewhere when that file was written. It is a backup if it has an earlier file, or no new one.
+The age alone is not enough: `tmp=$(mktemp -d); get -r; render; mv` gives that too.
+
+If its files are recorded under other names, it is a backup only as a local copy from before a download: one of its files has the size and time of one that a download replaced, or it lacks a fetched file and is otherwise equal.
+Unlike the digests of the failed attempt, a time in nanoseconds does not recur in a render. A promoted take, a return from one's own edits, and a rollback to a fetched directory stay edits.
+
+**Tests.** `TestWorkingCopyRecords/backup-chmod`, `/backup-part` and `/backup-inside` fail without the fix. `/staged-render` and `/promoted-take` guard the opposite cases.
+
+**Cost.** 8 bytes in a Base for each parent and each replaced version, and four more stat calls for each directory. A deliberate return to such a backup needs `--force`.
+
+**Limits.** The rule needs birth times, and Bases that this release has written. A recorded backup is not recognized after more than 16 downloads of each of its differing files.
+
+## Open
+
+In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
+The job must succeed, because `put -r` stores a local change of a file whose stored version is the recorded one. The history keeps the replaced content.
+
+| Script | The user | The job |
+|---|---|---|
+| `client_subdirectory_copied_without_times_reverts_stored_changes` | Fetches another's edit and new file. Deletes the directory, and runs `cp -r`, which writes the earlier bytes | Fetches another worker's status "failed" and its log. Deletes the directory, and writes "ok" again. The failed attempt refused this job |
+| `client_work_in_restored_backup_destroys_stored_changes` | Fetches the same. Deletes the directory, runs `cp -a` of the backup, and edits the file that differs | Fetches another worker's output. Deletes the directory, runs `cp -a` of the template from which it made its first run, and renders over that file |
+
+Without birth times, any copy also gives the inputs of saves by rename.

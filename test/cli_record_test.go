@@ -49,6 +49,11 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"withdrawn":      checkBackupUndoesNoDeletion,
 		"assets":         checkOldFilesLeaveNewOnesBesideThem,
 		"siblings":       checkCopiedSubdirectoryLeavesItsSiblings,
+		"backup-chmod":   checkChmodDoesNotHideBackup,
+		"backup-part":    checkCommandOnAPartDoesNotHideBackup,
+		"backup-inside":  checkBackupInsideWorkingCopyRevertsNothing,
+		"staged-render":  checkRenderBegunBeforeDownloadIsAnEdit,
+		"promoted-take":  checkRenamedTakeIsAnEdit,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

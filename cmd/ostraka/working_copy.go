@@ -149,7 +149,7 @@ func (w *workingCopy) beginTransfers(files []*workingcopy.File, beginTransfer fu
 }
 
 func (w *workingCopy) recordDownload(file *workingcopy.File) {
-	w.record.SetBase(file)
+	w.record.SetFetchedBase(file)
 	w.downloadMutex.Lock()
 	defer w.downloadMutex.Unlock()
 	w.downloads = append(w.downloads, file)

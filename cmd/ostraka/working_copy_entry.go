@@ -165,7 +165,11 @@ func recordSingleFile(
 		return err
 	}
 	file.Local = local
-	w.record.SetBase(file)
+	if kind == uploadedFile {
+		w.record.SetBase(file)
+	} else {
+		w.record.SetFetchedBase(file)
+	}
 	if err = w.record.Save(); err != nil {
 		w.record.MarkOutdatedBase(file)
 	}

@@ -100,6 +100,12 @@ type Base struct {
 	StoredMode fs.FileMode
 	// MayBeOutdated means that a later transfer may be unrecorded, so a local file with this content can be an undo.
 	MayBeOutdated bool
+	// IsFetched means that a download has created or replaced the local file, at this Base or an earlier one.
+	IsFetched bool
+	// Parents has the identities of the directories that held the file, in the order of Record.listParents.
+	Parents HashList
+	// ReplacedFiles has hashSizeAndTime of the earlier Bases whose content a download has replaced, oldest first.
+	ReplacedFiles HashList
 }
 
 // Comparison is the result of reading a file's content on both sides.
@@ -143,6 +149,9 @@ func (f *File) MakeBase() Base {
 	base.Local.HasHardLinks = false
 	if base.Local.Digest == (Digest{}) && f.Base != nil && f.Local.HasSameStat(&f.Base.Local) {
 		base.Local.Digest = f.Base.Local.Digest
+	}
+	if f.Base != nil {
+		base.IsFetched, base.ReplacedFiles = f.Base.IsFetched, f.Base.ReplacedFiles
 	}
 	return base
 }

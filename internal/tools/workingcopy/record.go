@@ -2,6 +2,7 @@ package workingcopy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,8 @@ type Record struct {
 	mutex sync.Mutex // guards the fields below
 	// scopes maps the key of a directory to its owner.
 	scopes map[string]*scope
+	// directories caches the result of statScope for listParents.
+	directories map[string]*scope
 	// hiddenKeys has the Bases that a mount now covers. Save deletes them, or their files would count as deleted after an unmount.
 	hiddenKeys map[string]*scope
 	// updates has a nil value for a deletion.
@@ -59,7 +62,7 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 	}
 	r := &Record{
 		path: filepath.Join(recordDirectory, name), anchor: anchor, prefix: "/" + location.Prefix, name: location.Name,
-		bases: map[string]*Base{}, updates: map[string][]byte{}, hiddenKeys: map[string]*scope{},
+		bases: map[string]*Base{}, updates: map[string][]byte{}, hiddenKeys: map[string]*scope{}, directories: map[string]*scope{},
 	}
 	r.scopes = map[string]*scope{r.prefix: r.statScope(r.prefix)}
 	return r, nil
@@ -69,8 +72,14 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 func (b *Base) Code(c *codec.Codec) {
 	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
 	codec.Int(c, &b.Local.ModTime.Seconds)
-	if c.HasTrailingFields(b.MayBeOutdated) {
+	hasOrigin := b.IsFetched || b.Parents != ""
+	if c.HasTrailingFields(b.MayBeOutdated || hasOrigin) {
 		c.Bool(&b.MayBeOutdated)
+	}
+	if c.HasTrailingFields(hasOrigin) {
+		c.Bool(&b.IsFetched)
+		c.String((*string)(&b.Parents))
+		c.String((*string)(&b.ReplacedFiles))
 	}
 }
 
@@ -173,15 +182,21 @@ func (r *Record) GetBase(f *File) *Base { return r.bases[r.makeKey(f)] }
 func (r *Record) AttachBases(files ...*File) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	backups := backupSet{}
-	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
-	// A file that is recorded under another name was moved within the working copy, which is an edit.
-	isMoved := func(f *File) bool { return getChangeTimes().hasFile(f.Local) }
 	for _, f := range files {
 		key := r.makeKey(f)
 		r.findScope(key)
 		f.Base = r.bases[key]
 		r.applyUnrecordedTransfers(f)
+	}
+	getChangeTimes := sync.OnceValue(r.collectChangeTimes)
+	movedBackups := r.findMovedBackups(files, getChangeTimes)
+	backups := maps.Clone(movedBackups)
+	// A file that is recorded under another name was moved within the working copy, which is an edit.
+	isMoved := func(f *File) bool {
+		return !movedBackups.hasParentOf(r.makeKey(f)) && getChangeTimes().hasFile(f.Local)
+	}
+	for _, f := range files {
+		key := r.makeKey(f)
 		isOlder := f.Base != nil && f.Local != nil && f.Local.isOlderFile(&f.Base.Local)
 		if isOlder && !isMoved(f) {
 			r.addRenamedDirectories(backups, f)
@@ -203,12 +218,19 @@ func (r *Record) AttachBases(files ...*File) {
 	}
 }
 
-// changeTimeSet has the inode and the change time of recorded files.
+// changeTimeSet has the makeFileKey of recorded files, and maps their makeContentKey to Base.IsFetched.
 type changeTimeSet map[[2]uint64]bool
 
 func makeFileKey(local *Local) [2]uint64 { return [2]uint64{local.Inode, uint64(local.ChangeTime)} }
 
-func (s changeTimeSet) addFile(local *Local) { s[makeFileKey(local)] = true }
+// makeContentKey, unlike makeFileKey, is the same after a chmod.
+func makeContentKey(local *Local) [2]uint64 {
+	return [2]uint64{local.Inode, binary.BigEndian.Uint64([]byte(hashSizeAndTime(local)))}
+}
+
+func (s changeTimeSet) addFile(base *Base) {
+	s[makeFileKey(&base.Local)], s[makeContentKey(&base.Local)] = true, base.IsFetched
+}
 
 func (s changeTimeSet) hasFile(local *Local) bool { return s[makeFileKey(local)] }
 
@@ -220,7 +242,7 @@ func (r *Record) collectChangeTimes() changeTimeSet {
 		return nil
 	})
 	for _, base := range r.bases {
-		changeTimes.addFile(&base.Local)
+		changeTimes.addFile(base)
 	}
 	return changeTimes
 }
@@ -236,8 +258,8 @@ func (r *Record) readChangeTimes(transaction *bbolt.Tx) changeTimeSet {
 			continue
 		}
 		for _, value := range scanPrefix(bucket.Cursor(), "/") {
-			if codec.Decode(value, decoded) == nil {
-				changeTimes.addFile(&base.Local)
+			if base = (unscopedBase{}); codec.Decode(value, decoded) == nil {
+				changeTimes.addFile(&base.Base)
 			}
 		}
 	}
@@ -256,9 +278,23 @@ func (r *Record) FindDirectories() map[string]bool {
 }
 
 // SetBase records that both sides of f have the same content. Like DeleteBase, it may run concurrently, also with Save.
-func (r *Record) SetBase(f *File) {
-	if base := f.MakeBase(); f.Base == nil || base != *f.Base {
-		r.addUpdate(r.makeKey(f), codec.Encode(&base))
+func (r *Record) SetBase(f *File) { r.replaceBase(f, f.MakeBase()) }
+
+// SetFetchedBase is SetBase after a download of f.
+func (r *Record) SetFetchedBase(f *File) {
+	base := f.MakeBase()
+	base.IsFetched = true
+	if f.Base != nil && f.Base.ETag != base.ETag {
+		base.ReplacedFiles = (base.ReplacedFiles + hashSizeAndTime(&f.Base.Local)).keepLast(maxReplacedFileCount)
+	}
+	r.replaceBase(f, base)
+}
+
+func (r *Record) replaceBase(f *File, base Base) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if base.Parents = r.hashParents(f); f.Base == nil || base != *f.Base {
+		r.updates[r.makeKey(f)] = codec.Encode(&base)
 	}
 }
 

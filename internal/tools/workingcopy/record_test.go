@@ -34,9 +34,11 @@ func TestRecordIsSharedBySpellingsAndSubdirectories(t *testing.T) {
 	directory := filepath.Join(parent, "copy")
 	record := loadRecord(t, records, Location{"film", "shots/", directory, ""}) // The directory does not exist yet.
 	saved := makeSyncedFile("sub/file", 7)
+	require.NoError(t, os.MkdirAll(directory+"/sub", 0o755))
 	record.SetBase(saved)
 	record.MarkTracked()
-	require.NoError(t, os.MkdirAll(directory+"/sub", 0o755))
+	expected := saved.MakeBase()
+	expected.Parents = hashText(statDirectory(directory + "/sub").identity)
 	require.NoError(t, os.Symlink("copy/sub", parent+"/link"))
 	require.NoError(t, record.Save())
 
@@ -47,7 +49,7 @@ func TestRecordIsSharedBySpellingsAndSubdirectories(t *testing.T) {
 		{"film", "shots/sub/", parent + "/link", ""}:   "file",
 	} {
 		record := loadRecord(t, records, location)
-		require.Equal(t, &File{Name: name, Base: new(saved.MakeBase())}, findFile(record, name, 0), location)
+		require.Equal(t, &File{Name: name, Base: &expected}, findFile(record, name, 0), location)
 		require.Nil(t, findFile(record, name, fs.ModeSymlink).Base)
 	}
 	for _, location := range []Location{

@@ -17,6 +17,7 @@ func (r *Record) BeginLocalWrites() error {
 	defer r.saveMutex.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	clear(r.directories) // The download creates directories, and an overlay filesystem gives others a new identity.
 	for key, owner := range r.scopes {
 		if key != r.prefix && key != owner.key {
 			continue
