@@ -22,4 +22,11 @@ The cost is that the name is absent between the two calls, which a concurrent re
 A model's test showed that `put -r --delete` then deleted it, if only its time had changed (`cli_killed_get_without_exchange_lets_put_delete_files`). That is now a conflict (`TestFileThatAKilledDownloadMovedAwayIsNotDeleted`).
 A hard link as the backup, with a plain rename, would avoid that, but misses a save by rename.
 
-**Limits.** A filesystem with neither an exchange, nor a rename without replacement, nor hard links offers no atomic step, so a file that is created between two calls is replaced. A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.
+**Without hard links either,** that fallback used a plain rename, although the filesystem may have one without replacement. This was found by reading the code. It now tries that first
+(`TestRenameWithoutHardLinksKeepsASave`, which disables `linkat` with a seccomp filter; no such filesystem was mounted).
+
+**Open.** With none of the three, as on some FUSE filesystems, a file that is created between two calls is replaced (`TestKnownBugRenameWithoutFlagsOrHardLinksReplacesASave`).
+Only two calls can give a name content there. A rename replaces whatever has the name at that moment, and a save can arrive after any earlier check.
+An exclusive creation with writes replaces nothing, but mixes its bytes with a save in place for the whole copy, and leaves a partial file after a kill, which the next `put -r` would store.
+
+**Limits.** A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.

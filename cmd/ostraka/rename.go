@@ -41,12 +41,9 @@ func renameIfUnchanged(root *os.Root, source, target string, expected *workingco
 	if expected != nil {
 		err = exchangeIfUnchanged(root, source, target, expected)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = renameWithFlag(root, source, target, renameNoReplace)
-	}
 	switch {
-	case errors.Is(err, fs.ErrExist):
-		return errLocalEdit
+	case errors.Is(err, fs.ErrNotExist):
+		return renameIfAbsent(root, source, target)
 	case errors.Is(err, errors.ErrUnsupported):
 		return replaceWithoutExchange(root, source, target, expected)
 	default:
@@ -99,8 +96,13 @@ func replaceWithoutExchange(root *os.Root, source, target string, expected *work
 	return err
 }
 
-// renameIfAbsent returns errLocalEdit if target exists. Only on a filesystem without hard links is that check a separate step.
+// renameIfAbsent returns errLocalEdit if target exists. Only without renameNoReplace and hard links is that check a separate step.
 func renameIfAbsent(root *os.Root, source, target string) error {
+	if err := renameWithFlag(root, source, target, renameNoReplace); errors.Is(err, fs.ErrExist) {
+		return errLocalEdit
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
 	switch err := root.Link(source, target); {
 	case err == nil:
 		return root.Remove(source)
