@@ -19,7 +19,7 @@ func forceConflictChecks(changes []history.Change) []history.Change {
 	return insertConflictChecks(foldRenames(changes))
 }
 
-// foldRenames turns a put and the rename of its file into a put of the target and a deletion, which need no inserted change.
+// foldRenames turns a put or copy, and the rename of its file, into one of the target and a deletion, which need no inserted change.
 // It requires that no other change names either path. The puts keep their order, which is that of their payloads.
 func foldRenames(changes []history.Change) []history.Change {
 	useCounts, putIndexes := map[string]int{}, map[string]int{}
@@ -29,7 +29,7 @@ func foldRenames(changes []history.Change) []history.Change {
 	}
 	folded := slices.Clone(changes)
 	for index, change := range changes {
-		if change.Kind == history.ChangePut {
+		if change.Kind == history.ChangePut || change.Kind == history.ChangeCopy {
 			putIndexes[change.Path] = index
 		}
 		putIndex, hasPut := putIndexes[change.Source]

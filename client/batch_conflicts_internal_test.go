@@ -26,8 +26,20 @@ func TestRenamedPutsStayWithinTheLimitOfChanges(t *testing.T) {
 	}, changes[:2])
 }
 
-func TestKnownBugRenamedCopiesExceedTheLimitOfChanges(t *testing.T) {
+func TestRenamedCopiesStayWithinTheLimitOfChanges(t *testing.T) {
 	changes := forceConflictChecks(makeRenamedWrites(history.Change{Kind: history.ChangeCopy, Source: "source"}))
+	require.LessOrEqual(t, len(changes), history.MaxChanges)
+	require.Equal(t, []history.Change{
+		{Kind: history.ChangeCopy, Source: "source", Path: "final0"}, {Kind: history.ChangeDelete, Path: "temporary0", IgnoreAbsent: true},
+	}, changes[:2])
+}
+
+func TestKnownBugRepeatedPutsExceedTheLimitOfChanges(t *testing.T) {
+	var changes []history.Change
+	for index := range history.MaxChanges {
+		changes = append(changes, history.Change{Kind: history.ChangePut, Path: fmt.Sprint(index / 2)})
+	}
+	changes = forceConflictChecks(changes)
 	require.Greater(t, len(changes), history.MaxChanges, "the bug no longer shows")
 	t.Skipf("known bug: a batch of %d changes is sent, and refused, as %d", history.MaxChanges, len(changes))
 }

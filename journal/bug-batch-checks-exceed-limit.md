@@ -6,10 +6,10 @@ Found by an independent test of the clients, by a model (`cli_batch_with_rewritt
 
 **Cause.** [An earlier fix](bug-batch-writes-path-twice.md) inserts a change for each path that a batch writes twice.
 
-**Fix.** In a large batch, a put and the rename of its file become a put of the target and a deletion of the source, which need no further change.
+**Fix.** In a large batch, a put or copy and the rename of its file become one of the target and a deletion of the source, which need no further change.
 
-**Test.** `TestRenamedPutsStayWithinTheLimitOfChanges`.
+**Tests.** `TestRenamedPutsStayWithinTheLimitOfChanges`, `TestRenamedCopiesStayWithinTheLimitOfChanges`.
 
 **Cost.** The log shows that form.
 
-**Open.** Any other path that is written twice still counts once more (`TestKnownBugRenamedCopiesExceedTheLimitOfChanges`). The members would have to check a path's final result, which changes the replicated state machine.
+**Open.** Any other path that is written twice still counts once more (`TestKnownBugRepeatedPutsExceedTheLimitOfChanges`). The members would have to check a path's final result, which changes the replicated state machine.
