@@ -16,11 +16,12 @@ Found by an independent test of the clients, by a model. Each script's name star
 | `replaced_read_only_directory_stops_get` | Only stored directories were made writable | Replaced ones are too | `TestReadOnlyDirectoryIsReplaced` |
 | `get_blocks_on_pipe_with_name_of_directory` | The pipe was opened as the parent | Only a directory is opened | `/pipe-parent` |
 | `recursive_get_of_earlier_version_is_no_local_edit` | With `-r`, an earlier version of one file became its Base | It is a local edit. A directory still moves to that version, as in the format 2 release | `/entry-targets` |
+| None; known from the code | `mv` and `cp` gave a name two types | They check the target, its missing parents and each directory that both sides have, and exit with 3. What `mv` removes does not count | `/target-types` |
 
 **Failed attempts.** A further test by a model found two false conflicts. `restore` refused a parent that had both types at the version too (`restore_refused_below_name_of_unchanged_file`, `/restored-types`).
 `get -r` dropped the Base of a stored file that it skipped (`get_prevents_completion_of_interrupted_type_change`, `/partial-type`).
 Keeping that Base in every case let `put -r` delete the file (`put_deletes_file_that_get_skipped`), so it stays only if the user has created the directory.
 
-**Cost.** Three reads for each missing parent of `REMOTE`, and for a `put` of one file in a working copy. The restore of both types takes two versions.
+**Cost.** Three reads for each missing parent of `REMOTE`, and for a `put` of one file in a working copy. The restore of both types takes two versions. `mv` and `cp` make about seven more reads, and two listings for each directory that they merge.
 
-**Limits.** `mv`, `cp`, and `put` of one file outside a working copy can give a name two types, as S3 can. No content is replaced.
+**Limits.** `put` of one file outside a working copy can give a name two types, as S3 can, and so can a write between the check of `mv` or `cp` and its commit. No content is replaced.

@@ -11,7 +11,7 @@
 | A randomized run stored a file again that was deleted in the allocation | That run's driver was not kept, so it is not traced. One such path is fixed now: a restored backup's file lost its Base, and then counted as new | Ran `TestWorkingCopyRecords/withdrawn` |
 | `--delete` keeps a file that the working copy had | A [rule for recreated subdirectories](bug-restored-subdirectory.md) did that, and was removed | Before that change, ran 562 random commands in 15 schedules against a model of the documented table. Two differed, both by a kept file in such a directory |
 | `get -r` with an unreadable local directory causes false conflicts later | Fixed now: its files counted as absent, and lost their Bases | Ran `TestFileInAnUnreadableDirectoryKeepsItsBase` |
-| `mv FILE DIRECTORY` without a slash, and `cp -r` after a type change, store both types | Unchanged, and now documented. S3 does the same, and no content is replaced | Read the code |
+| `mv FILE DIRECTORY` without a slash, and `cp -r` after a type change, store both types | [Fixed](bug-links-and-type-changes.md) | Ran `TestWorkingCopyRecords/target-types` |
 | A program writes through a descriptor that it opened before `get -r` replaced the file | No fix: any atomic replacement leaves that descriptor on the old inode | Read the code |
 | A writer pauses in mid-save for a whole upload | No fix: the file really had that content. The next `put -r` stores the rest | Read the code |
 | `rm -r film/shots/$UNSET` deletes `shots` | No fix: the command receives the text of an intended deletion. `restore` undoes it | Read the code |

@@ -110,7 +110,11 @@ func checkDownloadStaysInside(t *testing.T, c *clustertest.Cluster, allocation *
 	require.Equal(t, downloaded, readTree(t, output))
 
 	// One download has both the links and the files below their names.
-	c.MustRun("cp", "-r", "links/first", "links/second")
+	for entry, err := range allocation.List(t.Context(), client.ListOptions{Prefix: "first/"}) {
+		require.NoError(t, err)
+		_, err = allocation.Copy(t.Context(), entry.Path, "second/"+strings.TrimPrefix(entry.Path, "first/"), client.CopyOptions{})
+		require.NoError(t, err)
+	}
 	requireExitCode(t, exitFailure, c.Run("get", "-r", "links/second", filepath.Join(parent, "merged")))
 	require.Len(t, readTree(t, filepath.Join(parent, "merged")), 3)
 	require.Equal(t, expected, describeTree(t, outside))

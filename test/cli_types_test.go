@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -87,4 +88,21 @@ func checkPipeWithTheNameOfADirectory(p *copyPair) {
 	defer time.AfterFunc(clustertest.ConvergenceTimeout, func() { _ = download.Process.Kill() }).Stop()
 	_ = download.Wait() // The exit code has its error.
 	require.Equal(p, exitFailure, download.ProcessState.ExitCode())
+}
+
+func checkMoveAndCopyGiveNoNameTwoTypes(p *copyPair) {
+	for _, name := range []string{"link.rclonelink", "old/shot/cache", "new/shot/cache/frame", "only/inner/file", "outer/inner/inner"} {
+		putFile(p.T, p.allocation, "tree/"+name, []byte("b"))
+	}
+	runCommands := func(expectedExitCode int, commandLines ...string) {
+		for _, commandLine := range commandLines {
+			p.runCommand(expectedExitCode, strings.Fields(strings.ReplaceAll(commandLine, " /", " "+p.remote+"/"))...)
+		}
+	}
+	version := p.getVersion()
+	runCommands(exitConflict, "mv /a /sub", "cp /a /sub", "cp -r /a /sub", "mv /sub /a", "cp -r /sub /a", "mv /a /b/x/y", "cp /a /a/x",
+		"cp -r /sub /link/", "mv /a /link", "cp /link.rclonelink /sub.rclonelink", "mv /old /new", "cp -r /new /old", "mv /sub/c /sub")
+	require.Equal(p, version, p.getVersion())
+	runCommands(0, "cp /a /b", "cp /a /sub/", "cp /a /sub//x", "cp -r /new /sub", "mv /new /sub", "mv /a /a/x", "mv /only/inner/file /only",
+		"mv /outer/inner /outer", "mv /link.rclonelink /link")
 }

@@ -94,7 +94,12 @@ func (r *copyRequest) copyPath(command *cobra.Command) error {
 }
 
 func (r *copyRequest) copyFile(command *cobra.Command) error {
-	result, err := r.target.CopyFrom(command.Context(), r.source, r.sourcePath, r.targetPath, r.options)
+	var result client.CopyResult
+	check := typeCheck{source: r.source, target: r.target}
+	err := check.checkFile(command.Context(), r.sourcePath, r.targetPath)
+	if err == nil {
+		result, err = r.target.CopyFrom(command.Context(), r.source, r.sourcePath, r.targetPath, r.options)
+	}
 	if err != nil {
 		return explainMissingFile(command.Context(), r.source, r.sourcePath, err, "use -r")
 	}
@@ -107,6 +112,10 @@ func (r *copyRequest) copyFile(command *cobra.Command) error {
 // copyDirectory copies one version, also if another client, or the copy itself, writes to the source meanwhile.
 func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 	ctx, group := command.Context(), newTransferGroup(command)
+	check := typeCheck{source: r.snapshot, target: r.target}
+	if err := check.checkCopiedDirectory(ctx, r.sourcePath, r.targetPath); err != nil {
+		return group.finish("copied", err)
+	}
 	var files []client.FileInfo
 	for entry, err := range listPath(ctx, r.snapshot, r.sourcePath, "") {
 		if err != nil {

@@ -51,10 +51,17 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 		return client.ChangeResult{}, err
 	}
 	checkTarget := func() error {
-		if !ifAbsent {
-			return nil
+		if ifAbsent {
+			if err := checkTargetAbsent(ctx, allocation, target); err != nil {
+				return err
+			}
 		}
-		return checkTargetAbsent(ctx, allocation, target)
+		check := typeCheck{source: allocation, target: allocation, removedPath: source}
+		if isFile {
+			return check.checkFile(ctx, source, target)
+		}
+		check.removedPath = makePrefix(source)
+		return check.checkDirectory(ctx, makePrefix(source), makePrefix(target))
 	}
 	if isFile {
 		if err := checkTarget(); err != nil {
