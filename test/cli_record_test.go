@@ -54,6 +54,9 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"backup-inside":  checkBackupInsideWorkingCopyRevertsNothing,
 		"staged-render":  checkRenderBegunBeforeDownloadIsAnEdit,
 		"promoted-take":  checkRenamedTakeIsAnEdit,
+		"two-accounts":   checkUndoOfAnotherAccountsTransferIsKept,
+		"unsaved-link":   checkLinkAndReadOnlyFileWithoutRecord,
+		"target-types":   checkMoveAndCopyGiveNoNameTwoTypes,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }
@@ -275,6 +278,7 @@ func checkOwnUploadIsNoConflict(p *copyPair) {
 	published := p.makeRestoreFlag()
 	p.runCommand(0, "rm", "-r", p.remote)
 	p.runCommand(0, "restore", p.remote, published)
+	time.Sleep(fileTimeResolution) // A file that is dated before the restore may be an unrecorded download.
 	p.writeFile(p.first, "a", "a2")
 	p.put(0, p.first)
 

@@ -131,6 +131,38 @@ func (p *copyPair) runWithState(stateDirectory string, isWritable bool, expected
 }
 
 func checkUndoAfterUnsavedRecordIsKept(p *copyPair) {
+	p.checkUndoIsKept(func(state string, arguments []string) { p.runWithState(state, false, 0, arguments...) })
+}
+
+func checkUndoOfAnotherAccountsTransferIsKept(p *copyPair) {
+	p.checkUndoIsKept(func(_ string, arguments []string) {
+		if arguments[1] == "-r" {
+			arguments = append(arguments, "--force")
+		}
+		p.runWithState(p.TempDir(), true, 0, arguments...)
+	})
+}
+
+func checkLinkAndReadOnlyFileWithoutRecord(p *copyPair) {
+	state, directory := p.TempDir(), p.TempDir()
+	replaceLink := func(parent, target string) {
+		require.NoError(p, errors.Join(os.RemoveAll(parent+"/latest"), os.Symlink(target, parent+"/latest")))
+	}
+	for _, target := range []string{"a", "b", "sub/c"} {
+		replaceLink(p.first, target)
+		require.NoError(p, errors.Join(os.Remove(p.first+"/a"), os.WriteFile(p.first+"/a", []byte(target), 0o444)))
+		p.put(0, p.first)
+		p.runWithState(state, false, 0, "get", "-r", p.remote, directory)
+		for _, name := range []string{"/a", "/latest"} {
+			require.Equal(p, describeTree(p.T, p.first)[name], describeTree(p.T, directory)[name])
+		}
+	}
+	replaceLink(directory, "b")
+	p.runWithState(state, false, exitConflict, "get", "-r", p.remote, directory)
+}
+
+// checkUndoIsKept undoes transfers that runTransfer makes without an update of the records in state.
+func (p *copyPair) checkUndoIsKept(runTransfer func(state string, arguments []string)) {
 	for _, transfer := range []string{"put -r", "put", "get -r", "get"} {
 		state, directory := p.TempDir(), p.TempDir()
 		p.runWithState(state, true, 0, "get", "-r", p.remote, directory)
@@ -144,7 +176,7 @@ func checkUndoAfterUnsavedRecordIsKept(p *copyPair) {
 		} else {
 			putFile(p.T, p.allocation, "tree/a", []byte(transfer))
 		}
-		p.runWithState(state, false, 0, arguments...)
+		runTransfer(state, arguments)
 		p.writeFile(directory, "undo", original)
 		require.NoError(p, os.Rename(directory+"/undo", directory+"/a"))
 		p.runWithState(state, true, exitConflict, "get", "-r", p.remote, directory)

@@ -47,3 +47,22 @@ func TestReadOnlyDirectoryIsReplaced(t *testing.T) {
 	}))
 	require.NoDirExists(t, root.Name()+"/release")
 }
+
+func TestReadOnlyFileCarriesItsBase(t *testing.T) {
+	dropCapabilities(t)
+	directory := t.TempDir()
+	record, err := workingcopy.NewRecord(t.TempDir(), workingcopy.Location{Directory: directory})
+	require.NoError(t, errors.Join(err, os.WriteFile(directory+"/file", nil, 0o400)))
+	scanFile := func() *workingcopy.File {
+		info, err := os.Lstat(directory + "/file")
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0o400), info.Mode())
+		file := &workingcopy.File{Name: "file", Local: workingcopy.NewLocal(info), Stored: &workingcopy.Stored{Version: 1}}
+		record.AttachBases(file)
+		return file
+	}
+	record.SaveBaseInFile(scanFile())
+	require.NotNil(t, scanFile().Base)
+	workingcopy.DeleteBaseInFile(directory + "/file")
+	require.Nil(t, scanFile().Base)
+}

@@ -128,7 +128,13 @@ func (w *workingCopy) saveRecord() {
 func (w *workingCopy) beginTransfers(files []*workingcopy.File, beginTransfer func(*workingcopy.File)) {
 	var replacements []*workingcopy.File
 	for _, file := range files {
-		if file.Action == workingcopy.Transfer && file.Base != nil && !file.Type.IsDir() {
+		if file.Action != workingcopy.Transfer || file.Type.IsDir() {
+			continue
+		}
+		if file.Local != nil && file.Stored != nil {
+			workingcopy.MarkTransfer(w.recordDirectory, w.getLocalPath(getParentName(file.Name)), file.Local)
+		}
+		if file.Base != nil {
 			beginTransfer(file)
 			replacements = append(replacements, file)
 		}

@@ -141,6 +141,10 @@ const (
 func recordSingleFile(
 	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, kind singleTransfer,
 ) error {
+	if directory, name := splitLocalPath(localPath); kind != createdLocalFile && name == path.Base(info.Path) {
+		recordDirectory, _ := workingcopy.FindRecordDirectory() // Another account can have a record, although this one has none.
+		workingcopy.MarkTransfer(recordDirectory, directory, local)
+	}
 	w, err := findWorkingCopy(ctx, allocation, localPath, info.Path)
 	if w == nil && kind == uploadedFile {
 		workingcopy.DeleteBaseInFile(localPath)

@@ -295,3 +295,11 @@ func TestBaseInACopiedFileMayBeOutdated(t *testing.T) {
 		require.Equal(t, inodeOffset > 0, f.Base.MayBeOutdated)
 	}
 }
+
+func TestKnownBugRecordOfTheFirstFormatDeletesBelowARemovedMountPoint(t *testing.T) {
+	_, _, record := loadUnscopedRecord(t) // The directory sub is absent, as a mount point that was removed with its disk.
+	record.scopes[record.prefix].birthTime = 1
+	require.NoError(t, runTransaction(record.path, false, record.migrateBases))
+	require.Equal(t, Delete, decideDeletionOfScene(record), "the bug no longer shows")
+	t.Skip("known bug: put -r --delete deletes sub/scene, because the record does not tell whether sub was a mount point")
+}

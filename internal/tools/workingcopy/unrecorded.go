@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strconv"
 
@@ -56,17 +58,45 @@ func (r *Record) makeAttributePrefix(key string) []byte {
 // SaveBaseInFile replaces SetBase if the record cannot be saved. f must be a download that is on the disk.
 func (r *Record) SaveBaseInFile(f *File) {
 	key, base := r.makeKey(f), f.MakeBase()
-	value := base64.StdEncoding.AppendEncode(r.makeAttributePrefix(key), codec.Encode(&base))
-	_ = unix.Lsetxattr(r.getLocalPath(key), baseAttribute, value, 0) // Without it, the next change of f is a conflict.
+	if f.Type == fs.ModeSymlink {
+		r.saveFetchedLink(key, &base.Local)
+		return
+	}
+	path, value := r.getLocalPath(key), base64.StdEncoding.AppendEncode(r.makeAttributePrefix(key), codec.Encode(&base))
+	// Without it, the next change of f is a conflict.
+	_ = changeAttribute(path, func() error { return unix.Lsetxattr(path, baseAttribute, value, 0) })
+}
+
+// changeAttribute makes a read-only file at path writable during change, because the kernel requires that for an attribute.
+func changeAttribute(path string, change func() error) error {
+	if err := change(); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Chmod(info.Mode()|unix.S_IWUSR), change(), file.Chmod(info.Mode()))
 }
 
 // DeleteBaseInFile follows an upload of the file at path that no record covers.
 func DeleteBaseInFile(path string) {
-	_ = unix.Lremovexattr(path, baseAttribute) // Most files have none.
+	if _, err := readAttribute(path, baseAttribute); err == nil {
+		_ = changeAttribute(path, func() error { return unix.Lremovexattr(path, baseAttribute) }) // An upload needs no write access.
+	}
 }
 
-// readBaseInFile returns nil unless SaveBaseInFile has written a Base for key.
-func (r *Record) readBaseInFile(key string) *Base {
+// readBaseInFile returns nil unless SaveBaseInFile has written a Base for f.
+func (r *Record) readBaseInFile(f *File) *Base {
+	if f.Type == fs.ModeSymlink {
+		return r.findFetchedLink(f)
+	}
+	key := r.makeKey(f)
 	value, _ := readAttribute(r.getLocalPath(key), baseAttribute)
 	text, hasPrefix := bytes.CutPrefix(value, r.makeAttributePrefix(key))
 	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
@@ -90,14 +120,16 @@ func (r *Record) applyUnrecordedTransfers(f *File) {
 		return
 	}
 	key := r.makeKey(f)
-	outdatedTime, isSupported := readOutdatedTime(r.getLocalPath(getDirectoryKey(key)))
+	directory := r.getLocalPath(getDirectoryKey(key))
+	outdatedTime, isSupported := readOutdatedTime(directory)
 	// With the old modification time, a new change time is no sign of an undo: the attribute itself sets that, and so can a mount.
-	if base := r.readBaseInFile(key); base != nil && (f.Base == nil || f.Base.Local.ChangeTime < base.Local.ChangeTime) {
+	if base := r.readBaseInFile(f); base != nil && (f.Base == nil || f.Base.Local.ChangeTime < base.Local.ChangeTime) {
 		f.Base, f.HasBaseInFile = base, true
 		isRewritten := base.Local.ModTime != f.Local.ModTime || base.Local.Inode != f.Local.Inode
 		base.MayBeOutdated = isRewritten || base.Local.ChangeTime <= outdatedTime
 		r.updates[key] = codec.Encode(base)
 	} else if f.Base != nil {
+		outdatedTime = max(outdatedTime, readAccountMark(filepath.Dir(r.path), directory).earlierTime)
 		isMarked := outdatedTime != 0 && f.Base.Local.ChangeTime <= outdatedTime
 		cannotBeMarked := !isSupported && f.Base.Local.ModTime != f.Local.ModTime
 		f.Base.MayBeOutdated = f.Base.MayBeOutdated || isMarked || cannotBeMarked
