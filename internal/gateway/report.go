@@ -34,7 +34,7 @@ func runReports(ctx context.Context, controlClient reportClient, pool api.NodePo
 		down := listDownNodes(nodes)
 		targets := append(schedule.takeDueNodes(nodes, report.Probes, time.Now()), down...)
 		// The failures of nodes that are down are omitted, because they would outlast the start of such a node as findings.
-		report = &api.GatewayReport{Probes: slices.DeleteFunc(controlClient.ProbeNodes(pool, targets, reportInterval),
+		report = &api.GatewayReport{AnswersRequests: true, Probes: slices.DeleteFunc(controlClient.ProbeNodes(pool, targets, reportInterval),
 			func(probe api.Probe) bool { return probe.Error != "" && slices.Contains(down, probe.Node) })}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())
@@ -49,6 +49,13 @@ func runReports(ctx context.Context, controlClient reportClient, pool api.NodePo
 		case <-ticker.C:
 		}
 	}
+}
+
+// answerProbeRequests lets a status test the path of this gateway's saves, until controlClient is closed.
+func answerProbeRequests(controlClient *api.Client, pool api.NodePool) {
+	controlClient.AnswerReportRequests(func(request *api.ReportRequest) api.NodeReport {
+		return api.NodeReport{Probes: controlClient.ProbeNodes(pool, request.ProbeTargets, request.ProbeTimeout)}
+	})
 }
 
 // isQuorumUndecided reports whether more probes are inconclusive than a group may lack members for a save.

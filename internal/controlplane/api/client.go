@@ -53,6 +53,9 @@ type Client struct {
 	// incarnation is set once, when a node has registered.
 	incarnation     uint64
 	refreshRequests chan struct{}
+	// reportRound is that of the last request in reportRequests.
+	reportRound    atomic.Uint64
+	reportRequests chan *ReportRequest
 	// supersededCause is set before superseded is closed.
 	superseded      chan struct{}
 	supersededCause error
@@ -70,6 +73,7 @@ func newClient(config Config) (*Client, error) {
 		transport: transport, credentials: config.Credentials, latencies: config.Latencies, logger: cmp.Or(config.Logger, slog.Default()),
 	}
 	c.refreshRequests, c.superseded = make(chan struct{}, 1), make(chan struct{})
+	c.reportRequests = make(chan *ReportRequest, maxReportCount)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.view.Store(&mapView{clusterMap: &cluster.Map{}, replaced: make(chan struct{})})
 	c.allocations = newCache(c.lifetime, c.fetchAllocation)
@@ -107,7 +111,7 @@ func ConnectGateway(ctx context.Context, config Config, forwardingAddress string
 		return nil, err
 	}
 	c.startWatching(func() error {
-		if err := c.pollMap(c.lifetime, HeartbeatEndpoint); err != nil {
+		if err := c.sendHeartbeat(); err != nil {
 			return err
 		}
 		// Controllers that have recovered may lack the registration.

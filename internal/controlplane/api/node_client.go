@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
@@ -17,9 +15,6 @@ import (
 // positionInterval, plus the controller's batching delay, stays below the 1 s
 // within which the controllers must know of a new position.
 const positionInterval = 500 * time.Millisecond
-
-// maxReportCount bounds the reports that a node gathers at once, and the requests that wait.
-const maxReportCount = 32
 
 // Disk is a node's store, as the start-up proof sees it. The record must live
 // in the store itself, so that whatever resets or rewinds the store does the same to the record.
@@ -66,8 +61,6 @@ type NodeClient struct {
 
 	position        atomic.Uint64
 	positionChanged chan struct{}
-	reportRound     atomic.Uint64
-	reportRequests  chan *ReportRequest
 }
 
 // incarnationRecord is what a Disk stores.
@@ -90,7 +83,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1), reportRequests: make(chan *ReportRequest, maxReportCount)}
+	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1)}
 	n.listCatalog, n.witnessChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
@@ -168,27 +161,11 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 // StartReporting answers status requests with collectReport, which must describe
 // the state at the time of its call. Until then, status counts the node as down.
 func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
-	n.workers.Go(func() {
-		var reports errgroup.Group
-		reports.SetLimit(maxReportCount)
-		for {
-			select {
-			case <-n.lifetime.Done():
-				_ = reports.Wait() // No task returns an error.
-				return
-			case request := <-n.reportRequests:
-				reports.Go(func() error {
-					if request.StoresWitness {
-						n.witness.store()
-					}
-					submission := ReportSubmission{Incarnation: n.incarnation, Round: request.Round, Report: collectReport(request)}
-					if err := send(n.lifetime, n.transport, SubmitReportEndpoint, &submission); err != nil {
-						n.logger.Debug("status report failed", "error", err)
-					}
-					return nil
-				})
-			}
+	n.AnswerReportRequests(func(request *ReportRequest) NodeReport {
+		if request.StoresWitness {
+			n.witness.store()
 		}
+		return collectReport(request)
 	})
 }
 
@@ -200,24 +177,6 @@ func (n *NodeClient) Close() {
 		n.logger.Debug("final position report failed", "error", err)
 	}
 	n.Client.Close()
-}
-
-func (n *NodeClient) sendHeartbeat() error {
-	heartbeat := n.newMapRequest()
-	heartbeat.ReportRound = n.reportRound.Load()
-	delta, err := call(n.lifetime, n.transport, HeartbeatEndpoint, heartbeat)
-	if err != nil {
-		return err
-	}
-	n.applyDelta(delta)
-	for _, request := range delta.ReportRequests {
-		n.reportRound.Store(request.Round)
-		select {
-		case n.reportRequests <- request:
-		default: // The survey counts the node as down.
-		}
-	}
-	return nil
 }
 
 func (n *NodeClient) runPositionReports() {

@@ -47,7 +47,7 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ConfirmCertificateEndpoint, nodes|gateways, linearizable, c.confirmCertificate)
 	addRoute(c, mux, api.RegisterNodeEndpoint, nodes, leaderOnly, c.registerNode)
 	addRoute(c, mux, api.ReportPositionEndpoint, nodes, leaderOnly, c.recordPosition)
-	addRoute(c, mux, api.SubmitReportEndpoint, nodes, leaderOnly, c.recordReport)
+	addRoute(c, mux, api.SubmitReportEndpoint, nodes|gateways, leaderOnly, c.recordReport)
 	addRoute(c, mux, api.RegisterGatewayEndpoint, gateways, leaderOnly, c.registerGateway)
 	addRoute(c, mux, api.GetMapEndpoint, authenticated, linearizable, c.getMap)
 	addRoute(c, mux, api.WatchMapEndpoint, admins|users, linearizable, c.watchMap)

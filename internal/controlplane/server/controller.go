@@ -107,6 +107,7 @@ type controller struct {
 	writer        *writer
 	liveness      *liveness
 	reports       *reportCollector
+	gatewayRounds *reportCollector // its keys are the IDs of gateways
 	repairing     repairingNodes
 	refusals      refusedRegistrations
 	scans         scanLimiter
@@ -218,7 +219,8 @@ func runMember(ctx context.Context, config Config, damage error) error {
 	c := &controller{
 		secrets: secrets, credentials: credentials, logger: config.Logger, member: member, peers: peers, mirror: mirror,
 		writer: newWriter(mirror, secrets.AdminKey), liveness: newLiveness(), reports: newReportCollector(), scans: newScanLimiter(),
-		replaceAfter: config.ReplaceAfter,
+		gatewayRounds: newReportCollector(),
+		replaceAfter:  config.ReplaceAfter,
 	}
 	config.Monitor.SetSource(c)
 	return ignoreIfCanceled(ctx, c.serve(ctx, listener))

@@ -177,9 +177,9 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 		var roundStarted <-chan struct{}
 		var reportRequests []*api.ReportRequest
 		var requestReleased <-chan time.Time
-		if from.kind == nodes {
-			roundStarted = c.reports.roundStarted.getChannel()
-			reportRequests, requestReleased = c.reports.listRequests(cluster.NodeID(from.ID), request.ReportRound)
+		if collector := c.getReportCollector(from); collector != nil {
+			roundStarted = collector.roundStarted.getChannel()
+			reportRequests, requestReleased = collector.listRequests(cluster.NodeID(from.ID), request.ReportRound)
 		}
 		delta, err := c.buildDelta(from, &request, isFinal || len(reportRequests) > 0)
 		if err != nil {

@@ -70,6 +70,6 @@ func TestFullMemberThatCannotFinishJoiningHandsOverIfOthersAreComplete(t *testin
 func TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked(t *testing.T) {
 	step, evidence := newStep()
 	waits := &membershipWaits{view: step.view, evidence: step.evidence}
-	waits.reachability.failuresByGateway = []map[cluster.NodeID]bool{{11: true, 12: true, 13: true, 14: true, 15: true}}
+	waits.reachability.failuresByGateway = map[string]map[cluster.NodeID]bool{"g0": {11: true, 12: true, 13: true, 14: true, 15: true}}
 	require.Equal(t, "a spare node is reachable", waits.findSpareWait(evidence.group, evidence.summarize()).cause)
 }

@@ -34,7 +34,9 @@ func answerProbeRequests(ctx context.Context, reports *reportCollector, id clust
 }
 
 func TestNodeWithALongDelayIsReachable(t *testing.T) {
-	for probeDuration, expected := range map[time.Duration]api.Health{time.Second: api.HealthHealthy, time.Hour: api.HealthUnavailable} {
+	for probeDuration, expected := range map[time.Duration]api.Health{
+		time.Second: api.HealthHealthy, 1900 * time.Millisecond: api.HealthHealthy, time.Hour: api.HealthUnavailable,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector(), mirror: newMirror(nil)}
 			for id, report := range s.reports.reports {
@@ -61,11 +63,11 @@ func TestKnownBugNodeWhoseProbeExceedsTheFinalTimeoutIsUnreachable(t *testing.T)
 		s, c := newStatusScenario(t, 1, cluster.MemberCount, 1), &controller{reports: newReportCollector()}
 		for id, report := range s.reports.reports {
 			report.Probes = []api.Probe{{Node: id%cluster.MemberCount + 1, Error: "no answer", IsInconclusive: true}}
-			// A client allows 2 s for a connection, so its saves succeed.
-			go answerProbeRequests(t.Context(), c.reports, id, 1500*time.Millisecond)
+			// A client allows 2 s for the first of these round trips alone, so its saves can succeed.
+			go answerProbeRequests(t.Context(), c.reports, id, 2500*time.Millisecond)
 		}
 		s.confirmation = c.confirmProbes(t.Context(), s.view, s.reports, nil)
 		require.Equal(t, api.HealthUnavailable, s.buildStatus().Health, "the bug is fixed: expect HealthHealthy, and update the README")
 	})
-	t.Skip("known bug: the status is unavailable if a new connection to the nodes and one ping take over 1.2 s")
+	t.Skip("known bug: the status is unavailable if a new connection to the nodes and one ping take over 2 s")
 }

@@ -17,8 +17,8 @@ const (
 	surveyProbeTimeout = 150 * time.Millisecond
 	// confirmationProbeTimeout is below minRoundTimeout, so that the failures arrive before the round ends.
 	confirmationProbeTimeout = 400 * time.Millisecond
-	// finalProbeTimeout is below maxRoundTimeout, and covers the round trips of a probe on a path with a long delay.
-	finalProbeTimeout = 1200 * time.Millisecond
+	// finalProbeTimeout is the time that a client allows for a TCP connection. With more, a status could exceed its caller's 5 s.
+	finalProbeTimeout = 2 * time.Second
 	// maxFinalProberCount bounds the concurrent handshakes with one node, which delay each other.
 	maxFinalProberCount = 3
 )
@@ -52,8 +52,8 @@ func assignProbes(view *topology, requests map[cluster.NodeID]*api.ReportRequest
 	}
 }
 
-// confirmProbes returns the round in which all peers have probed each node that reported, and that some probe did not reach.
-func (c *controller) confirmProbes(ctx context.Context, view *topology, first *round, gateways map[string]api.GatewayReport) *round {
+// findSuspects marks each node that reported, and that some probe did not reach.
+func findSuspects(first *round, gateways map[string]api.GatewayReport) map[cluster.NodeID]bool {
 	isSuspect := map[cluster.NodeID]bool{}
 	addSuspects := func(probes []api.Probe) {
 		for _, probe := range probes {
@@ -68,7 +68,12 @@ func (c *controller) confirmProbes(ctx context.Context, view *topology, first *r
 	for _, report := range gateways {
 		addSuspects(report.Probes)
 	}
-	requests := map[cluster.NodeID]*api.ReportRequest{}
+	return isSuspect
+}
+
+// confirmProbes returns the round in which all peers have probed each suspect.
+func (c *controller) confirmProbes(ctx context.Context, view *topology, first *round, gateways map[string]api.GatewayReport) *round {
+	isSuspect, requests := findSuspects(first, gateways), map[cluster.NodeID]*api.ReportRequest{}
 	for _, group := range view.groups {
 		for _, target := range group.GetNodes() {
 			if isSuspect[target] {

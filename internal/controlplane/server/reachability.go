@@ -14,12 +14,15 @@ type reachability struct {
 	failures  map[cluster.NodeID]map[string]string
 	isReached map[cluster.NodeID]bool
 	// failuresByGateway has, for each gateway that reported, the nodes that it cannot reach.
-	failuresByGateway []map[cluster.NodeID]bool
+	failuresByGateway map[string]map[cluster.NodeID]bool
+	// confirmingGateways maps a node to the names of the gateways that reached it at the request of this status.
+	confirmingGateways map[cluster.NodeID][]string
 }
 
 // newReachability takes the round of confirmProbes.
 func newReachability(view *topology, confirmation *round, gatewayReports map[string]api.GatewayReport) *reachability {
 	r := &reachability{failures: map[cluster.NodeID]map[string]string{}, isReached: map[cluster.NodeID]bool{}}
+	r.failuresByGateway, r.confirmingGateways = map[string]map[cluster.NodeID]bool{}, map[cluster.NodeID][]string{}
 	probesByObserver := map[string][]api.Probe{}
 	for id, report := range confirmation.reports {
 		probesByObserver["node "+view.nodes[id].Name] = report.Probes
@@ -33,7 +36,7 @@ func newReachability(view *topology, confirmation *round, gatewayReports map[str
 		for _, probe := range report.Probes {
 			isFailed[probe.Node] = r.isFailure(probe)
 		}
-		r.failuresByGateway = append(r.failuresByGateway, isFailed)
+		r.failuresByGateway[name] = isFailed
 	}
 	for observer, probes := range probesByObserver {
 		for _, probe := range probes {
@@ -41,6 +44,17 @@ func newReachability(view *topology, confirmation *round, gatewayReports map[str
 		}
 	}
 	return r
+}
+
+// addRequestedProbes takes the result of collectGatewayProbes.
+func (r *reachability) addRequestedProbes(probesByGateway map[string][]api.Probe) {
+	for name, probes := range probesByGateway {
+		for _, probe := range probes {
+			if probe.Error == "" {
+				r.confirmingGateways[probe.Node] = append(r.confirmingGateways[probe.Node], name)
+			}
+		}
+	}
 }
 
 // isFailure ignores a short timeout if another peer has reached the node, because load on the prober also causes one.
@@ -66,26 +80,64 @@ func (r *reachability) isIsolated(id cluster.NodeID) bool {
 
 // isCutOffFromGateways reports whether gateways have reported, and each of them fails to reach the node.
 func (r *reachability) isCutOffFromGateways(id cluster.NodeID) bool {
-	isReached := slices.ContainsFunc(r.failuresByGateway, func(isFailed map[cluster.NodeID]bool) bool { return !isFailed[id] })
-	return len(r.failuresByGateway) > 0 && !isReached
+	for _, isFailed := range r.failuresByGateway {
+		if !isFailed[id] {
+			return false
+		}
+	}
+	return len(r.failuresByGateway) > 0
 }
 
-// selectUsable returns the candidates that the worst gateway reaches, and those that the best one reaches.
-// Neither set has an isolated member.
-func (r *reachability) selectUsable(view *topology, group *cluster.Group, candidates cluster.SlotSet) (worst, best cluster.SlotSet) {
+// isReachable reports whether the node is not isolated, or a gateway has just reached it.
+func (r *reachability) isReachable(id cluster.NodeID) bool {
+	return !r.isIsolated(id) || len(r.confirmingGateways[id]) > 0
+}
+
+// selectWorstUsable returns the candidates that are not isolated, and that the worst gateway reaches.
+func (r *reachability) selectWorstUsable(view *topology, group *cluster.Group, candidates cluster.SlotSet) cluster.SlotSet {
 	if len(r.failures) == 0 {
-		return candidates, candidates
+		return candidates
 	}
 	candidates &^= view.selectSlots(group, func(node *cluster.Node) bool { return r.isIsolated(node.ID) })
-	worst, best = candidates, candidates
-	for index, isFailed := range r.failuresByGateway {
+	worst := candidates
+	for _, isFailed := range r.failuresByGateway {
 		usable := candidates &^ view.selectSlots(group, func(node *cluster.Node) bool { return isFailed[node.ID] })
 		if usable.Count() < worst.Count() {
 			worst = usable
 		}
-		if index == 0 || usable.Count() > best.Count() {
+	}
+	return worst
+}
+
+// selectBestUsable returns the candidates that the best gateway can use for a save. The success of its requested probe overrides
+// all failures. An isolated member must also be current, because it cannot catch up from a peer.
+func (r *reachability) selectBestUsable(view *topology, e *groupEvidence, candidates cluster.SlotSet) (best cluster.SlotSet) {
+	if len(r.failures) == 0 {
+		return candidates
+	}
+	isolated := view.selectSlots(e.group, func(node *cluster.Node) bool { return r.isIsolated(node.ID) })
+	if len(r.failuresByGateway) == 0 {
+		return candidates &^ isolated
+	}
+	candidates &^= e.selectLagging(isolated & candidates)
+	for name, isFailed := range r.failuresByGateway {
+		usable := candidates & view.selectSlots(e.group, func(node *cluster.Node) bool {
+			return slices.Contains(r.confirmingGateways[node.ID], name) || (!isFailed[node.ID] && !r.isIsolated(node.ID))
+		})
+		if usable.Count() > best.Count() {
 			best = usable
 		}
 	}
-	return worst, best
+	return best
+}
+
+// selectLagging returns the candidates that know that they are behind, or whose history fewer than DataCount members share.
+func (e *groupEvidence) selectLagging(candidates cluster.SlotSet) cluster.SlotSet {
+	var reported cluster.SlotSet
+	for slot := range e.up.All() {
+		if report := e.members[slot]; report != nil && (report.Lagging == 0 || !candidates.Has(slot)) {
+			reported.Add(slot)
+		}
+	}
+	return candidates &^ e.findCurrentMembers(reported)
 }

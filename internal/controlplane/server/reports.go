@@ -114,8 +114,19 @@ func (r *round) scheduleReleases() {
 	}
 }
 
+// getMinTimeout outlasts long probes, because a quick failure of one prober says nothing about the duration of another's success.
+func (r *round) getMinTimeout() time.Duration {
+	for _, request := range r.requests {
+		if request.ProbeTimeout > minRoundTimeout {
+			return request.ProbeTimeout + minRoundTimeout
+		}
+	}
+	return minRoundTimeout
+}
+
 func (r *round) waitForReports(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxRoundTimeout)
+	minTimeout := r.getMinTimeout()
+	ctx, cancel := context.WithTimeout(ctx, max(minTimeout, maxRoundTimeout))
 	defer cancel()
 	select {
 	case <-r.halfComplete:
@@ -124,7 +135,7 @@ func (r *round) waitForReports(ctx context.Context) {
 	elapsed := time.Since(r.start)
 	select {
 	case <-r.complete:
-	case <-time.After(max(minRoundTimeout, stragglerFactor*elapsed) - elapsed):
+	case <-time.After(max(minTimeout, stragglerFactor*elapsed) - elapsed):
 	case <-ctx.Done():
 	}
 }
@@ -147,6 +158,10 @@ func (r *reportCollector) addReport(id cluster.NodeID, submission *api.ReportSub
 }
 
 func (c *controller) recordReport(ctx context.Context, from caller, submission *api.ReportSubmission) (*api.Empty, error) {
+	if from.kind == gateways {
+		c.gatewayRounds.addReport(cluster.NodeID(from.ID), submission)
+		return &api.Empty{}, nil
+	}
 	if err := c.verifyIncarnation(ctx, from, submission.Incarnation); err != nil {
 		return nil, err
 	}

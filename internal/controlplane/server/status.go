@@ -61,7 +61,10 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	inputs.evidence.excludeExpiringFragments()
 	inputs.gateways, inputs.refusals = c.listHeardGateways(), c.refusals.listCauses()
 	inputs.gatewayReports = c.getGatewayReports(inputs.gateways)
+	gatewayRound := make(chan map[string][]api.Probe, 1)
+	go func() { gatewayRound <- c.collectGatewayProbes(ctx, inputs) }()
 	confirmation := c.confirmProbes(ctx, inputs.view, inputs.evidence.first, inputs.gatewayReports)
+	gatewayProbes := <-gatewayRound
 	for id := range inputs.view.nodes {
 		inputs.hungNodes[id] = c.overview.getHeartbeat(process{security.RoleNode, uint32(id)}).IsDiskHung
 	}
@@ -70,6 +73,7 @@ func (c *controller) gatherStatusInputs(ctx context.Context) (inputs *statusInpu
 	inputs.controllerReports = <-controllerReports
 	inputs.addProcessesOfFollowers()
 	inputs.reachability = newReachability(inputs.view, confirmation, inputs.gatewayReports)
+	inputs.reachability.addRequestedProbes(gatewayProbes)
 	return inputs, checkRoundsCompleted(ctx)
 }
 

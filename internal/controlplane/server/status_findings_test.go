@@ -20,6 +20,7 @@ type statusScenario struct {
 	confirmation   *round
 	gateways       []*cluster.Gateway
 	gatewayReports map[string]api.GatewayReport
+	gatewayProbes  map[string][]api.Probe
 	// refreshes are those that a follower reports.
 	refreshes []mapRefresh
 	// groupReports has what each slot reports, in every group.
@@ -108,6 +109,7 @@ func (s *statusScenario) buildStatus() *api.Status {
 	}}
 	b.controllerReports = map[string]*controllerReport{"follower": {Refreshes: s.refreshes}}
 	b.addProcessesOfFollowers()
+	b.reachability.addRequestedProbes(s.gatewayProbes)
 	b.summarizeGateways()
 	b.summarizeNodes(func(cluster.NodeID) bool { return false })
 	b.summarizeGroups()

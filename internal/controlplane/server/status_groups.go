@@ -122,8 +122,8 @@ func (b *statusBuilder) findFullMembers(group *cluster.Group) cluster.SlotSet {
 
 // findServingMembers returns the members that count toward a read, and toward a save, from the gateway that reaches the fewest.
 func (b *statusBuilder) findServingMembers(group *cluster.Group, summary *groupSummary) (readable, writable cluster.SlotSet) {
-	readable, _ = b.reachability.selectUsable(b.view, group, summary.complete)
-	writable, _ = b.reachability.selectUsable(b.view, group, summary.voting&^b.findFullMembers(group))
+	readable = b.reachability.selectWorstUsable(b.view, group, summary.complete)
+	writable = b.reachability.selectWorstUsable(b.view, group, summary.voting&^b.findFullMembers(group))
 	return readable, writable
 }
 
@@ -151,7 +151,7 @@ func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *groupSummary
 	if group.IsHandingOver() {
 		serving.Remove(group.Incoming.Slot)
 	}
-	_, reachable := b.reachability.selectUsable(b.view, group, serving)
+	reachable := b.reachability.selectBestUsable(b.view, evidence, serving)
 	voting := reachable & (summary.voting | (unreported &^ group.Joining))
 	finding := api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
 	refusal := "refuses saves to its " + formatCount(allocationCount, "allocation")

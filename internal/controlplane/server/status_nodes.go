@@ -52,7 +52,7 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 			b.addSlowNode(node)
 		}
 		b.addReportingNode(node, report.NodeReport)
-		if !report.IsLowOnSpace && !b.reachability.isIsolated(id) {
+		if !report.IsLowOnSpace && b.reachability.isReachable(id) {
 			usableCount++
 		}
 	}

@@ -1,0 +1,47 @@
+package api
+
+import "golang.org/x/sync/errgroup"
+
+// maxReportCount bounds the reports that a process gathers at once, and the requests that wait.
+const maxReportCount = 32
+
+// AnswerReportRequests answers the requests that heartbeats deliver with collectReport, until Close.
+func (c *Client) AnswerReportRequests(collectReport func(*ReportRequest) NodeReport) {
+	c.workers.Go(func() {
+		var reports errgroup.Group
+		reports.SetLimit(maxReportCount)
+		for {
+			select {
+			case <-c.lifetime.Done():
+				_ = reports.Wait() // No task returns an error.
+				return
+			case request := <-c.reportRequests:
+				reports.Go(func() error {
+					submission := ReportSubmission{Incarnation: c.incarnation, Round: request.Round, Report: collectReport(request)}
+					if err := send(c.lifetime, c.transport, SubmitReportEndpoint, &submission); err != nil {
+						c.logger.Debug("status report failed", "error", err)
+					}
+					return nil
+				})
+			}
+		}
+	})
+}
+
+func (c *Client) sendHeartbeat() error {
+	heartbeat := c.newMapRequest()
+	heartbeat.ReportRound = c.reportRound.Load()
+	delta, err := call(c.lifetime, c.transport, HeartbeatEndpoint, heartbeat)
+	if err != nil {
+		return err
+	}
+	c.applyDelta(delta)
+	for _, request := range delta.ReportRequests {
+		c.reportRound.Store(request.Round)
+		select {
+		case c.reportRequests <- request:
+		default: // The round ends without this report.
+		}
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// collectGatewayProbes has the gateways probe the suspects on which a write quorum depends, and returns the results by gateway.
+// Other probes do not show that saves fail: a heartbeat's may precede a restart of the node, and a peer's takes another path than a save.
+func (c *controller) collectGatewayProbes(ctx context.Context, inputs *statusInputs) map[string][]api.Probe {
+	targets := inputs.listDecisiveSuspects()
+	if len(targets) == 0 {
+		return nil
+	}
+	requests, probes := map[cluster.NodeID]*api.ReportRequest{}, map[string][]api.Probe{}
+	for _, gateway := range inputs.gateways {
+		if inputs.gatewayReports[gateway.Name].AnswersRequests {
+			requests[cluster.NodeID(gateway.ID)] = &api.ReportRequest{ProbeTargets: targets, ProbeTimeout: finalProbeTimeout}
+		}
+	}
+	reports := c.gatewayRounds.collectReports(ctx, requests).reports
+	for _, gateway := range inputs.gateways {
+		if report, hasAnswered := reports[cluster.NodeID(gateway.ID)]; hasAnswered {
+			probes[gateway.Name] = report.Probes
+		}
+	}
+	return probes
+}
+
+// listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum.
+func (s *statusInputs) listDecisiveSuspects() []cluster.NodeID {
+	isSuspect, isDecisive := findSuspects(s.evidence.first, s.gatewayReports), map[cluster.NodeID]bool{}
+	if len(s.evidence.first.reports)-len(isSuspect) < cluster.WriteQuorum {
+		return slices.Collect(maps.Keys(isSuspect))
+	}
+	for _, e := range s.evidence.groups {
+		suspects := s.view.selectSlots(e.group, func(node *cluster.Node) bool { return isSuspect[node.ID] })
+		if suspects != 0 && (e.summarize().voting&^e.lowOnSpace&^suspects).Count() < cluster.WriteQuorum {
+			for slot := range suspects.All() {
+				isDecisive[e.group.Members[slot].Node] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(isDecisive))
+}
+
+// getReportCollector returns nil for a caller that gets no requests for reports.
+func (c *controller) getReportCollector(from caller) *reportCollector {
+	switch from.kind {
+	case nodes:
+		return c.reports
+	case gateways:
+		return c.gatewayRounds
+	default:
+		return nil
+	}
+}
