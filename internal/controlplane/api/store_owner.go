@@ -30,3 +30,11 @@ func ParseStoreOwner(stored []byte) (owner StoreOwner, isConfirmed bool, err err
 func (o StoreOwner) String() string {
 	return fmt.Sprintf("node %d of cluster %.12s", o.Node, o.ClusterID)
 }
+
+// PrecedesFirstGroup reports whether the Witness in a store proves that its controllers had formed no group, so that it has no replica.
+func PrecedesFirstGroup(loadWitnessRecord func(name string) ([]byte, error)) bool {
+	var progress Progress
+	stored, err := loadWitnessRecord(progressRecord)
+	return err == nil && json.Unmarshal(stored, &progress) == nil &&
+		progress.Origin != 0 && progress.UpgradeSerial == 0 && progress.Counters.Group == 0
+}

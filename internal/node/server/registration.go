@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/node/storage"
 )
 
 // register opens the node's store. It returns once the controllers have confirmed the disk, or have made the node a joining member.
@@ -14,10 +17,13 @@ func (s *server) register(ctx context.Context) (err error) {
 	if err := s.directory.inspectStores(ctx); err != nil {
 		return err
 	}
-	s.credentials, err = api.LoadOrJoin(ctx, api.JoinConfig{
-		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode, Name: config.Name,
-		JoinToken: security.Secret(config.JoinToken), ListStoreOwnerIDs: s.directory.listOwnerIDs, Logger: config.Logger,
-	})
+	err = s.loadCredentials(ctx)
+	// Controllers that have lost everything withdraw the IDs that they issued before the first node with data called.
+	if errors.Is(err, api.ErrInvalidArgument) && s.hasUnusedOwnStore() {
+		if err = s.directory.setActiveStoreAside(api.StoreOwner{}); err == nil {
+			err = s.loadCredentials(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -39,6 +45,27 @@ func (s *server) register(ctx context.Context) (err error) {
 			return err
 		}
 	}
+}
+
+func (s *server) loadCredentials(ctx context.Context) (err error) {
+	config := &s.config
+	s.credentials, err = api.LoadOrJoin(ctx, api.JoinConfig{
+		Controllers: config.Controllers, DataDirectory: config.DataDirectory, Role: security.RoleNode, Name: config.Name,
+		JoinToken: security.Secret(config.JoinToken), ListStoreOwnerIDs: s.directory.listOwnerIDs, Logger: config.Logger,
+	})
+	return err
+}
+
+// hasUnusedOwnStore reports whether the active store was registered under the node's name, and has never had a replica.
+func (s *server) hasUnusedOwnStore() bool {
+	active := &s.directory.active
+	credentials, err := security.LoadCredentials(filepath.Join(s.directory.path, api.IdentityFileName))
+	if err != nil || credentials.Self.Name != s.config.Name || api.GetStoreOwner(credentials) != active.owner {
+		return false
+	}
+	return api.PrecedesFirstGroup(func(name string) ([]byte, error) {
+		return storage.Inspect(active.path, s.directory.options, makeWitnessKey(name))
+	})
 }
 
 // openAndConnect gives up if a store that is set aside becomes usable meanwhile.

@@ -1,0 +1,30 @@
+package test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestEmptyNodeThatJoinedEmptyControllersRejoinsAtItsNextStart(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.MustRun("allocation", "create", "film")
+	c.WaitHealthy()
+	var nodes []struct{ Name string }
+	c.MustRunJSON(&nodes, "nodes", "list")
+	// Empty controllers issue ID 1 first, so the emptied node must have had another.
+	emptied, names := nodes[len(nodes)-1].Name, listNodeNames(len(nodes))
+	c.Kill(slices.Concat(controllerNames, names)...)
+	c.Wipe(controllerNames...)
+	c.Wipe(emptied)
+	c.Start(controllerNames...)
+	c.Start(emptied)
+	c.Kill(emptied)
+	c.Start(slices.DeleteFunc(names, func(name string) bool { return name == emptied })...)
+	waitUntilRecovered(t, c)
+
+	c.Start(emptied)
+	c.WaitHealthy()
+}
