@@ -53,11 +53,23 @@ func (t *transaction) createAllocation(request *api.AllocationCreation) (api.All
 	}
 	t.header.LastSerial++
 	allocation := api.Allocation{
-		Name: request.Name, CreatedAt: getTimestamp(),
+		Name: request.Name, CreatedAt: t.getCreationTime(request.Name),
 		ID: cluster.AllocationID{Group: groupID, CreationEpoch: t.groups.get(groupID).Epoch, Serial: t.header.LastSerial},
 	}
 	t.allocations.put(request.Name, allocationRecord{Allocation: allocation, RequestID: request.RequestID})
 	return allocation, nil
+}
+
+// getCreationTime exceeds that of each deleted allocation of the name, even if the clock has stepped back,
+// because a recovery gives the name to the later one.
+func (t *transaction) getCreationTime(name string) time.Time {
+	times := []time.Time{getTimestamp(), t.base.deletedNames[name].Add(time.Millisecond)}
+	for _, tombstone := range t.tombstones.pending {
+		if tombstone.Name == name {
+			times = append(times, tombstone.CreatedAt.Add(time.Millisecond))
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 func getTimestamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -98,13 +99,15 @@ func (t *transaction) findAllocation(id cluster.AllocationID) *allocationRecord 
 
 // removeAllocation leaves a tombstone, so that no node's copy of the catalog brings the allocation back.
 func (t *transaction) removeAllocation(id cluster.AllocationID) {
+	tombstone := tombstoneRecord{AllocationID: id}
 	if stored := t.findAllocation(id); stored != nil {
+		tombstone.Name, tombstone.CreatedAt = cmp.Or(stored.OriginalName, stored.Name), stored.CreatedAt
 		t.allocations.remove(stored.Name)
 		if t.planner != nil && t.isPlanned(t.groups.get(id.Group)) {
 			t.planner.RemoveAllocation(id.Group)
 		}
 	}
-	t.tombstones.put(id, id)
+	t.tombstones.put(id, tombstone)
 }
 
 // assignName stores record under its name, which must be free or its own, and in place of any earlier one.

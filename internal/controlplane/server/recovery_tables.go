@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -59,12 +60,21 @@ func (t *transaction) newWitnessRecord(node cluster.NodeID, submission *api.Witn
 	return record
 }
 
+// tombstoneRecord has no Name and CreatedAt if the state never had the allocation, or an earlier release deleted it.
+type tombstoneRecord struct {
+	cluster.AllocationID
+	Name      string    `json:"name,omitempty"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
 // recoveryTables is a part of state.
 type recoveryTables struct {
 	branches      map[uint64]*branchRecord
 	witnesses     map[cluster.NodeID]*witnessRecord
-	tombstones    index[cluster.GroupID, cluster.AllocationID, *cluster.AllocationID]
+	tombstones    index[cluster.GroupID, cluster.AllocationID, *tombstoneRecord]
 	deletedGroups map[cluster.GroupID]*cluster.GroupID
+	// deletedNames has the latest CreatedAt among the tombstones of each name.
+	deletedNames map[string]time.Time
 	// catalogDigests has the values of api.NodeDelta.CatalogDigests.
 	catalogDigests map[cluster.GroupID]uint64
 	// provisionalAllocations is the subset of the allocations that have a provisional name.
@@ -74,9 +84,9 @@ type recoveryTables struct {
 func newRecoveryTables() recoveryTables {
 	return recoveryTables{
 		branches: map[uint64]*branchRecord{}, witnesses: map[cluster.NodeID]*witnessRecord{},
-		tombstones:    index[cluster.GroupID, cluster.AllocationID, *cluster.AllocationID]{},
+		tombstones:    index[cluster.GroupID, cluster.AllocationID, *tombstoneRecord]{},
 		deletedGroups: map[cluster.GroupID]*cluster.GroupID{}, catalogDigests: map[cluster.GroupID]uint64{},
-		provisionalAllocations: map[cluster.AllocationID]*allocationRecord{},
+		provisionalAllocations: map[cluster.AllocationID]*allocationRecord{}, deletedNames: map[string]time.Time{},
 	}
 }
 
@@ -84,7 +94,7 @@ func newRecoveryTables() recoveryTables {
 type recoveryOverlays struct {
 	branches      overlay[uint64, branchRecord]
 	witnesses     overlay[cluster.NodeID, witnessRecord]
-	tombstones    overlay[cluster.AllocationID, cluster.AllocationID]
+	tombstones    overlay[cluster.AllocationID, tombstoneRecord]
 	deletedGroups overlay[cluster.GroupID, cluster.GroupID]
 	// replacedKeys has certificates that a lost change replaced, by public key in hexadecimal. The others are in their name's record.
 	replacedKeys overlay[string, []byte]
@@ -93,7 +103,7 @@ type recoveryOverlays struct {
 }
 
 func newRecoveryOverlays(t *transaction) recoveryOverlays {
-	getTombstone := func(id cluster.AllocationID) *cluster.AllocationID { return t.base.tombstones[id.Group][id] }
+	getTombstone := func(id cluster.AllocationID) *tombstoneRecord { return t.base.tombstones[id.Group][id] }
 	return recoveryOverlays{
 		branches:      newOverlay(t, branchTable, newMapGetter(t.base.branches)),
 		witnesses:     newOverlay(t, witnessTable, newMapGetter(t.base.witnesses)),
@@ -125,10 +135,13 @@ func (s *state) applyRecoveryRecord(table, name string, value []byte) error {
 	}
 }
 
-func (s *state) applyTombstone(id *cluster.AllocationID) {
-	if s.tombstones[id.Group][*id] == nil {
-		s.tombstones.insert(id.Group, *id, id)
-		s.toggleCatalogDigest(api.Allocation{ID: *id})
+func (s *state) applyTombstone(record *tombstoneRecord) {
+	if id := record.AllocationID; s.tombstones[id.Group][id] == nil {
+		s.tombstones.insert(id.Group, id, record)
+		s.toggleCatalogDigest(api.Allocation{ID: id})
+	}
+	if record.CreatedAt.After(s.deletedNames[record.Name]) {
+		s.deletedNames[record.Name] = record.CreatedAt
 	}
 }
 

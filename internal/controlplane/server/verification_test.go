@@ -306,3 +306,22 @@ func TestLostStateEndsTheFirstDiskAlsoInARepeatedRegistration(t *testing.T) {
 	require.False(t, register(0, 3), "empty disk")
 	require.False(t, register(0, 3), "repetition")
 }
+
+// The first allocation is from a leader whose clock was ahead, and no node offers its tombstone.
+func TestRecreatedAllocationKeepsItsNameAfterAClockStep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	first := c.createAllocation("other")
+	first.Name, first.ID.Serial, first.CreatedAt = "film", 1, first.CreatedAt.Add(time.Hour)
+	require.NoError(t, nodes[0].SubmitCatalog(t.Context(), []api.CatalogEntry{{Allocation: first}}))
+	c.configs[0].RestoreFrom = c.writeBackup()
+	require.NoError(t, c.admin.DeleteAllocation(t.Context(), first))
+	second := c.createAllocation("film")
+	c.wipeControllersWithout(nodes)
+	nodes[0].catalog = []api.CatalogEntry{{Allocation: second}}
+	c.restartNodes(nodes...)()
+	resolved, err := c.admin.ResolveAllocation(t.Context(), "film")
+	require.NoError(t, err)
+	require.Equal(t, second.ID, resolved.ID)
+}
