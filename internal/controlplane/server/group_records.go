@@ -5,10 +5,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
+
+// maxGroupQueryAge far exceeds the interval at which a node asks about a group whose data it keeps.
+const maxGroupQueryAge = 10 * time.Minute
 
 // stampGroup runs for each changed record of a group, so that a recovery can order the records of one epoch.
 func (t *transaction) stampGroup(group *cluster.Group) {
@@ -62,7 +66,7 @@ func (c *controller) lookUpGroup(ctx context.Context, from caller, query *api.Gr
 	if err := cmp.Or(s.checkPosition(from, query.Position), s.checkVerified(), s.checkGroupIsConfirmed(query.Group)); err != nil {
 		return nil, err
 	}
-	c.queriedGroups.Store(query.Group, true)
+	c.queriedGroups.Store(query.Group, time.Now())
 	// The group's record is no evidence for an erasure, and must not replace the node's own.
 	if group := s.groups[query.Group]; group != nil && len(group.ConflictingNodes) > 0 {
 		return &api.GroupVerdict{}, nil
@@ -85,11 +89,12 @@ func getEpoch(group *cluster.Group) cluster.Epoch { return cmp.Or(group, &cluste
 // discardGroup is an admin's decision on data that nodes store, and that the controllers do not know or cannot confirm.
 // Of a group that is in use, it discards only the data outside the current members.
 func (c *controller) discardGroup(ctx context.Context, _ caller, id *cluster.GroupID) (*api.Empty, error) {
-	_, isQueried := c.queriedGroups.Load(*id)
+	queryTime, isQueried := c.queriedGroups.Load(*id)
+	isQueried = isQueried && time.Since(queryTime.(time.Time)) < maxGroupQueryAge
 	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error { return t.discardGroup(*id, isQueried) })
 }
 
-// discardGroup takes whether any node has asked this leader about the group.
+// discardGroup takes whether any node has asked this leader about the group within maxGroupQueryAge.
 func (t *transaction) discardGroup(id cluster.GroupID, isQueried bool) error {
 	if err := t.checkCurrent(); err != nil {
 		return err
@@ -114,6 +119,9 @@ func (t *transaction) discardGroup(id cluster.GroupID, isQueried bool) error {
 		resolved.ConflictingNodes, resolved.Forced = nil, cluster.ForcedConfirmation{}
 		t.putGroup(resolved)
 		t.replaceGroupIfLost(id)
+	case !isQueried && t.header.DiscardedEpochs[id] != group.Epoch:
+		// The record would let a later former member erase its data unchecked.
+		return api.NewError(api.ErrInvalidArgument, "group %d is in use, and no other node reports data of it; nothing was discarded", id)
 	}
 	epochs := map[cluster.GroupID]cluster.Epoch{}
 	maps.Copy(epochs, t.header.DiscardedEpochs)

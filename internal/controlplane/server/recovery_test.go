@@ -281,6 +281,7 @@ func TestDiscardOfAGroupInUseEndsWithItsEpoch(t *testing.T) {
 		require.NoError(t, err)
 		return verdict.IsDiscarded
 	}
+	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), id), api.ErrInvalidArgument, "no node has asked about the group")
 	require.False(t, isDiscarded())
 	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
 	require.True(t, isDiscarded())
