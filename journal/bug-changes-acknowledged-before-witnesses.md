@@ -20,3 +20,4 @@ So a revocation was acknowledged without a witness (`recovery_loses_revocation_a
 (`control_creation_has_unknown_outcome_after_leader_hangs`). A new leader now waits for enough nodes, and makes the caller repeat the request there: `TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled`.
 Its first reset of the leases also left running nodes out of a round, which by reading explains one failure of the first test in 8 runs.
 Such a command can take about 5 s after a leader hangs, and has an unknown outcome if the nodes need longer.
+That wait at first ended with as many nodes as a verification may leave unheard. It now needs one more, like a creation, and the same test covers that.

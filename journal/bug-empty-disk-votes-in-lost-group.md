@@ -13,3 +13,7 @@ It does not count as heard. In the same scenario, the read is now unavailable.
 **Test.** `TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup`.
 
 **Cost.** While the state is incomplete, the header has an entry for each node that has started.
+
+**The same after a force.** A forced recovery without an unconfirmed group ends at once, and then keeps no proof. The test showed that when it began to use the force.
+A disk's record now has the serial of its node's last lost state, and a recovery makes the node join each group whose record is older.
+Keeping the proofs was rejected, because a refutation would also end the node's votes in groups formed since. The cost is one optional field.

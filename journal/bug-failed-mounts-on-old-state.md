@@ -7,11 +7,14 @@ Their intact disks then counted as old, and the file was unreadable. The same ha
 
 **Cause.** The rule that 6 voters must remain skipped groups without allocations, and could not see unknown ones. An incomplete state proves neither.
 
-**Fix.** It applies the rule to empty groups too, and admits a node without a group only if fewer than 4 others have registered with lost state.
+**Fix.** It applies the rule to empty groups too. No node with lost state is admitted while the unheard nodes could be the only witnesses of a group.
 
-**Tests.** `TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty`, `TestIncompleteStateAdmitsOnlyFourEmptyDisksWithoutAGroup`.
+**Failed attempt.** The first fix admitted 4 such nodes without a group, and any number with one. With 4 failed mounts and 1 lost disk, a file then stayed unreadable
+(`recovery_failed_mounts_on_incomplete_state_lose_file`, on real processes, once with each fix).
+A reversible admission was rejected: the intact disk needs a new certificate, which it cannot get during the recovery that needs its records.
 
-**Cost.** If 5 disks of an empty group are really lost while the state is incomplete, their nodes wait for the absent ones, or for a force.
+**Tests.** `TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty`, `TestIncompleteStateKeepsAnUnmountedDiskValid`, `TestLargeClusterAdmitsAnEmptyDiskBesideAnUnheardGroup`.
+Neither the model nor the simulator runs the controllers' recovery.
 
-**What remains.** By reading, the first 4 are admitted without 6 running voters, so an unknown group's write that was not yet on all 10 can still be lost.
-`TestKnownBugIncompleteStateInvalidatesAnUnmountedDisk` shows the admission. Refusing them too would make 7 replaced disks block creations until a force.
+**Cost.** After a start of the controllers, a replaced disk waits while over 6, and over a quarter, of the nodes are absent or empty.
+So that many replaced disks need a force again. They look exactly like failed mounts of the holders of a lost group.

@@ -12,4 +12,4 @@ After the recovery, the group had its outdated members, an acknowledged file was
 **Test.** `TestIncompleteStateRaisesNoEpochOfAnUnheardGroup`.
 
 **Cost.** One more optional field in the header. A member of such a group with lost state waits for the others, or for a force.
-A removal or a new address meanwhile does not fence the earlier process in that group, as in a recovery.
+A removal or a new address meanwhile [fences the earlier process later](bug-deferred-fences.md).

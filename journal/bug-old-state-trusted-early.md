@@ -38,4 +38,4 @@ Such a position now begins another recovery: `TestRecordFromAfterASerialLeapOfTh
 | `recovery_leader_restart_blocks_creations` | A restarted controller that won the election verified again, although the two others had run throughout. | It takes the start term of a running majority. | `TestControllerThatStartsBesideAMajorityNeedsNoVerification` |
 | `recovery_empty_disks_block_creations_indefinitely` | 7 empty disks counted as unheard for the whole term. | Once they have registered, only 6 absent nodes, which could hold a readable write, are awaited. | `TestRegisteredEmptyDisksAreNotAwaited` |
 
-**Later.** [Large clusters wait for fewer nodes](bug-restart-blocks-large-cluster.md), and [stale nodes no longer block a recovery](bug-stale-nodes-block-recovery.md).
+**Later.** [7 empty disks wait again](bug-failed-mounts-on-old-state.md) below 28 nodes. [Large clusters wait for fewer nodes](bug-restart-blocks-large-cluster.md), and [stale nodes no longer block a recovery](bug-stale-nodes-block-recovery.md).

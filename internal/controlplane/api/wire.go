@@ -77,6 +77,8 @@ type DiskPosition struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// IsFirstDisk means that no registration of the node has had an empty or old disk since its first. Only the controllers set it.
 	IsFirstDisk bool `json:"is_first_disk,omitempty"`
+	// LostStateSerial is the Serial of the node's last registration with lost state, or 0.
+	LostStateSerial uint64 `json:"lost_state_serial,omitempty"`
 }
 
 // StartupProof is a node's claim that its disk is current.

@@ -212,7 +212,7 @@ func (t *transaction) cancelDrainCopies(node *cluster.Node) {
 	}
 	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[node.ID])) {
 		isPredecessor := group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == node.ID
-		if isPredecessor && t.header.isConfirmed(group) {
+		if isPredecessor && t.header.checkEpochMayRise(group) == nil {
 			canceled := *group
 			canceled.CancelCopy()
 			t.groups.put(canceled.ID, canceled)

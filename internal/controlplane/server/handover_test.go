@@ -201,7 +201,7 @@ func TestLostDiskEndsAHandover(t *testing.T) {
 			pending.putNode(cluster.Node{ID: successorID, CapacityBytes: 1, Up: true})
 			pending.groups.put(group.ID, group)
 		})
-		applyTransaction(t, s, func(pending *transaction) { pending.raiseJoinEpochs(lost) })
+		applyTransaction(t, s, func(pending *transaction) { pending.raiseEpochs(lost, readmitNode) })
 		require.False(t, s.groups[1].IsHandingOver())
 		require.Equal(t, expected, s.groups[1].Members[0])
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -193,6 +194,8 @@ type testNode struct {
 	*api.NodeClient
 	name, directory string
 	disk            memoryDisk
+	// address, if set, replaces the one that is derived from name.
+	address string
 	// catalog is what the node submits as its copy.
 	catalog []api.CatalogEntry
 
@@ -218,7 +221,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 		return err
 	}
 	client, err := api.ConnectNode(ctx, config, api.NodeConfig{
-		Address: node.name + ".invalid:1", FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk,
+		Address: cmp.Or(node.address, node.name+".invalid:1"), FailureDomain: node.name, CapacityBytes: 1 << 30, Disk: &node.disk,
 		ListCatalog: func() []api.CatalogEntry { return node.catalog },
 	})
 	if err != nil {

@@ -113,8 +113,8 @@ func (c *controller) removeNode(ctx context.Context, _ caller, request *api.Remo
 			return err
 		}
 		// A removed node that cannot reach the controllers keeps running, so its vote must end in the groups themselves.
-		if node.State != cluster.NodeRemoved && t.base.checkVerified() == nil {
-			t.raiseJoinEpochs(node.ID)
+		if node.State != cluster.NodeRemoved {
+			t.raiseEpochs(node.ID, readmitNode)
 		}
 		node.State, node.Up = cluster.NodeRemoved, false
 		t.putNode(node)

@@ -16,8 +16,7 @@ const refutedIncarnation = 2
 
 // provisionalProof is that of a node's first registration on such a state.
 type provisionalProof struct {
-	Proof        api.StartupProof `json:"proof"`
-	HasLostState bool             `json:"has_lost_state,omitempty"`
+	Proof api.StartupProof `json:"proof"`
 	// The evidence that counts has a serial from RecordedSerial, which the proof was judged by, up to RecoverySerial.
 	// The latter is 0 until a recovery begins.
 	RecordedSerial uint64 `json:"recorded_serial"`
@@ -38,30 +37,11 @@ func (t *transaction) keepProvisionalProof(id cluster.NodeID, proof api.StartupP
 		return
 	}
 	if recorded := t.disks.get(id); recorded != nil {
-		kept.RecordedSerial, kept.HasLostState = recorded.Serial, hasLostState(recorded, proof)
+		kept.RecordedSerial = recorded.Serial
 	}
 	proofs := map[cluster.NodeID]provisionalProof{id: kept}
 	maps.Copy(proofs, t.header.ProvisionalProofs)
 	t.header.ProvisionalProofs = proofs
-}
-
-// checkUnknownGroupKeepsVoters is checkVoteIsDispensable for a group that an incomplete state may lack.
-func (t *transaction) checkUnknownGroupKeepsVoters(node cluster.Node) error {
-	if !t.header.IsIncomplete || len(t.base.groupsByNode[node.ID]) > 0 {
-		return nil
-	}
-	lostCount := 0
-	for id, kept := range t.header.ProvisionalProofs {
-		if kept.HasLostState && id != node.ID {
-			lostCount++
-		}
-	}
-	if lostCount < maxReplacedCount {
-		return nil
-	}
-	return api.NewError(api.ErrUnavailable,
-		"node %q and %d others have empty or old disks, and may share a group that the controllers lack. Check that the disks are mounted, "+
-			"and start the nodes that are down; or run `ostraka cluster finish-recovery --force`", node.Name, lostCount)
 }
 
 // assignProofsToRecovery follows the start of a recovery.

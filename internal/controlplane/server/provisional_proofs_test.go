@@ -1,13 +1,15 @@
 package server
 
 import (
+	"context"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 func TestOldDiskThatRegistersInAForcedRecoveryDoesNotVote(t *testing.T) {
@@ -52,20 +54,59 @@ func TestForceOnAVerifiedStateConfirmsNoGroupWithoutItsMembers(t *testing.T) {
 	waitUntil(t, func() bool { return getError(c.admin.ResolveAllocation(t.Context(), "film")) == nil })
 }
 
-// The old state has no group in which the registration could end the node's vote.
-func TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
+// loseFirstGroup leaves an incomplete state that stale nodes have verified. It lacks the group of film, whose members are stopped.
+func (c *testCluster) loseFirstGroup() (film api.Allocation, members []*testNode) {
 	nodes := c.startNodes(cluster.DataCount + cluster.MemberCount)
 	stale, members := nodes[:cluster.DataCount], nodes[cluster.DataCount:]
 	for _, node := range stale {
 		node.Close()
 	}
-	waitUntil(t, func() bool { return c.countNodesUp() == len(members) })
+	waitUntil(c.t, func() bool { return c.countNodesUp() == len(members) })
 	rollBack := c.copyOnlyController()
-	film := c.createAllocation("film")
+	film = c.createAllocation("film")
 	rollBack(members...)
 	c.restartNodes(stale...)()
+	return film, members
+}
+
+func TestIncompleteStateKeepsAnUnmountedDiskValid(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	_, members := c.loseFirstGroup()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- c.startNode(ctx, &testNode{name: members[0].name, directory: t.TempDir()}) }()
+	isRefusal := func(finding api.Finding) bool {
+		return strings.Contains(finding.Description+finding.NextStep, "only unheard nodes know")
+	}
+	waitUntil(t, func() bool { return len(result) > 0 || slices.ContainsFunc(c.getStatus().Findings, isRefusal) })
+	cancel()
+	require.Error(t, <-result)
+
+	c.restartNodes(members...)()
+	require.False(t, members[0].LostState)
+}
+
+// A heard node has witnessed each group, so the rule of 6 voters covers them all.
+func TestLargeClusterAdmitsAnEmptyDiskBesideAnUnheardGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(smallestLargeClusterSize)
+	members, others := splitMembers(nodes, c.fetchGroup(c.createAllocation("film").ID.Group))
+	c.restartControllersWithout(nodes)
+	c.restartNodes(slices.Concat(members[cluster.DataCount:], others[1:])...)()
+	empty := &testNode{name: others[0].name, directory: t.TempDir()}
+	c.restartNodes(empty)()
+	require.True(t, empty.LostState)
+	require.False(t, c.isCurrent())
+}
+
+// The old state has no group in which the registration could end the node's vote.
+func TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	film, members := c.loseFirstGroup()
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	empty := &testNode{name: members[0].name, directory: t.TempDir()}
 	c.restartNodes(empty)()
 
@@ -82,26 +123,4 @@ func TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery(t *testing.T) {
 	s.header.Recovery.IsActive = true
 	require.NoError(t, s.checkVerified())
 	require.ErrorIs(t, newTransaction(s, nil).checkDiskCanBeJudged(cluster.MemberCount+1), errRecovering)
-}
-
-func TestIncompleteStateAdmitsOnlyFourEmptyDisksWithoutAGroup(t *testing.T) {
-	s := newState()
-	s.header.FormatVersion, s.header.ClusterVersion = formatVersion, wire.MinVersion
-	register := func(id cluster.NodeID, incarnation uint64) (err error) {
-		node := cluster.Node{ID: id, Build: wire.GetBuild()}
-		proof := api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: incarnation}}
-		applyTransaction(t, s, func(pending *transaction) {
-			_, err = pending.startIncarnation(node, proof, nil)
-			pending.putHeader()
-		})
-		return err
-	}
-	for id := range cluster.NodeID(maxReplacedCount + 1) {
-		require.NoError(t, register(id+1, 1))
-	}
-	s.header.IsIncomplete = true
-	for id := range cluster.NodeID(maxReplacedCount) {
-		require.NoError(t, register(id+1, 3))
-	}
-	require.ErrorIs(t, register(maxReplacedCount+1, 3), api.ErrUnavailable)
 }

@@ -258,13 +258,21 @@ func (t *transaction) confirmGroup(group *cluster.Group) {
 	confirmed := *group
 	confirmed.CancelHandover()
 	confirmed.Epoch += restoredEpochGap
-	// Under release 0.1.0, a node left a group without keeping a record. It must not vote as if it had only missed writes.
 	for slot, member := range group.Members {
-		if group.Serial == 0 && t.base.isHeard(member.Node) && !t.base.isHeardOn(member.Node, group) {
+		if t.mustRejoin(group, cluster.Slot(slot)) {
 			confirmed.AdmitMember(cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
 		}
 	}
 	t.putGroup(confirmed)
+}
+
+// mustRejoin reports whether an unconfirmed record gives the member of slot a vote that it has lost.
+func (t *transaction) mustRejoin(group *cluster.Group, slot cluster.Slot) bool {
+	id := group.Members[slot].Node
+	// Under release 0.1.0, a node left a group without keeping a record. It must not vote as if it had only missed writes.
+	hasLeft := group.Serial == 0 && t.base.isHeard(id) && !t.base.isHeardOn(id, group)
+	// Lost state and a removal change each record that the state has at that time, so it lacked this one.
+	return hasLeft || group.Serial < t.getLostStateSerial(id) || (t.isRemoved(id) && !group.Joining.Has(slot))
 }
 
 // recoveryTimer is the time of the last submission, or of the last moment at which this controller did not lead a recovery.
@@ -274,7 +282,7 @@ func (r *recoveryTimer) restart() { r.last.Store(new(time.Now())) }
 
 func (r *recoveryTimer) hasExpired() bool { return time.Since(*r.last.Load()) >= recoveryQuietPeriod }
 
-// runRecoveries advances each recovery while this controller leads.
+// runRecoveries advances each recovery, and applies the deferred fences, while this controller leads.
 func (c *controller) runRecoveries(ctx context.Context) error {
 	ticker := time.NewTicker(recoveryInterval)
 	defer ticker.Stop()
@@ -284,12 +292,19 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 		}
-		if c.checkReadiness(leaderOnly) != nil || !c.isRecoveryActive() {
+		if c.checkReadiness(leaderOnly) != nil {
+			c.recoveryTimer.restart()
+			continue
+		}
+		if !c.isRecoveryActive() {
 			c.recoveryTimer.restart()
 		} else if c.recoveryTimer.hasExpired() {
 			if err := c.advanceRecovery(ctx); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot advance the recovery", "error", err)
 			}
+		}
+		if err := c.applyDeferredFences(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot apply the deferred fences", "error", err)
 		}
 	}
 }

@@ -286,7 +286,7 @@ func (t *transaction) mergeDisk(id cluster.NodeID, seen api.DiskPosition) {
 	case recorded == nil || seen.Serial > recorded.Serial:
 		t.disks.put(id, seen)
 	case seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position:
-		seen.Serial = recorded.Serial
+		seen.Serial, seen.LostStateSerial = recorded.Serial, recorded.LostStateSerial
 		t.disks.put(id, seen)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net"
 	"regexp"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -140,18 +139,26 @@ func (t *transaction) startIncarnation(
 		if err := t.checkGroupsAreConfirmed(node.ID); err != nil {
 			return false, err
 		}
-		if err := cmp.Or(t.checkVoteIsDispensable(node, isRunning), t.checkUnknownGroupKeepsVoters(node)); err != nil {
+		if err := cmp.Or(t.checkVoteIsDispensable(node, isRunning), t.checkGroupsAreKnown(node)); err != nil {
 			return false, err
 		}
-		t.raiseJoinEpochs(node.ID)
+		t.raiseEpochs(node.ID, readmitNode)
 	} else if stored != nil && stored.Address != node.Address {
-		t.raiseEpochs(node.ID, func(group *cluster.Group) { group.FenceProcess(node.ID) })
+		t.raiseEpochs(node.ID, (*cluster.Group).FenceProcess)
 	}
 	t.keepProvisionalProof(node.ID, proof)
 	t.putNode(node)
 	proof.Serial, t.header.ChangeSerial = t.getChangeSerial(), t.getChangeSerial()
+	proof.LostStateSerial = t.getLostStateSerial(node.ID)
+	if lostState {
+		proof.LostStateSerial = proof.Serial
+	}
 	t.disks.put(node.ID, proof.DiskPosition)
 	return lostState, nil
+}
+
+func (t *transaction) getLostStateSerial(id cluster.NodeID) uint64 {
+	return cmp.Or(t.disks.get(id), &api.DiskPosition{}).LostStateSerial
 }
 
 // checkVoteIsDispensable makes a node with lost state wait until DataCount other members of each of its groups run and vote.
@@ -182,27 +189,14 @@ func (t *transaction) checkVoteIsDispensable(node cluster.Node, isRunning func(c
 	return nil
 }
 
-// raiseJoinEpochs makes the node a joining member of each of its groups, and cancels the handovers to it, whose copies may be gone.
-func (t *transaction) raiseJoinEpochs(id cluster.NodeID) {
-	t.raiseEpochs(id, func(group *cluster.Group) {
-		if slot, isMember := group.FindSlot(id); isMember {
-			group.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
-		} else if group.Incoming.Node == id {
-			group.CancelHandover()
-		}
-	})
-}
-
-// raiseEpochs stores each group of the node whose epoch change raises.
-// It omits a group whose next epoch may have been issued before.
-func (t *transaction) raiseEpochs(id cluster.NodeID, change func(*cluster.Group)) {
-	for _, group := range slices.Collect(t.groups.scan(t.base.groupsByNode[id])) {
-		raised := *group
-		change(&raised)
-		if raised.Epoch != group.Epoch && t.header.checkEpochMayRise(group) == nil {
-			t.putGroup(raised)
-		}
+// checkGroupsAreKnown makes a node with lost state wait while it may vote in a group that checkVoteIsDispensable cannot see.
+func (t *transaction) checkGroupsAreKnown(node cluster.Node) error {
+	if !t.header.IsIncomplete || t.header.HasAllGroups {
+		return nil
 	}
+	return api.NewError(api.ErrUnavailable,
+		"node %q has an empty or old disk, and may be in a group that only unheard nodes know. Check that the disks are mounted, and "+
+			"start the nodes that are down; to give up the previous disks, run `ostraka cluster finish-recovery --force`", node.Name)
 }
 
 func (c *controller) recordPosition(ctx context.Context, from caller, request *api.DiskPosition) (*api.Empty, error) {

@@ -47,6 +47,10 @@ type header struct {
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// UnheardGroups is the result of verifiers.listUnheardGroups while IsIncomplete. It is immutable.
 	UnheardGroups []cluster.GroupID `json:"unheard_groups,omitempty"`
+	// HasAllGroups means, while IsIncomplete, that the unheard nodes are too few to be the only witnesses of a group.
+	HasAllGroups bool `json:"has_all_groups,omitempty"`
+	// DeferredFences is immutable.
+	DeferredFences []deferredFence `json:"deferred_fences,omitempty"`
 	// ChangeSerial rises with every transaction that writes more than disk positions.
 	ChangeSerial uint64           `json:"change_serial"`
 	Restorations []restoration    `json:"restorations,omitempty"`

@@ -35,6 +35,10 @@ func (s *state) countExpectedNodes() int {
 	return len(s.nodes) - len(s.removedNodes)
 }
 
+func (s *state) isExpected(id cluster.NodeID) bool {
+	return s.nodes[id] != nil && s.removedNodes[id] == nil
+}
+
 // countToleratedUnheardNodes returns the most nodes that can be unheard in a complete state.
 func (s *state) countToleratedUnheardNodes() int {
 	return max(maxUnheardNodes, s.countExpectedNodes()/unheardNodeDivisor)
@@ -138,27 +142,41 @@ func (v *verifiers) evaluateState(s *state) (isVerified, isComplete bool) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	positionCount, heardCount, emptyCount := 0, 0, 0
+	positionCount, emptyCount := 0, 0
 	for id, shown := range v.nodes {
 		if shown&evidencePosition != 0 {
 			positionCount++
 		}
-		switch {
-		case s.nodes[id] == nil || s.removedNodes[id] != nil:
-		case shown.hasOwnRecords():
-			heardCount++
-		case shown&evidenceEmptyDisk != 0 && shown&evidencePosition != 0:
+		if s.isExpected(id) && shown&evidenceEmptyDisk != 0 && shown&evidencePosition != 0 {
 			// It has registered, which has made its previous disk old.
 			emptyCount++
 		}
 	}
 	isVerified = s.isVerified() || min(len(v.nodes), positionCount+maxEmptyVerifiers) >= s.countRequiredWitnesses()
 	// A write whose other holders are empty needs DataCount of the absent nodes. A recovery counts its witnesses itself.
-	unheardCount := s.countExpectedNodes() - heardCount
+	unheardCount := v.countUnheardNodes(s)
 	if s.header.isRecovering() || unheardCount <= maxUnheardNodes || unheardCount-emptyCount < cluster.DataCount {
 		return isVerified, true
 	}
 	return isVerified, unheardCount <= s.countToleratedUnheardNodes() && v.hasHeardEveryGroup(s)
+}
+
+// hasAllGroups reports whether a heard node has witnessed each group that has an acknowledged write.
+func (v *verifiers) hasAllGroups(s *state) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.countUnheardNodes(s) <= s.countToleratedUnheardNodes()
+}
+
+// countUnheardNodes requires the mutex.
+func (v *verifiers) countUnheardNodes(s *state) int {
+	unheardCount := s.countExpectedNodes()
+	for id, shown := range v.nodes {
+		if s.isExpected(id) && shown.hasOwnRecords() {
+			unheardCount--
+		}
+	}
+	return unheardCount
 }
 
 // hasHeardEveryGroup requires the mutex.
@@ -211,8 +229,9 @@ func (v *verifiers) updateHeader(s *state, h *header, term uint64) (isChanged bo
 	} else if !h.Recovery.IsActive {
 		h.ProvisionalProofs = nil
 	}
-	isChanged = h.VerifiedTerm != term || isComplete || !slices.Equal(h.UnheardGroups, unheardGroups)
-	h.VerifiedTerm, h.IsIncomplete, h.UnheardGroups = term, !isComplete, unheardGroups
+	hasAllGroups := !isComplete && v.hasAllGroups(s)
+	isChanged = h.VerifiedTerm != term || isComplete || !slices.Equal(h.UnheardGroups, unheardGroups) || h.HasAllGroups != hasAllGroups
+	h.VerifiedTerm, h.IsIncomplete, h.UnheardGroups, h.HasAllGroups = term, !isComplete, unheardGroups, hasAllGroups
 	return isChanged
 }
 

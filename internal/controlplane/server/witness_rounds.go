@@ -87,7 +87,7 @@ func (c *controller) newUnwitnessedError(cause string) error {
 // witnessChange returns once the running nodes have synced the state. It requires none of them,
 // because a revocation or a removal must work while they are down.
 func (c *controller) witnessChange(ctx context.Context) error {
-	if err := c.waitForWitnesses(readState(c.mirror, (*state).countToleratedUnheardNodes)); err != nil {
+	if err := c.waitForWitnesses(readState(c.mirror, (*state).countToleratedUnheardNodes) + 1); err != nil {
 		return err
 	}
 	c.runWitnessRound(ctx, &c.witnessRounds.all, math.MaxInt)

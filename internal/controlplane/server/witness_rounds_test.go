@@ -136,6 +136,11 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 			peers: &peerPort{config: &Config{AdvertiseAddress: "leader.invalid:1"}},
 		}
 		c.mirror.state.applyNode(&cluster.Node{ID: 1, Up: true})
+		// A verification can leave all of these unheard.
+		for id := cluster.NodeID(2); id < 2+maxUnheardNodes; id++ {
+			c.mirror.state.applyNode(&cluster.Node{ID: id, Up: true})
+			c.overview.recordHeartbeat(process{security.RoleNode, uint32(id)}, &api.MapRequest{})
+		}
 		c.liveness.recordCheck(time.Now())
 		var refusal *api.Error
 		require.ErrorAs(t, c.witnessChange(t.Context()), &refusal)
