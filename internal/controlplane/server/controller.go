@@ -114,7 +114,7 @@ type controller struct {
 	verifiers     verifiers
 	recoveryTimer recoveryTimer
 	witnessRounds witnessRounds
-	// queriedGroups has the IDs of the groups that nodes have looked up.
+	// queriedGroups maps the ID of a group to the time at which a node last looked it up.
 	queriedGroups sync.Map
 	// replaceAfter is that of Config.
 	replaceAfter time.Duration
