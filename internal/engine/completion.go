@@ -62,6 +62,10 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 		digests := strings.Fields(ownDigest + " " + makeAttributeMap(pair.file.Attributes)[CompletionAttribute])
 		completion.Attributes = slices.Clone(completion.Attributes)
 		completion.Attributes[index].Value = strings.Join(digests[:min(len(digests), maxEqualCompletionCount)], " ")
+		if duration := time.Since(commitStart); duration < deadline.Timeout {
+			// No write quorum may have answered since commitStart. A longer comparison is progress, and restarts the timeout.
+			c.recordRead(c.engine.env.Clock.GetElapsed() - duration)
+		}
 		result, err = commit(history.Condition{Kind: history.ConditionVersion, Path: completion.Path, Version: pair.file.Version})
 		if !errors.Is(err, ErrConditionFailed) {
 			return result, err

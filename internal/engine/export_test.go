@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -146,4 +148,50 @@ func (s steppedTransport) Call(node cluster.NodeID, class wire.TrafficClass, req
 // StepMemberClocksBack must precede the engine's first read or write.
 func (h *Handle) StepMemberClocksBack(step time.Duration) {
 	h.engine.env.Transport = steppedTransport{h.engine.env.Transport, step}
+}
+
+// conflictTransport delays the replies that report a conflict. The nodes up to lastLostNode then answer only what ends that commit.
+type conflictTransport struct {
+	wire.Transport
+	lastLostNode cluster.NodeID
+	delay        time.Duration
+	hasConflict  atomic.Bool
+}
+
+func (c *conflictTransport) Call(node cluster.NodeID, class wire.TrafficClass, request wire.Request, reply codec.Value, done func(error)) {
+	if kind := request.GetKind(); c.hasConflict.Load() && node <= c.lastLostNode && kind != wire.KindCertify && kind != wire.KindCommit {
+		return
+	}
+	if prepare, isPrepare := request.(*wire.Prepare); isPrepare {
+		// A holder would take the write, and bypass this transport.
+		prepare.YieldsToHolder = false
+	}
+	c.Transport.Call(node, class, request, reply, func(err error) {
+		accepted, isAccept := reply.(*wire.AcceptReply)
+		if err != nil || !isAccept || !slices.ContainsFunc(accepted.Outcomes, isConflictOutcome) {
+			done(err)
+			return
+		}
+		time.AfterFunc(c.delay, func() {
+			c.hasConflict.Store(true)
+			done(nil)
+		})
+	})
+}
+
+// GetProgressTime hides the progress of the connections, which a lost node would not make.
+func (*conflictTransport) GetProgressTime(cluster.NodeID, time.Duration) time.Duration { return 0 }
+
+func isConflictOutcome(outcome history.Outcome) bool {
+	return len(outcome.Results) > 0 && outcome.Results[0].Status == history.StatusConflict
+}
+
+// LoseNodesAtConflict must precede the engine's first read or write. It also makes the engine coordinate every write itself.
+func (h *Handle) LoseNodesAtConflict(lostCount int, delay time.Duration) {
+	e := h.engine
+	e.env.Transport = &conflictTransport{Transport: e.env.Transport, lastLostNode: cluster.NodeID(lostCount), delay: delay}
+	e.router = router.New(router.Config{
+		Environment: e.env, Gateways: e.gateways, ListGateways: func() []cluster.Gateway { return nil },
+		Self: wire.Home{Gateway: math.MaxUint32}, CoordinatorCapacity: 1,
+	})
 }
