@@ -15,3 +15,7 @@ a conflict is followed by a read of the other file, and that read had the whole 
 **Cost.** After a slow commit, a slow read gives 503 where an equal upload would have succeeded.
 
 **Limit.** The comparison of the bytes, which follows only if the ETags are equal, has its own timeouts.
+
+**A later gap.** With four members lost, the reads succeed, and the second commit then waited for a whole timeout. It now gets the rest of the first, unless the comparison has outlasted that.
+`TestConflictingCompletionFailsInTimeWithoutQuorum` calls `Complete` on real nodes, and delays the conflict by 2 s. With four and five lost nodes it takes 4.5 and 4.1 s, and without the two fixes 7.0 and 6.1 s.
+After a slow first commit, the second can have as little as 0.5 s without progress. The comparison's own timeout counts from the last fragment that it has received.

@@ -11,8 +11,8 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | Two saves that overlap by about a travel time both succeed | [No fix possible](bug-late-base-versions.md). A delay on the way to the home has the same effect. A wait at the coordinator is [fixed now](bug-base-version-after-wait.md) | Ran `TestKnownBugDelayedWriteReplacesLaterSave` |
 | A write that leaves a hung home starts its conflict check again | [Already fixed](bug-late-base-versions.md) | Ran `core_bypassed_write_misses_conflict` |
 | A write that waits for the controllers replaces a later save | Already fixed; [two gaps](bug-late-base-versions.md) fixed now | Ran both `*_during_name_lookup` scripts |
-| The number of a base version is reused after a rollback | Fixed now for the recoveries of members and readers. Open if the recovery sees no holder | Ran `TestKnownBugBaseVersionOfUnseenBatchHidesConflict` |
-| A write outlasts the retention of a deletion | [Fixed now](bug-pruned-deletions.md) for uploads. Open for batches after 32 versions | Ran `TestKnownBugBatchMissesDeletionBeyondRetainedLog` |
+| The number of a base version is reused after a rollback | [Fixed](bug-reused-base-version.md) unless at most 7 members answer the slow write, and the recovery sees no holder | Ran `TestKnownBugBaseVersionOfUnseenBatchHidesConflict` |
+| A write outlasts the retention of a deletion | Fixed for [uploads](bug-pruned-deletions.md) and [batches](bug-batch-beyond-retained-log.md). Open for a put of a new file | Ran `TestKnownBugPutOfNewFileMissesPrunedWriteAndDeletion` |
 | A prefix restore confirms no file that is overwritten meanwhile | [Already fixed](bug-unconfirmed-repetitions.md) | Ran 12,000 schedules |
 | The delayed first attempt of a copy applies after a rename | [Fixed now](staging.md) | Ran `TestEarlierAttemptOfACopyWithoutConditionNeedsItsOwnConfirmation` |
 | Unread damage counts as a holder | [Fixed](bug-damaged-holder.md) where only 7 members hold the content; otherwise open | Read `TestKnownBugBulkConfirmationCountsUnreadDamage` |
@@ -20,7 +20,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | Two undetected old disks | [Open](bug-two-old-disks.md) | Ran `TestKnownBugTwoUndetectedOldDisksLoseWrite` |
 | A batch returns a version that has none of its files | [Already fixed](bug-batch-packing.md) | Ran the fault test, which now compares that version |
 | A modified client commits without a quorum | [No fix possible](bug-replaced-fragments.md) while clients coordinate and members sign nothing | Ran `TestKnownBugModifiedClientCommitsWithoutQuorum` |
-| A modified client sends the highest ballot, and members with slow clocks refuse its successors | Open, as a part of the previous row. It lasts for the skew, in one allocation | Read |
+| A modified client sends the highest ballot, and members with slow clocks refuse its successors | Open, as a part of the previous row. It lasts for the skew, in one allocation. A limit without a clock would make it permanent | Ran `TestKnownBugHighestBallotBlocksMembersWithSlowClocks` |
 
 ## Availability
 
@@ -28,13 +28,13 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 |---|---|---|
 | A bypass has an unknown outcome because the history is pruned | [Already fixed](bug-router-fallbacks.md) for a lagging gateway. Open with a retention below 10 minutes: the evidence is gone, and avoiding that costs a read before each write | Ran `TestKnownBugBypassAfterPruneHasUnknownOutcome` |
 | A write keeps losing ballots until its deadline | [Fixed now](bug-writes-give-up-with-a-quorum.md) for slow rounds | Ran the simulator |
-| Writes fail under saturation, or with rounds of seconds | [Open](bug-writes-give-up-with-a-quorum.md) | Ran the fault test on 2 cores |
-| A slow first read leaves a write 0.5 s | Open. A read shows 6 members, not 7, so more time would break the refusal within 5 s | Read |
+| Writes fail under saturation, or with rounds of seconds | [Open](bug-writes-give-up-with-a-quorum.md) | Ran the fault test on 2 cores, and `TestKnownBugWriteFailsIfEachRoundTakesSeconds` |
+| A slow first read leaves a write 0.5 s | Open. A read shows 6 members, not 7. Until a seventh replies, the call looks like one without a quorum, so more time would break the refusal within 5 s | Ran `TestKnownBugSlowReadLeavesWriteTooLittleTime` |
 | Several reads of under 0.6 s and a refused write exceed 5 s together | [Fixed now](bug-partitioned-gateways.md) for up to 1.5 s of them. Beyond that, the limit counts from the last progress | Ran `TestConsecutiveShortReadsCountUpToALimit` |
 | Requests fail during a change of members without the controllers | [Fixed now](bug-partitioned-gateways.md) while enough members are unchanged. A member that is stopped for a handover still needs them | Ran the script of the address change |
-| A copy or a completion needs 7 members at its origin | Open. The origin confirms the content; another gateway serves it | Read |
-| A repeated completion has an unknown outcome if its file was replaced | Open, and documented. The answer is not wrong | Read |
-| With 4 members lost, a path with an undecided write is unreadable | No fix possible: 6 members cannot tell whether it was acknowledged. A page that reports the allocation's version depends on every path | Read |
+| A copy or a completion needs 7 members at its origin | Open. The origin confirms the content, and the released protocol cannot ask a home to. Another gateway serves it | Ran `TestKnownBugCopyNeedsSevenMembersAtItsOrigin` |
+| A repeated completion has an unknown outcome if its file was replaced | Open, while fewer than 7 members have all content. The answer is not wrong. A confirmation after the commit would end it, but the simulator's durability check would have to be loosened for that | Ran `TestKnownBugRepeatedCompletionOfReplacedFileHasUnknownOutcome` |
+| With 4 members lost, a path with an undecided write is unreadable | No fix possible. The 6 members have the same state whether the others have acknowledged the write, or will help to roll it back, so either answer can be wrong. A page that reports the allocation's version depends on every path | Ran `TestKnownBugUndecidedWriteBlocksReadsWithSixMembers` |
 | An unreadable tentative fragment blocks a recovery with three joining members | Kept on purpose: counting it as lost rolls back an acknowledged write | Ran `TestReadErrorsDoNotRollBackAnAcknowledgedWrite` |
 | A forwarded write waits on a silent connection while probes succeed | Already fixed | Ran `TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds` |
 | Calls fail after silent connection drops, although new connections work | [Shortened, but open](bug-silent-connections.md) | Ran `TestKnownBugSilentConnectionIsNotRedialedBeforeItsTimeout` |
@@ -58,7 +58,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | `-race` omits the fault test below 8 cores, and connects 64 clients before they write | Both stay, for the saturation above |
 | `-race` omits the operator procedures | Unchanged. Ran five of them on instrumented servers: 44,820 operations, no violation and no data race |
 | The simulator failed a lost call within 1 s | [Already deleted](bug-router-fallbacks.md) |
-| The simulator excuses an unknown outcome after a prune | Stays. Without it, 5 of 8,000 schedules fail |
+| The simulator excuses an unknown outcome after a prune | Stays, for the case of `TestKnownBugBypassAfterPruneHasUnknownOutcome`. Only the pruned records show whether the first attempt was applied, so a repetition could apply it twice. Without the excuse, 5 of 8,000 schedules fail |
 | The final inspection need not cover a version that only a later read returned | Read: each write is still covered, and the collector adds versions after the inspection |
 | Limits on garbage, the premises of three cluster tests, and four weaker successors of tests | Not examined again. [A review](test-review.md) accepted them |
 | Starts failed with "address already in use" | [Already fixed](bug-test-port-collision.md). The first reply of `PromoteMember` was not examined |

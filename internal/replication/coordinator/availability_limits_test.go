@@ -8,12 +8,15 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The six members would be in the same state if all ten had accepted the write, which acknowledges it: journal/leads-engine.md.
+// The lost members may have certified the write, which acknowledges it, or may lack it and roll it back: journal/leads-engine.md.
 func TestKnownBugUndecidedWriteBlocksReadsWithSixMembers(t *testing.T) {
 	const survivors = "012345"
 	s := newScenario(t)
 	s.decideWrite(allMembers, "x", "repaired").run(allMembers)
-	s.startWrite(survivors, "x", "undecided")
+	crashed := s.newClient()
+	crashed.putEmpty("x")
+	crashed.prepare(allMembers)
+	crashed.deliver(wire.KindAccept, "012")
 	reader := s.newClient()
 	read := reader.get("x")
 	reader.run(survivors)
