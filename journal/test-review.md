@@ -120,3 +120,13 @@ after a partition, which its backoff does not guarantee after a long one. The ch
   That mixed state has no test here.
 - **`TestNodeIsNotRemovedOnAStateThatMayLackItsGroups`.** Moved without a change.
 - **The tests of transfers, shared content and controllers, and the mutants' texts.** They follow new names and rules. No limit rose.
+
+### Long overlaps of other writes than puts
+
+`checkLongOverlap` covered only a put over a put. It now covers each path without a condition of a put, deletion, rename, copy, restore or batch, against each acknowledged write that certainly changed that path.
+It excuses a result that may equal the path's previous state, and a deletion that may be pruned. `TestOtherWritesWithLongOverlap` has both sides.
+
+Four runs of 14 episodes, with 148,000 operations and 231 faults, had no violation. The rule seldom applies there: it found nothing in the `last-writer-wins` allocations either, when they were included as a control.
+With 30 ms in place of 1 s, it found 11 writes in those (4 puts, 3 copies, 3 deletions and a rename), and still none in the strict allocations.
+
+The excuse that counts a controller's fault as an impaired node stays. The record has neither the leader nor the times at which a member is stopped, and no promise bounds an election.

@@ -3,14 +3,17 @@ package checker
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/test/faults/record"
 )
 
-// checkLongOverlap forbids an acknowledged put of any size to replace a put that began more than streamStartDelay after it (P5).
+// checkLongOverlap forbids an acknowledged write to replace one that began more than streamStartDelay after it (P5).
+// A multipart upload consists of several calls, and has checkMissedConflict.
 func (c *directoryChecker) checkLongOverlap(slow *record.Operation) {
 	request, start := &slow.Request, interval{slow.Invoked, slow.Invoked + int64(streamStartDelay)}
-	if c.faults == nil || slow.Returned <= start.end || !isAcknowledgedPut(slow) || len(request.Conditions) > 0 ||
+	if c.faults == nil || slow.Returned <= start.end || slow.Response.Outcome != record.OutcomeOK || !request.IsWrite() ||
+		request.Kind == record.KindMultipart || request.Kind == record.KindDeleteAllocation ||
 		strings.HasSuffix(request.Allocation, record.LastWriterWinsSuffix) {
 		return
 	}
@@ -18,32 +21,90 @@ func (c *directoryChecker) checkLongOverlap(slow *record.Operation) {
 	if c.faults.mayHaveFailedCaller(slow, start) || c.faults.countImpairedNodes(slow, start, false) > toleratedCount {
 		return
 	}
-	change := request.Changes[0]
-	for _, write := range c.writes[change.Path] {
-		other := write.operation
-		beginsDuringPut := other.Invoked > start.end && other.Invoked < slow.Returned
-		if beginsDuringPut && isAcknowledgedPut(other) && write.valueID != change.Value.ID && c.isAppliedAfter(slow, other) {
-			c.addViolation(RuleMissedConflict, slow, "it follows this write, which began over %v later\n      %s",
-				streamStartDelay, formatOperation(other))
+	for path, writes := range c.writes {
+		index := slices.IndexFunc(writes, func(write pathWrite) bool { return write.operation == slow })
+		if index < 0 || slices.ContainsFunc(request.Conditions, func(condition record.Condition) bool { return condition.Path == path }) {
+			continue
+		}
+		for _, other := range writes {
+			beginsDuringWrite := other.operation.Invoked > start.end && other.operation.Invoked < slow.Returned
+			if beginsDuringWrite && isCertainChange(other, slow.Returned) &&
+				(c.isReplacedByVersions(path, writes[index], other) || c.isReplacedInRead(path, writes[index], other)) {
+				c.addViolation(RuleMissedConflict, slow, "on path %d it follows this write, which began over %v later\n      %s",
+					path, streamStartDelay, formatOperation(other.operation))
+			}
 		}
 	}
 }
 
-func isAcknowledgedPut(operation *record.Operation) bool {
-	return operation.Request.Kind == record.KindPut && operation.Response.Outcome == record.OutcomeOK
+func (w pathWrite) isRemoval() bool { return !w.hasSource && w.valueID == 0 }
+
+// mayStoreValue reports whether the path can have valueID, which is 0 for no file, directly after w.
+func (w pathWrite) mayStoreValue(valueID uint64) bool {
+	return (w.hasSource && valueID != 0) || (!w.hasSource && w.valueID == valueID)
 }
 
-// isAppliedAfter reports whether the versions of two puts, or a read after the second, prove that order.
-func (c *directoryChecker) isAppliedAfter(slow, other *record.Operation) bool {
-	if slow.Response.Version != 0 && other.Response.Version != 0 {
-		return slow.Response.Version > other.Response.Version
+// isCertainChange reports whether write has changed its path, and the allocation still shows that at checkTime.
+func isCertainChange(write pathWrite, checkTime int64) bool {
+	if write.operation.Response.Outcome != record.OutcomeOK || write.operation.Request.Kind == record.KindRestore {
+		return false // A restore skips a file that has not changed.
 	}
-	change := slow.Request.Changes[0]
-	isValueAmbiguous := slices.ContainsFunc(c.writes[change.Path], func(write pathWrite) bool {
-		return write.operation != slow && (write.hasSource || write.valueID == change.Value.ID)
+	mayFindNoFile := slices.ContainsFunc(write.operation.Request.Changes, func(change record.Change) bool { return change.IgnoreMissing })
+	mayBePruned := time.Duration(checkTime-write.operation.Invoked) >= record.Retention
+	return !write.isRemoval() || (!mayFindNoFile && !mayBePruned)
+}
+
+// hasEarlierVersion allows for a write that is replaced within its own version, which then reports the preceding one.
+func hasEarlierVersion(first, second *record.Operation) bool {
+	return first.Response.Version != 0 && first.Response.Version+1 < second.Response.Version
+}
+
+// mayBeAppliedBetween reports whether write can be first itself, or can take effect after first and before last.
+func mayBeAppliedBetween(write, first, last *record.Operation) bool {
+	return getLatestEffectTime(write) >= first.Invoked && !hasEarlierVersion(write, first) && write.Invoked <= last.Returned
+}
+
+// isReplacedByVersions reports whether the versions prove that slow follows other, and that it changed the content of path.
+func (c *directoryChecker) isReplacedByVersions(path int, slow, other pathWrite) bool {
+	if slow.operation.Request.Kind == record.KindPut && other.operation.Request.Kind == record.KindPut {
+		// If other follows slow within one version, slow reports the preceding version.
+		version := other.operation.Response.Version
+		return version != 0 && slow.operation.Response.Version > version && slow.valueID != other.valueID
+	}
+	return hasEarlierVersion(other.operation, slow.operation) && !slices.ContainsFunc(c.writes[path], func(previous pathWrite) bool {
+		return previous.operation != slow.operation && mayBeAppliedBetween(previous.operation, other.operation, slow.operation) &&
+			!hasEarlierVersion(slow.operation, previous.operation) && c.mayHaveEqualResult(path, slow, previous)
 	})
-	return !isValueAmbiguous && slices.ContainsFunc(c.operations, func(read *record.Operation) bool {
-		_, files := getObservations(read)
-		return read.Invoked > other.Returned && files[change.Path].ID == change.Value.ID
+}
+
+// mayHaveEqualResult reports whether slow can leave path as previous has left it. That is no conflict.
+func (c *directoryChecker) mayHaveEqualResult(path int, slow, previous pathWrite) bool {
+	// Only one put has such a value, so no path has it before that put.
+	hasNewValue := func(write pathWrite) bool {
+		puts := c.puts[write.valueID]
+		return len(puts) == 1 && puts[0].operation == write.operation
+	}
+	switch {
+	case !slow.hasSource:
+		return !hasNewValue(slow) && previous.mayStoreValue(slow.valueID)
+	case !hasNewValue(previous):
+		return !previous.isRemoval()
+	}
+	changes := slow.operation.Request.Changes
+	source := changes[slices.IndexFunc(changes, func(change record.Change) bool { return change.Path == path })].Source
+	return slices.ContainsFunc(c.writes[source], func(write pathWrite) bool {
+		return write.mayStoreValue(previous.valueID) && mayBeAppliedBetween(write.operation, previous.operation, slow.operation)
+	})
+}
+
+// isReplacedInRead reports whether a read after other shows a state of path that only slow can have given it since.
+func (c *directoryChecker) isReplacedInRead(path int, slow, other pathWrite) bool {
+	return slices.ContainsFunc(c.operations, func(read *record.Operation) bool {
+		isObserved, files := getObservations(read)
+		valueID := files[path].ID
+		return isObserved[path] && read.Invoked > other.operation.Returned && slow.mayStoreValue(valueID) &&
+			!slices.ContainsFunc(c.writes[path], func(write pathWrite) bool {
+				return write.operation != slow.operation && write.mayStoreValue(valueID) && mayBeAppliedBetween(write.operation, other.operation, read)
+			})
 	})
 }
