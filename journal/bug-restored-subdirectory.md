@@ -27,6 +27,9 @@ That attempt also took an unrelated parent for a part of the copy (`cli_extracte
 
 **Cost.** A subdirectory that is deliberately replaced by older files, or by a copy with fewer, needs `--force`.
 
+**A future modification time** of one unchanged file made a copy count as new output, so `--delete` removed the files that it lacked (`cli_future_timestamp_hides_restored_backup`, found by an independent test by a model).
+A file that is no newer than its Base now never counts as new (`/backup-future`).
+
 ## Backups that are renamed back
 
 Three cases hid the change times on which that fix relies: a `chmod -R` (`client_chmod_of_moved_back_backup_reverts_stored_changes`), a command on a part (`client_subdirectory_command_hides_moved_back_backup`),

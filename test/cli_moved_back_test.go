@@ -111,3 +111,12 @@ func checkRenamedTakeIsAnEdit(p *copyPair) {
 	p.fetchStoredChanges("release", "sub/c")
 	promoteTake("previous")
 }
+
+func checkFutureTimeDoesNotHideBackup(p *copyPair) {
+	p.setTime(p.first, "sub/c", time.Now().Add(time.Hour))
+	p.put(0, p.first)
+	backup := p.copySubdirectory(p.TempDir() + "/backup")
+	p.fetchStoredChanges("stored", "sub/new")
+	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", backup, p.first+"/sub").Run()))
+	p.requireLastingConflict()
+}

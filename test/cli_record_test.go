@@ -57,6 +57,7 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"two-accounts":   checkUndoOfAnotherAccountsTransferIsKept,
 		"unsaved-link":   checkLinkAndReadOnlyFileWithoutRecord,
 		"target-types":   checkMoveAndCopyGiveNoNameTwoTypes,
+		"backup-future":  checkFutureTimeDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

@@ -48,6 +48,9 @@ func (r *Record) findCopiedDirectories(backups backupSet, files []*File, isMoved
 		key := getDirectoryKey(r.makeKey(f))
 		if f.Base != nil {
 			recordedFiles[key] = append(recordedFiles[key], f)
+			if hasRecordedModTime(f) {
+				continue // It is a copy, also if its time is in the future.
+			}
 		}
 		for parent := range IterateParents(key) {
 			if modTime := f.Local.ModTime.GetTime(); f.Type.IsRegular() && modTime.After(lastModTimes[parent]) {
@@ -111,6 +114,11 @@ func (r *Record) addRenamedDirectories(backups backupSet, f *File) {
 			return
 		}
 	}
+}
+
+// hasRecordedModTime allows for an archive that has rounded the time down to seconds.
+func hasRecordedModTime(f *File) bool {
+	return f.Local.ModTime == f.Base.Local.ModTime || f.Local.ModTime == Timestamp{Seconds: f.Base.Local.ModTime.Seconds}
 }
 
 func hasRecordedChangeTime(f *File) bool { return f.Local.ChangeTime == f.Base.Local.ChangeTime }
