@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -40,6 +41,12 @@ func (a *Allocation) BeginWrite(ctx context.Context) (*Allocation, error) {
 		return nil, a.wrapError("write to", "", err)
 	}
 	return (*Allocation)(begun), nil
+}
+
+// WithStartTime returns a handle whose writes, and BeginWrite, count as having begun at startedAt, which may precede Open.
+// startedAt must come from time.Now in this process. Each write then costs up to three further reads.
+func (a *Allocation) WithStartTime(startedAt time.Time) *Allocation {
+	return (*Allocation)(a.getHandle().WithStartTime(startedAt))
 }
 
 // Delete removes a file, and returns the new version of the allocation.

@@ -20,6 +20,7 @@ import (
 func TestCommandsChangeOnlyTheirEntries(t *testing.T) {
 	t.Parallel()
 	runCopyPairChecks(t, map[string]func(*copyPair){
+		"connection":    checkSaveDuringConnectionIsKept,
 		"foreign":       checkEntriesOfOtherToolsSurvive,
 		"renamed":       checkRenamedFileKeepsOneName,
 		"replacement":   checkFailedDownloadKeepsDirectories,

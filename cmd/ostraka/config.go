@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,9 +89,10 @@ func useAllocation(command *cobra.Command, name string, use func(*client.Allocat
 
 // writeRemote is useRemote for a command that reads before it writes. Its conflict check begins now, and a signal waits for its outcome.
 func writeRemote(command *cobra.Command, remote string, use func(allocation *client.Allocation, path string) error) error {
+	startedAt := time.Now() // The connection can wait seconds for a controller.
 	return useRemote(command, remote, func(allocation *client.Allocation, path string) error {
 		defer deferSignals(command)()
-		begun, err := allocation.BeginWrite(command.Context())
+		begun, err := allocation.WithStartTime(startedAt).BeginWrite(command.Context())
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,11 +46,12 @@ Within one allocation, a copy of the current version moves no data. For local fi
 			if !isRecursive && isDirectoryPath(sourcePath) {
 				return newDirectoryError(arguments[0])
 			}
+			startedAt := time.Now()
 			return useClient(command, func(connection *client.Client) error {
 				r.sourcePath, r.target, r.targetPath = sourcePath, connection.Allocation(targetName), resolveTarget(sourcePath, targetPath)
 				defer deferSignals(command)()
-				// Each file's conflict check begins now, and not at its turn.
-				if r.target, err = r.target.BeginWrite(command.Context()); err != nil {
+				// Each file's conflict check begins with the command, and not at its turn.
+				if r.target, err = r.target.WithStartTime(startedAt).BeginWrite(command.Context()); err != nil {
 					return err
 				}
 				if r.options.Target.IfAbsent {

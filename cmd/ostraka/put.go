@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +44,7 @@ allocation is named and left as it is, and the exit code is 3.`,
 			if info, err := os.Lstat(local); local != standardStream && err == nil && info.IsDir() && !isRecursive {
 				return newUsageError("%s is a directory; use -r", local)
 			}
+			upload.startedAt = time.Now()
 			return useRemote(command, arguments[1], func(allocation *client.Allocation, path string) error {
 				upload.allocation, upload.policy.IsUpload, upload.ifAbsent = allocation, true, options.Condition.IfAbsent
 				return upload.putPath(command, local, path, isRecursive, options)
@@ -99,7 +101,7 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 				return err
 			}
 		}
-		return putSingleFile(command, u.allocation, local, filePath, options)
+		return putSingleFile(command, u.allocation.WithStartTime(u.startedAt), local, filePath, options)
 	}
 	if err := checkNoFileHasName(command.Context(), u.allocation, nil, u.prefix); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
@@ -17,6 +18,8 @@ import (
 type treeUpload struct {
 	workingCopy
 	isAtomic, ifAbsent bool
+	// startedAt precedes the connection.
+	startedAt time.Time
 	// batch is nil unless isAtomic.
 	batch *client.Batch
 }

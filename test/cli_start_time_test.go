@@ -1,0 +1,41 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// checkSaveDuringConnectionIsKept delays each command's connection by a configuration file that is a named pipe.
+func checkSaveDuringConnectionIsKept(p *copyPair) {
+	// A command finds its start by the members' clocks, which can err by the duration of one round.
+	const saveDelay = 3 * time.Second
+	config, err := os.ReadFile(p.cluster.GetManifest().Config)
+	require.NoError(p, err)
+	putFile(p.T, p.allocation, "tree/rm", nil)
+	putFile(p.T, p.allocation, "tree/restore", nil)
+	commands, pipes := map[string]*exec.Cmd{}, map[string]*os.File{}
+	for name, arguments := range map[string][]string{
+		"rm": nil, "mv": {p.remote + "/a"}, "cp": {p.remote + "/b"}, "restore": {p.makeRestoreFlag()}, "put": {p.first + "/a"},
+	} {
+		pipePath := p.TempDir() + "/client.toml"
+		commands[name] = p.cluster.NewCommand(append(append([]string{name}, arguments...), p.remote+"/"+name, "--config", pipePath)...)
+		require.NoError(p, errors.Join(syscall.Mkfifo(pipePath, 0o600), commands[name].Start()))
+		pipes[name], err = os.OpenFile(pipePath, os.O_WRONLY, 0) // It waits for the command.
+		require.NoError(p, err)
+		defer pipes[name].Close()
+	}
+	time.Sleep(saveDelay)
+	for name, command := range commands {
+		putFile(p.T, p.allocation, "tree/"+name, []byte("save"))
+		_, err := pipes[name].Write(config)
+		require.NoError(p, errors.Join(err, pipes[name].Close()))
+		_ = command.Wait() // The exit code has its error.
+		assert.Equal(p, exitConflict, command.ProcessState.ExitCode(), name)
+	}
+}
