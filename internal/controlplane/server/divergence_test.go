@@ -152,6 +152,38 @@ func TestControllerWhoseRejoinWasInterruptedRejoinsAgain(t *testing.T) {
 	c.requireThirdRejoined(key)
 }
 
+func TestSecondRejoinKeepsTheDirectoryFromBeforeTheFirst(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	key := c.createWitnessedKeys(1, 2)
+	c.stops[2]()
+	port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
+	require.NoError(t, os.WriteFile(filepath.Join(etcdConfig.Dir, "marker"), nil, 0o600))
+	own := port.positions.load()
+	require.NoError(t, port.discardState(etcdConfig.Dir, own.Generation, own.Position))
+	port.close()
+	c.startController(2)
+	c.requireThirdRejoined(key)
+	require.FileExists(t, filepath.Join(etcdConfig.Dir+".unusable", "marker"))
+}
+
+func TestControllerRejoinsAfterTwoUnfinishedStarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	key := c.createWitnessedKeys(1, 2)
+	// A controller that the others do not admit at once starts on its directory instead.
+	waitUntil(t, func() bool {
+		c.stops[2]()
+		port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
+		require.NoError(t, port.positions.update(func(own *positions) { own.UnfinishedStarts = 2 }))
+		port.close()
+		c.startController(2)
+		c.connectKey(key, c.addresses[2])
+		return getError(os.Stat(etcdConfig.Dir+".unusable")) == nil
+	})
+	c.requireThirdRejoined(key)
+}
+
 func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

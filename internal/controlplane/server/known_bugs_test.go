@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,96 @@ func TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery(t *testing.T) {
 	c.wipeControllersWithout(nodes)
 	require.NoError(t, c.admin.ForceRecovery(t.Context()), "the bug no longer shows")
 	t.Skip("known bug: a revoked key that stays in the controllers' secrets file can force a recovery")
+}
+
+func TestKnownBugForceInvalidatesAnUnmountedDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	c.configs[0].RestoreFrom = c.writeBackup()
+	c.createAllocation("film")
+	c.wipeControllersWithout(nodes)
+	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	for _, node := range nodes[:maxReplacedCount+1] {
+		unmounted := &testNode{name: node.name, directory: t.TempDir()}
+		c.restartNodes(unmounted)()
+		require.True(t, unmounted.LostState, "the bug no longer shows")
+	}
+	t.Skip("known bug: after a forced recovery, 5 failed mounts end the quorum of a group that only down nodes know")
+}
+
+func TestKnownBugNewNodeWaitsWhileMostNodesAreDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.startNodes(1)[0].Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*maxRoundTimeout)
+	defer cancel()
+	require.Error(t, c.startNode(ctx, &testNode{name: "later", directory: t.TempDir()}), "the bug no longer shows")
+	t.Skip("known bug: a new node cannot join while the down nodes could verify a state without it")
+}
+
+func TestKnownBugNewClientsNeedControllersAndSixNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	c.createAllocation("film")
+	c.restartControllersWithout(nodes[cluster.DataCount-1:])
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrUnavailable, "the bug no longer shows")
+
+	c.stopAllControllers()
+	config := c.newKeyConfig(c.secrets.AdminKey, c.addresses...)
+	require.Error(t, getError(api.Connect(newShortContext(t), config)), "the bug no longer shows")
+	t.Skip("known bug: a new client or a first lookup fails without the controllers, and until 6 nodes have called them")
+}
+
+func TestKnownBugOldStateLosesLaterKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.DataCount)
+	rollBack := c.copyOnlyController()
+	key := c.createKey(api.KeyOptions{})
+	rollBack(nodes...)
+	c.restartNodes(nodes...)()
+	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
+	t.Skip("known bug: a majority of controllers with old disks loses the later keys, of which nodes have no copy")
+}
+
+func TestKnownBugOldDiskThatNoPeerWitnessedVotes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	c.createAllocation("film")
+	old := nodes[0]
+	for _, peer := range nodes[1:] {
+		require.NoError(t, peer.Refresh(t.Context()))
+		peer.Close()
+	}
+	image := old.disk.copyImage()
+	old.advancePosition()
+	c.wipeControllersWithout(nodes[:1])
+	old.disk = image
+	c.restartNodes(nodes...)()
+	require.False(t, old.LostState, "the bug no longer shows")
+	t.Skip("known bug: an old disk votes if the controllers were lost before they sent its later position to a peer")
+}
+
+func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes, key := c.startNodes(cluster.DataCount), c.createKey(api.KeyOptions{})
+	c.configs[0].RestoreFrom = c.writeBackup()
+	c.wipeControllersWithout(nodes)
+	revocations := api.Revocations{Keys: map[string]bool{key.ID: true}}
+	nodes[0].disk.WriteWitnessRecords(map[string][]byte{"revocations": []byte(encodeRecord(revocations))})
+	c.restartNodes(nodes...)()
+	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
+	t.Skip("known bug: a recovery accepts one node's unsigned record of a revocation")
+}
+
+func TestKnownBugHandoverCountsFullMembers(t *testing.T) {
+	step, evidence := newStep()
+	evidence.group.Incoming, evidence.lowOnSpace = cluster.SlotHolder{Node: 11, Slot: 9}, 0b111
+	evidence.incoming = &api.GroupReport{Epoch: 1, Copy: api.CopyReport{IsReady: true}}
+	require.True(t, new(step.planGroup()).IsHandingOver(), "the bug no longer shows")
+	t.Skip("known bug: beside 3 full members, a handover stops the seventh member with free space")
 }
