@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -44,15 +46,21 @@ func TestWorstDomainCountsUnreachableAndFullNodes(t *testing.T) {
 }
 
 func TestOnlyFragmentsOfLostEarlierVersionsLeaveTheClusterHealthy(t *testing.T) {
-	for missingCount, expected := range map[int]api.Health{2: api.HealthHealthy, 3: api.HealthDegraded} {
-		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
-		for slot := range s.groupReports {
-			s.groupReports[slot] = api.GroupReport{
+	t.Parallel()
+	c := startCluster(t, 1)
+	nodes := c.startNodes(cluster.MemberCount)
+	c.createAllocation("film")
+	setMissingCount := func(missingCount int) {
+		for _, node := range nodes {
+			node.setReport(api.GroupReport{
 				MissingFragments: missingCount, ExpiringFragments: 2, Active: api.Versions{1: 7}, Expiring: api.Versions{1: 7},
-			}
+			})
 		}
-		require.Equal(t, expected, s.buildStatus().Health)
 	}
+	setMissingCount(2)
+	c.waitUntilHealthy()
+	setMissingCount(3)
+	waitUntil(t, func() bool { return c.getStatus().Health == api.HealthDegraded && c.hasFinding(findingRepairPending) })
 }
 
 func TestCanceledSurveyIsAnError(t *testing.T) {
@@ -71,12 +79,15 @@ func TestCanceledSurveyIsAnError(t *testing.T) {
 	view := &topology{nodes: map[cluster.NodeID]*cluster.Node{1: {Up: true}}}
 	_, err = leader.surveyGroups(ctx, view, nil, map[cluster.NodeID]*api.ReportRequest{1: {}})
 	require.ErrorIs(t, err, api.ErrUnavailable)
-}
 
-func TestCanceledRoundIsAnError(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	require.NoError(t, checkRoundsCompleted(ctx))
-	cancel()
-	require.Empty(t, newReportCollector().collectReports(ctx, map[cluster.NodeID]*api.ReportRequest{1: {}}).reports)
-	require.ErrorIs(t, checkRoundsCompleted(ctx), api.ErrUnavailable)
+	// The status waits for a silent controller after its survey, and the repair status for a silent node.
+	port.config.Peers["silent"] = listenOnLoopback(t).Addr().String()
+	leader.peers, leader.mirror, leader.liveness, leader.gatewayRounds = port, newMirror(member), newLiveness(), newReportCollector()
+	leader.mirror.state.revision = math.MaxInt64
+	ctx, cancel = context.WithTimeout(t.Context(), minRoundTimeout/20)
+	defer cancel()
+	require.ErrorIs(t, getError(leader.gatherStatusInputs(ctx)), api.ErrUnavailable)
+	leader.mirror.state.applyNode(&cluster.Node{ID: 1, Up: true})
+	leader.overview.recordHeartbeat(process{security.RoleNode, 1}, &api.MapRequest{})
+	require.ErrorIs(t, getError(leader.getRepairStatus(newShortContext(t), caller{}, nil)), api.ErrUnavailable)
 }

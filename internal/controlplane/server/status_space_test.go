@@ -17,8 +17,9 @@ func TestOnlyANearlyFullNodeGetsANotice(t *testing.T) {
 		{CapacityBytes: 64 << 20, AvailableBytes: 7 << 20, IsLowOnSpace: true}: 0,
 		{CapacityBytes: 1 << 40, AvailableBytes: 50 << 30}:                     0,
 	} {
-		b := &statusBuilder{Status: &api.Status{}}
-		b.checkRemainingSpace(&cluster.Node{}, report)
-		require.Len(t, b.Findings, expectedCount, "%+v", report)
+		s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+		stored := s.reports.reports[1]
+		stored.CapacityBytes, stored.AvailableBytes, stored.IsLowOnSpace = report.CapacityBytes, report.AvailableBytes, report.IsLowOnSpace
+		require.Equal(t, expectedCount, countFindings(s.buildStatus())[findingNodeNearlyFull], "%+v", report)
 	}
 }

@@ -24,7 +24,7 @@ func putFilesWithMetadata(client *nodetest.Client, count int) {
 	}
 }
 
-func TestFullMembersRefuseOnlyDeletionsThatDoNotFit(t *testing.T) {
+func deleteDirectoryOnFullMembers(t *testing.T) (*nodetest.Client, error) {
 	c, client := startCluster(t)
 	putFilesWithMetadata(client, 20)
 	c.Clock.Advance(time.Second)
@@ -35,6 +35,17 @@ func TestFullMembersRefuseOnlyDeletionsThatDoNotFit(t *testing.T) {
 	deletion := client.MakeChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "directory/"})
 	client.Coordinator.Submit(deletion, func(_ history.Result, result error) { err = result })
 	c.Clock.Advance(100 * time.Millisecond)
+	return client, err
+}
+
+func TestKnownBugFullMembersRefuseALargeDeletion(t *testing.T) {
+	_, err := deleteDirectoryOnFullMembers(t)
+	require.ErrorIs(t, err, wire.ErrNoSpace, "the bug no longer shows")
+	t.Skip("known bug: full members refuse a deletion whose records do not fit")
+}
+
+func TestFullMembersRefuseOnlyDeletionsThatDoNotFit(t *testing.T) {
+	client, err := deleteDirectoryOnFullMembers(t)
 	require.ErrorIs(t, err, wire.ErrNoSpace)
 
 	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeDelete, Path: "directory/0"}))
