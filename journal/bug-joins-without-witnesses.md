@@ -16,3 +16,5 @@ A second round makes the running nodes sync the new number of nodes before the r
 
 **What remains.** `recovery_removed_nodes_verify_old_images`: the operator removes the down nodes, and later starts them with the old images.
 The argument above holds for that too, and the only prevention would be to forbid the removal of dead nodes.
+The images and the 10 disks date from before the removal, so they equal those of a cluster that only lost power, and that must deny an unknown name. Every process that knows better is down.
+So any rule answers both alike. A wait for the operator after each power cut would be safe, but would end unattended restarts.

@@ -26,3 +26,7 @@ Refusing every force until then was rejected: a cluster with fewer than 6 remain
 **Cost.** Another admin must first put their key into the file, and restart the controllers.
 
 **What remains.** A revoked key that the operator leaves in the file can force. After a legitimate force, revoked keys work until a node that knows better is heard.
+
+**Why that has no fix.** Take two clusters with one backup and one secrets file, of which the first later revokes the key. Both lose their controllers' disks, and restore while the nodes are down.
+The controllers then have equal inputs, and get an equal request. The second cluster's operator must be able to force, so the first one's revoked key can too.
+Only a changed input separates them. The controllers cannot change the operator's copy of the file. Refusing the revocation until the file changes would keep a leaked key valid, and a further credential would break the released command.

@@ -14,7 +14,7 @@ canceled counted the missing reports as nodes that are down. The cost of a domai
 **Fix.** A probe sends a ping of 10,000 bytes, which the earlier release also answers. `no_quorum` covers 6 voters of which 5 hold an undecided batch while a
 member is absent. A canceled survey is an error. Domains and quorums share one selection.
 
-**Test.** `TestProbeFailsOnAPathThatCarriesOnlyTheHandshake`, `TestUndecidableWriteAmongSixVotersIsUnavailable`, `TestCanceledRoundIsAnError`, `TestCanceledSurveyIsAnError`,
+**Test.** `TestProbeFailsOnAPathThatCarriesOnlyTheHandshake`, `TestUndecidableWriteAmongSixVotersIsUnavailable`, `TestCanceledSurveyIsAnError`,
 `TestWorstDomainCountsUnreachableAndFullNodes`.
 
 **Cost.** A probe takes one more round trip and 10 KB. It tests large packets only towards its target.

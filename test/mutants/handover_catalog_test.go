@@ -66,7 +66,7 @@ var _ = registerMutants([]mutant{
 		{"node/handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
 	}},
 	{"handover-trusts-a-lost-successor", "internal/controlplane/server.TestLostDiskEndsAHandover", []edit{
-		{"controlplane/server/registry.go", "group.CancelHandover()", ""},
+		{"controlplane/server/fences.go", "group.CancelHandover()", ""},
 	}},
 	{"deleted-allocation-needs-voters", "internal/node/handover.TestDeletedAllocationOutlastsAllOfItsMembers", []edit{
 		{"node/repair/digest.go", " || replica.GetHeader().State.Deleted", ""},
