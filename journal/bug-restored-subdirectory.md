@@ -44,6 +44,10 @@ Unlike the digests of the failed attempt, a time in nanoseconds does not recur i
 
 **Tests.** `TestWorkingCopyRecords/backup-chmod`, `/backup-part` and `/backup-inside` fail without the fix. `/staged-render` and `/promoted-take` guard the opposite cases.
 
+**Failed attempts,** found by a model's test of this fix. A file that a command on a part had stored no longer counted as new, so a job that stored its output in parts could not delete (`cli_job_directory_stored_in_parts_cannot_delete`, `/render-parts`).
+It now does, so a backup with such a save and no earlier file belongs to the second open case below.
+A download of permissions alone made a local copy count as a fetched directory (`cli_fetched_chmod_hides_backup_inside_working_copy`, `/fetched-chmod`).
+
 **Cost.** 8 bytes in a Base for each parent and each replaced version, and four more stat calls for each directory. A deliberate return to such a backup needs `--force`.
 
 **Limits.** The rule needs birth times, and Bases that this release has written. A recorded backup is not recognized after more than 16 downloads of each of its differing files.

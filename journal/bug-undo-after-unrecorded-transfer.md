@@ -14,6 +14,7 @@ Found by an independent test of the clients, by a model (`client_undo_after_unre
 - A file that `get -r` could not record carries its Base in an attribute. That Base describes the content's origin, so it stays true in a copy. A save by rename drops it, which gives a conflict.
 - A read-only file is made writable for the call that sets this attribute. A link takes none, so its directory has a hash of the inode, change time and target of each fetched link. Before that, the next stored change of either was a false conflict (`cli_fetched_link_conflicts_without_record`).
 - A transfer by another account is unrecorded too (`client_undo_in_directory_of_two_users_is_lost`). Each replacement therefore marks its directory with a hash of the user ID and the path of the records. Only other accounts heed that mark, so one's own `touch` stays no edit.
+  Only its owner can mark a sticky directory, so that counts as one without attributes (`cli_undo_in_sticky_shared_directory_is_lost`, found by a model's test of the fix; `TestRewrittenFileInAStickyDirectoryMayBeAnUndo`).
 
 Not chosen: a second record in the temporary directory, which is usually on the same full disk; a hidden file in the working copy, which each job without a home directory would leave; a refusal, which keeps an edit from its second copy.
 

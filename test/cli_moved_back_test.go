@@ -59,7 +59,6 @@ func checkCommandOnAPartDoesNotHideBackup(p *copyPair) {
 	backup := p.copySubdirectory(p.TempDir() + "/backup")
 	p.fetchStoredChanges("second", "sub/light/rig")
 	p.replaceSubdirectory(backup)
-	p.writeFile(p.first, "sub/comp/script", "edited")
 	p.runCommand(0, "put", "-r", p.first+"/sub/comp", p.remote+"/sub/comp")
 	p.requireLastingConflict()
 }
@@ -118,5 +117,26 @@ func checkFutureTimeDoesNotHideBackup(p *copyPair) {
 	backup := p.copySubdirectory(p.TempDir() + "/backup")
 	p.fetchStoredChanges("stored", "sub/new")
 	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", backup, p.first+"/sub").Run()))
+	p.requireLastingConflict()
+}
+
+func checkRenderStoredInPartsIsAnEdit(p *copyPair) {
+	output := p.TempDir()
+	p.fetchStoredChanges("stored", "sub/obsolete")
+	p.writeFile(output, "c", "c1")
+	p.replaceSubdirectory(output)
+	p.runCommand(0, "put", p.first+"/sub/c", p.remote+"/sub/c")
+	p.put(0, p.first, "--delete")
+	p.requireStored(readTree(p.T, p.first))
+}
+
+func checkFetchedChmodDoesNotHideBackup(p *copyPair) {
+	backup := p.copySubdirectory(p.first + "/backup")
+	p.put(0, p.first)
+	p.get(0, p.second)
+	require.NoError(p, os.Chmod(p.second+"/backup/c", 0o700))
+	p.put(0, p.second)
+	p.fetchStoredChanges("stored", "sub/c", "sub/new")
+	p.replaceSubdirectory(backup)
 	p.requireLastingConflict()
 }

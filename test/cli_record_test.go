@@ -58,6 +58,8 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"unsaved-link":   checkLinkAndReadOnlyFileWithoutRecord,
 		"target-types":   checkMoveAndCopyGiveNoNameTwoTypes,
 		"backup-future":  checkFutureTimeDoesNotHideBackup,
+		"render-parts":   checkRenderStoredInPartsIsAnEdit,
+		"fetched-chmod":  checkFetchedChmodDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
 	})
 }

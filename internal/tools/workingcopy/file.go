@@ -100,7 +100,7 @@ type Base struct {
 	StoredMode fs.FileMode
 	// MayBeOutdated means that a later transfer may be unrecorded, so a local file with this content can be an undo.
 	MayBeOutdated bool
-	// IsFetched means that a download has created or replaced the local file, at this Base or an earlier one.
+	// IsFetched means that a download has created the local file or changed its content, at this Base or an earlier one.
 	IsFetched bool
 	// Parents has the identities of the directories that held the file, in the order of Record.listParents.
 	Parents HashList

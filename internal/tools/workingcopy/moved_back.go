@@ -121,8 +121,12 @@ func (d *movedDirectory) isBackup(recorded changeTimeSet) bool {
 			}
 			isRenamed = true
 		}
+		// A command on a part may have recorded a new file already. No write sets a modification time after the change time.
+		modTime := f.Local.ModTime.GetTime()
+		isRecordedFutureTime := f.Base != nil && modTime.After(time.Unix(0, f.Local.ChangeTime).Add(timestampResolution))
+		hasNewFile = hasNewFile || (modTime.After(time.Unix(0, d.lastChangeTime)) && !isRecordedFutureTime)
 		if f.Base == nil {
-			hasNewFile, hasDifferentFile = hasNewFile || f.Local.ModTime.GetTime().After(time.Unix(0, d.lastChangeTime)), true
+			hasDifferentFile = true
 			continue
 		}
 		hash := hashSizeAndTime(f.Local)

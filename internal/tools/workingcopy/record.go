@@ -212,6 +212,8 @@ func (r *Record) AttachBases(files ...*File) {
 		case f.Base == nil || !backups.hasParentOf(key):
 		case f.Local == nil:
 			r.updates[key] = f.invalidateBase()
+		case movedBackups.hasParentOf(key):
+			f.IsInBackup = hasChangedStat(f) // Two files can have one change time.
 		default:
 			f.IsInBackup = !hasRecordedChangeTime(f) && !isMoved(f)
 		}
@@ -283,7 +285,7 @@ func (r *Record) SetBase(f *File) { r.replaceBase(f, f.MakeBase()) }
 // SetFetchedBase is SetBase after a download of f.
 func (r *Record) SetFetchedBase(f *File) {
 	base := f.MakeBase()
-	base.IsFetched = true
+	base.IsFetched = base.IsFetched || f.Base == nil || f.Base.ETag != base.ETag
 	if f.Base != nil && f.Base.ETag != base.ETag {
 		base.ReplacedFiles = (base.ReplacedFiles + hashSizeAndTime(&f.Base.Local)).keepLast(maxReplacedFileCount)
 	}

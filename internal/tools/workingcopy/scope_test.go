@@ -303,3 +303,35 @@ func TestKnownBugRecordOfTheFirstFormatDeletesBelowARemovedMountPoint(t *testing
 	require.Equal(t, Delete, decideDeletionOfScene(record), "the bug no longer shows")
 	t.Skip("known bug: put -r --delete deletes sub/scene, because the record does not tell whether sub was a mount point")
 }
+
+func TestRewrittenFileInAStickyDirectoryMayBeAnUndo(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	saveBase(t, records, location, "file")
+	for mode, expected := range map[fs.FileMode]Action{0o775: Transfer, fs.ModeSticky | 0o775: Conflict} {
+		require.NoError(t, os.Chmod(location.Directory, mode))
+		f := makeSyncedFile("file", 2)
+		f.Stored.ETag = "uploaded"
+		f.Local.ModTime.Seconds++
+		loadRecord(t, records, location).AttachBases(f)
+		require.Equal(t, expected, Policy{}.DecideFile(f), mode)
+	}
+}
+
+func TestFileOfAMovedBackupCanHaveTheRecordedChangeTime(t *testing.T) {
+	records, location := t.TempDir(), Location{Directory: t.TempDir()}
+	directory, backup := location.Directory+"/sub", t.TempDir()
+	birthTime := statDirectory(backup).birthTime
+	if birthTime == 0 {
+		t.Skip("the filesystem has no birth times")
+	}
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	record, f := loadRecord(t, records, location), makeSyncedFile("sub/file", 1)
+	f.Local.ChangeTime = birthTime + 1
+	record.SetBase(f)
+	require.NoError(t, errors.Join(record.Save(), os.Remove(directory), os.Rename(backup, directory)))
+	f.Local.Inode++
+	f.Local.Size++
+	f.Local.ModTime.Seconds--
+	loadRecord(t, records, location).AttachBases(f)
+	require.Equal(t, Conflict, Policy{IsUpload: true}.DecideFile(f))
+}

@@ -38,6 +38,12 @@ func readOutdatedTime(directory string) (changeTime int64, isSupported bool) {
 	return changeTime, !errors.Is(err, errors.ErrUnsupported)
 }
 
+// isSticky reports whether only the owner of directory can set its attributes, although others may write to it.
+func isSticky(directory string) bool {
+	info, err := os.Stat(directory)
+	return err == nil && info.Mode()&fs.ModeSticky != 0
+}
+
 // MarkOutdatedBase replaces BeginUpload and BeginDownload if the record cannot be saved.
 func (r *Record) MarkOutdatedBase(f *File) {
 	if f.Base == nil {
@@ -131,7 +137,7 @@ func (r *Record) applyUnrecordedTransfers(f *File) {
 	} else if f.Base != nil {
 		outdatedTime = max(outdatedTime, readAccountMark(filepath.Dir(r.path), directory).earlierTime)
 		isMarked := outdatedTime != 0 && f.Base.Local.ChangeTime <= outdatedTime
-		cannotBeMarked := !isSupported && f.Base.Local.ModTime != f.Local.ModTime
+		cannotBeMarked := f.Base.Local.ModTime != f.Local.ModTime && (!isSupported || isSticky(directory))
 		f.Base.MayBeOutdated = f.Base.MayBeOutdated || isMarked || cannotBeMarked
 	}
 }
