@@ -20,4 +20,9 @@ On a link of 36 Mbit/s, four concurrent copies without retries took 151 to 207 s
 
 **Cost.** The response depends on the `User-Agent`. A proxy may drop the interim responses.
 
-**Limits.** A read timeout below 45 s, and that of any other client, still ends a longer copy or completion, which is then not applied. Python accepts 100 interim responses, or 75 minutes.
+**Shorter timeouts.** Every status line begins with `HTTP/1.1 `. The gateway now sends those 9 bytes one at a time, 4.5 s apart, so each client gets the same bytes as before.
+More frequent interim responses were not tried, because Python accepts only 100, which now last 75 minutes. With a read timeout of 6 s on 20 Mbit/s, boto3 and the AWS CLI failed after 7 s before.
+Now their copies succeeded after 60 and 106 s, and one that overlapped a save got its conflict (`TestSlowCopyRestartsAShortReadTimeoutAndKeepsItsStatus`). In both runs, a fifth copy got 503 on the congested link.
+
+**Open.** A timeout below 5 s, or on the whole header, still ends a longer copy or completion, which is then not applied. So does any other client's, 40 s later than before
+(`TestKnownBugLongCopyByAnUnknownClientBecomesSilent`). An interim response could fail such a client, or its proxy, where a copy without a timeout succeeds today.

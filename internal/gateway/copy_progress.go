@@ -22,6 +22,8 @@ const (
 	// interimInterval separates the "100 Continue" responses that restart the read timeout of botocore's CopyObject, which is 60 s.
 	// It is long, because Python accepts only 100 of them, and a proxy may take one for the final response.
 	interimInterval = 45 * time.Second
+	// prefixByteInterval spreads the 9 bytes that begin every status line over interimInterval, for clients with shorter read timeouts.
+	prefixByteInterval = interimInterval / 10
 )
 
 // keepAlive writes to the response of a long request, so that its client does not time out.
@@ -34,6 +36,8 @@ type keepAlive struct {
 	hasMovedData    bool
 	isStopped       bool
 	lastInterimTime time.Time
+	// prefixByteCount counts the prefix bytes that were due since lastInterimTime.
+	prefixByteCount int
 }
 
 // runWithKeepAlive runs action, which must not use r.response. Its downloads end if the caller loses access or closes the connection.
@@ -77,9 +81,13 @@ func (k *keepAlive) sendIfDue() {
 		}
 	case isBotocore:
 		if time.Since(k.lastInterimTime) > interimInterval {
-			k.lastInterimTime = time.Now()
+			k.lastInterimTime, k.prefixByteCount = time.Now(), 0
 			r.response.SendInterim()
 		}
+	}
+	if dueCount := int(time.Since(k.lastInterimTime) / prefixByteInterval); dueCount > k.prefixByteCount {
+		k.prefixByteCount = dueCount
+		r.response.SendPrefixByte()
 	}
 	k.timer.Reset(whitespaceInterval)
 }

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,4 +135,63 @@ func TestSlowCompletionByAnUnknownClientReportsItsErrorInTheStatus(t *testing.T)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusConflict, response.StatusCode)
+}
+
+// startSteppedCopy sends a copy that ends with a conflict once steps is closed. Each value in steps ages it by prefixByteInterval.
+func startSteppedCopy(t *testing.T, userAgent string) (connection net.Conn, steps chan struct{}) {
+	steps = make(chan struct{})
+	sdk := newClientOfHandler(t, func(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
+		r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now()}
+		assert.NoError(t, r.parseTarget(nil))
+		k := &keepAlive{request: r, lastInterimTime: r.startTime, timer: time.NewTimer(time.Hour)}
+		var age time.Duration
+		for range steps {
+			age += prefixByteInterval
+			k.lastInterimTime = time.Now().Add(-age - time.Millisecond)
+			if k.sendIfDue(); k.prefixByteCount == 0 {
+				age = 0
+			}
+		}
+		r.sendError(convertError(client.ErrConcurrentWrite))
+	})
+	connection, err := net.Dial("tcp", strings.TrimPrefix(*sdk.Options().BaseEndpoint, "http://"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second)))
+	_, err = fmt.Fprintf(connection, "PUT /film/copy HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nUser-Agent: %s\r\n\r\n", userAgent)
+	require.NoError(t, err)
+	return connection, steps
+}
+
+func requireReceivedText(t *testing.T, connection net.Conn, expected string) {
+	received := make([]byte, len(expected))
+	_, err := io.ReadFull(connection, received)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(received))
+}
+
+func TestSlowCopyRestartsAShortReadTimeoutAndKeepsItsStatus(t *testing.T) {
+	prefix := strings.Split("HTTP/1.1 ", "")
+	for userAgent, expectedTexts := range map[string][]string{"other": prefix, "Botocore/1": append(prefix, "100 Continue\r\n\r\n", "H")} {
+		connection, steps := startSteppedCopy(t, userAgent)
+		func() {
+			defer close(steps)
+			for _, expected := range expectedTexts {
+				steps <- struct{}{}
+				requireReceivedText(t, connection, expected)
+			}
+		}()
+		requireReceivedText(t, connection, "HTTP/1.1 409 Conflict\r\n"[len(expectedTexts)%(len(prefix)+1):])
+	}
+}
+
+func TestKnownBugLongCopyByAnUnknownClientBecomesSilent(t *testing.T) {
+	connection, steps := startSteppedCopy(t, "other")
+	for range 10 * time.Minute / prefixByteInterval {
+		steps <- struct{}{}
+	}
+	close(steps)
+	// No interim response has arrived in 10 minutes. If one has, the bug is fixed: update the README.
+	requireReceivedText(t, connection, "HTTP/1.1 409 Conflict\r\n")
+	t.Skip("known bug: after 41 s, a CopyObject sends nothing that would restart the read timeout of an unknown client")
 }

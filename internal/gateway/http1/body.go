@@ -38,7 +38,7 @@ func (b *body) sendContinue() error {
 		return nil
 	}
 	c.request.expectsContinue = false
-	return c.sendMessage(nil, []byte(continueResponse))
+	return c.response.sendHeader([]byte(continueResponse), nil)
 }
 
 func (b *body) Read(output []byte) (count int, err error) {

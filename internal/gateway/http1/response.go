@@ -10,7 +10,10 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+const (
+	statusLinePrefix = "HTTP/1.1 "
+	continueResponse = statusLinePrefix + "100 Continue\r\n\r\n"
+)
 
 var errBodyTooLong = errors.New("the response body exceeds its declared length")
 
@@ -25,6 +28,8 @@ type Response struct {
 	remaining    int64
 	isHeaderSent bool
 	isChunked    bool
+	// sentPrefixLength counts the bytes of the next status line that SendPrefixByte has sent.
+	sentPrefixLength int
 	// isLast is decided when the header is sent.
 	isLast bool
 	err    error
@@ -36,7 +41,7 @@ type Response struct {
 
 func (r *Response) reset() {
 	r.fields, r.status, r.remaining, r.isHeaderSent, r.err = r.fields[:0], http.StatusOK, 0, false, nil
-	r.isChunked = false
+	r.isChunked, r.sentPrefixLength = false, 0
 }
 
 // AddHeader adds a field, in the given case. It drops an invalid name, and replaces control characters in value with spaces.
@@ -70,8 +75,23 @@ func (r *Response) WriteChunkedHeader(status int) { r.status, r.isChunked = stat
 // SendInterim sends "100 Continue" at once. It must precede the first Write, and requires Request.AcceptsChunks.
 func (r *Response) SendInterim() {
 	if r.err == nil {
-		r.err = r.connection.sendMessage(nil, []byte(continueResponse))
+		r.err = r.sendHeader([]byte(continueResponse), nil)
 	}
+}
+
+// SendPrefixByte sends the next byte, if any remains, of the text with which every status line begins.
+// That restarts the peer's read timeout, and changes neither the bytes of the response nor its possible statuses.
+func (r *Response) SendPrefixByte() {
+	if r.err == nil && !r.isHeaderSent && r.sentPrefixLength < len(statusLinePrefix) {
+		r.err = r.connection.sendMessage(nil, []byte{statusLinePrefix[r.sentPrefixLength]})
+		r.sentPrefixLength++
+	}
+}
+
+// sendHeader sends the rest of an interim or final header, and data.
+func (r *Response) sendHeader(header, data []byte) error {
+	header, r.sentPrefixLength = header[r.sentPrefixLength:], 0
+	return r.connection.sendMessage(header, data)
 }
 
 // IsChunked reports whether WriteChunkedHeader was called.
@@ -115,14 +135,14 @@ func (r *Response) sendData(data []byte) error {
 	r.isHeaderSent = true
 	r.isLast = c.request.isLast || !c.body.isDiscardable() || c.server.isDraining.Load()
 	r.header = r.appendHeader(r.header[:0])
-	return c.sendMessage(r.header, data)
+	return r.sendHeader(r.header, data)
 }
 
 func (r *Response) appendHeader(output []byte) []byte {
 	if now := time.Now(); now.Unix() != r.dateSecond {
 		r.dateField, r.dateSecond = AppendDate(append(r.dateField[:0], "\r\nDate: "...), now), now.Unix()
 	}
-	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(r.status), 10)
+	output = strconv.AppendInt(append(output, statusLinePrefix...), int64(r.status), 10)
 	output = append(append(append(output, ' '), http.StatusText(r.status)...), r.dateField...)
 	if r.isChunked {
 		output = append(output, "\r\nTransfer-Encoding: chunked"...)
