@@ -19,5 +19,5 @@ stripe. UploadPartCopy sends status 200 and whitespace after 30 s, as S3 does. F
 **Test.** `TestExpiredWriteFailsOnlyIfTheSendBufferIsFull`, `TestShutdownWaitsForAnUploadThatAdvances`, `TestRefusedBodyIsDiscardedWhileItAdvances`,
 `TestSlowCopySendsItsOutcomeAfterAnEarlyHeader`, `TestSlowPartCopySendsAnEarlyHeader`.
 
-**Cost.** A gateway stops only after its last transfer, or 2 to 4 minutes after the last progress; the systemd unit allows an hour. An error after an early header has
+**Cost.** A gateway stops only after its last transfer, or 2 to 4 minutes after the last progress. An error after an early header has
 status 200.

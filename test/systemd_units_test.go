@@ -23,3 +23,19 @@ func TestSystemdUnitsHaveOwnUsersAndAlwaysRestart(t *testing.T) {
 		require.Subset(t, strings.Split(string(content), "\n"), expected, path)
 	}
 }
+
+// systemd never repeats a start whose requirement, assertion or condition has failed.
+func TestNodeUnitRepeatsItsStartUntilItsDiskIsMounted(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("../deploy/systemd/ostraka-node@.service")
+	require.NoError(t, err)
+	require.NotRegexp(t, `(?m)^(Requires|Requisite|BindsTo|Assert|Condition)`, string(content))
+	require.Contains(t, string(content), "\nExecStartPre=+mountpoint /mnt/%i\n")
+}
+
+func TestGatewayUnitEndsNoRunningTransfer(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile("../deploy/systemd/ostraka-gateway.service")
+	require.NoError(t, err)
+	require.Contains(t, string(content), "\nTimeoutStopSec=infinity\n")
+}
