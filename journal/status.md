@@ -32,7 +32,7 @@ version, or it is not, and equal digests show that all have it.
   nothing. So the second report also gives each target's version at the baseline, and the controller requires the highest.
 - The version recorded with a missing blob cannot show that the blob is newer than the target, because a damaged old fragment is recorded at the present
   version. So a member must be seen with no missing fragment in that allocation at all.
-- Hashes of active allocations are not compared. A divergence at one version shows once the allocation is idle.
+- Hashes of active allocations are compared only if all members report the same versions, without pending work.
 - A fixed wait of 1.5 s made one hung node break the one-second target. A round now waits 4 times as long as half of the nodes took, from 0.5 to 1.5 s.
 
 ## Measured

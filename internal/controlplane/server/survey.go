@@ -136,18 +136,25 @@ func (e *groupEvidence) mergeActiveVersions() api.Versions {
 	return highest
 }
 
-// isUniform reports whether the members that reported have one digest and no pending work.
+// isUniform reports whether the members that reported have no pending work, and one digest or the same active versions.
+// Writes in flight then explain no difference between their digests.
 func (e *groupEvidence) isUniform() bool {
+	hasOneDigest, hasEqualVersions := true, true
 	var first *api.GroupReport
 	for _, report := range e.members {
 		if first == nil {
 			first = report
 		}
-		if report != nil && (hasPendingWork(report) || !haveEqualHistories(report, first)) {
+		if report == nil {
+			continue
+		}
+		if hasPendingWork(report) {
 			return false
 		}
+		hasOneDigest = hasOneDigest && haveEqualHistories(report, first)
+		hasEqualVersions = hasEqualVersions && maps.Equal(report.Active, first.Active)
 	}
-	return true
+	return hasOneDigest || hasEqualVersions
 }
 
 func hasPendingWork(report *api.GroupReport) bool {
