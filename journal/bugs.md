@@ -9,6 +9,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An absent key stopped the node, and a different one stayed](bug-absent-and-different-keys.md)
 - [A backup replaced a symbolic link](bug-backup-replaced-link.md)
 - [A write that waited at its coordinator replaced later saves](bug-base-version-after-wait.md)
+- [A batch recreated a file whose deletion had no record](bug-batch-beyond-retained-log.md)
 - [A batch's conflict checks counted towards its limit](bug-batch-checks-exceed-limit.md)
 - [Operations that must not share a batch](bug-batch-packing.md)
 - [A batch that wrote a path twice missed its conflict](bug-batch-writes-path-twice.md)
@@ -29,10 +30,12 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A controller voted and answered with a damaged database or log](bug-damaged-controller-state.md)
 - [A damaged staged fragment counted as a holder](bug-damaged-holder.md)
 - [The dashboard showed stale or wrong states](bug-dashboard.md)
+- [A fence that an unheard group skipped was never applied](bug-deferred-fences.md)
 - [One full member could not store a deletion, so no node freed the files](bug-deletion-exceeds-full-member.md)
 - [`put -r` deleted or replaced what the user had not](bug-deletions-of-put.md)
 - [`dev up` failed after a node was removed](bug-dev-up-after-removal.md)
 - [Transfers changed permissions and times that nobody had changed](bug-directory-permissions.md)
+- [`discard-group` accepted a healthy group](bug-discard-of-healthy-group.md)
 - [A third controller diverged from, or crashed, two that had started on old images](bug-diverged-controller.md)
 - [An allocation with divergent histories could not be deleted](bug-divergent-allocation-undeletable.md)
 - [A download replaced a save that it had not seen](bug-download-overwrote-save.md)
@@ -69,6 +72,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A key without a grant could block buckets and discover them](bug-key-without-grant.md)
 - [Writes lost their conflict check during a wait](bug-late-base-versions.md)
 - [Client calls and commands began their conflict check late](bug-late-conflict-checks-of-clients.md)
+- [A node whose disk was mounted late stayed down](bug-late-mount.md)
 - [A backup that was restored after a recovery stopped a node](bug-later-backup-stops-node.md)
 - [Commands on links, and on names that changed their type](bug-links-and-type-changes.md)
 - [`get` replaced another local file than the named one](bug-local-target-of-get.md)
@@ -79,6 +83,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The migration of a record misjudged subdirectories](bug-migration-of-records.md)
 - [The gateway served requests as other ones](bug-misread-s3-requests.md)
 - [Members confirmed a new name before they had synced it](bug-name-confirmed-before-sync.md)
+- [After a clock step, a recovery gave a name to its deleted allocation](bug-names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](bug-names-with-several-types.md)
 - [Without a Base, the newer file won](bug-newer-file-won-without-record.md)
 - [Controllers trusted an old state after too few nodes](bug-old-state-trusted-early.md)
@@ -110,6 +115,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A node with a hung disk was never replaced, nor one during frequent elections](bug-replacement-never-begins.md)
 - [After a restart of the controllers, 7 down nodes blocked a large cluster](bug-restart-blocks-large-cluster.md)
 - [A restored subdirectory reverted stored changes](bug-restored-subdirectory.md)
+- [A write took the number of another write's base version](bug-reused-base-version.md)
 - [A process without a route to the leader missed revocations](bug-revocation-needs-leader.md)
 - [A revoked admin key could change a restored state](bug-revoked-admin-key-in-recovery.md)
 - [A revoked key finished its open S3 requests](bug-revoked-key-finishes-requests.md)
@@ -132,6 +138,8 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The status counted a gateway that refused connections](bug-starting-gateway-counted.md)
 - [The status misjudged whether saves work](bug-status-misjudges-saves.md)
 - [The status kept an old capacity, and a loss that no longer mattered](bug-status-of-space-and-losses.md)
+- [The status ignored different hashes of a recently written allocation](bug-status-skips-active-hashes.md)
+- [The status was unavailable because of probes that no save depends on](bug-status-trusts-indirect-probes.md)
 - [The status was unavailable while members reached only followers](bug-status-without-leader.md)
 - [Removed and superseded processes voted and acknowledged](bug-superseded-processes.md)
 - [Test clusters found their reserved ports in use](bug-test-port-collision.md)
@@ -142,7 +150,10 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A drain's copy escaped the throttle](bug-unthrottled-copy.md)
 - [Disks of release 0.1.0 were misjudged as witnesses](bug-upgrade-on-old-controllers.md)
 - [Uploads were listed by gateway, and a false source condition read as "not found"](bug-upload-order-and-source-condition.md)
+- [Users' requests failed beside a prune or a change of settings](bug-user-beside-admin-batch.md)
 - [Any key could exhaust a controller's memory](bug-user-requests-exhaust-controller.md)
 - [Empty disks and a pause of repair left a group with five voters](bug-vote-given-up-without-six-voters.md)
+- [An empty node that joined empty controllers never started again](bug-withdrawn-node-never-rejoins.md)
+- [Saves fail behind a large rename](bug-write-behind-large-rename.md)
 - [Writes failed beside a slow, isolated or full member](bug-writes-beside-impaired-members.md)
 - [Writes gave up while a quorum kept answering them](bug-writes-give-up-with-a-quorum.md)
