@@ -10,18 +10,21 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A member that stopped for a handover counts toward saves | [Fixed](bug-status-without-leader.md) | Ran the unit test |
 | The status is unavailable if four members cannot reach the leader | [Fixed](bug-status-without-leader.md) | Ran, with rejected and dropped packets. The leader does not step down |
 | Dead nodes without slots lower the fair load | Fixed | Ran `TestReplacedNodesDoNotLowerTheShareOfANewNode`: a new node got 1,105 allocations, where 1,286 are nine tenths of its share |
-| A disk that is mounted late leaves its node down | Stands: the operator starts it, as `node_down` says | Read. Making the mount unit want the node was undone: by `systemd-analyze`, in an independent test by a model, it also started nodes in rescue mode |
+| A disk that is mounted late leaves its node down | [Fixed](bug-late-mount.md) | Ran the unit under a user instance of systemd |
 | A node with a hung disk, or during frequent elections, is never replaced | [Fixed](bug-replacement-never-begins.md) | Ran the first on a frozen filesystem, and the unit test of the second |
 | A full filesystem shows as a node that is down, and saves time out | Already fixed | Ran with four full filesystems: `node_full` and `no_space`; one save got 500, and the next four 507 |
 | The status is healthy beside one failed link between idle nodes | Stands | Ran: 2 of 40 statuses. Saves do not use that link. Probing all pairs would take [30,000 handshakes](health-model.md#reachability) at 600 nodes |
 | It is healthy while a firewall blocks the S3 port | No fix possible | Ran. No process of the cluster has the users' path; the manual says so |
-| It is healthy beside damage that nothing has read, a blocked forwarding port, or a follower's blocked API port | Stands | Read. Only the scrub or a read can find the first. Clients work around the other two |
+| It is healthy beside damage that nothing has read | Stands, a known issue | Ran (`status_healthy_beside_unread_damage`). Only a read finds it, and a status cannot read 4 PB |
+| It is healthy beside blocked forwarding ports, or a follower's blocked API port | Stands; the status is true | Ran each with dropped packets: 10 of 10 saves succeeded |
 | It misses a running upload's incomplete stripe for 1.5 s | Stands, harmless | Read: nothing of that stripe is acknowledged, and its commit confirms 7 holders |
-| It compares no hashes of an allocation that is being written | Not tried | Read: a member with another history cannot append the next batch, and so shows as lagging |
+| It compares no hashes of an allocation that is being written | [Fixed](bug-status-skips-active-hashes.md) | Ran the unit test |
 | For a node that can dial nobody, the findings name its targets | Stands | Ran. Each names both nodes, and the health is `degraded` |
 | A lost earlier version keeps the status degraded | [Already fixed](bug-status-of-space-and-losses.md) | Ran its script |
 | `domain_overloaded` stays with very uneven domains | Stands; the finding is true | Ran the planner with domains of 5, 4, 1, 1, 1 and 1 nodes: 4 of 24 groups kept 4 members in one, because it bounds a node's load. The finding asks for more nodes |
-| A released member reports `unknown_group`; a node without contact during a recovery counts as unheard | Not tried | Read: the first now needs a group that the controllers or its members lack, and the second a node that is down |
+| A released member reports `unknown_group` | Not reproduced | Ran one drain: none of 232 statuses in 35 s |
+| A node without contact during a recovery counts as unheard | Stands; the finding is true | Read: it needs a node that is down, and whose records the controllers lack |
+| The browser test omits a case of the [dashboard's bugs](bug-dashboard.md) | All ten are covered | Only the banner of a killed controller had no assertion. Full disks are an injected finding there, and a closed port has no case of its own |
 | A slow lookup of a key hides a conflict | [Already fixed](bug-late-base-versions.md) | Ran its script |
 | XML attributes escape the limit on tags | Already fixed | Ran the new `TestAttributesCountTowardTheLimitOnTags` |
 | After silent drops of connections, a GET takes 16 s to fail | Not reproduced | Ran with all of a gateway's connections to the nodes dropped. No GET took over 4.1 s, but GETs failed for 5 s for a small file, and for 22 s for one of 4 MiB, which a [later fix](bug-silent-connections.md) shortened |
@@ -32,7 +35,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then no fix possible | Ran `TestS3/modified-since-the-future`. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
 | A copied range's ETag is not its MD5 | Stands, documented | Ran. The MD5 would need a read of every copied part |
 | Without `--domain`, a virtual-host request reaches another bucket | [Already fixed](bug-misread-s3-requests.md) | Ran its script |
-| A restart of a gateway fails long transfers | [Already fixed](bug-s3-transfer-timeouts.md) | Ran its script. The systemd unit still ends the wait after an hour, or one slow client could block a reboot |
+| A restart of a gateway fails long transfers | [Already fixed](bug-s3-transfer-timeouts.md) | Ran its script. The systemd unit [no longer limits](contradictions.md) the wait |
 | Many downloads exhaust a gateway's memory | [Fixed further](bug-stalled-downloads.md) | Ran: the script failed with nodes down |
 | The manual says that a stalled upload is never aborted, and that the gateway closes it after a minute | Both hold, for different things | Read. Nodes keep the data while the uploading process runs. The gateway ends one silent request, which holds buffers; the stored parts of its upload stay |
 | The status is briefly unavailable during a rolling restart | Not reproduced | Ran 126 restarts of controllers, nodes and one of two gateways: none of 1,452 statuses |

@@ -265,6 +265,7 @@ test("with nine nodes down, reads fail and the last member is not called current
 test("the health is withdrawn when the controller stops answering", async () => {
   killProcesses("controller-0");
   await waitForText("#health", "unknown");
+  await waitForText("#overview-error", `controller at ${new URL(manifest.dashboard).host}`);
   await saveScreenshot("unknown");
 });
 
