@@ -44,6 +44,7 @@ func (c *Client) SetHistoryAccess(ctx context.Context, keyID string, isAllowed b
 }
 
 // RevokeKey permanently disables a key. It needs an admin key.
+// docs/operations.md has the exceptions after a recovery of the controllers.
 func (c *Client) RevokeKey(ctx context.Context, keyID string) error {
 	return engine.TranslateError(c.getControl().RevokeKey(ctx, keyID))
 }

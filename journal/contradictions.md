@@ -18,7 +18,7 @@ A model that listed the manual's promises found 16 pairs of statements that disa
 | X9 | After an error of `Complete`, the upload exists | The comment was wrong, and now excepts an unknown outcome |
 | X10 | Exit codes 1 and 3 mean not applied | Both pages now say that the code describes the failed write. The table has 501, 507 and the further unknown outcomes |
 | X11 | No save or open waits for a controller | Narrowed: a first use and a change of members do |
-| X12 | A full disk refuses new data | [Fixed in the product](bug-full-nodes.md), also if another program fills it. Deletions beside members without space for metadata are a known issue with a test |
+| X12 | A full disk refuses new data | [Fixed in the product](bug-exhausted-resources.md), also if another program fills it. Deletions beside members without space for metadata are a known issue with a test |
 | X13 | Each limit gives `ErrInvalid` | limits.md was wrong, and now names `ErrQuotaExceeded` |
 | X14 | Pruning is 3 h late, or takes seconds | The formula now gives 3 h, and cli.md says that pruning may wait |
 | X15 | The `.log` files are the data | operations.md was wrong, and now names all files under `store` |
