@@ -88,6 +88,7 @@ These are later than the entries below, and prevail where they differ.
 |---|---|---|
 | [simulation](simulation.md) | The simulator runs the production code | Current |
 | [router-simulation](router-simulation.md) | Routers, duels and cascades in the simulator | Current |
+| [contradictions](contradictions.md) | What became of 16 contradictions in the manual | Current |
 | [fault-tests](fault-tests.md) | Fault tests on real processes | Current |
 | [fault-test-procedures](fault-test-procedures.md) | The fault test covers operator procedures and the status | Current |
 | [local-cluster](local-cluster.md) | The local cluster has no supervisor | Current |
