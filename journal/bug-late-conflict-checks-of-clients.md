@@ -14,6 +14,6 @@ Found by an independent test of the clients, of S3 and of guards, by a model (`c
 
 **The connection.** A later independent test, by a model, paused the leading controller: those commands and `put` then destroyed a save that began while they connected (`cli_command_misses_conflict_while_connecting`).
 They now note their start before they connect, and [backdate](bug-late-base-versions.md) their base version to it, which costs two or three rounds after 25 ms (`TestCommandsChangeOnlyTheirEntries/connection`).
-`put -r` needs none, because its writes have conditions unless they are forced.
+The first fix omitted `put` of a link (`cli_put_of_link_misses_conflict_while_connecting`, found by a model's test of it). `put -r` needs none, because its writes have conditions unless they are forced.
 
 **Limits.** A batch may still delete any file, so its put is refused early only if it exceeds the whole quota.

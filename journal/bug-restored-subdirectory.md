@@ -28,7 +28,7 @@ That attempt also took an unrelated parent for a part of the copy (`cli_extracte
 **Cost.** A subdirectory that is deliberately replaced by older files, or by a copy with fewer, needs `--force`.
 
 **A future modification time** of one unchanged file made a copy count as new output, so `--delete` removed the files that it lacked (`cli_future_timestamp_hides_restored_backup`, found by an independent test by a model).
-A file that is no newer than its Base now never counts as new (`/backup-future`).
+A file with the recorded time now never counts as new. A further such test showed that one which a download has replaced must count as earlier (`cli_backup_with_replaced_future_file_reverts_stored_changes`). `/backup-future` has both.
 
 ## Backups that are renamed back
 

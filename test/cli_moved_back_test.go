@@ -112,12 +112,14 @@ func checkRenamedTakeIsAnEdit(p *copyPair) {
 }
 
 func checkFutureTimeDoesNotHideBackup(p *copyPair) {
-	p.setTime(p.first, "sub/c", time.Now().Add(time.Hour))
-	p.put(0, p.first)
-	backup := p.copySubdirectory(p.TempDir() + "/backup")
-	p.fetchStoredChanges("stored", "sub/new")
-	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", backup, p.first+"/sub").Run()))
-	p.requireLastingConflict()
+	for _, name := range []string{"sub/new", "sub/c"} {
+		p.setTime(p.first, "sub/c", time.Now().Add(time.Hour))
+		p.put(0, p.first, "--force", "--delete")
+		backup := p.copySubdirectory(p.TempDir() + "/backup")
+		p.fetchStoredChanges("stored", name)
+		require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", backup, p.first+"/sub").Run()))
+		p.requireLastingConflict()
+	}
 }
 
 func checkRenderStoredInPartsIsAnEdit(p *copyPair) {

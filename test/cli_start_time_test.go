@@ -19,12 +19,19 @@ func checkSaveDuringConnectionIsKept(p *copyPair) {
 	require.NoError(p, err)
 	putFile(p.T, p.allocation, "tree/rm", nil)
 	putFile(p.T, p.allocation, "tree/restore", nil)
+	putFile(p.T, p.allocation, "tree/link.rclonelink", []byte("a"))
+	require.NoError(p, os.Symlink("b", p.first+"/link"))
 	commands, pipes := map[string]*exec.Cmd{}, map[string]*os.File{}
 	for name, arguments := range map[string][]string{
 		"rm": nil, "mv": {p.remote + "/a"}, "cp": {p.remote + "/b"}, "restore": {p.makeRestoreFlag()}, "put": {p.first + "/a"},
+		"link": {p.first + "/link"},
 	} {
 		pipePath := p.TempDir() + "/client.toml"
-		commands[name] = p.cluster.NewCommand(append(append([]string{name}, arguments...), p.remote+"/"+name, "--config", pipePath)...)
+		arguments = append(append([]string{name}, arguments...), p.remote+"/"+name, "--config", pipePath)
+		if name == "link" {
+			arguments[0], name = "put", "link.rclonelink"
+		}
+		commands[name] = p.cluster.NewCommand(arguments...)
 		require.NoError(p, errors.Join(syscall.Mkfifo(pipePath, 0o600), commands[name].Start()))
 		pipes[name], err = os.OpenFile(pipePath, os.O_WRONLY, 0) // It waits for the command.
 		require.NoError(p, err)

@@ -84,7 +84,7 @@ func (u *treeUpload) putPath(command *cobra.Command, local, path string, isRecur
 	case fileType == fs.ModeSymlink && options.Condition.IfVersion != 0:
 		return newUsageError("--if-version does not apply to %s, which is a symbolic link on one side", local)
 	case fileType == fs.ModeSymlink && !isRecursive:
-		u.policy.Force = !u.ifAbsent
+		u.policy.Force, u.allocation = !u.ifAbsent, u.allocation.WithStartTime(u.startedAt)
 		u.selectEntry(local, filePath)
 	case fileType == fs.ModeSymlink:
 		u.selectEntry(local, filePath)

@@ -47,6 +47,11 @@ func (l HashList) keepLast(count int) HashList { return l[max(0, len(l)-count*ha
 // hashSizeAndTime is equal for a file and a copy that has kept its modification time.
 func hashSizeAndTime(local *Local) HashList { return hashText(fmt.Sprint(local.Size, local.ModTime)) }
 
+// hasReplacedContent reports whether f is a copy of a file that a download has replaced.
+func hasReplacedContent(f *File) bool {
+	return f.Local.ModTime != f.Base.Local.ModTime && f.Base.ReplacedFiles.findHash(hashSizeAndTime(f.Local)) >= 0
+}
+
 // listParents returns the directories between the file f and its scope, innermost first. Its caller holds r.mutex.
 func (r *Record) listParents(f *File) (parents []*scope) {
 	if f.Type.IsDir() {
@@ -129,18 +134,17 @@ func (d *movedDirectory) isBackup(recorded changeTimeSet) bool {
 			hasDifferentFile = true
 			continue
 		}
-		hash := hashSizeAndTime(f.Local)
 		hasRecordedName = true
 		hasNewFile = hasNewFile || hasNewContent(f)
 		hasEarlierFile = hasEarlierFile || hasEarlierContent(f)
-		hasReplacedFile = hasReplacedFile || (f.Local.ModTime != f.Base.Local.ModTime && f.Base.ReplacedFiles.findHash(hash) >= 0)
-		hasDifferentFile = hasDifferentFile || hash != hashSizeAndTime(&f.Base.Local)
+		hasReplacedFile = hasReplacedFile || hasReplacedContent(f)
+		hasDifferentFile = hasDifferentFile || hashSizeAndTime(f.Local) != hashSizeAndTime(&f.Base.Local)
 	}
 	// A rename within the working copy is an edit, unless it returns a copy of this directory from before a download.
 	if isRenamed {
 		return hasReplacedFile || (d.hasMissedDownload && !hasDifferentFile)
 	}
-	return hasReplacedFile || hasEarlierFile || (hasRecordedName && !hasNewFile)
+	return hasEarlierFile || (hasRecordedName && !hasNewFile)
 }
 
 // findMovedBackups returns the backups that were renamed to the path of their directory. Its caller holds r.mutex.
