@@ -68,3 +68,5 @@ So were the fixes of 37 tests there of the status, drains, removals and placemen
 - `TestOnlyFragmentsOfLostEarlierVersionsLeaveTheClusterHealthy`
 - `TestOnlyANearlyFullNodeGetsANotice`
 - The test of canceled rounds, which is now part of `TestCanceledSurveyIsAnError`
+
+The two new tests of removals in `test/` also failed without their fixes.
