@@ -78,18 +78,14 @@ func (h *handler) completeMultipartUpload(r *request) error {
 		return err
 	})
 	// A condition is evaluated before the upload is looked up, so a retry that races the first request can fail either way.
-	for mayBeRetry := errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed); mayBeRetry; {
-		mayBeRetry = false
-		switch info, statError := r.allocation.Stat(r.ctx, r.key); {
-		case statError == nil && slices.Contains(strings.Fields(info.Attributes[completionAttribute]), attributes[completionAttribute]):
-			// The first request may have ended before enough members held the file.
-			etag, attributes = info.ETag, info.Attributes
-			err = (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, info.Version)
-			// The file of an equal completion lists this request too.
-			mayBeRetry = errors.Is(err, engine.ErrFileReplaced)
-		case statError != nil && !errors.Is(statError, client.ErrNotFound):
-			err = statError
-		}
+	if errors.Is(err, client.ErrUploadNotFound) || errors.Is(err, client.ErrConditionFailed) {
+		var info client.FileInfo
+		info, err = confirmEarlierCompletion(attributes[completionAttribute], err,
+			func() (client.FileInfo, error) { return r.allocation.Stat(r.ctx, r.key) },
+			func(version uint64) error {
+				return (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, version)
+			})
+		etag, attributes = info.ETag, info.Attributes
 	}
 	if err != nil {
 		return err
@@ -100,6 +96,25 @@ func (h *handler) completeMultipartUpload(r *request) error {
 	findStoredChecksum(attributes).addValueAndType(document)
 	r.sendDocument(http.StatusOK, document)
 	return nil
+}
+
+// confirmEarlierCompletion returns the confirmed file if it lists digest. Otherwise commitError stands, unless an earlier file listed it.
+func confirmEarlierCompletion(
+	digest string, commitError error, statFile func() (client.FileInfo, error), confirmFile func(version uint64) error,
+) (client.FileInfo, error) {
+	for lastError := commitError; ; {
+		info, err := statFile()
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return client.FileInfo{}, err
+		}
+		if err != nil || !slices.Contains(strings.Fields(info.Attributes[completionAttribute]), digest) {
+			return client.FileInfo{}, lastError
+		}
+		// The first request may have ended before enough members held the file. The file of an equal completion lists digest too.
+		if lastError = confirmFile(info.Version); !errors.Is(lastError, engine.ErrFileReplaced) {
+			return info, lastError
+		}
+	}
 }
 
 func (r *request) formatLocation() string {
