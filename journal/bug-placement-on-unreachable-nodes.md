@@ -14,8 +14,9 @@ Found by an independent test of the status, by a model ([its report](independent
 (`TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked`).
 
 **Limit.** Without a gateway, nothing probes a node until it has a slot. The status then reports it.
+The spread over failure domains still ranks first, because a worse one risks data. So a domain that is down, full or unreachable as a whole gets its share
+(`TestKnownBugSpreadOutranksAWriteQuorum`).
 
-**Whole domains.** The spread over failure domains ranked first, so a domain that was down, full or unreachable got its share, and a new allocation could refuse saves.
-A new group now exchanges such members until it has a write quorum (`TestWriteQuorumOutranksASpreadThatProtectsNoData`). That can give a domain a fourth member until a rebalancing.
-It keeps the spread if only that survives the loss of a domain. With one usable domain of three, 7 usable members and at most 4 in a domain exclude each other,
-and a refused save is better than a lost one (`TestKnownBugSpreadOutranksAWriteQuorum`).
+**Failed attempt.** A new group exchanged such members until it had a write quorum, with up to 4 members in a domain. In one run of an independent test by a model,
+with 2 of 4 domains down, that group got every new allocation, and still had its fourth member there 75 s after the outage. By reading, it was then too large for any move.
+A later outage of one domain would have stopped its saves, so the change was undone. With one usable domain of three, no fix exists: 7 usable members and at most 4 in a domain exclude each other.

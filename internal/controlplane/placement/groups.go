@@ -10,19 +10,16 @@ import (
 // peerLimit is six disjoint sets of peers. It leaves room below 60 for nodes that join later.
 const peerLimit = 6 * (cluster.MemberCount - 1)
 
-// maxDownCount members leave a write quorum.
-const maxDownCount = cluster.MemberCount - cluster.WriteQuorum
-
 // formGroup returns the members of a new group for the least loaded node that can still have one.
 func (p *Planner) formGroup() (members, bool) {
 	if len(p.groups) == 0 {
-		return p.replaceDownMembers(p.selectMembers(nil, p.nodes, compareGroupLoads)), true
+		return p.selectMembers(nil, p.nodes, compareGroupLoads), true
 	}
 	for len(p.seeds) > 0 {
 		shuffle(p.random, p.seeds)
 		seed := slices.MinFunc(p.seeds, func(a, b *node) int { return compareGroupLoads(a, b, nil) })
 		if groupMembers, isFormed := p.formGroupWith(seed); isFormed {
-			return p.replaceDownMembers(groupMembers), true
+			return groupMembers, true
 		}
 		p.seeds = slices.DeleteFunc(p.seeds, func(n *node) bool { return n == seed })
 	}
@@ -31,45 +28,12 @@ func (p *Planner) formGroup() (members, bool) {
 
 // formWritableGroup exceeds the limits on groups and peers if no group has a write quorum, and a new one would.
 func (p *Planner) formWritableGroup() (members, bool) {
+	const maxDownCount = cluster.MemberCount - cluster.WriteQuorum
 	if p.minDownCount <= maxDownCount || len(p.nodes) < cluster.MemberCount {
 		return members{}, false
 	}
-	selected := p.replaceDownMembers(p.selectMembers(nil, p.nodes, comparePeerCounts))
+	selected := p.selectMembers(nil, p.nodes, comparePeerCounts)
 	return selected, selected.countDown() <= maxDownCount
-}
-
-// replaceDownMembers worsens the spread over failure domains as far as a write quorum needs. It returns original if there is
-// no such quorum, or if only original would survive the loss of any one domain.
-func (p *Planner) replaceDownMembers(original members) members {
-	m := original
-	compareNodes := func(a, b *node) int {
-		return cmp.Or(cmp.Compare(m.countInDomainOf(a), m.countInDomainOf(b)), comparePeerCounts(a, b, m[:]))
-	}
-	for m.countDown() > maxDownCount {
-		spares := slices.DeleteFunc(slices.Clone(p.nodes), func(n *node) bool { return !n.isAvailable() || slices.Contains(m[:], n) })
-		if len(spares) == 0 {
-			return original
-		}
-		replaced := slices.MaxFunc(slices.DeleteFunc(slices.Clone(m[:]), (*node).isAvailable), compareNodes)
-		m[slices.Index(m[:], replaced)] = slices.MinFunc(spares, compareNodes)
-	}
-	if original.survivesDomainLoss() && !m.survivesDomainLoss() {
-		return original
-	}
-	return m
-}
-
-func (m *members) countInDomainOf(n *node) (count int) {
-	for _, member := range m {
-		if member.domainIndex == n.domainIndex {
-			count++
-		}
-	}
-	return count
-}
-
-func (m *members) survivesDomainLoss() bool {
-	return !slices.ContainsFunc(m[:], func(n *node) bool { return cluster.MemberCount-m.countInDomainOf(n) < cluster.DataCount })
 }
 
 func (p *Planner) formGroupWith(seed *node) (members, bool) {
