@@ -21,7 +21,7 @@ read it before the next may write it. A deletion before each write forces the me
 **Open.** A colliding save still goes unseen by a write of under 25 ms, during the commit itself, and by a rename or restore of a prefix (`TestKnownBugEqualMD5HidesConflictFromMembers`).
 
 **A later attempt.** A deletion before each put was built. The members then report the collision, but overlapping saves of equal bytes conflict too (`TestConflictCheckCoversWholeWrite/equal-md5` fails), which breaks a promise in plain use.
-A comparison and a repetition after each conflict would restore that. But every put would still count twice towards the limit of changes, be logged as a deletion, and trigger [the refusal of long batches](bug-batch-beyond-retained-log.md). It was not kept.
+A comparison and a repetition after each conflict would restore that. But every put would still count twice towards the limit of changes, and be logged as a deletion. It was not kept.
 
 Format 2 has no other means. Its members compare only the size, the ETag and the attributes. The ETag must be the MD5, and a digest as an attribute would be visible to clients of the released version, and absent from their files.
 A condition needs the path's version from before the write, and so a read before every put. A change of a prefix can name no file at all.

@@ -21,5 +21,5 @@ Any other write that is older than 100 ms searches the records between its base 
 **Cost.** Two more changes in each completion without a condition. One scan of the open uploads for each check of a prune that may remove a tombstone. One more read for each put, copy or rename that is older than 100 ms.
 Processes of the previous release show the markers in their listings and logs, and do not test for them.
 
-**Open.** A batch has no record that could be marked, so it is [now refused](bug-batch-beyond-retained-log.md) where the evidence is pruned.
+**Open.** A batch has no record that could be marked, and [refusing it](bug-batch-beyond-retained-log.md) where the evidence is pruned caused false conflicts.
 Full members accept no marker, so the prune then proceeds without one.

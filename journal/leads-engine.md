@@ -12,7 +12,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | A write that leaves a hung home starts its conflict check again | [Already fixed](bug-late-base-versions.md) | Ran `core_bypassed_write_misses_conflict` |
 | A write that waits for the controllers replaces a later save | Already fixed; [two gaps](bug-late-base-versions.md) fixed now | Ran both `*_during_name_lookup` scripts |
 | The number of a base version is reused after a rollback | [Fixed](bug-reused-base-version.md) unless at most 7 members answer the slow write, and the recovery sees no holder | Ran `TestKnownBugBaseVersionOfUnseenBatchHidesConflict` |
-| A write outlasts the retention of a deletion | Fixed for [uploads](bug-pruned-deletions.md) and [batches](bug-batch-beyond-retained-log.md). Open for a put of a new file | Ran `TestKnownBugPutOfNewFileMissesPrunedWriteAndDeletion` |
+| A write outlasts the retention of a deletion | Fixed for [uploads](bug-pruned-deletions.md). Open for batches and puts, whose [fix was undone](bug-batch-beyond-retained-log.md) | Ran `TestKnownBugBatchMissesDeletionBeyondRetainedLog` |
 | A prefix restore confirms no file that is overwritten meanwhile | [Already fixed](bug-unconfirmed-repetitions.md) | Ran 12,000 schedules |
 | The delayed first attempt of a copy applies after a rename | [Fixed now](staging.md) | Ran `TestEarlierAttemptOfACopyWithoutConditionNeedsItsOwnConfirmation` |
 | Unread damage counts as a holder | [Fixed](bug-damaged-holder.md) where only 7 members hold the content; otherwise open | Read `TestKnownBugBulkConfirmationCountsUnreadDamage` |

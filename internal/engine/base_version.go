@@ -21,8 +21,6 @@ type BaseVersion struct {
 	// startedAt is when the write began, and existingPath its only path, if that had a file. Only readBaseVersion sets them.
 	startedAt    time.Time
 	existingPath string
-	// absentPath is the only path, if that had no file.
-	absentPath string
 	// pendingRead is nil unless version is an estimate, which may be too low. See commitToEstimate.
 	pendingRead *BaseTracker
 	// prunedStartTime, unless 0, is startedAt by the members' clocks. Its batch is pruned, so version may be too high.
@@ -59,8 +57,6 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	base.startedAt = startedAt
 	if result.Answer.File != nil {
 		base.existingPath = path
-	} else {
-		base.absentPath = path
 	}
 	if path == "" {
 		result.Answer = nil

@@ -33,7 +33,8 @@ with start_cluster(nodes=21) as cluster:
     cluster.run_cli("status", "--wait-healthy", "--timeout", "40s")
     print(cluster.run_cli("status").stdout.decode())
     up_count = get_status(cluster).get("nodes_up")
-    exit_codes = {"list": cluster.run_cli("allocation", "list").returncode, "create": cluster.run_cli("allocation", "create", "new").returncode}
+    exit_codes = {"list": cluster.run_cli("allocation", "list").returncode}
+    exit_codes["create"] = cluster.run_cli("allocation", "create", "new").returncode
     for index in range(4):
         exit_codes[f"put film-{index}"] = cluster.run_cli("put", "-", f"film-{index}/second", stdin=b"content").returncode
     if up_count != 21:
