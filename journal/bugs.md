@@ -9,7 +9,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [An absent key stopped the node, and a different one stayed](bug-absent-and-different-keys.md)
 - [A backup replaced a symbolic link](bug-backup-replaced-link.md)
 - [A write that waited at its coordinator replaced later saves](bug-base-version-after-wait.md)
-- [A batch recreated a file whose deletion had no record](bug-batch-beyond-retained-log.md)
+- [A batch recreates a file whose deletion has no record](bug-batch-beyond-retained-log.md)
 - [A batch's conflict checks counted towards its limit](bug-batch-checks-exceed-limit.md)
 - [Operations that must not share a batch](bug-batch-packing.md)
 - [A batch that wrote a path twice missed its conflict](bug-batch-writes-path-twice.md)
@@ -110,6 +110,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Refused saves, relayed batches and foreign stores used a node's last space](bug-refused-saves-use-space.md)
 - [`nodes remove` refused four nodes that died during a save](bug-removal-with-undecided-save.md)
 - [`nodes remove` revoked running nodes without a drain](bug-removal-without-drain.md)
+- [A repeated completion failed beside equal uploads](bug-repeated-completion-loses-digest.md)
 - [After a failed start of etcd, a controller could not stop](bug-repeated-etcd-start.md)
 - [A write key could replace committed fragments](bug-replaced-fragments.md)
 - [A node with a hung disk was never replaced, nor one during frequent elections](bug-replacement-never-begins.md)
