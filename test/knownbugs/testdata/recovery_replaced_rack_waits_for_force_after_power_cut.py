@@ -7,6 +7,7 @@ Steps:
 
 Expected: within 45 s, all 21 nodes are up, and allocations can be listed and created.
 """
+
 import time
 
 from lib.harness import IS_CONTROL, check_promise, start_cluster
