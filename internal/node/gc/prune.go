@@ -74,19 +74,20 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head, horizon uint64, done func(error)) {
 	change := history.Change{Kind: history.ChangePrune, Version: horizon, WorkLimit: pruneWorkLimit}
 	c.submitChanges(allocation, head, []history.Change{change}, func(version uint64, err error) {
-		c.mutex.Lock()
-		if err == nil {
-			t.progressUptime, t.lastError = c.getUptime(), nil
+		if err != nil {
+			// The members refuse a prune together with an undecided change of the retention, and each attempt postpones their own recovery.
+			c.repairer.ResolveTail(allocation, func(error) { done(err) })
+			return
 		}
-		switch {
-		case err != nil:
-		case t.state.Head.Version < version:
+		c.mutex.Lock()
+		t.progressUptime, t.lastError = c.getUptime(), nil
+		if t.state.Head.Version < version {
 			t.awaitedVersion = version
-		default:
+		} else {
 			c.prunes.Add(allocation, 0)
 		}
 		c.mutex.Unlock()
-		done(err)
+		done(nil)
 	})
 }
 

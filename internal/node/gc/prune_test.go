@@ -39,6 +39,27 @@ func TestPruneWithOutdatedRetentionIsRefused(t *testing.T) {
 	f.requireFragmentCount(30*time.Minute, 1)
 }
 
+func TestRefusedPruneDecidesTheAbandonedChangeOfTheRetention(t *testing.T) {
+	f := newFixture(t, time.Minute)
+	f.overwriteFile("a", 2)
+	f.Clock.Advance(time.Second)
+	// The pruner waits for this member's reply, while the other nine accept a change whose writer crashes.
+	f.Nodes[10].Pause()
+	require.True(t, f.Clock.AdvanceUntil(2*time.Minute, func() bool { return f.RequestCounts[wire.KindCheckPrune] > 0 }))
+	f.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
+		if !from.IsNode() && request.GetKind() == wire.KindAccept {
+			from.Kill()
+		}
+		return false
+	}
+	change := history.Change{Kind: history.ChangeSettings, Settings: history.SettingsUpdate{Retention: new(time.Second)}}
+	f.client.Coordinator.Submit(f.client.MakeChange(change), func(history.Result, error) {})
+	f.Clock.Advance(200 * time.Millisecond)
+	require.EqualValues(t, 1, f.Inspect(1, f.client.Allocation).TentativeBatches)
+	f.Nodes[10].Resume()
+	f.requireFragmentCount(time.Minute, 1)
+}
+
 func TestRefusedPruneDoesNotDelayWritesOfItsBatch(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	f.overwriteFile("a", 2)
