@@ -34,6 +34,9 @@ type scrubState struct {
 	// period is the result of getScrubPeriod when the pass began.
 	period int64
 	cursor scrubCursor
+	// start has its own key. recheck is not stored, and is nil until the scan of the allocation has ended.
+	start   scrubStart
+	recheck *scrubRecheck
 }
 
 // Code implements codec.Value.
@@ -79,6 +82,10 @@ func (r *Repairer) loadScrubState() {
 	if value := r.Store.Get(scrubKey); value == nil || codec.Decode(value, &r.scrubber.state) != nil {
 		r.scrubber.state = scrubState{period: r.getScrubPeriod()}
 	}
+	state := &r.scrubber.state
+	if codec.Decode(r.Store.Get(scrubStartKey), &state.start) != nil || state.start.allocation != state.cursor.allocation {
+		state.start = scrubStart{}
+	}
 }
 
 // storeInitialScrubState keeps a later start from taking its own period for scrubbed.
@@ -99,7 +106,7 @@ func (r *Repairer) updateScrubState(state scrubState, mustSave bool) {
 	s, now := &r.scrubber, r.Environment.Clock.GetElapsed()
 	if mustSave || now-s.savedAt >= scrubSaveInterval {
 		s.savedAt = now
-		r.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}})
+		r.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}, {Key: scrubStartKey, Value: codec.Encode(&state.start)}})
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -135,3 +135,34 @@ func TestScrubReadsPastTheCache(t *testing.T) {
 	require.EqualValues(t, 1, runScrub(t, c, 1, 1).DamagedCount)
 	client.RequireFragments(0, client.GetBlob("file"), []byte("content"))
 }
+
+func TestScrubCoversFileThatIsRenamedBehindItsCursor(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			const fileCount = 1000
+			c, client := startCluster(t)
+			c.RepairOptions.FixedShare = 0.001
+			c.RestartNodes(1)
+			c.Clock.Advance(2 * time.Second)
+			for index := range fileCount {
+				client.Put(fmt.Sprint("b", index), "content")
+			}
+			client.Put("c", "content")
+			blob := client.GetBlob("c")
+			c.Clock.Advance(time.Second)
+			require.True(t, c.Nodes[1].Store.CorruptFragment(replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: blob.ID})))
+			getRepairer(c, 1).SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+			require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return getRepairer(c, 1).GetScrubStatus().CheckedCount > 0 }))
+			client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeRename, Source: "c", Path: "a"}))
+			client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 2 * fileCount}))
+			c.Clock.Advance(100 * time.Millisecond)
+			require.Less(t, getRepairer(c, 1).GetScrubStatus().CheckedCount, uint64(fileCount))
+			if restarts {
+				c.RestartNodes(1)
+			}
+			require.True(t, c.Clock.AdvanceUntil(time.Hour, func() bool { return !getRepairer(c, 1).GetScrubStatus().IsRunning }))
+			require.Equal(t, repair.ScrubStatus{Serial: 1, CheckedCount: fileCount + 1, DamagedCount: 1}, getRepairer(c, 1).GetScrubStatus())
+			client.RequireFragments(0, blob, []byte("content"))
+		})
+	}
+}

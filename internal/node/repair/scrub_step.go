@@ -66,39 +66,45 @@ func (s *scrubStep) scrubAllocation() bool {
 	}
 	s.slot, s.cost = slot, s.cost+messageCost
 	if s.cursor.key == nil {
+		s.recordStart()
 		s.repairer.checkCompleteness(s.cursor.allocation)
 		s.repairer.contentComparisons.add(s.cursor.allocation, 0)
 	}
+	return (s.recheck != nil || s.scanReferences()) && s.recheckNewReferences()
+}
+
+// scanReferences reports whether the cursor has passed the last reference.
+func (s *scrubStep) scanReferences() bool {
 	for reference := range history.ScanReferences(s.view, s.cursor.allocation, s.cursor.key) {
 		if !bytes.Equal(reference.Key, s.cursor.key) {
 			s.cursor.key, s.cursor.extent, s.cursor.stripe = bytes.Clone(reference.Key), 0, 0
 		}
 		s.cost += readCost / 4
-		if s.cost >= burstCost || !s.scrubExtents(reference.Extents) {
+		if s.cost >= burstCost || !s.scrubExtents(&s.cursor, reference.Extents) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *scrubStep) scrubExtents(extents []history.Extent) bool {
-	for cursor := &s.cursor; int(cursor.extent) < len(extents); cursor.extent, cursor.stripe = cursor.extent+1, 0 {
+func (s *scrubStep) scrubExtents(cursor *scrubCursor, extents []history.Extent) bool {
+	for ; int(cursor.extent) < len(extents); cursor.extent, cursor.stripe = cursor.extent+1, 0 {
 		extent := &extents[cursor.extent]
 		cursor.stripe = max(cursor.stripe, erasure.CountStripes(extent.Offset+1)-1)
 		for blob := extent.Blob; cursor.stripe < erasure.CountStripes(extent.Offset+extent.Length); cursor.stripe++ {
 			if s.cost >= burstCost {
 				return false
 			}
-			s.scrubFragment(blob)
+			s.scrubFragment(cursor, blob)
 		}
 	}
 	return true
 }
 
 // scrubFragment also finds a fragment that is absent although no record says so.
-func (s *scrubStep) scrubFragment(blob history.Blob) {
+func (s *scrubStep) scrubFragment(cursor *scrubCursor, blob history.Blob) {
 	r, allocation := s.repairer, s.cursor.allocation
-	address := wire.FragmentAddress{Blob: blob.ID, Stripe: s.cursor.stripe, Slot: s.slot}
+	address := wire.FragmentAddress{Blob: blob.ID, Stripe: cursor.stripe, Slot: s.slot}
 	fragment, err := replica.ReadFragment(kv.GetDirectView(r.Store), allocation, address)
 	s.cost += readCost + time.Duration(len(fragment))*byteCost
 	if errors.Is(err, kv.ErrFragmentAbsent) && replica.IsBlobMissing(r.Store, allocation, blob.ID) {
@@ -109,7 +115,10 @@ func (s *scrubStep) scrubFragment(blob history.Blob) {
 		return
 	}
 	s.CheckedCount++
-	if err != nil && r.requestReplacement(allocation, s.cursor.key, blob, address) {
+	if err != nil && r.requestReplacement(allocation, cursor.key, blob, address) {
 		s.DamagedCount++
+	} else if errors.Is(err, kv.ErrFragmentDamaged) && !history.HasReference(r.Store, cursor.key, blob) {
+		// The blob may have another name by now.
+		r.reportDamage(allocation, address)
 	}
 }

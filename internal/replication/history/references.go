@@ -25,6 +25,8 @@ type Reference struct {
 	// Key is valid for one step of the iteration.
 	Key     []byte
 	Extents []Extent
+	// Version is that of the write.
+	Version uint64
 }
 
 // GetPath returns the path of the file, or that of the upload.
@@ -53,7 +55,8 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 				lower = start
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
-				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: decodeFile(value).Extents}) {
+				file := decodeFile(value)
+				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: file.Extents, Version: file.Version}) {
 					return
 				}
 			}
