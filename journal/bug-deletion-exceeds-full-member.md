@@ -37,4 +37,4 @@ Two cases are open. Draining or enlarging the node ends both.
 
 - A save to one of the deleted paths stops the prune again (`node_saving_deleted_path_blocks_prune_past_full_member`). The member lacks that current file, so this is the case above.
 - If the deleted keys and the metadata of later files do not fit, the passed member keeps its pruned fragments, while the others free theirs (`TestKnownBugPassedMemberKeepsPrunedFragments`).
-  It would have to delete fragments before it has stored and checked the snapshot. That was not tried, because a truncated snapshot would then destroy data.
+  It would have to delete fragments before it has stored and checked the snapshot. A truncated snapshot could then destroy data; [a patch](bug-bulk-deletion-fills-filesystem.md) guards against that, but is not in the product.

@@ -18,3 +18,6 @@ Each `CheckPrune` selects at most half of the metadata budget, and the prune tha
 
 **Limit.** If a member's fragments of the blocking files exceed that budget, the allocation's pruning waits, and nothing is destroyed.
 Enlarging or draining the node helps. [A later fix](bug-deletion-exceeds-full-member.md) covers deletions that it cannot store.
+
+**Check of that later rule.** The simulator's `TestPrunesPastFullMembers` ran 1,600 schedules while [a patch](bug-bulk-deletion-fills-filesystem.md) was being developed, and a prune passed a full member in 782. None broke a safety check.
+One found [an unrelated hang](bug-prune-behind-undecided-retention.md). The protocol's model has no pruning, and no other model was written.
