@@ -24,5 +24,8 @@ On a link of 36 Mbit/s, four concurrent copies without retries took 151 to 207 s
 More frequent interim responses were not tried, because Python accepts only 100, which now last 75 minutes. With a read timeout of 6 s on 20 Mbit/s, boto3 and the AWS CLI failed after 7 s before.
 Now their copies succeeded after 60 and 106 s, and one that overlapped a save got its conflict (`TestSlowCopyRestartsAShortReadTimeoutAndKeepsItsStatus`). In both runs, a fifth copy got 503 on the congested link.
 
-**Open.** A timeout below 5 s, or on the whole header, still ends a longer copy or completion, which is then not applied. So does any other client's, 40 s later than before
+**Open.** A timeout below 5 s, or on the whole header, still ends a longer copy or completion, whose outcome is then unknown. So does any other client's, 40 s later than before
 (`TestKnownBugLongCopyByAnUnknownClientBecomesSilent`). An interim response could fail such a client, or its proxy, where a copy without a timeout succeeds today.
+
+An independent test by a model found that the early bytes do not help behind nginx, HAProxy or Caddy: boto3 timed out in 6 of 6 runs, and one such copy was applied.
+pyarrow also timed out in 7 of 8 copies on its congested link, even without a proxy; that had no control.

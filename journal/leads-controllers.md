@@ -43,6 +43,7 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | New clients wait for 6 nodes after a start of the controllers | No fix possible: fewer cannot show that the state is current, nor serve a read | Ran `TestKnownBugNewClientsNeedControllersAndSixNodes` |
 | Without a quorum of controllers, no process or client starts | Open: a node's disk needs a verdict, and a client a map. Stored maps and verdicts by peers would be new features | Ran the same test, for clients |
 | A node whose certificate a backup lacks exits in the recovery | [Fixed now](bug-later-backup-stops-node.md) | Ran |
+| An emptied node that joined empty controllers exits with "was removed from the cluster", perhaps because its withdrawn ID is a removed node's | Seen once, in a cluster that was mixed with the format 2 release | Not repeated |
 | An empty node that joins empty controllers first exits, and its directory must be emptied again | [Fixed now](bug-withdrawn-node-never-rejoins.md) | Ran |
 | Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | By design: both wait for the operator, and destroy nothing | Read |
 | After a move of all peer addresses, a snapshot brings the old ones back | Not reproduced: all three rejoined after a move, both followers fell 400 writes behind and caught up, and they then wrote without the leader | Ran once, in one process |

@@ -15,15 +15,15 @@ import subprocess
 import time
 from pathlib import Path
 
-from lib.harness import IS_CONTROL, check_promise, start_cluster
+from lib.harness import IS_CONTROL, Cluster, check_promise, start_cluster
 from lib.processes import enter_mount_namespace, kill_processes
 
 
-def get_parameter(name, default):
+def get_parameter(name: str, default: int) -> int:
     return int(os.environ.get(name, default))
 
 
-def put_files(cluster, prefix, file_count, file_bytes):
+def put_files(cluster: Cluster, prefix: str, file_count: int, file_bytes: int) -> None:
     directory = cluster.directory.parent / prefix
     for _ in range(file_count):
         name = os.urandom(get_parameter("NAME_BYTES", 400) // 2).hex()
@@ -35,7 +35,7 @@ def put_files(cluster, prefix, file_count, file_bytes):
         shutil.rmtree(directory)
 
 
-def get_members(cluster):
+def get_members(cluster: Cluster) -> list[dict]:
     return json.loads(cluster.run_cli("allocation", "inspect", "film", "--json").stdout or "{}").get("members", [])
 
 
