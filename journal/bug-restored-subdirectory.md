@@ -63,3 +63,9 @@ The job must succeed, because `put -r` stores a local change of a file whose sto
 | `client_work_in_restored_backup_destroys_stored_changes` | Fetches the same. Deletes the directory, runs `cp -a` of the backup, and edits the file that differs | Fetches another worker's output. Deletes the directory, runs `cp -a` of the template from which it made its first run, and renders over that file |
 
 Without birth times, any copy also gives the inputs of saves by rename.
+
+**Found in the last tests, with no fix tried yet.** The format 2 release has each of them too.
+
+- `client_fetched_file_hides_renamed_backup`: a downloaded file counts as the directory's new output. The exception for a job that is stored in parts brought this case back.
+- `client_tar_backup_with_future_time_reverts_stored_changes`: the hash of a replaced file covers nanoseconds, which tar truncates.
+- `client_backup_with_edited_future_file_reverts_stored_changes`: the rule for future times knows only the files that a download replaced.

@@ -3,9 +3,11 @@ package memstore
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
@@ -57,14 +59,15 @@ type syncWaiter struct {
 type Store struct {
 	memoryReader // its mutex guards every field
 
-	mode       SyncMode
-	written    kv.Position
-	synced     kv.Position
-	unsynced   []unsyncedWrite
-	waiters    []syncWaiter
-	spaceLevel kv.SpaceLevel
-	onWrite    func()
-	readError  error
+	mode            SyncMode
+	written         kv.Position
+	synced          kv.Position
+	unsynced        []unsyncedWrite
+	waiters         []syncWaiter
+	spaceLevel      kv.SpaceLevel
+	exhaustedBudget atomic.Int64
+	onWrite         func()
+	readError       error
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -347,10 +350,13 @@ func (i *memoryIterator) Close()        {}
 // exhaustedMetadataBudget is GetMetadataBudget at kv.SpaceExhausted.
 const exhaustedMetadataBudget = 16 << 10
 
+// SetExhaustedBudget replaces exhaustedMetadataBudget with a positive byteCount.
+func (s *Store) SetExhaustedBudget(byteCount int64) { s.exhaustedBudget.Store(byteCount) }
+
 // GetMetadataBudget implements kv.Store.
 func (s *Store) GetMetadataBudget() int64 {
 	if s.GetSpaceLevel() == kv.SpaceExhausted {
-		return exhaustedMetadataBudget
+		return cmp.Or(s.exhaustedBudget.Load(), exhaustedMetadataBudget)
 	}
 	return math.MaxInt64
 }
