@@ -15,6 +15,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A batch that wrote a path twice missed its conflict](bug-batch-writes-path-twice.md)
 - [Bucket calls trusted the cache of names, or discarded it](bug-bucket-name-cache.md)
 - [Bulk deletions in one bucket made others fail](bug-bulk-delete-overload.md)
+- [A full member cannot delete many keys](bug-bulk-deletion-fills-filesystem.md)
 - [After a restart of the controllers, running nodes counted as down](bug-catalogs-delay-heartbeats.md)
 - [A removal or revocation was acknowledged before any node had synced it](bug-changes-acknowledged-before-witnesses.md)
 - [rclone skipped changed files that the CLI had stored](bug-cli-files-without-md5.md)
@@ -96,6 +97,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [New allocations and rebuilds stayed on full nodes while others were empty](bug-placement-on-full-nodes.md)
 - [New allocations and replacements got unreachable nodes](bug-placement-on-unreachable-nodes.md)
 - [The status was unavailable if round trips took 100 ms](bug-probe-timeout-on-long-paths.md)
+- [A prune was repeated without end behind an undecided change of the retention](bug-prune-behind-undecided-retention.md)
 - [A prune passed full members, and two losses then destroyed every version of a file](bug-prune-past-full-members.md)
 - [Uploads and batches missed a pruned deletion](bug-pruned-deletions.md)
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)
@@ -128,6 +130,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Three defects of the salvage](bug-salvage.md)
 - [The scrub and `repair status` reported too little](bug-scrub-and-repair-status.md)
 - [The scrub passed damaged fragments whose pages were cached](bug-scrub-reads-page-cache.md)
+- [The scrub skipped a file that was renamed behind its cursor](bug-scrub-skips-renamed-file.md)
 - [Secrets reached logs](bug-secrets-in-logs.md)
 - [Downloads failed for 22 s after connections were silently dropped](bug-silent-connections.md)
 - [Commands on one file or link ignored the working copy](bug-single-entry-commands.md)
