@@ -48,7 +48,8 @@ type GroupReport struct {
 	// Digest combines the allocation ID and committed head of every replica with
 	// a committed version above 0. Members with equal histories have equal digests.
 	Digest uint64 `json:"digest,omitempty"`
-	// TailDigest, unless it is 0, combines the heads of the replicas with a tail, of which the member has every fragment.
+	// TailDigest combines the last tentative write of each replica. It is 0 unless the member votes on every
+	// allocation, and has synced every fragment of its tails. It holds whatever Unverified and Lagging are.
 	TailDigest uint64 `json:"tail_digest,omitempty"`
 	// Allocations counts the replicas in Digest.
 	Allocations int `json:"allocations,omitempty"`

@@ -21,15 +21,14 @@ func (c *controller) surveyTails(ctx context.Context, view *topology, groups []*
 	return c.reports.collectReports(ctx, requests)
 }
 
-// hasEqualTails reports whether DataCount members have one history, tails included, with every fragment.
+// hasEqualTails reports whether DataCount voting members have one history, tails included, with every fragment.
 // So few members cannot decide a tail. But one of them has stored each acknowledged write, so all of them have.
 func (e *groupEvidence) hasEqualTails() bool {
 	type digests struct{ committed, tail uint64 }
 	counts := map[digests]int{}
 	for slot := range (cluster.AllSlots &^ e.findIncompleteStaging()).All() {
 		report := e.members[slot]
-		if report == nil || report.Unverified || report.IsVolatile || report.Epoch != e.group.Epoch ||
-			report.Lagging+report.MissingFragments > 0 || report.TailDigest == 0 {
+		if report == nil || report.TailDigest == 0 || report.IsVolatile || report.Epoch != e.group.Epoch || report.MissingFragments > 0 {
 			continue
 		}
 		key := digests{report.Digest, report.TailDigest}

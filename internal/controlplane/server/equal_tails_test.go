@@ -15,8 +15,7 @@ func TestEqualTailsNeedSixMembersWithOneHistoryAndAllFragments(t *testing.T) {
 		"other tail":     func(r *api.GroupReport) { r.TailDigest = 2 },
 		"other history":  func(r *api.GroupReport) { r.Digest = 2 },
 		"missing":        func(r *api.GroupReport) { r.MissingFragments = 1 },
-		"lagging":        func(r *api.GroupReport) { r.Lagging = 1 },
-		"unverified":     func(r *api.GroupReport) { r.Unverified = true },
+		"no digest":      func(r *api.GroupReport) { r.TailDigest = 0 },
 		"volatile":       func(r *api.GroupReport) { r.IsVolatile = true },
 		"other epoch":    func(r *api.GroupReport) { r.Epoch = 2 },
 		"running upload": func(r *api.GroupReport) { r.IncompleteStaging.Add(5) },
@@ -32,4 +31,15 @@ func TestEqualTailsNeedSixMembersWithOneHistoryAndAllFragments(t *testing.T) {
 		modify(evidence.members[9])
 		require.Equal(t, name == "equal", evidence.hasEqualTails(), name)
 	}
+}
+
+func TestEqualTailsHoldDuringComparisonsAndCatchUps(t *testing.T) {
+	step, evidence := newStep()
+	for _, report := range evidence.members {
+		report.Tentative, report.TailDigest, report.Lagging, report.Unverified = 1, 1, 1, true
+	}
+	for slot := range cluster.Slot(4) {
+		step.stopMember(slot, false)
+	}
+	require.True(t, evidence.hasEqualTails())
 }

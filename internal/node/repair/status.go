@@ -49,6 +49,8 @@ type Baseline struct {
 	isUnverified                 bool
 	entries                      []inventoryEntry
 	admissionCount, catchUpCount int
+	// mayLackReplicas means that the node may not vote on some allocation, or that a replica is unchecked, truncated or being installed.
+	mayLackReplicas bool
 	// active maps the serial of each recently changed or unsettled replica to its last version, tail included.
 	active map[uint64]uint64
 }
@@ -58,8 +60,9 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	var baselines []*Baseline
 	for _, group := range r.Catalog.GetGroups() {
 		if isSelected(group.ID) {
+			isStarted := r.isStarted(group)
 			baselines = append(baselines, &Baseline{
-				Group: group.ID, epoch: group.Epoch, isUnverified: !r.isStarted(group), active: map[uint64]uint64{},
+				Group: group.ID, epoch: group.Epoch, isUnverified: !isStarted, mayLackReplicas: !isStarted, active: map[uint64]uint64{},
 			})
 		}
 	}
@@ -71,7 +74,11 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	for allocation := range r.findLaggingAllocations() {
 		catchUps[allocation.Group]++
 	}
+	checks, repairs := r.completenessChecks.countTasksByGroup(getGroup), r.truncationRepairs.countTasksByGroup(getGroup)
+	installations := r.installations.countTasksByGroup(getGroup)
 	for _, baseline := range baselines {
+		id := baseline.Group
+		baseline.mayLackReplicas = baseline.mayLackReplicas || listings[id]+admissions[id]+checks[id]+repairs[id]+installations[id] > 0
 		baseline.isUnverified = baseline.isUnverified || comparisons[baseline.Group]+listings[baseline.Group] > 0
 		baseline.admissionCount, baseline.catchUpCount = admissions[baseline.Group], catchUps[baseline.Group]
 		r.copyInventory(baseline)

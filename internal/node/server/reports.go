@@ -52,6 +52,9 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		isDurable := s.disk.tryFlush() == nil
 		for i := range report.Groups {
 			report.Groups[i].Unverified = report.Groups[i].Unverified || !isReady || !isDurable
+			if !isReady || !isDurable {
+				report.Groups[i].TailDigest = 0
+			}
 			report.Groups[i].IsVolatile = filesErr != nil
 			report.Groups[i].Expiring, report.Groups[i].ExpiringFragments = s.node.GetRepairer().FindExpiring(report.Groups[i].Group)
 			report.Groups[i].IncompleteStaging = s.node.FindIncompleteStaging(report.Groups[i].Group)
