@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -134,12 +135,20 @@ func (m *member) requireFile(replies replyChannel, content string) *wire.ReadRep
 	return reply
 }
 
+// isReadOfRequest reports whether the calling goroutine waits for the disk on behalf of a request.
+// It excludes the store's background jobs, and the opening of a table, which Pebble shares between requests.
+func isReadOfRequest() bool {
+	stack := string(debug.Stack())
+	return strings.Contains(stack, "node.(*Node).") && !strings.Contains(stack, "cockroachdb/pebble")
+}
+
 func TestStatsAndSavesCompleteWhileDiskReadsAreHeld(t *testing.T) {
 	var heldSuffix atomic.Value
 	heldSuffix.Store("none")
 	held, released := make(chan struct{}, 1), make(chan struct{})
 	options := storage.Options{FS: colddisk.New(vfs.NewMem(), func(path string) {
-		if suffix := heldSuffix.Load().(string); strings.HasSuffix(path, suffix) && heldSuffix.CompareAndSwap(suffix, "none") {
+		suffix := heldSuffix.Load().(string)
+		if strings.HasSuffix(path, suffix) && isReadOfRequest() && heldSuffix.CompareAndSwap(suffix, "none") {
 			held <- struct{}{}
 			<-released
 		}

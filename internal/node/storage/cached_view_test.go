@@ -23,6 +23,8 @@ func makeColdKey(index int) []byte { return fmt.Appendf(nil, "%c%08d", kv.SpaceO
 // writeColdTables overwrites and deletes keys in three tables of many blocks, and reopens the store with empty caches.
 func writeColdTables(t *testing.T, filesystem vfs.FS, path string) (*Store, kvtest.Model) {
 	options, model, generator := newTestOptions(filesystem, manualLimits), kvtest.Model{}, kvtest.NewGenerator(1)
+	// A background job would read the tables concurrently, or replace them with cached ones.
+	options.disablesIndexJobs = true
 	store, err := Open(path, options)
 	require.NoError(t, err)
 	writeFragments(store, model, 1, 1000)

@@ -39,6 +39,8 @@ type Options struct {
 	Logger *slog.Logger
 
 	limits limits
+	// disablesIndexJobs stops Pebble's background statistics and compactions, for tests that control each read of a table.
+	disablesIndexJobs bool
 }
 
 // limits holds the sizes and delays that tests reduce.
