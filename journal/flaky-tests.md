@@ -58,3 +58,11 @@ A write needs only seven members, and the test had paused the repair that copies
 The test now sends such writes, and requires under the pause that the straggler lacks no fragment. It waits for full health after the resumption.
 A second model confirmed it with two mutants, and showed that a missed change of the retention would block the prune in the same way. The writes now cover that wait too.
 By its reading, the fixture test also expected ten converged members under a pause, so that test now resumes repair before its new writes.
+
+## A write to nodes that listened, but had not registered
+
+`TestCopyCommitsOnlyConfirmedContent` failed in 9 of 18 runs of its package, all at a load average of several hundred. It restarted three nodes, killed two others, and wrote at once.
+`dev start` returns when a node listens, which precedes its registration. A client that has seen the node refuse connections gives it only 1 s to finish a handshake.
+The test now waits for `/readyz` (`WaitReady`). So do five tests of package `test` with the same sequence, which were found by reading. No assertion has changed.
+
+One of those runs also failed `TestConflictCheckCoversWholeWrite/delayed-put` with the product's own timeout of 4.4 s. Two instrumented suites then shared 2 cores with other work. That test is unchanged.

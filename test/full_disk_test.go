@@ -61,6 +61,7 @@ func checkFullDisk(t *testing.T, environment []string, afterDeletes func(*cluste
 
 	c.Kill(nodes...)
 	c.Start(nodes...)
+	c.WaitReady(nodes...)
 	for _, path := range largePaths {
 		requireFiles(t, c, "full", map[string][]byte{path: makeContent(path, stagedSize)})
 	}

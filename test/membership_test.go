@@ -187,6 +187,7 @@ func TestFlapAndMassOutageMoveNothing(t *testing.T) {
 	time.Sleep(replaceAfter)
 	require.Zero(t, countLogMatches(t, c, "controller-0", "slot="))
 	c.Start(members[:5]...)
+	c.WaitReady(members[:5]...)
 	contents.requireReadable(t, c)
 }
 

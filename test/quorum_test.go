@@ -115,6 +115,7 @@ func TestAcknowledgedWriteSurvivesExchangeOfThreeNodes(t *testing.T) {
 			writeFirst(t, c, allocation)
 			c.Kill(members[:3]...)
 			c.Start(members[7:]...)
+			c.WaitReady(members[7:]...)
 
 			files := map[string][]byte{"first": content}
 			putThroughEach(t, newFrontends(t, c, "film"), "new", files)

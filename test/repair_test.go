@@ -135,6 +135,7 @@ func TestRepairSkipsReleasedDataAndKeepsProgressAcrossRestart(t *testing.T) {
 	// An open client could still deliver the fragments to a member that returns.
 	require.NoError(t, writer.Close())
 	c.Start(straggler, members[1])
+	c.WaitReady(straggler, members[1])
 
 	// These writes need the straggler for their quorum, so it copies the history and rebuilds nothing.
 	c.Kill(sources...)

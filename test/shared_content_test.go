@@ -104,6 +104,7 @@ func TestCopiesAndCompletionsNeedAWriteQuorumOfHolders(t *testing.T) {
 		s.commit = s.write(target, makeContent(target, s.size))
 	}
 	c.Start("node-0", "node-1", "node-2")
+	c.WaitReady("node-0", "node-1", "node-2")
 
 	c.Kill("node-3")
 	for target, s := range accepted {
