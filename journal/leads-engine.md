@@ -33,7 +33,7 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | Several reads of under 0.6 s and a refused write exceed 5 s together | [Fixed now](bug-partitioned-gateways.md) for up to 1.5 s of them. Beyond that, the limit counts from the last progress | Ran `TestConsecutiveShortReadsCountUpToALimit` |
 | Requests fail during a change of members without the controllers | [Fixed now](bug-partitioned-gateways.md) while enough members are unchanged. A member that is stopped for a handover still needs them | Ran the script of the address change |
 | A copy or a completion needs 7 members at its origin | Open. The origin confirms the content, and the released protocol cannot ask a home to. Another gateway serves it | Ran `TestKnownBugCopyNeedsSevenMembersAtItsOrigin` |
-| A repeated completion has an unknown outcome if its file was replaced | Open, while fewer than 7 members have all content. The answer is not wrong. A confirmation after the commit would end it, but the simulator's durability check would have to be loosened for that | Ran `TestKnownBugRepeatedCompletionOfReplacedFileHasUnknownOutcome` |
+| A repeated completion has an unknown outcome if its file was replaced | [Fixed now](bug-repeated-completion-of-replaced-file.md), unless that version is pruned | Ran `TestRepeatedCompletionOfReplacedFileSucceeds` |
 | With 4 members lost, a path with an undecided write is unreadable | No fix possible. The 6 members have the same state whether the others have acknowledged the write, or will help to roll it back, so either answer can be wrong. A page that reports the allocation's version depends on every path | Ran `TestKnownBugUndecidedWriteBlocksReadsWithSixMembers` |
 | An unreadable tentative fragment blocks a recovery with three joining members | Kept on purpose: counting it as lost rolls back an acknowledged write | Ran `TestReadErrorsDoNotRollBackAnAcknowledgedWrite` |
 | A forwarded write waits on a silent connection while probes succeed | Already fixed | Ran `TestLateAttemptOnASilentConnectionEndsWithinFiveSeconds` |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
@@ -24,6 +25,7 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	require.NoError(t, err)
 	lost := f.PutFile("lost", clienttest.MakeContent("lost", clienttest.StagedSize))
 	f.Cluster.Start("node-0", "node-1", "node-2")
+	f.Cluster.WaitReady("node-0", "node-1", "node-2")
 	f.Cluster.Kill("node-3", "node-4")
 	f.PutFile("source", []byte("source"))
 	target := f.PutFile("target", []byte("target"))
@@ -50,6 +52,20 @@ func TestCopyCommitsOnlyConfirmedContent(t *testing.T) {
 	_, err = begun.PutBytes(t.Context(), "source", content, client.PutOptions{})
 	require.NoError(t, err)
 	f.RequireFile("source", content)
+}
+
+func TestConfirmFileReadsReplacedVersionFromHistory(t *testing.T) {
+	t.Parallel()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	confirmVersion := func(version uint64) error { return f.GetHandle().BeginCall().ConfirmFile(t.Context(), "file", version) }
+	replaced := f.PutFile("file", clienttest.MakeContent("replaced", clienttest.StagedSize))
+	current := f.PutFile("file", []byte("current"))
+	require.NoError(t, confirmVersion(replaced.Version))
+
+	f.PutFile("other", nil)
+	pruneHistory(t, f)
+	require.NoError(t, confirmVersion(current.Version))
+	require.ErrorIs(t, confirmVersion(replaced.Version), engine.ErrFileReplaced)
 }
 
 // Each lost ballot and each failed home costs these writes a new confirmation.

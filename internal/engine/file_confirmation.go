@@ -13,7 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// ErrFileReplaced is the error of ConfirmFile for a path that no longer has the version.
+// ErrFileReplaced is the error of ConfirmFile for a version that is replaced, and that the caller cannot read in the history.
 var ErrFileReplaced = fmt.Errorf("%w: an earlier request stored the file, but it was replaced or deleted", ErrOutcomeUnknown)
 
 // ConfirmFile brings the file that an earlier request stored at path with version to a write quorum, so that a repetition
@@ -28,14 +28,11 @@ func (c Call) ConfirmFile(ctx context.Context, path string, version uint64) erro
 }
 
 func (c Call) confirmExtents(ctx context.Context, path string, version uint64) error {
-	result, err := c.Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: path}})
+	result, err := c.readFileVersion(ctx, path, version)
 	if err != nil {
 		return err
 	}
 	file := result.Answer.File
-	if file == nil || file.Version != version {
-		return ErrFileReplaced
-	}
 	now := c.engine.env.Clock.GetElapsed()
 	request := coordinator.ConfirmationRequest{
 		Allocation: result.Base.allocation, Shared: file.Extents, Timeout: max(c.deadline.GetTime(now)-now, deadline.Timeout/8),
@@ -46,4 +43,16 @@ func (c Call) confirmExtents(ctx context.Context, path string, version uint64) e
 	})
 	cancel()
 	return err
+}
+
+// readFileVersion reads the history only for a replaced file, because the version of a current one may precede the horizon.
+func (c Call) readFileVersion(ctx context.Context, path string, version uint64) (ReadResult, error) {
+	for _, atVersion := range []bool{false, true} {
+		query := history.Query{Kind: history.QueryFile, Path: path, AtVersion: atVersion, Version: version}
+		result, err := c.Read(ctx, api.AccessWrite, coordinator.ReadOptions{Query: query})
+		if err != nil || (result.Answer.File != nil && result.Answer.File.Version == version) {
+			return result, err
+		}
+	}
+	return ReadResult{}, ErrFileReplaced
 }

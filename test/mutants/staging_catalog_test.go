@@ -46,6 +46,6 @@ var _ = registerMutants([]mutant{
 			{stagedCommitFile, " && w.hasNewSource:", " && false:"},
 		}},
 	{"repeated-completion-confirms-any-file", "internal/engine/staging.TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile", []edit{
-		{sharedContentFile, " || answer.File.ETag != history.GetMultipartETag(change.Parts)", ""},
+		{sharedContentFile, " && answer.File.ETag == history.GetMultipartETag(change.Parts)", ""},
 	}},
 })

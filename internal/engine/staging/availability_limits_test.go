@@ -39,7 +39,7 @@ func TestKnownBugCopyNeedsSevenMembersAtItsOrigin(t *testing.T) {
 }
 
 // The first attempt loses its ballot. Another writer completes that batch, and replaces the file.
-func TestKnownBugRepeatedCompletionOfReplacedFileHasUnknownOutcome(t *testing.T) {
+func TestRepeatedCompletionOfReplacedFileSucceeds(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	origin := c.NewClient(c.CreateAllocation())
 	other, upload := c.NewClient(origin.Allocation), origin.Environment.IDs.NewBlobID()
@@ -68,6 +68,5 @@ func TestKnownBugRepeatedCompletionOfReplacedFileHasUnknownOutcome(t *testing.T)
 	parts := []history.CompletedPart{{Number: 1, ETag: part.Content.ETag}}
 	err := commitAtGateway(t, c, origin, history.Change{Kind: history.ChangeCompleteUpload, Path: "file", Upload: upload, Parts: parts})
 	require.Equal(t, "replacement", other.Get("file"))
-	require.ErrorIs(t, err, wire.ErrOutcomeUnknown, "if the completion succeeds, the bug is fixed")
-	t.Skip("known bug: a repeated completion has an unknown outcome if its file was replaced while the allocation needs repair")
+	require.NoError(t, err)
 }

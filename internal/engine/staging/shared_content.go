@@ -139,14 +139,58 @@ func comparePartNumber(part history.CompletedPart, number uint32) int {
 }
 
 // resolveCompletedFile applies to an upload that is gone. An earlier attempt may have completed it, and this one would
-// return its result. If the path has another file by now, that content cannot be found, so no further attempt is made.
+// return its result. If the path has another file by now, the log has the version of the completed one.
 func (c *confirmation) resolveCompletedFile(change *history.Change) {
 	c.addLookup(history.Query{Kind: history.QueryFile, Path: change.Path}, func(answer *history.Answer) {
-		if answer.Status != history.StatusOK || answer.File.ETag != history.GetMultipartETag(change.Parts) {
+		if hasCompletedFile(answer, change) {
+			c.addFile(answer)
+		} else {
+			c.searchCompletion(change, c.write.decided.Version+1, answer.Version)
+		}
+	})
+}
+
+func hasCompletedFile(answer *history.Answer, change *history.Change) bool {
+	return answer.Status == history.StatusOK && answer.File.ETag == history.GetMultipartETag(change.Parts)
+}
+
+// searchCompletion adds the file that a batch from firstVersion to lastVersion has made of the upload of change.
+// Without that file, no further attempt is made.
+func (c *confirmation) searchCompletion(change *history.Change, firstVersion, lastVersion uint64) {
+	if firstVersion > lastVersion {
+		c.endConfirmation(0, StatusError(history.StatusNoSuchUpload))
+		return
+	}
+	c.addLookup(history.Query{Kind: history.QueryLog, AtVersion: true, Version: firstVersion}, func(page *history.Answer) {
+		index := slices.IndexFunc(page.Log, func(entry history.LogEntry) bool { return hasCompletion(&entry, change) })
+		switch {
+		case index >= 0:
+			c.addLookup(makePastQuery(change.Path, page.Log[index].Batch.Version), func(answer *history.Answer) {
+				if !hasCompletedFile(answer, change) {
+					c.endConfirmation(0, StatusError(history.StatusNoSuchUpload))
+				}
+				c.addFile(answer)
+			})
+		case page.Truncated:
+			c.searchCompletion(change, page.Log[len(page.Log)-1].Batch.Version+1, lastVersion)
+		default:
 			c.endConfirmation(0, StatusError(history.StatusNoSuchUpload))
 		}
-		c.addFile(answer)
 	})
+}
+
+// hasCompletion reports whether the batch of entry has completed the upload of change.
+func hasCompletion(entry *history.LogEntry, change *history.Change) bool {
+	completesUpload := func(logged history.Change) bool {
+		return logged.Kind == history.ChangeCompleteUpload && logged.Path == change.Path && logged.Upload == change.Upload
+	}
+	for index, result := range entry.Results {
+		isApplied := result.Status == history.StatusOK && !result.Duplicate
+		if isApplied && slices.ContainsFunc(entry.Batch.Operations[index].Changes, completesUpload) {
+			return true
+		}
+	}
+	return false
 }
 
 // prefixRestore merges two listings of a prefix, to find each file that has been replaced or deleted since a version.

@@ -30,6 +30,7 @@ func makeFile(version uint64) history.File {
 // resolveChange returns the sequence numbers of the blobs that a confirmation of change would check.
 func resolveChange(change history.Change, answerQuery func(history.Query) *history.Answer) (sequences []uint64, err error) {
 	c := &confirmation{operation: history.Operation{Changes: []history.Change{change}}, done: func(cause error) { err = cause }}
+	c.write = &confirmedWrite{decided: new(history.Head)}
 	c.resolveSharedContent()
 	for ; len(c.lookups) > 0 && err == nil; c.lookups = c.lookups[1:] {
 		c.lookups[0].handle(answerQuery(c.lookups[0].query))
@@ -127,6 +128,51 @@ func TestCompletionOfAnAbsentUploadConfirmsOnlyItsOwnFile(t *testing.T) {
 	actual, err := resolveChange(change, answerQuery)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{7}, actual)
+}
+
+func TestCompletionOfAReplacedFileConfirmsItsLoggedVersion(t *testing.T) {
+	const completedVersion, currentVersion = 2*pageLength + 1, 4 * pageLength
+	change := history.Change{Kind: history.ChangeCompleteUpload, Parts: []history.CompletedPart{{Number: 1}}}
+	change.Upload.Sequence = 1
+	otherChange := change
+	otherChange.Upload.Sequence++
+	makeEntry := func(version uint64) history.LogEntry {
+		logged, result := change, history.Result{}
+		switch {
+		case version == 1:
+			result.Status = history.StatusInvalidPart
+		case version != completedVersion:
+			logged = otherChange
+		}
+		batch := history.Batch{Version: version, Operations: []history.Operation{{Changes: []history.Change{logged}}}}
+		return history.LogEntry{Batch: batch, Results: []history.Result{result}}
+	}
+	answerQuery := func(query history.Query) *history.Answer {
+		answer := &history.Answer{Version: currentVersion}
+		switch {
+		case query.Kind == history.QueryParts:
+			answer.Status = history.StatusNoSuchUpload
+		case query.Kind == history.QueryLog:
+			// The allocation is busy, so the log has no last page.
+			for offset := range uint64(pageLength) {
+				answer.Log, answer.Truncated = append(answer.Log, makeEntry(query.Version+offset)), true
+			}
+		case query.AtVersion:
+			answer.File = new(makeFile(query.Version))
+			answer.File.ETag = history.GetMultipartETag(change.Parts)
+		default:
+			answer.Status = history.StatusNotFound
+		}
+		return answer
+	}
+	actual, err := resolveChange(change, answerQuery)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{completedVersion}, actual)
+
+	abortedChange := change
+	abortedChange.Upload.Sequence = 0
+	_, err = resolveChange(abortedChange, answerQuery)
+	require.Equal(t, StatusError(history.StatusNoSuchUpload), err)
 }
 
 // unavailableRouter fails each read after the coordinator's timeout, because it knows no group.
