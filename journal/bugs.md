@@ -113,6 +113,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [`nodes remove` refused four nodes that died during a save](bug-removal-with-undecided-save.md)
 - [`nodes remove` revoked running nodes without a drain](bug-removal-without-drain.md)
 - [A repeated completion failed beside equal uploads](bug-repeated-completion-loses-digest.md)
+- [A repeated completion had an unknown outcome if its file was replaced](bug-repeated-completion-of-replaced-file.md)
 - [After a failed start of etcd, a controller could not stop](bug-repeated-etcd-start.md)
 - [A write key could replace committed fragments](bug-replaced-fragments.md)
 - [A node with a hung disk was never replaced, nor one during frequent elections](bug-replacement-never-begins.md)
