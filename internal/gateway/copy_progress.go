@@ -14,7 +14,7 @@ const (
 	// in the body. CopyObject does not: SDKs repeat a request after any such error, and the repetition would replace a conflicting save.
 	// The exceptions are rclone, which repeats it after status 409 too, and the SDK for C++, which reports that conflict.
 	earlyHeaderDelay = 30 * time.Second
-	// cppEarlyHeaderDelay applies once data moves, because the SDK for C++ times out after 3 s.
+	// cppEarlyHeaderDelay applies once the request has asked the nodes for data, because the SDK for C++ times out after 3 s.
 	cppEarlyHeaderDelay = time.Second
 	whitespaceInterval  = 250 * time.Millisecond
 	// keepAliveText keeps the rate above the 1 byte a second that the SDK for C++ requires.

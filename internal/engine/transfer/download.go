@@ -155,6 +155,9 @@ func (d *Download) canStartFetch() bool {
 func (d *Download) waitForFetch(s *segment) error {
 	d.mutex.Unlock()
 	defer d.mutex.Lock()
+	if err := notifyObserver(d.ctx); err != nil {
+		return err
+	}
 	<-s.isFetched
 	if s.err != nil {
 		return s.err

@@ -4,7 +4,7 @@ import "context"
 
 type observerKey struct{}
 
-// WithDownloadObserver returns a context whose downloads call observe after each fetch, on their receiver's goroutine.
+// WithDownloadObserver returns a context whose downloads call observe before and after the wait for each fetch, on their receiver's goroutine.
 // An error of observe ends the download.
 func WithDownloadObserver(ctx context.Context, observe func() error) context.Context {
 	return context.WithValue(ctx, observerKey{}, observe)
