@@ -28,4 +28,4 @@ Now their copies succeeded after 60 and 106 s, and one that overlapped a save go
 (`TestKnownBugLongCopyByAnUnknownClientBecomesSilent`). An interim response could fail such a client, or its proxy, where a copy without a timeout succeeds today.
 
 An independent test by a model found that the early bytes do not help behind nginx, HAProxy or Caddy: boto3 timed out in 6 of 6 runs, and one such copy was applied.
-pyarrow also timed out in 7 of 8 copies on its congested link, even without a proxy; that had no control.
+pyarrow also timed out in 7 of 8 copies on its congested link, even without a proxy. That was [reproduced and fixed](bug-pyarrow-copy-first-stripe.md).

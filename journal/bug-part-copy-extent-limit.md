@@ -18,4 +18,4 @@ since a part has no condition. A higher limit changes the replicated state machi
 
 **Cost.** Each copied part takes one more read, and one of over 3 extents lists the upload's parts. From about 20,000 extents, such parts move data and use space.
 
-**Open.** Parts above 5 GiB always share, and are refused at the limit. The script has parts of 49 GiB, and still fails. Rewriting them would make one request read and store up to 5 TiB.
+**Open.** Parts above 5 GiB always share, and are refused at the limit. The script has parts of 49 GiB, and still fails. No fix was tried: rewriting them would make one request read and store up to 5 TiB.

@@ -100,7 +100,10 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A prune was repeated without end behind an undecided change of the retention](bug-prune-behind-undecided-retention.md)
 - [A prune passed full members, and two losses then destroyed every version of a file](bug-prune-past-full-members.md)
 - [Uploads and batches missed a pruned deletion](bug-pruned-deletions.md)
+- [pyarrow's copy timed out before its first stripe arrived](bug-pyarrow-copy-first-stripe.md)
+- [A download by s5cmd or rclone mixes two versions](bug-ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)
+- [rclone repeats an upload after a conflict, and replaces the other save](bug-rclone-repeats-conflict.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](bug-rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](bug-rebalancing-released-incomplete-member.md)
 - [The last 32 rebuilds of a backlog lost their order](bug-rebuild-order-dropped.md)

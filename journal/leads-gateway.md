@@ -13,13 +13,13 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A disk that is mounted late leaves its node down | [Fixed](bug-late-mount.md) | Ran the unit under a user instance of systemd |
 | A node with a hung disk, or during frequent elections, is never replaced | [Fixed](bug-replacement-never-begins.md) | Ran the first on a frozen filesystem, and the unit test of the second |
 | A full filesystem shows as a node that is down, and saves time out | Already fixed | Ran with four full filesystems: `node_full` and `no_space`; one save got 500, and the next four 507 |
-| The status is healthy beside one failed link between idle nodes | Stands | Ran: 2 of 40 statuses. Saves do not use that link. Probing all pairs would take [30,000 handshakes](health-model.md#reachability) at 600 nodes |
-| It is healthy while a firewall blocks the S3 port | No fix possible | Ran. No process of the cluster has the users' path; the manual says so |
-| It is healthy beside damage that nothing has read | Stands, a known issue | Ran (`status_healthy_beside_unread_damage`). Only a read finds it, and a status cannot read 4 PB |
+| The status is healthy beside one failed link between idle nodes | Stands; the status is true, so no fix was tried | Ran: 2 of 40 statuses. Saves do not use that link. Probing all pairs would take [30,000 handshakes](health-model.md#reachability) at 600 nodes |
+| It is healthy while a firewall blocks the S3 port | No fix possible; a known issue | Ran (`status_healthy_beside_blocked_s3_port`). No process of the cluster has the users' path; the manual says so |
+| It is healthy beside damage that nothing has read | Stands, a known issue; no fix was tried | Ran (`status_healthy_beside_unread_damage`). Only a read finds it, and a status cannot read 4 PB |
 | It is healthy beside blocked forwarding ports, or a follower's blocked API port | Stands; the status is true | Ran each with dropped packets: 10 of 10 saves succeeded |
 | It misses a running upload's incomplete stripe for 1.5 s | Stands, harmless | Read: nothing of that stripe is acknowledged, and its commit confirms 7 holders |
 | It compares no hashes of an allocation that is being written | [Fixed](bug-status-skips-active-hashes.md) | Ran the unit test |
-| For a node that can dial nobody, the findings name its targets | Stands | Ran. Each names both nodes, and the health is `degraded` |
+| For a node that can dial nobody, the findings name its targets | Stands; the findings are true | Ran. Each names both nodes, and the health is `degraded` |
 | A lost earlier version keeps the status degraded | [Already fixed](bug-status-of-space-and-losses.md) | Ran its script |
 | `domain_overloaded` stays with very uneven domains | Stands; the finding is true | Ran the planner with domains of 5, 4, 1, 1, 1 and 1 nodes: 4 of 24 groups kept 4 members in one, because it bounds a node's load. The finding asks for more nodes |
 | A released member reports `unknown_group` | Not reproduced | Ran one drain: none of 232 statuses in 35 s |
@@ -29,10 +29,12 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | XML attributes escape the limit on tags | Already fixed | Ran the new `TestAttributesCountTowardTheLimitOnTags` |
 | After silent drops of connections, a GET takes 16 s to fail | Not reproduced | Ran with all of a gateway's connections to the nodes dropped. No GET took over 4.1 s, but GETs failed for 5 s for a small file, and for 22 s for one of 4 MiB, which a [later fix](bug-silent-connections.md) shortened |
 | rclone drops empty directories and their permissions | [No fix possible](bug-rclone-directory-permissions.md) | Ran |
-| rclone and restic repeat an upload after a conflict, and replace the other save | No fix possible | Ran rclone (`s3_rclone_repeats_conflicting_upload`). It runs the whole command again, also after 403, so the repetition equals a new command. `--retries 1` keeps the save. restic was not run |
-| An SDK's final 503 can follow an applied attempt | No fix possible | Read: the gateway that answers 503 reaches no quorum, and so cannot learn the earlier outcome |
+| rclone and restic repeat an upload after a conflict, and replace the other save | [Three attempts failed](bug-rclone-repeats-conflict.md); a known issue | Ran rclone (`s3_rclone_repeats_conflicting_upload`). restic was not run |
+| A download by s5cmd or rclone mixes two versions | [Three attempts failed](bug-ranged-download-mixes-versions.md); a known issue | Ran (`s3_ranged_download_mixes_versions`) |
+| pyarrow's copies time out on a congested link | [Fixed](bug-pyarrow-copy-first-stripe.md) | Ran, with boto3 as the control |
+| An SDK's final 503 can follow an applied attempt | No fix possible; the promise covers one request, and the manual says so | Read: the gateway that answers 503 reaches no quorum, and so cannot learn the earlier outcome |
 | DeleteBucket of an emptied bucket destroys its earlier versions | Stands, by design | Ran: 204. It needs an admin key. A refusal would fail `aws s3 rb --force` for the whole retention, and S3 has no call here to delete versions. The manual now says so |
-| A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then no fix possible | Ran `TestS3/modified-since-the-future`. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
+| A cache with a future `Last-Modified` of release 0.1.0 gets a wrong 304 | Already fixed until that time arrives; then no fix possible, and a known issue | Ran `TestS3/modified-since-the-future`, and `s3_future_last_modified_validates_stale_copy`, which assumes the cached time. Afterwards the request equals that of a client which asks about a later time, and must get 304 |
 | A copied range's ETag is not its MD5 | Stands, documented | Ran. The MD5 would need a read of every copied part |
 | Without `--domain`, a virtual-host request reaches another bucket | [Already fixed](bug-misread-s3-requests.md) | Ran its script |
 | A restart of a gateway fails long transfers | [Already fixed](bug-s3-transfer-timeouts.md) | Ran its script. The systemd unit [no longer limits](contradictions.md) the wait |
