@@ -4,8 +4,8 @@ import "context"
 
 type observerKey struct{}
 
-// WithDownloadObserver returns a context whose downloads call observe before and after the wait for each fetch, on their receiver's goroutine.
-// An error of observe ends the download.
+// WithDownloadObserver returns a context whose downloads call observe before and after the wait for each fetch,
+// on their receiver's goroutine. An error of observe ends the download.
 func WithDownloadObserver(ctx context.Context, observe func() error) context.Context {
 	return context.WithValue(ctx, observerKey{}, observe)
 }
