@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"time"
@@ -141,4 +142,108 @@ func checkFetchedChmodDoesNotHideBackup(p *copyPair) {
 	p.fetchStoredChanges("stored", "sub/c", "sub/new")
 	p.replaceSubdirectory(backup)
 	p.requireLastingConflict()
+}
+
+func checkDownloadDoesNotHideBackup(p *copyPair) {
+	for _, isStoredAgain := range []bool{true, false} {
+		backup := p.copySubdirectory(p.TempDir() + "/backup")
+		p.fetchStoredChanges("stored", "sub/new")
+		p.replaceSubdirectory(backup)
+		p.updateChangeTimes()
+		if isStoredAgain {
+			putFile(p.T, p.allocation, "tree/sub/c", []byte("c1"))
+		}
+		p.runCommand(0, "get", p.remote+"/sub/c", p.first+"/sub/c")
+		p.requireLastingConflict()
+		p.put(0, p.first, "--force", "--delete")
+		p.fetchStoredChanges("c2", "sub/c") // Without a stored time, each download gives the file a new one.
+	}
+}
+
+// truncateModTime sets the modification time that an extraction with tar gives path.
+func (p *copyPair) truncateModTime(path string) {
+	info, err := os.Stat(path)
+	require.NoError(p, err)
+	require.NoError(p, os.Chtimes(path, time.Time{}, info.ModTime().Truncate(time.Second)))
+}
+
+// copyToSubdirectory creates sub of p.first again, as a copy of source with its times.
+func (p *copyPair) copyToSubdirectory(source string) {
+	time.Sleep(fileTimeResolution)
+	require.NoError(p, errors.Join(os.RemoveAll(p.first+"/sub"), exec.Command("cp", "-Rp", source, p.first+"/sub").Run()))
+}
+
+// makeModTime returns a time at offset from now, with a fraction of a second.
+func makeModTime(offset time.Duration) time.Time {
+	return time.Now().Truncate(time.Second).Add(offset + time.Second/2)
+}
+
+func checkTruncatedTimesDoNotHideBackup(p *copyPair) {
+	p.setTime(p.first, "sub/c", makeModTime(time.Hour))
+	p.put(0, p.first)
+	backup := p.copySubdirectory(p.TempDir() + "/backup")
+	p.truncateModTime(backup + "/c")
+	p.fetchStoredChanges("stored", "sub/c", "sub/new")
+	p.copyToSubdirectory(backup)
+	p.requireLastingConflict()
+
+	for _, name := range []string{"sub/c", "sub/new"} {
+		p.setTime(p.first, "sub/c", makeModTime(-time.Hour))
+		backup = p.copySubdirectory(p.first + "/backup")
+		p.truncateModTime(backup + "/c")
+		p.put(0, p.first, "--force", "--delete")
+		p.fetchStoredChanges("stored", name)
+		p.replaceSubdirectory(backup)
+		p.requireLastingConflict()
+	}
+}
+
+func checkEditOfFutureFileDoesNotHideBackup(p *copyPair) {
+	for index, content := range []string{"c1", "c0"} { // The second save changes only the time.
+		p.setTime(p.first, "sub/c", makeModTime(time.Duration(index+1)*time.Hour))
+		p.put(0, p.first, "--force", "--delete")
+		backup := p.copySubdirectory(p.TempDir() + "/backup")
+		p.writeFile(p.first, "sub/c", content)
+		p.writeFile(p.first, "sub/new", content)
+		p.put(0, p.first)
+		p.copyToSubdirectory(backup)
+		p.requireLastingConflict()
+	}
+}
+
+func checkRenderWithFetchedFilesIsAnEdit(p *copyPair) {
+	for _, content := range []string{"c1", "c2"} {
+		output := p.TempDir()
+		p.fetchStoredChanges("stored "+content, "sub/c", "sub/input", "sub/obsolete")
+		p.writeFile(output, "c", content)
+		p.replaceSubdirectory(output)
+		p.runCommand(0, "get", p.remote+"/sub/input", p.first+"/sub/input")
+		p.runCommand(0, "put", "-r", p.first+"/sub/c", p.remote+"/sub/c")
+		p.runCommand(0, "get", p.remote+"/sub/c", p.first+"/sub/c")
+		p.put(0, p.first, "--delete")
+		p.requireStored(readTree(p.T, p.first))
+	}
+}
+
+// The output has one size, and comes from a clock that is ahead, has a fixed time, or has the local time.
+func checkRenderWithFutureTimesIsAnEdit(p *copyPair) {
+	ahead := makeModTime(time.Hour)
+	for index, modTime := range []time.Time{ahead, ahead, ahead.Add(time.Millisecond), ahead.Add(time.Second), {}, ahead.Add(time.Minute)} {
+		time.Sleep(fileTimeResolution)
+		output := writeTree(p.T, map[string]string{"c": fmt.Sprint("c", index+1), fmt.Sprint("log", index): ""})
+		p.setTime(output, "c", modTime)
+		p.copyToSubdirectory(output)
+		p.writeFile(p.first, "sub/status", "ok")
+		p.put(0, p.first, "--delete")
+		p.requireStored(readTree(p.T, p.first))
+	}
+
+	// A rename within the working copy stays an edit, if it undoes only that working copy's own edits.
+	backup := p.copySubdirectory(p.first + "/before-own-edit")
+	time.Sleep(fileTimeResolution)
+	p.writeFile(p.first, "sub/c", "own edit")
+	p.put(0, p.first)
+	p.replaceSubdirectory(backup)
+	p.put(0, p.first, "--delete")
+	p.requireStored(readTree(p.T, p.first))
 }

@@ -61,6 +61,11 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"render-parts":   checkRenderStoredInPartsIsAnEdit,
 		"fetched-chmod":  checkFetchedChmodDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
+		"backup-fetched": checkDownloadDoesNotHideBackup,
+		"backup-tar":     checkTruncatedTimesDoNotHideBackup,
+		"edited-future":  checkEditOfFutureFileDoesNotHideBackup,
+		"render-fetched": checkRenderWithFetchedFilesIsAnEdit,
+		"render-future":  checkRenderWithFutureTimesIsAnEdit,
 	})
 }
 

@@ -67,6 +67,11 @@ func (l *Local) HasSameStat(other *Local) bool {
 		l.ChangeTime == other.ChangeTime && l.Inode == other.Inode
 }
 
+// hasFutureTime reports whether a program has set ModTime ahead of the clock. No write sets it after ChangeTime.
+func (l *Local) hasFutureTime() bool {
+	return l.ModTime.GetTime().After(time.Unix(0, l.ChangeTime).Add(timestampResolution))
+}
+
 // isOlderFile reports whether l is another file than base, and has not changed since before base did.
 // A rename updates ChangeTime, so l came with a replaced directory, and is no edit of base.
 func (l *Local) isOlderFile(base *Local) bool {
@@ -104,8 +109,12 @@ type Base struct {
 	IsFetched bool
 	// Parents has the identities of the directories that held the file, in the order of Record.listParents.
 	Parents HashList
-	// ReplacedFiles has hashSizeAndTime of the earlier Bases whose content a download has replaced, oldest first.
+	// ReplacedFiles has the earlier Bases whose content a download has replaced, oldest first: see HashList.appendFile.
 	ReplacedFiles HashList
+	// IsDownload means that a download has set the content or the modification time of Local, and no local write has since.
+	IsDownload bool
+	// FutureFiles has the earlier Bases with a future modification time, which cannot show that a copy of one is earlier.
+	FutureFiles HashList
 }
 
 // Comparison is the result of reading a file's content on both sides.
@@ -150,8 +159,17 @@ func (f *File) MakeBase() Base {
 	if base.Local.Digest == (Digest{}) && f.Base != nil && f.Local.HasSameStat(&f.Base.Local) {
 		base.Local.Digest = f.Base.Local.Digest
 	}
-	if f.Base != nil {
-		base.IsFetched, base.ReplacedFiles = f.Base.IsFetched, f.Base.ReplacedFiles
+	if f.Base == nil {
+		return base
+	}
+	base.IsFetched, base.ReplacedFiles, base.FutureFiles = f.Base.IsFetched, f.Base.ReplacedFiles, f.Base.FutureFiles
+	base.IsDownload = f.Base.IsDownload && base.hasSameContentAndTime(f.Base)
+	if previous := &f.Base.Local; !f.Type.IsDir() && previous.hasFutureTime() && previous.ModTime.Seconds != f.Local.ModTime.Seconds {
+		base.FutureFiles = base.FutureFiles.appendFile(previous)
 	}
 	return base
+}
+
+func (b *Base) hasSameContentAndTime(other *Base) bool {
+	return b.ETag == other.ETag && b.Local.ModTime == other.Local.ModTime
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	hashSize = 8
-	// maxReplacedFileCount bounds Base.ReplacedFiles.
+	// maxReplacedFileCount bounds the files in Base.ReplacedFiles, and in Base.FutureFiles.
 	maxReplacedFileCount = 16
 )
 
@@ -47,10 +47,19 @@ func (l HashList) keepLast(count int) HashList { return l[max(0, len(l)-count*ha
 // hashSizeAndTime is equal for a file and a copy that has kept its modification time.
 func hashSizeAndTime(local *Local) HashList { return hashText(fmt.Sprint(local.Size, local.ModTime)) }
 
-// hasReplacedContent reports whether f is a copy of a file that a download has replaced.
-func hasReplacedContent(f *File) bool {
-	return f.Local.ModTime != f.Base.Local.ModTime && f.Base.ReplacedFiles.findHash(hashSizeAndTime(f.Local)) >= 0
+// appendFile adds two hashes: that of local, and that of a copy from an archive that has rounded its time down to seconds.
+func (l HashList) appendFile(local *Local) HashList {
+	extracted := &Local{Size: local.Size, ModTime: Timestamp{Seconds: local.ModTime.Seconds}}
+	return (l + hashSizeAndTime(local) + hashSizeAndTime(extracted)).keepLast(2 * maxReplacedFileCount)
 }
+
+// hasEarlierVersion reports whether f is a copy of a file in l, and not of its Base.
+func (l HashList) hasEarlierVersion(f *File) bool {
+	return f.Local.ModTime != f.Base.Local.ModTime && l.findHash(hashSizeAndTime(f.Local)) >= 0
+}
+
+// hasReplacedContent reports whether f is a copy of a file that a download has replaced.
+func hasReplacedContent(f *File) bool { return f.Base.ReplacedFiles.hasEarlierVersion(f) }
 
 // listParents returns the directories between the file f and its scope, innermost first. Its caller holds r.mutex.
 func (r *Record) listParents(f *File) (parents []*scope) {
@@ -126,10 +135,9 @@ func (d *movedDirectory) isBackup(recorded changeTimeSet) bool {
 			}
 			isRenamed = true
 		}
-		// A command on a part may have recorded a new file already. No write sets a modification time after the change time.
-		modTime := f.Local.ModTime.GetTime()
-		isRecordedFutureTime := f.Base != nil && modTime.After(time.Unix(0, f.Local.ChangeTime).Add(timestampResolution))
-		hasNewFile = hasNewFile || (modTime.After(time.Unix(0, d.lastChangeTime)) && !isRecordedFutureTime)
+		// A command on a part may have recorded a new file already. A download or a future time is no sign of new output.
+		hasForeignTime := f.Base != nil && (f.Local.hasFutureTime() || (f.Base.IsDownload && hasRecordedModTime(f)))
+		hasNewFile = hasNewFile || (f.Local.ModTime.GetTime().After(time.Unix(0, d.lastChangeTime)) && !hasForeignTime)
 		if f.Base == nil {
 			hasDifferentFile = true
 			continue
@@ -138,7 +146,7 @@ func (d *movedDirectory) isBackup(recorded changeTimeSet) bool {
 		hasNewFile = hasNewFile || hasNewContent(f)
 		hasEarlierFile = hasEarlierFile || hasEarlierContent(f)
 		hasReplacedFile = hasReplacedFile || hasReplacedContent(f)
-		hasDifferentFile = hasDifferentFile || hashSizeAndTime(f.Local) != hashSizeAndTime(&f.Base.Local)
+		hasDifferentFile = hasDifferentFile || f.Local.Size != f.Base.Local.Size || !hasRecordedModTime(f)
 	}
 	// A rename within the working copy is an edit, unless it returns a copy of this directory from before a download.
 	if isRenamed {

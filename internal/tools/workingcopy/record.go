@@ -72,7 +72,8 @@ func NewRecord(recordDirectory string, location Location) (*Record, error) {
 func (b *Base) Code(c *codec.Codec) {
 	b.codeFields(c, &b.Local.ModTime.Nanoseconds)
 	codec.Int(c, &b.Local.ModTime.Seconds)
-	hasOrigin := b.IsFetched || b.Parents != ""
+	hasTimeOrigin := b.IsDownload || b.FutureFiles != ""
+	hasOrigin := b.IsFetched || b.Parents != "" || hasTimeOrigin
 	if c.HasTrailingFields(b.MayBeOutdated || hasOrigin) {
 		c.Bool(&b.MayBeOutdated)
 	}
@@ -80,6 +81,10 @@ func (b *Base) Code(c *codec.Codec) {
 		c.Bool(&b.IsFetched)
 		c.String((*string)(&b.Parents))
 		c.String((*string)(&b.ReplacedFiles))
+	}
+	if c.HasTrailingFields(hasTimeOrigin) {
+		c.Bool(&b.IsDownload)
+		c.String((*string)(&b.FutureFiles))
 	}
 }
 
@@ -286,8 +291,9 @@ func (r *Record) SetBase(f *File) { r.replaceBase(f, f.MakeBase()) }
 func (r *Record) SetFetchedBase(f *File) {
 	base := f.MakeBase()
 	base.IsFetched = base.IsFetched || f.Base == nil || f.Base.ETag != base.ETag
+	base.IsDownload = base.IsDownload || f.Base == nil || !base.hasSameContentAndTime(f.Base)
 	if f.Base != nil && f.Base.ETag != base.ETag {
-		base.ReplacedFiles = (base.ReplacedFiles + hashSizeAndTime(&f.Base.Local)).keepLast(maxReplacedFileCount)
+		base.ReplacedFiles = base.ReplacedFiles.appendFile(&f.Base.Local)
 	}
 	r.replaceBase(f, base)
 }

@@ -91,7 +91,7 @@ func getParentKey(directoryKey string) string {
 
 // hasEarlierContent reports whether f was written before its recorded content. An archive can round the time of that content down.
 func hasEarlierContent(f *File) bool {
-	if hasReplacedContent(f) {
+	if hasReplacedContent(f) || f.Base.FutureFiles.hasEarlierVersion(f) {
 		return true // Its modification time can be in the future.
 	}
 	if f.Local.ModTime.GetTime().After(time.Unix(0, f.Base.Local.ChangeTime)) {
