@@ -125,6 +125,8 @@ func TestBatchOutlastsTheOutageInWhichItBegan(t *testing.T) {
 	nodes := []string{"node-0", "node-1", "node-2", "node-3", "node-4"}
 	f.Cluster.Kill(nodes...)
 	batch, overlapping, refused := f.NewBatch(), f.NewBatch(), f.NewBatch()
+	// An immediate commit needs no base version. It can then reach the running nodes, and have an unknown outcome.
+	time.Sleep(2 * time.Second)
 	refused.Delete("other", client.DeleteOptions{})
 	require.ErrorIs(t, getError(refused.Commit(t.Context())), client.ErrUnavailable)
 	f.Cluster.Start(nodes...)
