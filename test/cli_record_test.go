@@ -61,6 +61,7 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"render-parts":   checkRenderStoredInPartsIsAnEdit,
 		"fetched-chmod":  checkFetchedChmodDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
+		"other-deletion": checkRestoreAfterAnotherAccountsDeletionIsKept,
 		"backup-fetched": checkDownloadDoesNotHideBackup,
 		"backup-tar":     checkTruncatedTimesDoNotHideBackup,
 		"edited-future":  checkEditOfFutureFileDoesNotHideBackup,

@@ -143,6 +143,27 @@ func checkUndoOfAnotherAccountsTransferIsKept(p *copyPair) {
 	})
 }
 
+func checkRestoreAfterAnotherAccountsDeletionIsKept(p *copyPair) {
+	otherState, expected, restoreFlag := p.TempDir(), readTree(p.T, p.first), p.makeRestoreFlag()
+	for _, name := range []string{"/a", "/sub"} {
+		p.runWithState(otherState, true, 0, "get", "-r", p.remote, p.first)
+		require.NoError(p, os.RemoveAll(p.first+name))
+		p.put(0, p.first, "--delete")
+		p.runCommand(0, "restore", p.remote+name, restoreFlag)
+		p.runWithState(otherState, true, exitConflict, "put", "-r", "--delete", p.first, p.remote)
+		p.requireStored(expected)
+		p.get(0, p.first)
+	}
+
+	// Another account's deletion leaves that of an unchanged stored file possible.
+	p.runWithState(otherState, true, 0, "get", "-r", p.remote, p.first)
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.put(0, p.first, "--delete")
+	require.NoError(p, os.Remove(p.first+"/b"))
+	p.runWithState(otherState, true, 0, "put", "-r", "--delete", p.first, p.remote)
+	p.requireStored(map[string]string{"a": "a0"})
+}
+
 func checkLinkAndReadOnlyFileWithoutRecord(p *copyPair) {
 	state, directory := p.TempDir(), p.TempDir()
 	replaceLink := func(parent, target string) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
@@ -120,6 +121,9 @@ func (d *treeDownload) finishDirectory(update *directoryUpdate) error {
 	}
 	if name == "." && errors.Is(err, fs.ErrPermission) {
 		return nil // The output directory may be a shared one, such as /tmp.
+	}
+	if errors.Is(err, syscall.EPERM) {
+		err = nil // Only its owner can set the time of a directory that several accounts write.
 	}
 	if update.isWidened {
 		err = errors.Join(err, d.setPermissions(name, update.mode))

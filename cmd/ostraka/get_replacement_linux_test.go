@@ -48,6 +48,22 @@ func TestReadOnlyDirectoryIsReplaced(t *testing.T) {
 	require.NoDirExists(t, root.Name()+"/release")
 }
 
+func TestDirectoryOfAnotherAccountKeepsItsTime(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, errors.Join(root.Mkdir("shots", 0o700), root.Chmod("shots", 0o777)))
+	if err := root.Chown("shots", os.Getuid()+1, -1); err != nil {
+		t.Skip("the test cannot give a directory to another user:", err)
+	}
+	dropCapabilities(t)
+	d := &treeDownload{root: root}
+	d.record, err = workingcopy.NewRecord(t.TempDir(), workingcopy.Location{Directory: root.Name()})
+	require.NoError(t, err)
+	stored := &workingcopy.Stored{Mode: fs.ModeDir | 0o777, ModTime: workingcopy.Timestamp{Seconds: 1}, HasModTime: true}
+	require.NoError(t, d.finishDirectory(&directoryUpdate{File: &workingcopy.File{Name: "shots", Type: fs.ModeDir, Stored: stored}}))
+}
+
 func TestReadOnlyFileCarriesItsBase(t *testing.T) {
 	dropCapabilities(t)
 	directory := t.TempDir()

@@ -56,7 +56,8 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 func affectsPath(change client.LogChange, path string) bool {
 	prefix := makePrefix(path)
 	matches := func(changed string) bool {
-		return changed == path || strings.HasPrefix(changed, prefix) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
+		isEntry := changed == path || changed == path+linkSuffix
+		return isEntry || strings.HasPrefix(changed, prefix) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
 	}
 	return matches(change.Path) || (strings.HasPrefix(change.Kind, "rename") && matches(change.Source))
 }

@@ -18,3 +18,8 @@ func TestLogOfAPathKeepsRollbacks(t *testing.T) {
 	}
 	require.Equal(t, []uint64{2}, versions)
 }
+
+func TestLogOfAPathHasItsSymbolicLink(t *testing.T) {
+	require.True(t, affectsPath(client.LogChange{Kind: "put", Path: "latest" + linkSuffix}, "latest"))
+	require.False(t, affectsPath(client.LogChange{Kind: "put", Path: "latest-take" + linkSuffix}, "latest"))
+}

@@ -157,7 +157,13 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 		enlargePipe(content)
 	}
 	options.ComputeMD5 = true // Without an MD5, rclone --checksum compares only the sizes.
+	restoreHandlers := makeSignalsFatal()
+	defer restoreHandlers()
 	options.BeforeCommit = func(*client.Content) error {
+		if body.local == nil {
+			time.Sleep(producerSignalDelay) // A supervisor signals the processes of a pipeline one by one.
+		}
+		restoreHandlers()
 		// Until now, a signal ends the process, and nothing is stored. ctx stays live, so the commit gets an outcome.
 		deferSignals(command)
 		return body.checkUnchanged()

@@ -63,6 +63,11 @@ func (u *treeUpload) withholdDeletions(files []*workingcopy.File) {
 		if reason := u.findWithholdingReason(file, &unstored); reason != "" {
 			file.Action = workingcopy.Keep
 			u.group.skipEntry("the deletion of "+file.Stored.Path, reason)
+		}
+	}
+	// A directory remains with any stored file in it, and its marker has its permissions.
+	for _, file := range files {
+		if file.Stored != nil && !isDeletion(file) {
 			for parent := range workingcopy.IterateParents(file.Name) {
 				hasKeptFile[parent] = true
 			}

@@ -35,3 +35,16 @@ func TestDeletionWaitsForTheFileThatTookItsContent(t *testing.T) {
 		require.Equal(t, file.Name == "unrelated", isDeletion(file), file.Name)
 	}
 }
+
+func TestDirectoryWithARemainingFileKeepsItsPermissions(t *testing.T) {
+	var u treeUpload
+	u.policy.Force = true
+	for _, action := range []workingcopy.Action{workingcopy.Conflict, workingcopy.Keep, workingcopy.Delete} {
+		files := []*workingcopy.File{
+			{Name: "private", Type: fs.ModeDir, Stored: &workingcopy.Stored{}, Action: workingcopy.Delete},
+			{Name: "private/inner/fees", Stored: &workingcopy.Stored{}, Action: action},
+		}
+		u.withholdDeletions(files)
+		require.Equal(t, action == workingcopy.Delete, isDeletion(files[0]), "action %d", action)
+	}
+}

@@ -15,6 +15,9 @@ import (
 // duplicateSignalInterval covers timeout(1), which signals its child and then its process group.
 const duplicateSignalInterval = time.Second
 
+// producerSignalDelay is the time in which a signal that has ended the writer of a pipe can still reach its reader.
+const producerSignalDelay = 20 * time.Millisecond
+
 // deferredSignal is the signal that deferSignals received, or 0.
 var deferredSignal atomic.Int32
 
@@ -31,10 +34,14 @@ func cancelOnSignal(parent context.Context) (context.Context, context.CancelFunc
 // deferSignals lets a signal cancel the context of a command that writes, so that it can print the outcome.
 // raiseDeferredSignal then ends the process by that signal, because a shell would otherwise go on with its loop.
 func deferSignals(command *cobra.Command) (stop func()) {
-	signals := slices.DeleteFunc([]os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}, signal.Ignored)
+	signals := listTerminationSignals()
 	ctx, stop := handleSignals(command.Context(), signals, func(received os.Signal) { deferredSignal.Store(int32(received.(syscall.Signal))) })
 	command.SetContext(ctx)
 	return stop
+}
+
+func listTerminationSignals() []os.Signal {
+	return slices.DeleteFunc([]os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}, signal.Ignored)
 }
 
 func raiseDeferredSignal() {

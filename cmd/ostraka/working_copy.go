@@ -128,6 +128,9 @@ func (w *workingCopy) saveRecord() {
 func (w *workingCopy) beginTransfers(files []*workingcopy.File, beginTransfer func(*workingcopy.File)) {
 	var replacements []*workingcopy.File
 	for _, file := range files {
+		if w.policy.IsUpload && isDeletion(file) && !file.Type.IsDir() {
+			w.record.MarkDeletion(file)
+		}
 		if file.Action != workingcopy.Transfer || file.Type.IsDir() {
 			continue
 		}

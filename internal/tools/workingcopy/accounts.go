@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -40,5 +41,36 @@ func MarkTransfer(recordDirectory, directory string, local *Local) {
 	if mark := readAccountMark(recordDirectory, directory); mark.changeTime < local.ChangeTime {
 		value := fmt.Appendf(nil, accountMarkFormat, mark.account, local.ChangeTime, mark.earlierTime)
 		_ = unix.Lsetxattr(directory, accountAttribute, value, 0) // An upload needs no write access to its directory.
+	}
+}
+
+// MarkDeletion is MarkTransfer before the deletion of a stored file, whose local directory may be gone too.
+func (r *Record) MarkDeletion(f *File) {
+	local := &Local{ChangeTime: time.Now().UnixNano()}
+	if f.Base != nil {
+		local = &f.Base.Local
+	}
+	key := getDirectoryKey(r.makeKey(f))
+	for key != r.prefix && !isDirectory(r.getLocalPath(key)) {
+		key = getParentKey(key)
+	}
+	MarkTransfer(filepath.Dir(r.path), r.getLocalPath(key), local)
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir()
+}
+
+// hasDeletionMark reports whether another account may have deleted the stored file of f after its Base. Its caller holds r.mutex.
+func (r *Record) hasDeletionMark(f *File) bool {
+	key := getDirectoryKey(r.makeKey(f))
+	for owner := r.findScope(key); ; key = getParentKey(key) {
+		if markedTime := readAccountMark(filepath.Dir(r.path), r.getLocalPath(key)).earlierTime; markedTime >= max(f.Base.Local.ChangeTime, 1) {
+			return true
+		}
+		if key == owner.key {
+			return false
+		}
 	}
 }
