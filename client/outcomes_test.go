@@ -140,3 +140,12 @@ func TestBatchOutlastsTheOutageInWhichItBegan(t *testing.T) {
 }
 
 func getError(_ any, err error) error { return err }
+
+func TestKnownBugLargeFileWithoutMD5CannotBeComparedByChecksum(t *testing.T) {
+	t.Parallel()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	result, err := f.PutBytes(t.Context(), "file", make([]byte, clienttest.StagedSize), client.PutOptions{})
+	require.NoError(t, err)
+	require.Contains(t, result.ETag, "-", "the bug no longer shows")
+	t.Skip("known bug: the ETag is no MD5, so rclone --checksum compares only the sizes")
+}

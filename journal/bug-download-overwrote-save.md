@@ -25,8 +25,9 @@ A hard link as the backup, with a plain rename, would avoid that, but misses a s
 **Without hard links either,** that fallback used a plain rename, although the filesystem may have one without replacement. This was found by reading the code. It now tries that first
 (`TestRenameWithoutHardLinksKeepsASave`, which disables `linkat` with a seccomp filter; no such filesystem was mounted).
 
-**Open.** With none of the three, as on some FUSE filesystems, a file that is created between two calls is replaced (`TestKnownBugRenameWithoutFlagsOrHardLinksReplacesASave`).
+**Open; no fix is possible, short of refusing such filesystems.** With none of the three, as on some FUSE filesystems, a file that is created between two calls is replaced (`TestKnownBugRenameWithoutFlagsOrHardLinksReplacesASave`).
 Only two calls can give a name content there. A rename replaces whatever has the name at that moment, and a save can arrive after any earlier check.
 An exclusive creation with writes replaces nothing, but mixes its bytes with a save in place for the whole copy, and leaves a partial file after a kill, which the next `put -r` would store.
 
-**Limits.** A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode.
+**Limits.** A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode (`TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement`).
+Any atomic replacement has that effect. A refusal to replace open files was not tried: it would also stop each download beside a viewer.

@@ -15,6 +15,6 @@ A file that is recorded under another name is no sign of another directory, nor 
 
 **Failed attempt.** A directory whose only subdirectory was renamed counted as a mount point, and the exit code was 0 (`cli_upgrade_ignores_rename_of_only_subdirectory`, found by a model's test of the fix; `TestDirectoryWithARenamedFileIsNoMountPoint`).
 
-**Open.** A mount point that is removed with its disk counts as a deleted directory, in that one command (`TestKnownBugRecordOfTheFirstFormatDeletesBelowARemovedMountPoint`).
+**Open; no fix is possible that keeps the documented deletion.** A mount point that is removed with its disk counts as a deleted directory, in that one command (`TestKnownBugRecordOfTheFirstFormatDeletesBelowARemovedMountPoint`).
 That release recorded no device, and any inode number can occur on either filesystem. So `rm -r sub` and `umount sub; rmdir sub` can leave equal records, trees and allocations.
 Its manual promises the deletion for the first. A conflict for both would stop each job that drops an output directory, at each run after the upgrade, and with `--atomic` it would store nothing.

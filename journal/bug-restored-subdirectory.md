@@ -50,11 +50,28 @@ A download of permissions alone made a local copy count as a fetched directory (
 
 **Cost.** 8 bytes in a Base for each parent and each replaced version, and four more stat calls for each directory. A deliberate return to such a backup needs `--force`.
 
-**Limits.** The rule needs birth times, and Bases that this release has written. A recorded backup is not recognized after more than 16 downloads of each of its differing files.
+## Downloads into a backup, future times and tar
+
+Further tests by a model found three cases, which the format 2 release has too.
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `client_fetched_file_hides_renamed_backup` | The exception for a job that is stored in parts took a downloaded file for new output | A Base notes that a download has set its content or time, until a local write | `/backup-fetched` |
+| `client_tar_backup_with_future_time_reverts_stored_changes` | The hash of a replaced file covered nanoseconds, which tar truncates. That also hid a recorded backup with ordinary times | Each replaced file has a second hash, with whole seconds | `/backup-tar` |
+| `client_backup_with_edited_future_file_reverts_stored_changes` | Only downloads recorded the file that they replaced | Any new Base records a previous one with a future time. The list is separate, so a rename that undoes one's own edits stays an edit | `/edited-future` |
+
+Each rule adds only exact matches of a size and a time, or ignores a file that the CLI wrote. `/render-fetched` and `/render-future` guard jobs with fetched inputs, a clock that is ahead, and a fixed time.
+
+**Cost.** 16 bytes in a Base for each such version, instead of 8.
 
 ## Open
 
-In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
+The rules need birth times, and Bases that this release has written. No fix was tried for two further cases:
+
+- A recorded backup is not recognized after more than 16 downloads of each of its differing files (`TestKnownBugBackupIsNotRecognizedAfterManyDownloads`). Any bound on a Base's size has such a case.
+- A backup's file with a future time that has since been deleted has no Base, so it counts as a new file, as in the second script below. So does a job's new output from a clock that is ahead.
+
+No fix is possible for the two scripts below. In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
 The job must succeed, because `put -r` stores a local change of a file whose stored version is the recorded one. The history keeps the replaced content.
 
 | Script | The user | The job |
@@ -63,9 +80,3 @@ The job must succeed, because `put -r` stores a local change of a file whose sto
 | `client_work_in_restored_backup_destroys_stored_changes` | Fetches the same. Deletes the directory, runs `cp -a` of the backup, and edits the file that differs | Fetches another worker's output. Deletes the directory, runs `cp -a` of the template from which it made its first run, and renders over that file |
 
 Without birth times, any copy also gives the inputs of saves by rename.
-
-**Found in the last tests, with no fix tried yet.** The format 2 release has each of them too.
-
-- `client_fetched_file_hides_renamed_backup`: a downloaded file counts as the directory's new output. The exception for a job that is stored in parts brought this case back.
-- `client_tar_backup_with_future_time_reverts_stored_changes`: the hash of a replaced file covers nanoseconds, which tar truncates.
-- `client_backup_with_edited_future_file_reverts_stored_changes`: the rule for future times knows only the files that a download replaced.

@@ -22,7 +22,7 @@ Not chosen: a second record in the temporary directory, which is usually on the 
 
 **Cost.** One further transaction for a `get -r` that replaces files. Up to two attribute calls for each replaced file. On a filesystem without extended attributes, and in a directory of two accounts, a `touch` can now cause a conflict.
 
-**Limits.** A command that can write neither its record nor the directory's attributes, although the filesystem has them, leaves no trace.
+**Limits.** A command that can write neither its record nor the directory's attributes, although the filesystem has them, leaves no trace (`TestKnownBugUndoAfterATransferWithoutATraceIsOverwritten`). No fix is possible, short of refusing its transfer or making each `touch` an edit.
 Nor does an account that may not write to the directory, or that has the other's user ID and path of records, or that transfers a file which one side lacks.
 A directory notes only its last 48 links, because its attributes share one block on ext4. A kill between the two changes of a read-only file's mode leaves it writable.
 

@@ -32,6 +32,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A damaged staged fragment counted as a holder](bug-damaged-holder.md)
 - [The dashboard showed stale or wrong states](bug-dashboard.md)
 - [A fence that an unheard group skipped was never applied](bug-deferred-fences.md)
+- [A directory that remained lost its permissions](bug-deletion-dropped-directory-permissions.md)
 - [One full member could not store a deletion, so no node freed the files](bug-deletion-exceeds-full-member.md)
 - [`put -r` deleted or replaced what the user had not](bug-deletions-of-put.md)
 - [`dev up` failed after a node was removed](bug-dev-up-after-removal.md)
@@ -67,6 +68,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Guards of `restore` and `rm` had gaps](bug-guards-of-restore-and-rm.md)
 - [A pruned tombstone or an MD5 collision hid a conflict](bug-hidden-conflicts.md)
 - [An incomplete state raised the epoch of an outdated group](bug-incomplete-state-raises-epochs.md)
+- [An interrupted pipeline stored a truncated file](bug-interrupted-pipeline.md)
 - [Old images denied an allocation whose nodes had all joined later](bug-joins-without-witnesses.md)
 - [An edited file was served with its old checksum](bug-kept-checksum-attribute.md)
 - [A key that left the cache was denied or forgotten](bug-key-cache-misses.md)
@@ -136,6 +138,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The scrub passed damaged fragments whose pages were cached](bug-scrub-reads-page-cache.md)
 - [The scrub skipped a file that was renamed behind its cursor](bug-scrub-skips-renamed-file.md)
 - [Secrets reached logs](bug-secrets-in-logs.md)
+- [Two accounts in one working copy](bug-shared-working-copy.md)
 - [Downloads failed for 22 s after connections were silently dropped](bug-silent-connections.md)
 - [Commands on one file or link ignored the working copy](bug-single-entry-commands.md)
 - [Slots moved to full nodes, and to a node whose files were deleted](bug-slots-moved-to-unfit-nodes.md)
