@@ -3,8 +3,10 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -152,6 +154,38 @@ func TestLastFragmentsAreSalvagedFromDamagedStores(t *testing.T) {
 	c.MustRun("repair", "resume")
 	waitUntilTrue(t, "the damaged stores are deleted", func() bool { return len(listSetAsideStores(t, c)) == 0 })
 	c.WaitHealthy()
+	c.Kill(members[2:6]...)
+	requireFiles(t, c, "film", files)
+}
+
+func TestReplacedNodeGivesItsLastFragmentsToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startMembershipCluster(t, 11, replaceAfter)
+	allocation := createAllocation(t, c, "film")
+	members, nodes := getMembers(t, allocation), listNodesByName(c)
+	for _, name := range members {
+		delete(nodes, name)
+	}
+	// No member is replaced while the spare node is down.
+	spares := slices.Collect(maps.Keys(nodes))
+	c.Kill(spares...)
+	c.Kill(members[cluster.WriteQuorum:]...)
+	files := map[string][]byte{"inline": makeContent("inline", inlineSize), "staged": makeContent("staged", stagedSize)}
+	for path, content := range files {
+		putFile(t, allocation, path, content)
+	}
+	// Five fragments of each file remain in intact stores.
+	c.Kill(members[0])
+	c.Wipe(members[1])
+	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, members[0]), "index")))
+	c.Start(append(members[1:2:2], members[cluster.WriteQuorum:]...)...)
+	waitForSubjects(t, c, "node_down", "node "+members[0], "node "+spares[0])
+	c.Start(spares...)
+	waitUntilTrue(t, "the damaged node is replaced", func() bool { return listNodesByName(c)[members[0]].FormerGroups > 0 })
+
+	c.Start(members[0])
+	waitUntilConverged(t, c.NewClient().Allocation("film"), 2)
+	waitUntilTrue(t, "the damaged store is deleted", func() bool { return len(listSetAsideStores(t, c)) == 0 })
 	c.Kill(members[2:6]...)
 	requireFiles(t, c, "film", files)
 }

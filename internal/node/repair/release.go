@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -126,19 +127,55 @@ func (l *Release) checkFragments(done func(error)) {
 
 // offerFragments gives the slot's member the fragments that it lacks, from the key start on.
 func (l *Release) offerFragments(start []byte, done func(error)) {
-	request, reply := &wire.CheckStripes{Allocation: l.Allocation, Epoch: l.Group.Epoch}, &wire.CheckStripesReply{}
+	var addresses []wire.FragmentAddress
 	for key := range kv.ScanRange(l.Store, start, kv.GetPrefixEnd(kv.MakeKey(kv.SpaceFragment, l.Allocation, 0))) {
 		if _, address := replica.ParseFragmentKey(key); address.Slot == l.Slot {
-			request.Ranges = append(request.Ranges, wire.StripeRange{Blob: history.Blob{ID: address.Blob}, First: address.Stripe, Count: 1})
-			start = append(bytes.Clone(key), 0)
+			addresses, start = append(addresses, address), append(bytes.Clone(key), 0)
 		}
-		if len(request.Ranges) == wire.MaxCheckedRanges {
+		if len(addresses) == wire.MaxCheckedRanges {
 			break
 		}
 	}
-	if len(request.Ranges) == 0 {
+	if len(addresses) == 0 {
 		done(nil)
 		return
+	}
+	readFragment := func(address wire.FragmentAddress) ([]byte, error) { return replica.ReadFragment(l.Store, l.Allocation, address) }
+	l.sendLackingFragments(addresses, readFragment, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			l.offerFragments(start, done)
+		}
+	})
+}
+
+// OfferSalvaged gives the slot's member those of fragments that its committed history needs. It is no evidence for an erasure.
+func (l *Release) OfferSalvaged(fragments map[wire.FragmentAddress][]byte, done func(error)) {
+	// Unlike CheckStripes, Inspect stores nothing for an allocation whose ID was read from a damaged key.
+	reply := &wire.InspectReply{}
+	l.callSuccessor(&wire.Inspect{Allocation: l.Allocation}, reply, &reply.Status, func(err error) {
+		if err != nil || reply.MissingFragments == 0 {
+			done(err)
+			return
+		}
+		readFragment := func(address wire.FragmentAddress) ([]byte, error) { return fragments[address], nil }
+		l.sendLackingFragments(slices.Collect(maps.Keys(fragments)), readFragment, done)
+	})
+}
+
+// fragmentReader returns the fragment at address, or an error of replica.ReadFragment.
+type fragmentReader func(address wire.FragmentAddress) ([]byte, error)
+
+// sendLackingFragments sends one fragment at a time, and stops at the first error.
+func (l *Release) sendLackingFragments(addresses []wire.FragmentAddress, readFragment fragmentReader, done func(error)) {
+	if len(addresses) == 0 {
+		done(nil)
+		return
+	}
+	request, reply := &wire.CheckStripes{Allocation: l.Allocation, Epoch: l.Group.Epoch}, &wire.CheckStripesReply{}
+	for _, address := range addresses[:min(len(addresses), wire.MaxCheckedRanges)] {
+		request.Ranges = append(request.Ranges, wire.StripeRange{Blob: history.Blob{ID: address.Blob}, First: address.Stripe, Count: 1})
 	}
 	var sendFrom func(index int, err error)
 	sendFrom = func(index int, err error) {
@@ -149,17 +186,16 @@ func (l *Release) offerFragments(start []byte, done func(error)) {
 		case err != nil:
 			done(err)
 		case index == len(request.Ranges):
-			l.offerFragments(start, done)
+			l.sendLackingFragments(addresses[index:], readFragment, done)
 		default:
-			l.sendFragment(request.Ranges[index], func(err error) { sendFrom(index+1, err) })
+			l.sendFragment(addresses[index], readFragment, func(err error) { sendFrom(index+1, err) })
 		}
 	}
 	l.callSuccessor(request, reply, &reply.Status, func(err error) { sendFrom(0, err) })
 }
 
-func (l *Release) sendFragment(stripe wire.StripeRange, done func(error)) {
-	address := wire.FragmentAddress{Blob: stripe.Blob.ID, Stripe: stripe.First, Slot: l.Slot}
-	fragment, err := replica.ReadFragment(l.Store, l.Allocation, address)
+func (l *Release) sendFragment(address wire.FragmentAddress, readFragment fragmentReader, done func(error)) {
+	fragment, err := readFragment(address)
 	if err != nil {
 		if !kv.MayBeIntact(err) {
 			err = nil

@@ -47,6 +47,43 @@ func TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease(t *testing.T) {
 	c.RequireConverged(time.Minute)
 }
 
+func TestSuccessorStoresOnlyTheSalvagedFragmentsThatItNeeds(t *testing.T) {
+	c, client := startCluster(t)
+	dropKinds(c, wire.KindFetchBatch)
+	content := []byte("content")
+	blob := client.PutStaged("file", content, 0b111111)
+	c.Clock.Advance(time.Second)
+	c.ReplaceMember(0, 11, memstore.New(memstore.SyncManual))
+	c.StartNode(1, memstore.New(memstore.SyncManual))
+	c.DropRequest = nil
+	c.Clock.Advance(time.Minute)
+	require.NotEmpty(t, c.Nodes[11].Node.GetRepairer().GetUnrebuildableFiles())
+
+	// The history names none of these further blobs. They exceed one CheckStripes.
+	fragments := map[wire.FragmentAddress][]byte{{Blob: blob.ID}: erasure.Encode(blob.ID, 0, content)[0]}
+	for range wire.MaxCheckedRanges {
+		id := client.Environment.IDs.NewBlobID()
+		fragments[wire.FragmentAddress{Blob: id}] = erasure.Encode(id, 0, content)[0]
+	}
+	offerFragments := func() {
+		release := repair.Release{Transport: c.Nodes[1].Process, Group: c.Group, Allocation: client.Allocation}
+		var results []error
+		release.OfferSalvaged(fragments, func(err error) { results = append(results, err) })
+		require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return len(results) > 0 }))
+		require.Equal(t, []error{nil}, results)
+	}
+	offerFragments()
+	for address := range fragments {
+		require.Equal(t, address.Blob == blob.ID, c.Nodes[11].Store.Get(replica.MakeFragmentKey(client.Allocation, address)) != nil)
+	}
+	c.RequireConverged(time.Minute)
+	client.RequireFragments(0, blob, content)
+
+	stageCount := c.RequestCounts[wire.KindStage]
+	offerFragments()
+	require.Equal(t, stageCount, c.RequestCounts[wire.KindStage], "a complete successor gets no fragment")
+}
+
 func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")

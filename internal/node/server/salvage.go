@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -26,6 +27,7 @@ const (
 
 // salvage copies the fragments that the node lacks from a store that is set aside, which may have their last copies.
 // It deletes a part of that store only once the active one has synced all that the part could supply.
+// Where the node has been replaced, the fragments go to its successor instead.
 type salvage struct {
 	server *server
 	path   string
@@ -35,6 +37,8 @@ type salvage struct {
 	caughtUp map[cluster.GroupID]bool
 	// released caches the positive results of isReleased.
 	released map[replicaSlot]bool
+	// silentNodes has the successors that failed to answer in the present pass, so that each costs one timeout.
+	silentNodes map[cluster.NodeID]bool
 	// isCaughtUp means that caughtUp has all groups in the node's map.
 	isCaughtUp bool
 	// allowLossProofs is called after the first pass that began with isCaughtUp.
@@ -132,6 +136,7 @@ func (v *salvage) updateProgress() {
 
 // runPass deletes each segment as soon as it can, so that the disk needs no room for two stores. It counts those that remain.
 func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
+	v.silentNodes = map[cluster.NodeID]bool{}
 	segments, err := storage.ListSegmentFiles(v.path)
 	for _, segment := range segments {
 		for v.server.control.GetMap().Maintenance.IsRepairPaused && wait.Sleep(ctx, rebuildPollInterval) {
@@ -164,7 +169,7 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 	s, hasSpace, hasDamage := v.server, false, false
 	s.gate.run(func() { hasSpace = s.disk.store.GetUsage().Available > segment.Size })
 	// unsettled has the fragments that may be needed, and are not in the active store.
-	unsettled := map[replicaSlot]bool{}
+	unsettled := map[replicaSlot]map[wire.FragmentAddress][]byte{}
 	start := time.Now()
 	isIntact := segment.ScanFragments(func(key, fragment []byte, isFrameValid bool) {
 		if !verifyFragment(key, fragment) {
@@ -177,9 +182,16 @@ func (v *salvage) copySegment(ctx context.Context, segment storage.SegmentFile) 
 			return
 		}
 		if !v.storeFragment(allocation, address, fragment, hasSpace, isFrameValid) || !v.caughtUp[allocation.Group] {
-			unsettled[replicaSlot{allocation, address.Slot}] = true
+			owner := replicaSlot{allocation, address.Slot}
+			if unsettled[owner] == nil {
+				unsettled[owner] = map[wire.FragmentAddress][]byte{}
+			}
+			unsettled[owner][address] = fragment
 		}
 	})
+	for owner, fragments := range unsettled {
+		v.offerToSuccessor(ctx, owner, fragments)
+	}
 	wait.Sleep(ctx, time.Since(start)*salvagePauseFactor)
 	for fragments := range unsettled {
 		if !v.isReleased(ctx, fragments) {
@@ -216,6 +228,31 @@ func (v *salvage) storeFragment(
 		}
 	})
 	return isSettled
+}
+
+// offerToSuccessor does nothing unless the node is a former member. As such it has no replica that could store and serve
+// the fragments, and the controllers release it only once the group is complete. The next pass repeats a failed offer.
+func (v *salvage) offerToSuccessor(ctx context.Context, owner replicaSlot, fragments map[wire.FragmentAddress][]byte) {
+	s := v.server
+	group := s.control.GetGroup(owner.allocation.Group)
+	if group == nil || !slices.Contains(group.Former, cluster.SlotHolder{Node: s.getID(), Slot: owner.slot}) {
+		return
+	}
+	successor := group.Members[owner.slot].Node
+	if v.silentNodes[successor] || ctx.Err() != nil {
+		return
+	}
+	release := repair.Release{Transport: gatedTransport{s.peers, &s.gate}, Group: group, Allocation: owner.allocation, Slot: owner.slot}
+	result := make(chan error, 1)
+	release.OfferSalvaged(fragments, func(err error) { result <- err })
+	select {
+	case err := <-result:
+		if err != nil {
+			v.silentNodes[successor] = !wire.IsRefusal(err)
+			s.config.Logger.Debug("cannot offer salvaged fragments", "allocation", owner.allocation, "node", successor, "error", err)
+		}
+	case <-ctx.Done():
+	}
 }
 
 // isReleased reports whether the node has left the group, and checkRelease confirms that the fragments are not needed.
