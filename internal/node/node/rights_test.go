@@ -8,7 +8,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
 func TestMemberHidesWhatPrecedesTheGrant(t *testing.T) {
@@ -37,6 +39,41 @@ func TestMemberHidesWhatPrecedesTheGrant(t *testing.T) {
 	require.Equal(t, wire.StatusOK, reply.Status)
 	require.Empty(t, reply.Answer)
 	require.Empty(t, reply.Fragment)
+}
+
+// startClusterWithOutdatedTail returns a user whose grant is from version 2. Node 1 has committed nothing, and has version 1 in its tail.
+func startClusterWithOutdatedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client) {
+	c, admin := startCluster(t)
+	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+		return to == 1 && request.GetKind() != wire.KindAccept && request.GetKind() != wire.KindPrepare
+	}
+	admin.Put("secret", "content")
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool { return to == 1 || from == c.Nodes[1].Process }
+	admin.RequireApplied(admin.MakeChange(history.Change{Kind: history.ChangeDelete, Path: "secret"}))
+	c.Clock.Advance(100 * time.Millisecond)
+	c.DropRequest = nil
+	c.Nodes[1].Node.WithReplica(admin.Allocation, func(locked *replica.Replica) {
+		require.Equal(t, []uint64{0, 1}, []uint64{locked.GetCommitted().Version, locked.GetHead().Version})
+	})
+	user := c.NewClient(admin.Allocation)
+	user.LacksAdminRights, user.OldestVersion = true, 2
+	return c, user
+}
+
+func TestPrepareHidesTentativeBatchFromBeforeTheGrant(t *testing.T) {
+	_, user := startClusterWithOutdatedTail(t)
+	var reply wire.PrepareReply
+	require.NoError(t, user.CallNode(1, &wire.Prepare{Allocation: user.Allocation, Ballot: cluster.Ballot{Epoch: 1, Counter: 100}}, &reply))
+	require.Empty(t, reply.Tail)
+	require.Equal(t, wire.StatusNotReady, reply.Status)
+}
+
+func TestUserWritesWithASeventhMemberWhoseTailPrecedesTheGrant(t *testing.T) {
+	c, user := startClusterWithOutdatedTail(t)
+	c.KillNodes(8, 9, 10)
+	start := c.Clock.GetElapsed()
+	user.Put("file", "content")
+	require.Less(t, c.Clock.GetElapsed()-start, 300*time.Millisecond)
 }
 
 // The user's recovery must keep a prune that six members hold, and may not deliver it to a seventh.
