@@ -19,7 +19,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 
 | Case | State | Evidence |
 |---|---|---|
-| A damaged, unread fragment is one of 7 holders at a commit | [Fixed](bug-damaged-holder.md) for uploads, and for copies and restores of up to 6 MiB. Open for the rest | Ran `TestKnownBugBulkConfirmationCountsUnreadDamage` |
+| A damaged, unread fragment is one of 7 holders at a commit | [Fixed](bug-damaged-holder.md) for uploads, and for copies and restores of up to 6 MiB. Open for the rest: an attempt to read more starved other saves | Ran `TestKnownBugBulkConfirmationCountsUnreadDamage` |
 | A prefix restore does not confirm a file that is overwritten meanwhile | Fixed earlier: it confirms its targets after the commit | Ran the simulator, which checks it |
 | The scrub reads through the page cache | [Fixed now](bug-scrub-reads-page-cache.md) | Ran |
 | A restart ends a scrub before its repairs | Fixed earlier | Ran `TestScrubAwaitsItsRepairsAfterARestart` |
@@ -41,8 +41,10 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A departed node's undecided batch blocks its erasure | Not reproduced: the successor's admission decides that version, and a handover copies the batch | Ran `TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode`; read the handover |
 | A member that is down, or cannot fit a current file, stops pruning | Open. [Passing it lost data](bug-prune-past-full-members.md), and [a floor on its reserve](bug-deletion-exceeds-full-member.md) did not help | `space_down_member_stops_pruning`, `space_file_larger_than_full_member_blocks_pruning` |
 | Three members without space for their missing history, and one down, stop deletions | Open: [copying it regardless](bug-full-members-block-deletions.md) hung the nodes | Ran `TestKnownBugDeletionNeedsMembersWithSpaceForTheirHistory` |
-| Deleted files keep their space for the retention, also on a full cluster | By design: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
-| Overwrites are refused with 75% live data | Open. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
+| Four members lack the space for a deletion's records | Open; no fix tried. A write needs 7 members that store it | `TestKnownBugFullMembersRefuseALargeDeletion` |
+| A full member stays behind after a large deletion | Open. [A fix was written](bug-bulk-deletion-fills-filesystem.md), but not shown to be safe | `TestKnownBugPassedMemberKeepsPrunedFragments`, `node_snapshot_deletions_fill_filesystem` |
+| Deleted files keep their space for the retention, also on a full cluster | No fix is possible: the retention is a promise | Ran `TestKnownBugDeletedFileKeepsItsSpaceOnFullMembers` |
+| Overwrites are refused with 75% live data | Open: [earlier compaction](bug-full-nodes.md) did not suffice. On an overloaded disk, a round of compaction took 1.5 to 2.3 s for 9 MiB of segments that were mostly live, against 3 MiB/s of new fragments. Pruning kept up. Delaying the saves would only make them time out | Ran `space_overwrites_refused_at_75_percent` twice, once with timings |
 | A copied range keeps its whole source | Open. References are counted for each blob, so freeing stripes changes the format. Streaming partial ranges would stream nearly every multipart copy of a large file | `storage_range_copy_keeps_whole_source`; read, no fix tried |
 | A deleted allocation keeps 32 batches | Open. Later batches read them to detect duplicates, and the digest covers the results, so dropping them changes the format | Ran `core_deleted_allocation_keeps_last_batches`, which had lacked its Go program. No fix tried |
 | A new pruning member restarts the ages of versions | A documented limit. It only delays a prune | Ran `TestKnownBugNewPruningMemberRestartsVersionAges`. No fix tried |
@@ -55,9 +57,11 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | Prefix conditions cost quadratic time | Reproduced (over 40 s for 100,000), and fixed now by a binary search. Only a modified client sends several | Ran `TestLookupOfGuardedPrefixesIsNotQuadratic` |
 | A listing of an earlier version holds the lock | [Fixed earlier](bug-long-work-under-the-lock.md). It can still time out | Ran its test |
 | A write key replaces stored fragments | [Fixed earlier](bug-replaced-fragments.md). Clients coordinate, so a modified one can still supply a missing fragment or forge the author | Ran its test |
-| A read key guesses the blob IDs of release 0.1.0; a write key sees an undecided batch from before its grant | Open, with a modified client. The IDs are stored data, and a recovery needs that batch | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` and `TestKnownBugWriterSeesUndecidedBatchFromBeforeItsGrant`. No fix tried |
-| One key occupies the disk workers, or commits a huge blob that does not exist | Open: nodes limit connections, not allocations | Ran `TestKnownBugOneKeyOccupiesAllForegroundDiskWorkers` and `TestKnownBugWriterCommitsAbsentBlob`. No fix tried |
-| A slow disk stalls a connection's reader; urgent catch-ups are not throttled; writes fail under saturation | Open, and documented. They cost time, not answers | Ran `TestKnownBugUrgentCatchUpIsNotThrottled`; read the slow disk |
+| A write key sees an undecided batch from before its grant | [Fixed](bug-tail-before-grant.md) | Ran its tests |
+| A read key fetches an earlier blob whose ID it knows or guesses | Open, with a modified client; no fix tried. A request names no path, and the format does not record when a blob was superseded, so each fetch would need a scan of the allocation | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` |
+| A write key commits a huge blob that does not exist | Open, with a modified client; no fix tried. A member must accept a batch whose stripes it lacks, because each stripe may have other holders | Ran `TestKnownBugWriterCommitsAbsentBlob` |
+| One key occupies the disk workers | Open; no fix tried. Nodes limit connections, not allocations | Ran `TestKnownBugOneKeyOccupiesAllForegroundDiskWorkers` |
+| A slow disk stalls a connection's reader; urgent catch-ups are not throttled; writes fail under saturation | Open, and documented; no fix tried. They cost time, not answers | Ran `TestKnownBugUrgentCatchUpIsNotThrottled`; read the slow disk |
 
 ## Handovers and reports
 
@@ -66,10 +70,10 @@ Only those with a test were run. Each is a documented wait or a late report, and
 | Case | State |
 |---|---|
 | A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot (`TestKnownBugStoppedMemberNeedsTheControllersToResume`) |
-| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open, never observed |
+| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open, never observed; no fix tried |
 | A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, with no fix tried (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
-| A node that was replaced before its salvage does not serve from its earlier store | Open. It keeps that store until the members prove that they have the data (`TestKnownBugReplacedNodeDoesNotServeItsEarlierStore`). No fix tried |
+| A node that was replaced before its salvage does not serve from its earlier store | [Fixed](bug-replaced-node-salvage.md) |
 
 ## Regression tests
 

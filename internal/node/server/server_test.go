@@ -47,6 +47,8 @@ func TestDamagedStoreIsDeletedOnlyAfterTheRebuild(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store", "index")))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "store.foreign-earlier"), 0o700))
 	c.Start(name)
+	// A node listens before it has set its store aside.
+	c.WaitReady(name)
 	time.Sleep(3 * time.Second)
 	require.Equal(t, 1, countDirectories(t, c, name, pattern))
 
