@@ -48,7 +48,9 @@ func startClusterWithOutdatedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Cl
 		return to == 1 && request.GetKind() != wire.KindAccept && request.GetKind() != wire.KindPrepare
 	}
 	admin.Put("secret", "content")
-	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool { return to == 1 || from == c.Nodes[1].Process }
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool {
+		return to == 1 || from == c.Nodes[1].Process
+	}
 	admin.RequireApplied(admin.MakeChange(history.Change{Kind: history.ChangeDelete, Path: "secret"}))
 	c.Clock.Advance(100 * time.Millisecond)
 	c.DropRequest = nil

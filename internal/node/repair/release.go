@@ -140,7 +140,9 @@ func (l *Release) offerFragments(start []byte, done func(error)) {
 		done(nil)
 		return
 	}
-	readFragment := func(address wire.FragmentAddress) ([]byte, error) { return replica.ReadFragment(l.Store, l.Allocation, address) }
+	readFragment := func(address wire.FragmentAddress) ([]byte, error) {
+		return replica.ReadFragment(l.Store, l.Allocation, address)
+	}
 	l.sendLackingFragments(addresses, readFragment, func(err error) {
 		if err != nil {
 			done(err)
