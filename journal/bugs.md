@@ -121,6 +121,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A repeated completion had an unknown outcome if its file was replaced](bug-repeated-completion-of-replaced-file.md)
 - [After a failed start of etcd, a controller could not stop](bug-repeated-etcd-start.md)
 - [A write key could replace committed fragments](bug-replaced-fragments.md)
+- [A replaced node withheld the fragments of its damaged store](bug-replaced-node-salvage.md)
 - [A node with a hung disk was never replaced, nor one during frequent elections](bug-replacement-never-begins.md)
 - [After a restart of the controllers, 7 down nodes blocked a large cluster](bug-restart-blocks-large-cluster.md)
 - [A restored subdirectory reverted stored changes](bug-restored-subdirectory.md)
@@ -153,6 +154,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The status was unavailable because of probes that no save depends on](bug-status-trusts-indirect-probes.md)
 - [The status was unavailable while members reached only followers](bug-status-without-leader.md)
 - [Removed and superseded processes voted and acknowledged](bug-superseded-processes.md)
+- [A write key could see a batch from before its grant](bug-tail-before-grant.md)
 - [Test clusters found their reserved ports in use](bug-test-port-collision.md)
 - [A scan ended early, and a rebuilt member lacked files](bug-truncated-scans.md)
 - [Two recent disk images rolled back an acknowledged deletion](bug-two-old-disks.md)

@@ -66,3 +66,12 @@ By its reading, the fixture test also expected ten converged members under a pau
 The test now waits for `/readyz` (`WaitReady`). So do five tests of package `test` with the same sequence, which were found by reading. No assertion has changed.
 
 One of those runs also failed `TestConflictCheckCoversWholeWrite/delayed-put` with the product's own timeout of 4.4 s. Two instrumented suites then shared 2 cores with other work. That test is unchanged.
+
+## A background read took the hold of a test
+
+`TestCachedViewDoesNotWaitForAnotherReaderOfItsBlock` failed once in CI, and in 16 of 40 runs with `-race -cpu=1` on a loaded machine. It holds the next read of a table.
+In all 16, that was a read of Pebble's job for table statistics, so the test's own read completed and cached the block. A background compaction could also have replaced the tables.
+The tests of cold tables now disable both jobs, and this one passed 40 of 40 runs. `TestStatsAndSavesCompleteWhileDiskReadsAreHeld` had the same race, and now holds only the reads of requests.
+No assertion has changed, and both tests still fail with their mutants.
+
+By reading, `TestDamagedStoreIsDeletedOnlyAfterTheRebuild` gave a restarted node only 3 s to set its store aside. Those 3 s now begin when the node is ready.
