@@ -61,11 +61,11 @@ By its reading, the fixture test also expected ten converged members under a pau
 
 ## A write to nodes that listened, but had not registered
 
-`TestCopyCommitsOnlyConfirmedContent` failed in 9 of 18 runs of its package, all at a load average of several hundred. It restarted three nodes, killed two others, and wrote at once.
+`TestCopyCommitsOnlyConfirmedContent` failed in 9 of 19 runs of its package, all at a load average of several hundred. It restarted three nodes, killed two others, and wrote at once.
 `dev start` returns when a node listens, which precedes its registration. A client that has seen the node refuse connections gives it only 1 s to finish a handshake.
 The test now waits for `/readyz` (`WaitReady`). So do five tests of package `test` with the same sequence, which were found by reading. No assertion has changed.
 
-One of those runs also failed `TestConflictCheckCoversWholeWrite/delayed-put` with the product's own timeout of 4.4 s. Two instrumented suites then shared 2 cores with other work. That test is unchanged.
+Another of those runs failed `TestConflictCheckCoversWholeWrite/delayed-put` with the product's own timeout of 4.4 s. Two instrumented suites then shared 2 cores with other work. That test is unchanged.
 
 ## A background read took the hold of a test
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxBusyTime = 10 * time.Second
 	// progressLifetime exceeds every timeout that counts from a progress.
 	progressLifetime = time.Minute
+	// allCallsID in a notice means that every call waits for work that ends. An earlier build ignores it, like the ID of an ended call.
+	allCallsID = math.MaxUint64
 )
 
 // progressNotice is the payload of a frameReply with call ID 0. A client without notices discards it like a late reply.
@@ -90,6 +93,10 @@ func (c *clientConnection) recordPartialProgress(callID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.health.endSilence()
+	if callID == allCallsID {
+		c.peer.progress.addEvent(0, now)
+		return
+	}
 	c.recordCallProgress(callID, now)
 	if callID != 0 {
 		c.peer.pool.congestedUntil.Store(int64(now + congestedSilence))
@@ -139,13 +146,16 @@ func (c *serverConnection) checkHandler() {
 	w := &c.watch
 	w.duration += noticeInterval
 	expectedDuration := time.Duration(w.requestSize) * handlingTimePerByte
-	w.isTimerSet = w.isHandling && !c.closed && w.duration <= expectedDuration+maxBusyTime
+	awaitsWork := (w.isHandling || c.activeCount > 0) && c.hasLongWork != nil && c.hasLongWork()
+	w.isTimerSet = !c.closed && (awaitsWork || (w.isHandling && w.duration <= expectedDuration+maxBusyTime))
 	if !w.isTimerSet {
 		return
 	}
 	w.timer.Reset(noticeInterval)
 	var notice progressNotice
-	if w.duration <= expectedDuration {
+	if awaitsWork {
+		notice.callID = allCallsID
+	} else if w.duration <= expectedDuration {
 		notice.callID = c.inlineCallID
 	}
 	c.queueNotice(&notice)
