@@ -1,4 +1,4 @@
-// Package resource reads the process's descriptor limit, and recognizes the errors of an exhausted resource.
+// Package resource divides the process's descriptor limit, and recognizes the errors of an exhausted resource.
 package resource
 
 import (
@@ -21,10 +21,12 @@ func IsExhausted(err error) bool {
 // so no use can starve another, and the remainder is left for outgoing connections and for files that are being written.
 type DescriptorShare int
 
-// A node has one port and two file caches.
+// A node has a main port, a side port and two file caches. A controller has a main port, a peer port and two side ports.
 const (
 	ShareMainPort  DescriptorShare = 2
 	ShareFileCache DescriptorShare = 8
+	SharePeerPort  DescriptorShare = 8
+	ShareSidePort  DescriptorShare = 16
 )
 
 // minDescriptorCount keeps each use working under a very low limit.

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/base/security"
 )
 
@@ -54,6 +55,10 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = resource.LimitListener(listener, resource.ShareSidePort)
+	if config.TLS != nil {
+		listener = tls.NewListener(listener, config.TLS)
+	}
 	s := &Server{config: config}
 	s.http = &http.Server{
 		Handler: s.newHandler(), ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
@@ -70,7 +75,7 @@ func Start(config Config) (*Server, error) {
 
 func listenSecurely(config *Config) (net.Listener, error) {
 	if config.TLS != nil {
-		return tls.Listen("tcp", config.ListenAddress, config.TLS)
+		return net.Listen("tcp", config.ListenAddress)
 	}
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+	"github.com/picoleta/ostraka/internal/base/resource"
 	"github.com/picoleta/ostraka/internal/base/security"
 )
 
@@ -248,7 +249,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2000},
 		ErrorLog:          slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
 	}
-	tasks.Go(func() error { return server.ServeTLS(listener, "", "") })
+	tasks.Go(func() error { return server.ServeTLS(resource.LimitListener(listener, resource.ShareMainPort), "", "") })
 	tasks.Go(func() error { <-ctx.Done(); return server.Close() })
 	tasks.Go(func() error { return c.member.waitForFailure(ctx) })
 	tasks.Go(func() error { return c.member.monitorProgress(ctx) })

@@ -10,12 +10,13 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/picoleta/ostraka/internal/base/resource"
 )
 
 // peerListener has the timeouts of rafthttp.NewListener, which stops accepting for good at its first error.
 type peerListener struct {
 	*net.TCPListener
-	tlsConfig *tls.Config
 }
 
 func listenForPeers(address string, tlsInfo transport.TLSInfo) (net.Listener, error) {
@@ -27,7 +28,11 @@ func listenForPeers(address string, tlsInfo transport.TLSInfo) (net.Listener, er
 	if err != nil {
 		return nil, fmt.Errorf("listen for the other controllers: %w", err)
 	}
-	return peerListener{listener.(*net.TCPListener), tlsConfig}, nil
+	return newPeerListener(listener.(*net.TCPListener), tlsConfig), nil
+}
+
+func newPeerListener(listener *net.TCPListener, tlsConfig *tls.Config) net.Listener {
+	return tls.NewListener(resource.LimitListener(peerListener{listener}, resource.SharePeerPort), tlsConfig)
 }
 
 func (l peerListener) Accept() (net.Conn, error) {
@@ -38,7 +43,7 @@ func (l peerListener) Accept() (net.Conn, error) {
 	// Raft writes its streams to accepted connections, and the reading end has no timeout. Once a stream
 	// whose packets are dropped has failed, Raft sends its messages over new connections.
 	setAcknowledgementTimeout(connection, rafthttp.ConnWriteTimeout)
-	return tls.Server(peerConnection{connection}, l.tlsConfig), nil
+	return peerConnection{connection}, nil
 }
 
 // peerConnection ignores the error of setting a deadline, because the transfer reports a closed socket.
