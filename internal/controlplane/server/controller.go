@@ -99,22 +99,23 @@ func (c *Config) validate() error {
 }
 
 type controller struct {
-	secrets       *security.ControllerSecrets
-	credentials   *security.Credentials
-	logger        *slog.Logger
-	member        *etcdMember
-	peers         *peerPort
-	mirror        *mirror
-	writer        *writer
-	liveness      *liveness
-	reports       *reportCollector
-	gatewayRounds *reportCollector // its keys are the IDs of gateways
-	repairing     repairingNodes
-	refusals      refusedRegistrations
-	scans         scanLimiter
-	verifiers     verifiers
-	recoveryTimer recoveryTimer
-	witnessRounds witnessRounds
+	secrets        *security.ControllerSecrets
+	credentials    *security.Credentials
+	logger         *slog.Logger
+	member         *etcdMember
+	peers          *peerPort
+	mirror         *mirror
+	writer         *writer
+	liveness       *liveness
+	reports        *reportCollector
+	gatewayRounds  *reportCollector // its keys are the IDs of gateways
+	repairing      repairingNodes
+	refusals       refusedRegistrations
+	abandonedDisks abandonedDisks
+	scans          scanLimiter
+	verifiers      verifiers
+	recoveryTimer  recoveryTimer
+	witnessRounds  witnessRounds
 	// queriedGroups maps the ID of a group to the time at which a node last looked it up.
 	queriedGroups sync.Map
 	// replaceAfter is that of Config.

@@ -38,17 +38,9 @@ func TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery(t *testing.T) {
 func TestKnownBugForceInvalidatesAnUnmountedDisk(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.MemberCount)
-	c.configs[0].RestoreFrom = c.writeBackup()
-	c.createAllocation("film")
-	c.wipeControllersWithout(nodes)
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	for _, node := range nodes[:maxReplacedCount+1] {
-		unmounted := &testNode{name: node.name, directory: t.TempDir()}
-		c.restartNodes(unmounted)()
-		require.True(t, unmounted.LostState, "the bug no longer shows")
-	}
-	t.Skip("known bug: after a forced recovery, 5 failed mounts end the quorum of a group that only down nodes know")
+	_, members := c.forceBeforeFirstGroup()
+	require.True(t, c.admitEmptyNodeByForce(members[0].name).LostState, "the bug no longer shows")
+	t.Skip("known bug: a force gives up the disk of each node that waits with an empty one, also if that disk is merely unmounted")
 }
 
 func TestKnownBugNewNodeWaitsWhileMostNodesAreDown(t *testing.T) {

@@ -107,8 +107,7 @@ func TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup(t *tes
 	c := startCluster(t, 1)
 	film, members := c.loseFirstGroup()
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	empty := &testNode{name: members[0].name, directory: t.TempDir()}
-	c.restartNodes(empty)()
+	empty := c.admitEmptyNodeByForce(members[0].name)
 
 	c.restartNodes(members[1:]...)()
 	empty.Close()

@@ -332,6 +332,7 @@ func (c *controller) advanceRecovery(ctx context.Context) error {
 
 // forceRecovery treats an unverified or incomplete state as an old one, so that its groups too wait for their members.
 func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
+	waitingNodes := c.refusals.listCauses()
 	err := c.writer.write(ctx, func(t *transaction) error {
 		if t.checkCurrent() == nil {
 			return nil
@@ -354,6 +355,10 @@ func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empt
 	})
 	if err != nil {
 		return nil, err
+	}
+	recoverySerial := readState(c.mirror, func(s *state) uint64 { return s.header.getRecoverySerial() })
+	for id := range waitingNodes {
+		c.abandonedDisks.addNode(id, recoverySerial)
 	}
 	return &api.Empty{}, c.advanceRecovery(ctx)
 }

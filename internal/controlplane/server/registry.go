@@ -53,6 +53,9 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		if err := t.checkJoined(from.Peer); err != nil {
 			return api.RegistrationReply{}, err
 		}
+		if err := t.checkDiskMayBeAbandoned(node, request.Proof, &c.abandonedDisks); err != nil {
+			return api.RegistrationReply{}, err
+		}
 		lostState, err := t.startIncarnation(node, request.Proof, isRunning)
 		if err == nil {
 			c.liveness.recordHeartbeat(ctx, getProcess(from))
@@ -194,9 +197,13 @@ func (t *transaction) checkGroupsAreKnown(node cluster.Node) error {
 	if !t.header.IsIncomplete || t.header.HasAllGroups {
 		return nil
 	}
+	return newUnknownGroupError(node.Name)
+}
+
+func newUnknownGroupError(name string) error {
 	return api.NewError(api.ErrUnavailable,
 		"node %q has an empty or old disk, and may be in a group that only unheard nodes know. Check that the disks are mounted, and "+
-			"start the nodes that are down; to give up the previous disks, run `ostraka cluster finish-recovery --force`", node.Name)
+			"start the nodes that are down; to give up the previous disks, run `ostraka cluster finish-recovery --force`", name)
 }
 
 func (c *controller) recordPosition(ctx context.Context, from caller, request *api.DiskPosition) (*api.Empty, error) {
