@@ -23,15 +23,22 @@ type caller struct {
 func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 	switch peer.Role {
 	case security.RoleNode:
+		// A certificate that a recovery has withdrawn can have the ID of another, removed process.
+		if err := c.checkNotReplaced(peer); err != nil {
+			return caller{}, err
+		}
 		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
 			return caller{}, newRemovedError(peer.Role, peer.Name)
 		}
-		return caller{Peer: peer, kind: nodes}, c.checkNotReplaced(peer)
+		return caller{Peer: peer, kind: nodes}, nil
 	case security.RoleGateway:
+		if err := c.checkNotReplaced(peer); err != nil {
+			return caller{}, err
+		}
 		if readState(c.mirror, func(s *state) bool { return isGatewayRemoved(s.gateways[cluster.GatewayID(peer.ID)]) }) {
 			return caller{}, newRemovedError(peer.Role, peer.Name)
 		}
-		return caller{Peer: peer, kind: gateways}, c.checkNotReplaced(peer)
+		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
 		key := readState(c.mirror, func(s *state) *api.Key { return s.getKey(peer.Name) })
 		if key == nil || !api.IsKeyHolder(key, peer) {
