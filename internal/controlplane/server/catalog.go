@@ -13,8 +13,15 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-// errNoNodes replaces a negative answer, because controllers that have lost everything look like those of a new cluster.
-var errNoNodes = api.NewError(api.ErrUnavailable, "no node has registered with the controllers yet")
+// checkMayDenyNames refuses a negative answer until the cluster can have an allocation. Controllers that have lost everything
+// look like those of a new cluster, also after a few nodes with empty disks have joined them.
+func (s *state) checkMayDenyNames() error {
+	if len(s.nodes) == 0 || s.mayHaveLostEverything() {
+		return api.NewError(api.ErrUnavailable, "%d nodes have registered with the controllers, and an allocation needs %d",
+			len(s.nodes), cluster.MemberCount)
+	}
+	return nil
+}
 
 func (c *controller) createAllocation(ctx context.Context, _ caller, request *api.AllocationCreation) (*api.Allocation, error) {
 	if err := api.ValidateAllocationName(request.Name); err != nil {
@@ -137,10 +144,7 @@ func (s *state) lookUpName(name string) (*allocationRecord, error) {
 	if record := s.getAllocation(name); record != nil {
 		return record, cmp.Or(s.checkGroupIsConfirmed(record.ID.Group), s.checkVerified())
 	}
-	if len(s.nodes) == 0 {
-		return nil, errNoNodes
-	}
-	return nil, s.checkCurrent()
+	return nil, cmp.Or(s.checkMayDenyNames(), s.checkCurrent())
 }
 
 func (c *controller) listAllocations(_ context.Context, from caller, query *api.AllocationQuery) (*api.Page[api.Allocation], error) {
@@ -153,8 +157,8 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	if err := s.checkNodeIsInGroup(from, query.Group); err != nil {
 		return nil, err
 	}
-	if len(s.nodes) == 0 {
-		return nil, errNoNodes
+	if err := s.checkMayDenyNames(); err != nil {
+		return nil, err
 	}
 	// Group 0 is never confirmed, so a listing of all groups waits for the end of a recovery.
 	if err := s.checkGroupIsConfirmed(query.Group); err != nil {
