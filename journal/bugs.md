@@ -47,6 +47,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A copy of over 30 s replaced an overlapping save](bug-early-header-hides-conflict.md)
 - [An empty disk voted in a group that an old state lacked](bug-empty-disk-votes-in-lost-group.md)
 - [Replaced members of an empty group outvoted its real members after a recovery](bug-empty-group-replaced-without-witness.md)
+- [One empty node made empty controllers deny every allocation](bug-empty-node-ends-wait-of-empty-controllers.md)
 - [Content with an equal MD5 hid the conflict of a copy or a batch](bug-equal-md5-hides-conflict.md)
 - [Two multipart uploads of equal content conflicted](bug-equal-uploads-conflict.md)
 - [Nodes erased replicas on the controllers' word](bug-erasure-without-evidence.md)
@@ -55,6 +56,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [On an old state, failed mounts ended every vote of a group](bug-failed-mounts-on-old-state.md)
 - [A file that changed during its upload was stored as a mixture, or stopped the command](bug-file-changed-during-upload.md)
 - [Fixed timeouts ended requests that were making progress](bug-fixed-timeouts.md)
+- [A force gave up the disks of later failed mounts](bug-force-admits-later-empty-disks.md)
 - [A force skipped two checks of a recovery](bug-force-skips-verification.md)
 - [Two forced recoveries issued the same IDs](bug-forced-recoveries-share-ids.md)
 - [A forced recovery confirmed outdated groups](bug-forced-recovery-confirms-groups.md)
@@ -67,6 +69,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Each grant on a large key kept a copy of the key in the controllers' memory](bug-grants-fill-raft-log.md)
 - [Guards of `restore` and `rm` had gaps](bug-guards-of-restore-and-rm.md)
 - [A pruned tombstone or an MD5 collision hid a conflict](bug-hidden-conflicts.md)
+- [Idle connections made a controller exit](bug-idle-connections-stop-controller.md)
 - [An incomplete state raised the epoch of an outdated group](bug-incomplete-state-raises-epochs.md)
 - [An interrupted pipeline stored a truncated file](bug-interrupted-pipeline.md)
 - [Old images denied an allocation whose nodes had all joined later](bug-joins-without-witnesses.md)
@@ -115,6 +118,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A recovery reverted names and drains](bug-recovery-reverts-names-and-drains.md)
 - [A deletion that every member refused had an unknown outcome](bug-refused-deletion-unknown.md)
 - [Refused saves, relayed batches and foreign stores used a node's last space](bug-refused-saves-use-space.md)
+- [`nodes remove` still refused four nodes that died during a save, by chance](bug-removal-refused-during-rollbacks.md)
 - [`nodes remove` refused four nodes that died during a save](bug-removal-with-undecided-save.md)
 - [`nodes remove` revoked running nodes without a drain](bug-removal-without-drain.md)
 - [A repeated completion failed beside equal uploads](bug-repeated-completion-loses-digest.md)

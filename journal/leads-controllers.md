@@ -19,12 +19,14 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A recovery ends before any node of a later group has started, and the status is healthy | Already fixed if a heard node knows the number of nodes; [fixed now](bug-joins-without-witnesses.md) otherwise, unless the heard nodes had been removed | Ran |
 | After a force, allocations of down nodes are "not found" | No fix possible: the force asks for creations without those nodes, and a creation denies that the name exists | Ran `TestKnownBugForceDeniesAnAllocationOfDownNodes` |
 | Two recoveries without a common node issue the same IDs | [Fixed now](bug-forced-recoveries-share-ids.md), up to chance. Two confirmations of a group share a member, and so no epoch | Ran; read for epochs |
-| Two controllers return with disks from before a restore | Open for keys only: a recovery returned the later allocation and revocation, but not the later key. Two old disks are a majority that can start alone, and nodes have no secrets to return | Ran once; `TestKnownBugOldStateLosesLaterKeys` |
+| Two controllers return with disks from before a restore | Open for keys only, and no fix was tried, because nodes would have to store secrets in a new format. A recovery returned the later allocation and revocation, but not the later key. Two old disks are a majority that can start alone, and nodes have no secrets to return | Ran once; `TestKnownBugOldStateLosesLaterKeys` |
 | One node can forge a witness, and so revoke keys or remove nodes | No fix possible while one heard node must suffice to keep a revocation, short of signed records in a new format. A node can already change all data | Ran `TestKnownBugModifiedNodeRevokesAKey` |
-| A recovery loses later keys and a pause of repair, withdraws a reduced key's grants, and can keep the last admin key valid | Open, because nodes hold no secrets. The status reports the keys | Ran `TestKnownBugOldStateLosesLaterKeys`; read for the rest |
-| A revoked admin key forces a recovery | [Fixed now](bug-revoked-admin-key-in-recovery.md), unless it stays in the secrets file | Ran `TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery` |
-| An old disk from the last 4 s before the controllers were lost is not recognized | Open, as one source of the [two undetected old disks](bug-two-old-disks.md) | Ran `TestKnownBugOldDiskThatNoPeerWitnessedVotes` |
-| An incomplete state gives up unmounted disks | [Fixed now](bug-failed-mounts-on-old-state.md). After a force it is open, because replaced disks must be admitted in some way, and look the same | Ran; `TestKnownBugForceInvalidatesAnUnmountedDisk` |
+| A recovery loses later keys and a pause of repair, withdraws a reduced key's grants, and can keep the last admin key valid | Open, and not tried, because nodes hold no secrets. The status reports the keys | Ran `TestKnownBugOldStateLosesLaterKeys`; read for the rest |
+| A revoked admin key forces a recovery | [Fixed now](bug-revoked-admin-key-in-recovery.md), unless it stays in the secrets file, for which no fix is possible | Ran `TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery` |
+| An old disk from the last 4 s before the controllers were lost is not recognized | Open, as one source of the [two undetected old disks](bug-two-old-disks.md). A shorter window was not tried. Closing it would make every write wait for the controllers | Ran `TestKnownBugOldDiskThatNoPeerWitnessedVotes` |
+| An incomplete state gives up unmounted disks | [Fixed now](bug-failed-mounts-on-old-state.md). After a force, [fixed now](bug-force-admits-later-empty-disks.md) for nodes that start later. No fix is possible for those that wait at the force, because replaced disks look the same | Ran; `TestKnownBugForceInvalidatesAnUnmountedDisk` |
+| Six removed nodes verify images from before their removal | [No fix possible](bug-joins-without-witnesses.md): those controllers and nodes have the same inputs as a cluster that was merely restarted | Ran `recovery_removed_nodes_verify_old_images` |
+| The status is `unavailable` beside a probe of over 2 s, or an isolated member that lags | [No fix possible](bug-probe-timeout-on-long-paths.md) for the first, apart from another timeout. The [second](bug-status-trusts-indirect-probes.md) was not tried: reports would have to show what a writer can relay | Their `TestKnownBug` tests |
 | A skipped fence is never applied | [Fixed now](bug-deferred-fences.md) | Ran |
 | A new leader waits for one witness too few | [Fixed now](bug-changes-acknowledged-before-witnesses.md) | Ran |
 | Clocks order two allocations with one name | [Fixed now](bug-names-ordered-by-clock.md) | Ran |
@@ -37,13 +39,13 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A leftover `--sole-survivor` blocks a start while a peer is down | Already fixed | Ran `TestLeftoverOptionsDoNotBlockAStart` |
 | Withdrawn grants exceed one transaction | [Already fixed](bug-recovery-never-ends.md): they share the bound on revocations | Read; ran the test for revoked keys |
 | `discard-group` had never been run | Already tested | Ran `TestNodesKeepUnknownGroupsUntilAnAdminDecides` |
-| Bodies have no timeout; connections have no limit | The first is [already fixed](bug-user-requests-exhaust-controller.md). The second is open: idle connections up to the limit on open files made a controller exit. No fix was tried. A cap would have to cover its four ports, and would still keep clients out | Ran `control_idle_connections_exhaust_controller` |
+| Bodies have no timeout; connections have no limit | The first is [already fixed](bug-user-requests-exhaust-controller.md). The second is [fixed now](bug-idle-connections-stop-controller.md) | Ran `control_idle_connections_exhaust_controller` |
 | With the controllers down, an uncached lookup takes up to 10 s | Open, as part of `TestKnownBugNewClientsNeedControllersAndSixNodes`: 5 s in the queue and 5 s of attempts. It fails as unavailable | Read |
 | After a restart of the controllers, 7 down nodes block creations | [Fixed now](bug-restart-blocks-large-cluster.md) from 28 nodes. In a smaller cluster, or in a recovery, 7 nodes can be the only holders of a group | Ran its tests |
 | New clients wait for 6 nodes after a start of the controllers | No fix possible: fewer cannot show that the state is current, nor serve a read | Ran `TestKnownBugNewClientsNeedControllersAndSixNodes` |
 | Without a quorum of controllers, no process or client starts | Open: a node's disk needs a verdict, and a client a map. Stored maps and verdicts by peers would be new features | Ran the same test, for clients |
 | A node whose certificate a backup lacks exits in the recovery | [Fixed now](bug-later-backup-stops-node.md) | Ran |
-| An emptied node that joined empty controllers exits with "was removed from the cluster", perhaps because its withdrawn ID is a removed node's | Seen once, in a cluster that was mixed with the format 2 release | Not repeated |
+| An emptied node that joined empty controllers exits with "was removed from the cluster", because its withdrawn ID is a removed node's | [Fixed now](bug-withdrawn-node-never-rejoins.md) | Ran |
 | An empty node that joins empty controllers first exits, and its directory must be emptied again | [Fixed now](bug-withdrawn-node-never-rejoins.md) | Ran |
 | Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | By design: both wait for the operator, and destroy nothing | Read |
 | After a move of all peer addresses, a snapshot brings the old ones back | Not reproduced: all three rejoined after a move, both followers fell 400 writes behind and caught up, and they then wrote without the leader | Ran once, in one process |
