@@ -11,3 +11,8 @@ Found by an independent test of the clients, by a model (`client_deletion_drops_
 **Test.** `TestDirectoryWithARemainingFileKeepsItsPermissions`.
 
 **Cost.** Once another writer deletes the last file, the directory stays, empty, until the next `put -r --delete`.
+
+## A parent that a download created
+
+The same test found `client_partial_download_opens_private_directory`. After a 0700 directory was removed locally, a download of a part created it with mode 0755. Its old Base remained, so `put -r` stored that mode as a chmod.
+A download now deletes the Bases of the parents that it creates (`TestWorkingCopyRecords/created-parent`). The local directory keeps the default mode, unless a `get -r` that covers it comes before the next `put -r`.

@@ -4,10 +4,12 @@ Found by an independent test of the clients, by a model. The format 2 release ha
 
 | Script | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
-| `client_second_account_deletes_restored_file` | One account deleted a file with `put -r --delete`, a colleague restored it, and the other account deleted it again | That account's Base had the restored content, and only replacements [left a mark](bug-undo-after-unrecorded-transfer.md) | A deletion marks the nearest existing directory. Below such a mark, the deletion of a file with a later stored version is a conflict | `TestWorkingCopyRecords/other-deletion` |
+| `client_second_account_deletes_restored_file` | One account deleted a file with `put -r --delete`, a colleague restored it, and the other account deleted it again | That account's Base had the restored content, and only replacements [left a mark](bug-undo-after-unrecorded-transfer.md) | A deletion marks its directory and the top one. Below another account's mark, `--delete` follows the history of a file with a later stored version. A deletion, other content or a pruned version in between is a conflict | `TestWorkingCopyRecords/other-deletion` |
 | `client_get_fails_in_directory_of_other_account` | Each `get -r` exited with 1 in a group-writable directory | Only the owner can set a directory's time | That refusal is ignored, and the Base has the actual time | `TestDirectoryOfAnotherAccountKeepsItsTime` |
 
-**Cost.** A stat call and up to two attribute calls for each deletion. With two accounts, a local deletion conflicts with a stored version that changed only the time.
+**Failed attempt.** The first fix compared the mark's change time with the Base's, and read no history. A model's test showed that a `chmod -R` or an `rmdir` hid the mark, and that a stored `touch` caused a conflict (`/other-chmod`, `/other-touch`).
+
+**Cost.** Two attribute reads for each deletion. With two accounts, a local deletion conflicts with a stored `touch` that is older than the retention.
 
 **Open, with no fix tried.** One account fetches a new file, a colleague deletes it in the allocation, and the other account's `put -r` stores it again (`client_second_account_recreates_deleted_file`).
 That account has no Base, so the file is new to it. A directory's mark cannot tell it from a new file that was saved before the download. A Base in each fetched file could, for an attribute call on every download. No content is lost.

@@ -105,6 +105,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A prune was repeated without end behind an undecided change of the retention](bug-prune-behind-undecided-retention.md)
 - [A prune passed full members, and two losses then destroyed every version of a file](bug-prune-past-full-members.md)
 - [Uploads and batches missed a pruned deletion](bug-pruned-deletions.md)
+- [A put waited twice for a quorum](bug-put-waited-twice.md)
 - [pyarrow's copy timed out before its first stripe arrived](bug-pyarrow-copy-first-stripe.md)
 - [A download by s5cmd or rclone mixes two versions](bug-ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)

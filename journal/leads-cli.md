@@ -19,7 +19,7 @@
 | `--if-absent` misses another file type that is created during the command | Both types are then stored, as if that creation had come second, which nothing refuses either | Read the code |
 | A batch's large put is refused early only if it exceeds the whole quota | No fix: a later call may add deletions. The commit enforces the quota | Read the code |
 | `mv` refuses 30,000 files of 128 parts | Open, with an expected-failure test. A rename stores each file's list of parts twice, and counts a reference for each part, in one atomic step. A higher limit blocks the allocation for longer, and several versions break the atomicity. Lists that files share would fix it, in a new stored format | Read the code; not attempted |
-| Parallel `mv` of directories to one target conflicts on its marker | Open, with an expected-failure test. Each move writes the marker with another time, and the members cannot excuse one path of a prefix. A blind repetition would hide real conflicts | Ran: 6 of 8 moves were refused; no fix attempted |
+| Parallel `mv` of directories to one target conflicts on its marker | Open, with an expected-failure test. Each move writes the marker with another time, and the members cannot excuse one path of a prefix. A blind repetition would hide real conflicts | Ran: 6 of 8 moves were refused, and 2 of 8 in a run of the format 2 release; no fix attempted |
 | `put -r --delete` after a local rename exceeds the quota | Open, with an expected-failure test. Deleting first would leave an interrupted rename under neither name. `--atomic` works | Ran; no fix attempted |
 | `Complete` said that the upload exists after any error | Its comment excepts `ErrOutcomeUnknown`, after which the completion may be applied | Read |
 | Exit codes 1 and 3 meant "not applied", although a recursive command applies other files | Both pages say that the code describes the failed write | Read; ran `TestPartialRecursiveRemovalReportsItsCount` |

@@ -62,6 +62,9 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"fetched-chmod":  checkFetchedChmodDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
 		"other-deletion": checkRestoreAfterAnotherAccountsDeletionIsKept,
+		"other-chmod":    checkChmodAndRmdirDoNotHideAnotherAccountsDeletion,
+		"other-touch":    checkDeletionAfterAnotherAccountsTouch,
+		"created-parent": checkCreatedParentIsNoChmod,
 		"backup-fetched": checkDownloadDoesNotHideBackup,
 		"backup-tar":     checkTruncatedTimesDoNotHideBackup,
 		"edited-future":  checkEditOfFutureFileDoesNotHideBackup,
@@ -278,6 +281,19 @@ func checkPermissionsReachPartialCopies(p *copyPair) {
 	p.runCommand(0, "get", p.remote+"/a", p.second)
 	for _, path := range []string{partial + "/sub", partial + "/script", p.second + "/a"} {
 		require.Equal(p, os.FileMode(0o700), p.getMode(path), path)
+	}
+}
+
+func checkCreatedParentIsNoChmod(p *copyPair) {
+	putFile(p.T, p.allocation, "tree/sub/inner/fees", []byte("private"))
+	for _, arguments := range [][]string{{"-r", "/sub/inner"}, {"-r", "/sub/c"}, {"--json", "/sub/c"}, {"--json", "/sub/inner/fees"}} {
+		require.NoError(p, os.Chmod(p.first+"/sub", 0o700))
+		p.put(0, p.first)
+		require.NoError(p, os.RemoveAll(p.first+"/sub"))
+		p.runCommand(0, "get", arguments[0], p.remote+arguments[1], p.first+arguments[1])
+		p.put(0, p.first)
+		p.get(0, p.second)
+		require.Equal(p, os.FileMode(0o700), p.getMode(p.second+"/sub"), arguments)
 	}
 }
 

@@ -164,6 +164,30 @@ func checkRestoreAfterAnotherAccountsDeletionIsKept(p *copyPair) {
 	p.requireStored(map[string]string{"a": "a0"})
 }
 
+func checkChmodAndRmdirDoNotHideAnotherAccountsDeletion(p *copyPair) {
+	otherState, expected, restoreFlag := p.TempDir(), readTree(p.T, p.first), p.makeRestoreFlag()
+	time.Sleep(fileTimeResolution)
+	p.updateChangeTimes()
+	p.runWithState(otherState, true, 0, "get", "-r", p.remote, p.first)
+	require.NoError(p, os.Remove(p.first+"/sub/c"))
+	p.put(0, p.first, "--delete")
+	require.NoError(p, os.Remove(p.first+"/sub"))
+	p.runCommand(0, "restore", p.remote+"/sub/c", restoreFlag)
+	p.runWithState(otherState, true, exitConflict, "put", "-r", "--delete", p.first, p.remote)
+	p.requireStored(expected)
+}
+
+func checkDeletionAfterAnotherAccountsTouch(p *copyPair) {
+	otherState := p.TempDir()
+	p.runWithState(otherState, true, 0, "get", "-r", p.remote, p.first)
+	p.setTime(p.first, "a", time.Now().Add(-time.Hour))
+	require.NoError(p, os.Remove(p.first+"/b"))
+	p.put(0, p.first, "--delete")
+	require.NoError(p, os.Remove(p.first+"/a"))
+	p.runWithState(otherState, true, 0, "put", "-r", "--delete", p.first, p.remote)
+	p.requireStored(map[string]string{"sub/c": "c0"})
+}
+
 func checkLinkAndReadOnlyFileWithoutRecord(p *copyPair) {
 	state, directory := p.TempDir(), p.TempDir()
 	replaceLink := func(parent, target string) {

@@ -231,13 +231,14 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	if _, err := os.Stat(local); err == nil {
 		kind = replacedLocalFile
 	}
+	createdDirectoryCount := countMissingDirectories(directory)
 	written, err := replaceFileIn(directory, name, metadata, download)
 	progress.stop()
 	if err != nil {
 		return err
 	}
 	if isCurrent {
-		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind)
+		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind, createdDirectoryCount)
 		reportUnsavedRecord(progress, local, err)
 	}
 	return printResult(command, info, func(output io.Writer) {

@@ -50,6 +50,7 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 	}
 	d.deleteBasesOfAbsentFiles(files)
 	d.beginTransfers(files, d.record.BeginDownload)
+	d.record.DeleteBasesOfCreatedDirectories(countMissingDirectories(d.directory))
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}

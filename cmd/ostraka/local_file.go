@@ -27,6 +27,17 @@ func createRoot(directory string) (*os.Root, error) {
 	return os.OpenRoot(directory)
 }
 
+// countMissingDirectories returns how many directories createRoot would create.
+func countMissingDirectories(directory string) (count int) {
+	for directory = filepath.Clean(directory); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		if _, err := os.Lstat(directory); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+		count++
+	}
+	return count
+}
+
 // replaceFileIn is replaceFile within directory, which is created if necessary.
 func replaceFileIn(directory, name string, metadata fileMetadata, write func(io.Writer) error) (*workingcopy.Local, error) {
 	root, err := createRoot(directory)

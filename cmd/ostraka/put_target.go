@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -40,9 +41,12 @@ func checkSingleTarget(ctx context.Context, allocation *client.Allocation, local
 	if err != nil {
 		return nil
 	}
-	// The put, or the update of the record, reports the cause of an error.
-	if w, _ := findWorkingCopy(ctx, allocation, resolved, path); w == nil {
-		return nil
+	w, err := findWorkingCopy(ctx, allocation, resolved, path)
+	if errors.Is(err, client.ErrUnavailable) {
+		return err // The put would wait for the quorum a second time.
+	}
+	if w == nil {
+		return nil // The put, or the update of the record, reports the cause of any other error.
 	}
 	paths, err := findStoredForms(ctx, allocation, path)
 	switch {

@@ -76,7 +76,7 @@ func (w *workingCopy) findIntermediateEdit(ctx context.Context, file *workingcop
 		earlier, err := w.allocation.AtVersion(version-1).Stat(ctx, file.Stored.Path)
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPermission) {
 			// The history ends at a deletion, the retention or the grant. A file from before the last write can be a download too.
-			return file.Base.MayBeOutdated || file.Local.ChangeTime < file.Stored.WriteTime, nil
+			return file.Local == nil || file.Base.MayBeOutdated || file.Local.ChangeTime < file.Stored.WriteTime, nil
 		}
 		if err != nil || earlier.ETag != file.Base.ETag || decodeMetadata(&earlier).mode != file.Base.StoredMode {
 			return true, err

@@ -62,4 +62,13 @@ func TestWriteRemote(t *testing.T) {
 		}))
 		require.EqualValues(t, syscall.SIGTERM, deferredSignal.Swap(0))
 	})
+
+	t.Run("PutEndsAtItsFirstUnavailableRead", func(t *testing.T) {
+		f, directory := clienttest.NewFixture(t, c, "unavailable"), t.TempDir()
+		t.Setenv("XDG_STATE_HOME", directory)
+		require.NoError(t, os.MkdirAll(directory+"/ostraka/working-copies", 0o700))
+		require.NoError(t, os.WriteFile(directory+"/scene", nil, 0o600))
+		c.Kill("node-0", "node-1", "node-2", "node-3", "node-4")
+		require.ErrorIs(t, checkSingleTarget(t.Context(), f.Allocation, directory+"/scene", "scene-2"), client.ErrUnavailable)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -44,33 +43,23 @@ func MarkTransfer(recordDirectory, directory string, local *Local) {
 	}
 }
 
-// MarkDeletion is MarkTransfer before the deletion of a stored file, whose local directory may be gone too.
+// MarkDeletion tells other accounts that they share the working copy, before the deletion of the stored file of f.
+// The directory of f can be gone, and the top one can be read-only, so it marks both. The mark outdates no Base.
 func (r *Record) MarkDeletion(f *File) {
-	local := &Local{ChangeTime: time.Now().UnixNano()}
-	if f.Base != nil {
-		local = &f.Base.Local
-	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	key := getDirectoryKey(r.makeKey(f))
-	for key != r.prefix && !isDirectory(r.getLocalPath(key)) {
-		key = getParentKey(key)
+	for _, markedKey := range []string{key, r.findScope(key).key} {
+		MarkTransfer(filepath.Dir(r.path), r.getLocalPath(markedKey), &Local{ChangeTime: 1})
 	}
-	MarkTransfer(filepath.Dir(r.path), r.getLocalPath(key), local)
 }
 
-func isDirectory(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && info.IsDir()
-}
-
-// hasDeletionMark reports whether another account may have deleted the stored file of f after its Base. Its caller holds r.mutex.
-func (r *Record) hasDeletionMark(f *File) bool {
-	key := getDirectoryKey(r.makeKey(f))
-	for owner := r.findScope(key); ; key = getParentKey(key) {
-		if markedTime := readAccountMark(filepath.Dir(r.path), r.getLocalPath(key)).earlierTime; markedTime >= max(f.Base.Local.ChangeTime, 1) {
-			return true
-		}
-		if key == owner.key {
-			return false
+// hasOtherAccount reports whether another account has marked a directory above f.
+func (r *Record) hasOtherAccount(f *File) bool {
+	for key := getDirectoryKey(r.makeKey(f)); ; key = getParentKey(key) {
+		isMarked := readAccountMark(filepath.Dir(r.path), r.getLocalPath(key)+"/.").earlierTime != 0
+		if isMarked || key == r.anchor.key {
+			return isMarked
 		}
 	}
 }

@@ -85,7 +85,13 @@ func (p Policy) isLocalContentUncertain(f *File) bool {
 
 // NeedsHistory reports whether DecideFile depends on f.HasIntermediateEdit. The caller provides that first.
 func (p Policy) NeedsHistory(f *File) bool {
-	return !p.Force && !f.Type.IsDir() && classifyStored(f) == touched && f.Local != nil && !f.Local.HasSameStat(&f.Base.Local)
+	if p.Force || f.Type.IsDir() || classifyStored(f) != touched {
+		return false
+	}
+	if f.Local == nil {
+		return p.Delete && f.isShared // The stored file can be a restore after that deletion.
+	}
+	return hasChangedStat(f)
 }
 
 func hasEqualMode(f *File) bool {

@@ -150,6 +150,8 @@ type File struct {
 	HasBaseInFile bool
 	// hasInvalidBase means that Base is nil because it describes another local file. The file is then not new on either side.
 	hasInvalidBase bool
+	// isShared means that Local is absent, and that another account may have stored that deletion already.
+	isShared bool
 }
 
 // MakeBase returns the Base for a file whose two sides have the same content.

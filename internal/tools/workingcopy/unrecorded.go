@@ -117,7 +117,8 @@ func (r *Record) readBaseInFile(f *File) *Base {
 func (r *Record) applyUnrecordedTransfers(f *File) {
 	if f.Local == nil && !f.Type.IsDir() && classifyStored(f) == touched {
 		outdatedTime, _ := readOutdatedTime(r.getLocalPath(getDirectoryKey(r.makeKey(f))))
-		f.Base.MayBeOutdated = f.Base.MayBeOutdated || f.Base.Local.ChangeTime <= outdatedTime || r.hasDeletionMark(f)
+		f.Base.MayBeOutdated = f.Base.MayBeOutdated || f.Base.Local.ChangeTime <= outdatedTime
+		f.isShared = r.hasOtherAccount(f)
 	}
 	if f.Local == nil || f.Stored == nil || f.Type.IsDir() {
 		return
