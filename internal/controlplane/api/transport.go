@@ -66,6 +66,8 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 	// incompatibility is the answer once a whole round has found no compatible controller. One with the wrong release must not stop a call.
 	var incompatibility error
 	hasCompatibleAnswer := false
+	// lastCause describes the last failed attempt. A follower's referral to the leader replaces no earlier cause.
+	lastCause := ""
 	for attemptCount := 1; ; attemptCount++ {
 		address, reply := t.preferred.Load(), new(Reply)
 		mayBeApplied, err := t.post(ctx, "https://"+*address+PathPrefix+endpoint.Path, attemptTimeout+endpoint.Wait, body, reply)
@@ -85,6 +87,9 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		default:
 			hasCompatibleAnswer = true
 		}
+		if isReferral := refusal != nil && refusal.Leader != ""; !isReferral || lastCause == "" {
+			lastCause = fmt.Sprintf("%s: %v", *address, err)
+		}
 		if endpoint.IsWrite && mayBeApplied {
 			failure = ErrOutcomeUnknown
 		}
@@ -103,7 +108,7 @@ func call[Request, Reply any](ctx context.Context, t *transport, endpoint Endpoi
 		}
 		if time.Now().After(deadline) {
 			// The cause is not wrapped, because its own code could contradict failure.
-			return nil, NewError(failure, "tried %v; last error from %s: %v", t.addresses, *address, err)
+			return nil, NewError(failure, "tried %v; last error from %s", t.addresses, lastCause)
 		}
 	}
 }

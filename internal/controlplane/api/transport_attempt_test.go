@@ -58,3 +58,19 @@ func TestCallLeavesASilentLeaderToWhichAnotherCallWasReferred(t *testing.T) {
 	controllers.failOver(&leader, nil)
 	require.Equal(t, follower, *controllers.preferred.Load())
 }
+
+func TestReferralDoesNotHideTheLeadersRefusal(t *testing.T) {
+	t.Parallel()
+	var hasRefused atomic.Bool
+	var controller *transport
+	controller = connectToHandler(t, func(w http.ResponseWriter) {
+		refusal := NewError(ErrUnavailable, "node has an empty disk")
+		if hasRefused.Swap(true) {
+			refusal = NewError(ErrUnavailable, "controller is not the leader")
+			refusal.Leader = controller.addresses[0]
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		assert.NoError(t, json.NewEncoder(w).Encode(refusal))
+	})
+	require.ErrorContains(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), "node has an empty disk")
+}
