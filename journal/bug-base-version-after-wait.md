@@ -19,3 +19,8 @@ If that read was late too, it [backdates one](bug-late-base-versions.md). A boun
 **Cost.** Such a write takes another ballot, and three rounds for a backdating. The wire is unchanged: the home answers as for an outdated known version.
 
 **Open.** A write can still miss a conflict within those 500 ms, or if its request is delayed on the way to a gateway or home. Neither knows that age.
+
+**Failed attempt.** The 500 ms were lowered to 25 ms. The simulator passed, and three runs of contended puts on loopback changed by +2 to -14%.
+But every first write over a round trip above 25 ms is then returned and backdated. In virtual time, with three round trips for the backdating, one took 684 ms instead of 81 ms at 40 ms, and 1.7 s instead of 0.2 s at 100 ms.
+The conflicts of all those writes would also depend on the members' clocks, by a path that the simulator lacks. It was not kept: the window must exceed a slow round.
+For a delay before any server has the request, [no fix is possible](bug-late-base-versions.md).

@@ -39,7 +39,7 @@ If the clocks disagree, the read now waits briefly for all replies, and takes th
 **Open.** A step back of the members' clocks, or skew beside absent members, still causes false conflicts for that long (`TestKnownBugClockStepCausesFalseConflict`). Ignoring the times then would lose updates instead.
 
 A number is [still reused](bug-reused-base-version.md) if the recovery sees no holder of the undone batch (`TestKnownBugBaseVersionOfUnseenBatchHidesConflict`). Two certificates among six replies may belong to an
-acknowledged write, so the base must include that version. Three ways out were worked through, and none was built. A base with the batch's hash needs a new format. Empty batches after each takeover that
+acknowledged write, so the base must include that version. Three ways out were worked through, and only the second was built, and [failed](bug-reused-base-version.md). A base with the batch's hash needs a new format. Empty batches after each takeover that
 lacks two replies would follow nearly every takeover. A recovery before each repeated attempt would preempt the home that the write is about to use.
 
 A small write that is [delayed briefly, or before its coordinator has it](bug-base-version-after-wait.md), misses its conflict too (`TestKnownBugDelayedWriteReplacesLaterSave`).

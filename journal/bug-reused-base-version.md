@@ -24,3 +24,12 @@ The model has no limit on kept batches, and checks the reuse of versions only wi
 No choice of a number is right then. Take two runs with the same replies. In one, the silent members hold the batch too, and it was acknowledged: a lower base makes a sequential save conflict. In the other they do not, and the higher base hides a conflict.
 So "never take an undecided version" would refuse plain overwrites whenever a `Commit` is late beside 3 down members. Waiting for the decision does not help, because the overlapping save may be what decides it.
 The base would have to include its ballot, which neither the forwarded request nor the operation of format 2 can carry.
+
+**Failed attempt.** A recovery with at most 8 votes assumed that the silent members hold further batches, and filled those versions with empty ones too.
+
+| Versions filled | Conflict found | Simulator |
+|---|---|---|
+| 1 | Only if the crashed writer left one batch. With 2 or 3 in its pipeline, it is still missed | 2,000 schedules pass |
+| 8, the depth of a pipeline | With 1, 2 and 3 batches | Over 300 of 2,000 schedules exceed the bound on a tail, and `TestHomesWithSlowRoundsDoNotDuel` fails |
+
+Neither was kept. The first leaves the bug open, and adds a version and a round to every takeover with 7 or 8 votes, also on a healthy cluster.

@@ -20,3 +20,13 @@ Found by an independent test of the core, by a model (`core_two_recent_images_ro
 
 No rule can close this: a put that 7 members acknowledged has 5 fragments after two of them revert, and 6 are needed. Requiring 8 would refuse writes with three members down.
 `TestKnownBugTwoOldDisksRollBackAcknowledgedWrite` shows the fast-path case.
+
+**A later attempt: peers as witnesses.** Positions reach peers only through the controllers, so during their outage an image of any age can go undetected. A direct report between members should reduce that to about a second.
+It was [tried in the model](../experiments/position-witnesses/README.md), with two old disks, and not built in the product. One of five variants passed:
+
+- A restarted member must wait for 5 voting peers in each of its groups. With 4 answers, or without a wait, an acknowledged write is rolled back.
+- Its last position must have reached 6 peers. A member that only writers reach has no witness, and loses the write despite that wait. P6 requires such a member to count, and clients of the released version carry no positions.
+- Images from after the last report lose the write as before.
+
+So the rule would not give the stronger statement, and would not close this bug. It also is not small. After a power cut no peer votes yet, so nodes would have to answer each other before they register,
+and a registration, which is one decision for a whole disk, would need a verdict for each group. A wrong verdict takes a current disk's vote.

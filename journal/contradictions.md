@@ -10,7 +10,7 @@ A model that listed the manual's promises found 16 pairs of statements that disa
 | X1 | An allocation exists whatever happens to the controllers' disks | Fixed in the product: a [creation waits for the members](bug-name-confirmed-before-sync.md), and a recovery for 6 of each group. A forced recovery is a known issue with a test |
 | X2 | `healthy` means that everything is up | Fixed in the product, by `unheard_node` and `unconfirmed_group`. Narrowed for a node that a forced recovery never heard of |
 | X3 | A revocation is permanent | [Running nodes sync it first](bug-changes-acknowledged-before-witnesses.md). Narrowed: a heard node must know it, and a recovery that would leave no admin key revives one |
-| X4 | Only a disk that lacks about its last second goes undetected | Narrowed to P7's limits. Positions reach peers only through the controllers, so the stronger statement needs a new message between nodes, which was not tried. Two such disks are a known issue with a test |
+| X4 | Only a disk that lacks about its last second goes undetected | Narrowed to P7's limits. Positions reach peers only through the controllers. A new message between nodes was [tried in the model](bug-two-old-disks.md), and failed for a member that reaches no peer. Two such disks are a known issue with a test |
 | X5 | Writes need 7 voting members | Both hold: 6 voters admit a joining member on demand. The [status was fixed](bug-status-misjudges-saves.md) for the case in which they cannot |
 | X6 | A running upload is never aborted | Holds for nodes, and for the parts of an S3 upload. Narrowed for one S3 request that is silent for a minute: it cannot be told from a dead client's, and those would use up the gateway's limit on requests |
 | X7 | A rolling restart or upgrade fails no request | Fixed for restarts: the gateway [waits for its transfers](bug-s3-transfer-timeouts.md), and its unit no longer ends that after an hour (`TestGatewayUnitEndsNoRunningTransfer`). So a slow client can hold a restart until `systemctl kill`, and a reboot for the 30 minutes of `reboot.target`. Narrowed for release 0.1.0, which shares no wire version |

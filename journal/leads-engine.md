@@ -64,3 +64,25 @@ The state of each suspicion that earlier reviews had left open. "Ran" means that
 | Starts failed with "address already in use" | [Already fixed](bug-test-port-collision.md). The first reply of `PromoteMember` was not examined |
 | Tests that skip | Read: they lack a tool or an opt-in, or are the `TestKnownBug` ones |
 | No simulator or model covers the controllers' recovery | Unchanged |
+
+## Why each known issue is open
+
+Each test's name begins with `TestKnownBug`.
+
+| Test | State |
+|---|---|
+| `TwoOldDisksRollBackAcknowledgedWrite`, `TwoUndetectedOldDisksLoseWrite` | [No fix is possible](bug-two-old-disks.md) with 7 holders of 6+4. An attempt to detect more such disks failed in the model |
+| `TransientWrongChecksumsBesideOldDiskLoseWrite` | Not tried. It takes five faulty disks, and a wait would block the allocation after permanent damage |
+| `DelayedWriteReplacesLaterSave` | [No fix is possible](bug-late-base-versions.md) before a server has the request. After that, [an attempt failed](bug-base-version-after-wait.md) |
+| `BaseVersionOfUnseenBatchHidesConflict` | [An attempt failed](bug-reused-base-version.md), and no choice of a base version is right in format 2 |
+| `BatchMissesDeletionBeyondRetainedLog` | [An attempt failed](bug-batch-beyond-retained-log.md), and no exact rule exists in format 2 |
+| `EqualMD5HidesConflictFromMembers` | [An attempt failed](bug-equal-md5-hides-conflict.md). An exact fix needs a new format |
+| `ModifiedClientCommitsWithoutQuorum`, `UserCannotRelayAdminBatch` | No fix is possible while members sign nothing. Signatures were not tried |
+| `HighestBallotBlocksMembersWithSlowClocks` | Not tried |
+| `ClockStepCausesFalseConflict` | Not tried. [Ignoring the times](bug-late-base-versions.md) would lose updates |
+| `WriteFailsIfEachRoundTakesSeconds` | [Attempts failed](bug-writes-give-up-with-a-quorum.md) |
+| `WriteFailsBehindLongPrefixOperation` | [Fixed in part](bug-write-behind-large-rename.md). The two remaining causes were not tried |
+| `UndecidedWriteBlocksReadsWithSixMembers` | No fix is possible: see Availability |
+| `SlowReadLeavesWriteTooLittleTime` | No fix is possible beside the refusal within 5 s: see Availability |
+| `CopyNeedsSevenMembersAtItsOrigin`, `BypassAfterPruneHasUnknownOutcome` | Not tried. The first needs a new message, and the second a read before each write |
+| `SilentConnectionIsNotRedialedBeforeItsTimeout` | [Shortened](bug-silent-connections.md). An earlier redial was not tried |
