@@ -138,7 +138,7 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 			responder.Reply(&wire.PrepareReply{Status: wire.StatusPreempted, WallTime: n.env.Clock.GetWallTime().UnixNano()})
 			return wire.StatusOK
 		}
-		return n.servePrepare(request, sender.GetRights(request.Allocation), responder, a)
+		return n.servePrepare(request, responder, a)
 	case *wire.Stage:
 		return n.serveStage(request, responder, a)
 	case *wire.RenewStaging:

@@ -25,6 +25,21 @@ func TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant(t *testing.T) {
 	t.Skip("known bug: a read key fetches a superseded fragment whose blob ID it knows")
 }
 
+func TestKnownBugWriterSeesUndecidedBatchFromBeforeItsGrant(t *testing.T) {
+	c, admin := startCluster(t)
+	accept, _ := makeAccept(admin, history.Head{}, history.Change{Kind: history.ChangeDelete, Path: "secret"})
+	require.NoError(t, admin.CallNode(1, accept, &wire.AcceptReply{}))
+	user := c.NewClient(admin.Allocation)
+	user.LacksAdminRights, user.OldestVersion = true, 2
+	request := &wire.Prepare{Allocation: admin.Allocation, Ballot: accept.Ballot}
+	request.Ballot.Counter++
+	var reply wire.PrepareReply
+	require.NoError(t, user.CallNode(1, request, &reply))
+	require.Len(t, reply.Tail, 1, "the bug no longer shows")
+	require.Contains(t, string(reply.Tail[0].Encoded), "secret")
+	t.Skip("known bug: a write key's Prepare returns a tentative batch from before its grant")
+}
+
 func TestKnownBugWriterCommitsAbsentBlob(t *testing.T) {
 	c, user := startCluster(t)
 	user.LacksAdminRights = true

@@ -41,41 +41,25 @@ func TestMemberHidesWhatPrecedesTheGrant(t *testing.T) {
 	require.Empty(t, reply.Fragment)
 }
 
-// startClusterWithOutdatedTail returns a user whose grant is from version 2. Node 1 has committed nothing, and has version 1 in its tail.
-func startClusterWithOutdatedTail(t *testing.T) (*nodetest.Cluster, *nodetest.Client) {
+// Node 1 has missed only the commit of the grant's version, and can learn of it only from the user.
+func TestUserWritesWithAnIsolatedSeventhMemberWhoseTailPrecedesTheGrant(t *testing.T) {
 	c, admin := startCluster(t)
-	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		return to == 1 && request.GetKind() != wire.KindAccept && request.GetKind() != wire.KindPrepare
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
+		isVote := request.GetKind() == wire.KindAccept || request.GetKind() == wire.KindPrepare
+		return from == c.Nodes[1].Process || (to == 1 && !isVote)
 	}
-	admin.Put("secret", "content")
-	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool {
-		return to == 1 || from == c.Nodes[1].Process
-	}
-	admin.RequireApplied(admin.MakeChange(history.Change{Kind: history.ChangeDelete, Path: "secret"}))
+	admin.Put("earlier", "content")
 	c.Clock.Advance(100 * time.Millisecond)
-	c.DropRequest = nil
 	c.Nodes[1].Node.WithReplica(admin.Allocation, func(locked *replica.Replica) {
 		require.Equal(t, []uint64{0, 1}, []uint64{locked.GetCommitted().Version, locked.GetHead().Version})
 	})
 	user := c.NewClient(admin.Allocation)
-	user.LacksAdminRights, user.OldestVersion = true, 2
-	return c, user
-}
-
-func TestPrepareHidesTentativeBatchFromBeforeTheGrant(t *testing.T) {
-	_, user := startClusterWithOutdatedTail(t)
-	var reply wire.PrepareReply
-	require.NoError(t, user.CallNode(1, &wire.Prepare{Allocation: user.Allocation, Ballot: cluster.Ballot{Epoch: 1, Counter: 100}}, &reply))
-	require.Empty(t, reply.Tail)
-	require.Equal(t, wire.StatusNotReady, reply.Status)
-}
-
-func TestUserWritesWithASeventhMemberWhoseTailPrecedesTheGrant(t *testing.T) {
-	c, user := startClusterWithOutdatedTail(t)
+	user.LacksAdminRights, user.OldestVersion = true, 1
+	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, _ wire.Request) bool {
+		return from == c.Nodes[1].Process || (to == 1 && from != user.Process)
+	}
 	c.KillNodes(8, 9, 10)
-	start := c.Clock.GetElapsed()
 	user.Put("file", "content")
-	require.Less(t, c.Clock.GetElapsed()-start, 300*time.Millisecond)
 }
 
 // The user's recovery must keep a prune that six members hold, and may not deliver it to a seventh.

@@ -66,13 +66,8 @@ func (n *Node) serveBallot(
 	return n.serveWrite(request, ballot.Epoch, responder, a, write)
 }
 
-func (n *Node) servePrepare(request *wire.Prepare, rights history.Rights, responder Responder, a attempt) wire.Status {
+func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
-		if committed := entry.replica.GetCommitted().Version; committed < rights.OldestVersion && entry.replica.GetHead().Version > committed {
-			// The reply would have a batch from before the sender's grant. That version is decided, so a catch-up resolves it.
-			n.repairer.CatchUp(request.Allocation, committed+1)
-			return &wire.PrepareReply{Status: wire.StatusNotReady}, false
-		}
 		if entry.holder.shouldRefuse(request, now) {
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
