@@ -57,7 +57,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | Prefix conditions cost quadratic time | Reproduced (over 40 s for 100,000), and fixed now by a binary search. Only a modified client sends several | Ran `TestLookupOfGuardedPrefixesIsNotQuadratic` |
 | A listing of an earlier version holds the lock | [Fixed earlier](bug-long-work-under-the-lock.md). It can still time out | Ran its test |
 | A write key replaces stored fragments | [Fixed earlier](bug-replaced-fragments.md). Clients coordinate, so a modified one can still supply a missing fragment or forge the author | Ran its test |
-| A write key sees an undecided batch from before its grant | [Fixed](bug-tail-before-grant.md) | Ran its tests |
+| A write key sees an undecided batch from before its grant | Open, with a modified client: [an attempt failed](bug-tail-before-grant.md) | Ran `TestKnownBugWriterSeesUndecidedBatchFromBeforeItsGrant` |
 | A read key fetches an earlier blob whose ID it knows or guesses | Open, with a modified client; no fix tried. A request names no path, and the format does not record when a blob was superseded, so each fetch would need a scan of the allocation | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` |
 | A write key commits a huge blob that does not exist | Open, with a modified client; no fix tried. A member must accept a batch whose stripes it lacks, because each stripe may have other holders | Ran `TestKnownBugWriterCommitsAbsentBlob` |
 | One key occupies the disk workers | Open; no fix tried. Nodes limit connections, not allocations | Ran `TestKnownBugOneKeyOccupiesAllForegroundDiskWorkers` |
