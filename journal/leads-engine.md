@@ -80,7 +80,7 @@ Each test's name begins with `TestKnownBug`.
 | `ModifiedClientCommitsWithoutQuorum`, `UserCannotRelayAdminBatch` | No fix is possible while members sign nothing. Signatures were not tried |
 | `HighestBallotBlocksMembersWithSlowClocks` | Not tried |
 | `ClockStepCausesFalseConflict` | Not tried. [Ignoring the times](bug-late-base-versions.md) would lose updates |
-| `WriteFailsIfEachRoundTakesSeconds` | [Attempts failed](bug-writes-give-up-with-a-quorum.md) |
+| `WriteFailsIfEachRoundTakesSeconds` | [No fix is possible](bug-writes-give-up-with-a-quorum.md) beside the refusal within 5 s. Contention with slow rounds is fixed, after failed attempts |
 | `WriteFailsBehindLongPrefixOperation` | [Fixed in part](bug-write-behind-large-rename.md). The two remaining causes were not tried |
 | `UndecidedWriteBlocksReadsWithSixMembers` | No fix is possible: see Availability |
 | `SlowReadLeavesWriteTooLittleTime` | No fix is possible beside the refusal within 5 s: see Availability |
