@@ -93,6 +93,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [Commands saw only one file type of a name](bug-names-with-several-types.md)
 - [Without a Base, the newer file won](bug-newer-file-won-without-record.md)
 - [A node that joined empty controllers waits after their restore](bug-node-of-empty-controllers-waits-after-restore.md)
+- [An old pyarrow's move deleted a source that it had not copied](bug-old-cpp-sdk-ignores-error-in-body.md)
 - [Controllers trusted an old state after too few nodes](bug-old-state-trusted-early.md)
 - [`log` and `stat` omitted facts](bug-omissions-of-log-and-stat.md)
 - [A gateway forgot the names that were in use at the end of an outage](bug-outage-drops-cached-names.md)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// prefixByteInterval spreads the 9 bytes that begin every status line over interimInterval, for clients with shorter read timeouts.
 	prefixByteInterval = interimInterval / 10
 )
+
+// oldCppUserAgent matches the SDK for C++ before 1.10, which can take status 200 for success although the body has an error.
+var oldCppUserAgent = regexp.MustCompile(`aws-sdk-cpp/1\.\d\.`)
 
 // keepAlive writes to the response of a long request, so that its client does not time out.
 type keepAlive struct {
@@ -73,6 +77,8 @@ func (k *keepAlive) sendIfDue() {
 	// Other clients, such as s3fs, may take status 200 for success without reading the body.
 	isAWSClient := isBotocore || strings.Contains(userAgent, "aws-sdk-")
 	switch isCpp := strings.Contains(userAgent, "aws-sdk-cpp"); {
+	case oldCppUserAgent.MatchString(userAgent):
+		// A timeout is safe, but after a false success pyarrow's move deletes the source.
 	case isCpp && k.hasMovedData && elapsed > cppEarlyHeaderDelay:
 		r.sendKeepAlive()
 	case isCpp || (isAWSClient && r.hasParameter("uploadId")) || strings.HasPrefix(userAgent, "rclone/"):

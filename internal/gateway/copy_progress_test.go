@@ -137,6 +137,22 @@ func TestSlowCompletionByAnUnknownClientReportsItsErrorInTheStatus(t *testing.T)
 	require.Equal(t, http.StatusConflict, response.StatusCode)
 }
 
+func TestOldSDKForCppGetsItsErrorInTheStatus(t *testing.T) {
+	endpoint := *newSlowCopyClient(t).Options().BaseEndpoint
+	expectedStatuses := map[string]int{"1.8.186": http.StatusConflict, "1.9.379": http.StatusConflict, "1.10.57": http.StatusOK}
+	for version, expected := range expectedStatuses {
+		for _, query := range []string{"", "?uploadId=0a"} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/film/conflicting"+query, http.NoBody)
+			require.NoError(t, err)
+			request.Header.Set("User-Agent", "aws-sdk-cpp/"+version+" Linux/6.1 x86_64 GCC/10.3.0")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expected, response.StatusCode, "version=%s query=%s", version, query)
+		}
+	}
+}
+
 // startSteppedCopy sends a copy that ends with a conflict once steps is closed. Each value in steps ages it by prefixByteInterval.
 func startSteppedCopy(t *testing.T, userAgent string) (connection net.Conn, steps chan struct{}) {
 	steps = make(chan struct{})
