@@ -245,6 +245,6 @@ func TestControllerThatStartsBesideAMajorityNeedsNoVerification(t *testing.T) {
 		c.stops[leader]()
 		c.startController(leader)
 		c.admin = c.connectKey(c.secrets.AdminKey, c.addresses[leader])
-		return c.isCurrent()
+		return c.allowsBackup()
 	})
 }

@@ -70,7 +70,7 @@ func TestKnownBugNewClientsNeedControllersAndSixNodes(t *testing.T) {
 func TestKnownBugOldStateLosesLaterKeys(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.DataCount)
+	nodes := c.startNodes(cluster.MemberCount)
 	rollBack := c.copyOnlyController()
 	key := c.createKey(api.KeyOptions{})
 	rollBack(nodes...)

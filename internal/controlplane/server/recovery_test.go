@@ -45,18 +45,18 @@ func (c *testCluster) copyOnlyController() (rollBack func(stopped ...*testNode))
 	}
 }
 
-// isCurrent reports whether the controllers deny a name or give a backup, which they do only with a verified state and no recovery.
-// Those of a cluster that has never had 10 nodes deny no name.
+// isCurrent reports whether the controllers deny a name, which they do only with a verified state and no recovery.
 func (c *testCluster) isCurrent() bool {
-	const timeout = 200 * time.Millisecond
-	lookupContext, cancelLookup := context.WithTimeout(c.t.Context(), timeout)
-	defer cancelLookup()
-	if errors.Is(getError(c.admin.ResolveAllocation(lookupContext, "absent")), api.ErrNotFound) {
-		return true
-	}
-	backupContext, cancelBackup := context.WithTimeout(c.t.Context(), timeout)
-	defer cancelBackup()
-	return getError(c.admin.FetchBackup(backupContext)) == nil
+	ctx, cancel := context.WithTimeout(c.t.Context(), 200*time.Millisecond)
+	defer cancel()
+	return errors.Is(getError(c.admin.ResolveAllocation(ctx, "absent")), api.ErrNotFound)
+}
+
+// allowsBackup is isCurrent for a cluster that has never had 10 nodes, and so denies no name.
+func (c *testCluster) allowsBackup() bool {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	return getError(c.admin.FetchBackup(ctx)) == nil
 }
 
 // restartNodes starts the nodes together, because each waits for its peers.

@@ -131,7 +131,7 @@ func TestStoresWithReplacedCertificatesVerifyTheState(t *testing.T) {
 	for _, config := range configs {
 		joining.Go(func() error { return getError(api.LoadOrJoin(t.Context(), config)) })
 	}
-	waitUntil(t, c.isCurrent)
+	waitUntil(t, c.allowsBackup)
 	require.NoError(t, joining.Wait())
 }
 
