@@ -166,3 +166,87 @@ func TestScrubCoversFileThatIsRenamedBehindItsCursor(t *testing.T) {
 		})
 	}
 }
+
+// Each name that the scrub has listed is renamed and pruned before the scrub reads its fragment.
+func TestScrubReplacesDamageOfFilesThatAreRenamedRepeatedly(t *testing.T) {
+	const fileCount, damageInterval = 1000, 10
+	c, client := startCluster(t)
+	c.RepairOptions.FixedShare = 0.001
+	c.RestartNodes(1)
+	c.Clock.Advance(2 * time.Second)
+	getDirectory := func(renameCount int) string { return fmt.Sprintf("%04d/", 9999-renameCount) }
+	var blobs []history.Blob
+	for index := range fileCount {
+		path := fmt.Sprint(getDirectory(0), index)
+		client.Put(path, "content")
+		if index%damageInterval == 0 {
+			blobs = append(blobs, client.GetBlob(path))
+		}
+	}
+	c.Clock.Advance(time.Second)
+	for _, blob := range blobs {
+		require.True(t, c.Nodes[1].Store.CorruptFragment(replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: blob.ID})))
+	}
+	repairer := getRepairer(c, 1)
+	repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return repairer.GetScrubStatus().CheckedCount > 0 }))
+	for renameCount := 0; repairer.GetScrubStatus().IsRunning; renameCount++ {
+		require.Less(t, renameCount, 1000, "the scrub has not ended")
+		client.RequireApplied(client.MakeChange(history.Change{
+			Kind: history.ChangeRenamePrefix, Source: getDirectory(renameCount), Path: getDirectory(renameCount + 1),
+		}))
+		client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 10 * fileCount}))
+		c.Clock.Advance(3 * time.Second)
+	}
+	require.EqualValues(t, len(blobs), repairer.GetScrubStatus().DamagedCount)
+	for _, blob := range blobs {
+		client.RequireFragments(0, blob, []byte("content"))
+	}
+}
+
+func TestDamageOfAReleasedBlobIsNotRecorded(t *testing.T) {
+	c, client := startCluster(t)
+	client.Put("inline", "content")
+	content := []byte("content")
+	blobs := []history.Blob{client.GetBlob("inline"), client.PutStaged("staged", content, cluster.AllSlots)}
+	for _, path := range []string{"inline", "staged"} {
+		client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangeDelete, Path: path}))
+	}
+	client.RequireApplied(client.MakeChange(history.Change{Kind: history.ChangePrune, Version: 100}))
+	c.Clock.Advance(time.Second)
+	// A delayed Stage stores the fragment of a released blob again.
+	address := wire.FragmentAddress{Blob: blobs[1].ID}
+	stage := &wire.Stage{Allocation: client.Allocation, Epoch: 1, Address: address, Fragment: erasure.Encode(address.Blob, 0, content)[0]}
+	require.NoError(t, client.CallNode(1, stage, &wire.StatusReply{}))
+	require.True(t, c.Nodes[1].Store.CorruptFragment(replica.MakeFragmentKey(client.Allocation, address)))
+	require.True(t, c.Nodes[1].Node.WithReplica(client.Allocation, func(locked *replica.Replica) {
+		for _, blob := range blobs {
+			require.False(t, locked.ConfirmDamage([]byte("pruned"), blob, wire.FragmentAddress{Blob: blob.ID}))
+		}
+	}))
+}
+
+// Each rename retains the earlier names, which are ahead of the cursor.
+func TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt(t *testing.T) {
+	const fileCount, renameCount = 200, 60
+	c, client := startCluster(t)
+	c.RepairOptions.FixedShare = 0.001
+	c.RestartNodes(1)
+	c.Clock.Advance(2 * time.Second)
+	getDirectory := func(index int) string { return fmt.Sprintf("%04d/", index) }
+	for index := range fileCount {
+		client.Put(fmt.Sprint(getDirectory(0), index), "content")
+	}
+	repairer := getRepairer(c, 1)
+	for index := range renameCount {
+		client.RequireApplied(client.MakeChange(history.Change{
+			Kind: history.ChangeRenamePrefix, Source: getDirectory(index), Path: getDirectory(index + 1),
+		}))
+		repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
+		c.Clock.Advance(time.Second)
+	}
+	status := repairer.GetScrubStatus()
+	require.True(t, status.IsRunning && status.CheckedCount > 5*fileCount, "the bug no longer shows: %+v", status)
+	require.True(t, c.Clock.AdvanceUntil(time.Hour, func() bool { return !repairer.GetScrubStatus().IsRunning }))
+	t.Skip("known bug: a scrub reads a blob for each retained name, so it ends only after the renames")
+}

@@ -117,8 +117,5 @@ func (s *scrubStep) scrubFragment(cursor *scrubCursor, blob history.Blob) {
 	s.CheckedCount++
 	if err != nil && r.requestReplacement(allocation, cursor.key, blob, address) {
 		s.DamagedCount++
-	} else if errors.Is(err, kv.ErrFragmentDamaged) && !history.HasReference(r.Store, cursor.key, blob) {
-		// The blob may have another name by now.
-		r.reportDamage(allocation, address)
 	}
 }

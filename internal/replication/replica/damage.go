@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -56,14 +57,18 @@ func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
 }
 
 // ConfirmDamage is RequestReplacement for a caller that found the damage without the replica's lock.
-// referenceKey is that of a history.Reference to blob.
+// referenceKey is that of a history.Reference to blob in the present or an earlier committed state.
 func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address wire.FragmentAddress) bool {
 	hasFiles := !r.header.Installing && !r.header.State.Deleted
-	if address.Slot != r.header.Slot || !hasFiles || !history.HasReference(r.store, referenceKey, blob) {
+	if address.Slot != r.header.Slot || !hasFiles {
 		return false
 	}
 	_, err := ReadFragment(r.store, r.allocation, address)
-	return kv.NeedsReplacement(err) && r.RequestReplacement(blob, address.Stripe)
+	// The commit that releases a blob deletes its fragments, so one that is still stored has only changed its reference.
+	// A delayed Stage can store it again, but a staged blob has a record of its release.
+	isStillNamed := errors.Is(err, kv.ErrFragmentDamaged) && !history.IsBlobReleased(r.store, r.allocation, blob.ID)
+	return kv.NeedsReplacement(err) && (isStillNamed || history.HasReference(r.store, referenceKey, blob)) &&
+		r.RequestReplacement(blob, address.Stripe)
 }
 
 // StoreSalvaged stores a verified fragment from an earlier store of the node, if it is missing. It uses the reserve of space,
