@@ -228,7 +228,7 @@ func TestDamageOfAReleasedBlobIsNotRecorded(t *testing.T) {
 
 // Each rename retains the earlier names, which are ahead of the cursor.
 func TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt(t *testing.T) {
-	const fileCount, renameCount = 200, 60
+	const fileCount, renameCount = 500, 40
 	c, client := startCluster(t)
 	c.RepairOptions.FixedShare = 0.001
 	c.RestartNodes(1)
@@ -246,7 +246,7 @@ func TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt(t *testing.T) {
 		c.Clock.Advance(time.Second)
 	}
 	status := repairer.GetScrubStatus()
-	require.True(t, status.IsRunning && status.CheckedCount > 5*fileCount, "the bug no longer shows: %+v", status)
+	require.True(t, status.IsRunning && status.CheckedCount > 2*fileCount, "the bug no longer shows: %+v", status)
 	require.True(t, c.Clock.AdvanceUntil(time.Hour, func() bool { return !repairer.GetScrubStatus().IsRunning }))
 	t.Skip("known bug: a scrub reads a blob for each retained name, so it ends only after the renames")
 }
