@@ -24,6 +24,7 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | The scrub reads through the page cache | [Fixed now](bug-scrub-reads-page-cache.md) | Ran |
 | A restart ends a scrub before its repairs | Fixed earlier | Ran `TestScrubAwaitsItsRepairsAfterARestart` |
 | The scrub skips a file that is renamed behind its cursor, if the earlier name is pruned during the scan | [Fixed](bug-scrub-skips-renamed-file.md) | Ran its test |
+| A scrub does not end while renames outpace it | [Open](bug-scrub-skips-renamed-file.md); no fix tried | Ran `TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt` |
 | Two undetected old or copied disks roll back a write | [No complete fix is possible](bug-two-old-disks.md) | Ran `TestKnownBugTwoOldDisksRollBackAcknowledgedWrite` |
 | The status is healthy beside unread damage | No fix: only a read finds it | Read |
 | A node exits after its index is unreadable for 10 s | By design: it would otherwise deny files | Read |
