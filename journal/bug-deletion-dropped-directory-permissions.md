@@ -15,4 +15,6 @@ Found by an independent test of the clients, by a model (`client_deletion_drops_
 ## A parent that a download created
 
 The same test found `client_partial_download_opens_private_directory`. After a 0700 directory was removed locally, a download of a part created it with mode 0755. Its old Base remained, so `put -r` stored that mode as a chmod.
-A download now deletes the Bases of the parents that it creates (`TestWorkingCopyRecords/created-parent`). The local directory keeps the default mode, unless a `get -r` that covers it comes before the next `put -r`.
+At its end, a download now gives the parents that it has created their recorded permissions (`TestWorkingCopyRecords/created-parent`). One that is killed, or loses its quorum, can leave the default ones, as `mkdir` does.
+
+**Failed attempt.** The first fix deleted those parents' Bases. A model's test showed that a later chmod or deletion of such a directory was then not stored, and that `get --at-version` was not covered.

@@ -286,15 +286,27 @@ func checkPermissionsReachPartialCopies(p *copyPair) {
 
 func checkCreatedParentIsNoChmod(p *copyPair) {
 	putFile(p.T, p.allocation, "tree/sub/inner/fees", []byte("private"))
-	for _, arguments := range [][]string{{"-r", "/sub/inner"}, {"-r", "/sub/c"}, {"--json", "/sub/c"}, {"--json", "/sub/inner/fees"}} {
-		require.NoError(p, os.Chmod(p.first+"/sub", 0o700))
-		p.put(0, p.first)
+	versionFlag := fmt.Sprint("--at-version=", p.getVersion())
+	require.NoError(p, os.Chmod(p.first+"/sub", 0o700))
+	p.put(0, p.first)
+	for _, arguments := range [][]string{{"-r", "/sub/inner"}, {"-r", "/sub/c"}, {versionFlag, "/sub/c"}, {"--json", "/sub/inner/fees"}} {
 		require.NoError(p, os.RemoveAll(p.first+"/sub"))
 		p.runCommand(0, "get", arguments[0], p.remote+arguments[1], p.first+arguments[1])
-		p.put(0, p.first)
-		p.get(0, p.second)
-		require.Equal(p, os.FileMode(0o700), p.getMode(p.second+"/sub"), arguments)
+		require.Equal(p, os.FileMode(0o700), p.getMode(p.first+"/sub"), arguments)
 	}
+
+	// The directory keeps its Base, so a chmod and a deletion are still edits.
+	require.NoError(p, os.Chmod(p.first+"/sub", 0o750))
+	p.put(0, p.first)
+	p.get(0, p.second)
+	require.Equal(p, os.FileMode(0o750), p.getMode(p.second+"/sub"))
+	p.get(0, p.first)
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.runCommand(0, "get", p.remote+"/sub/c", p.first+"/sub/c")
+	require.NoError(p, os.RemoveAll(p.first+"/sub"))
+	p.put(0, p.first, "--delete")
+	p.get(0, p.first)
+	require.NoDirExists(p, p.first+"/sub")
 }
 
 func checkOwnUploadIsNoConflict(p *copyPair) {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -234,11 +235,18 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 	createdDirectoryCount := countMissingDirectories(directory)
 	written, err := replaceFileIn(directory, name, metadata, download)
 	progress.stop()
+	if createdDirectoryCount > 0 && !errors.Is(err, client.ErrUnavailable) {
+		// The update of the record reports the cause of an error.
+		w, _ := findWorkingCopy(context.WithoutCancel(command.Context()), allocation, directory+"/"+path.Base(info.Path), info.Path)
+		if w != nil {
+			err = cmp.Or(err, w.record.RestoreParentPermissions(createdDirectoryCount))
+		}
+	}
 	if err != nil {
 		return err
 	}
 	if isCurrent {
-		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind, createdDirectoryCount)
+		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind)
 		reportUnsavedRecord(progress, local, err)
 	}
 	return printResult(command, info, func(output io.Writer) {

@@ -50,7 +50,7 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 	}
 	d.deleteBasesOfAbsentFiles(files)
 	d.beginTransfers(files, d.record.BeginDownload)
-	d.record.DeleteBasesOfCreatedDirectories(countMissingDirectories(d.directory))
+	createdDirectoryCount := countMissingDirectories(d.directory)
 	if d.root, err = createRoot(d.directory); err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 			d.group.recordResult(fs.ModeDir, 0, d.finishDirectory(directory))
 		}
 	}
-	return cmp.Or(err, d.group.waitForTasks())
+	return cmp.Or(err, d.group.waitForTasks(), d.record.RestoreParentPermissions(createdDirectoryCount))
 }
 
 func (d *treeDownload) writeFiles(ctx context.Context, files []*workingcopy.File, directories []*directoryUpdate) error {

@@ -176,7 +176,7 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 	if resolved, err := filepath.EvalSymlinks(local); err == nil && body.local != nil {
 		body.local.Digest = body.getDigest()
 		info := client.FileInfo{Path: path, Size: result.Size, Version: result.Version, ETag: result.ETag, Attributes: options.Attributes}
-		reportUnsavedRecord(progress, local, recordSingleFile(ctx, allocation, resolved, body.local, &info, uploadedFile, 0))
+		reportUnsavedRecord(progress, local, recordSingleFile(ctx, allocation, resolved, body.local, &info, uploadedFile))
 	}
 	return printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "stored %s: %d bytes, version %d\n", formatRemote(allocation, path), result.Size, result.Version)

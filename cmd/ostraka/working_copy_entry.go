@@ -139,8 +139,7 @@ const (
 
 // recordSingleFile follows a get or put without -r. If a working copy pairs the two files, it records that they are equal.
 func recordSingleFile(
-	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo,
-	kind singleTransfer, createdDirectoryCount int,
+	ctx context.Context, allocation *client.Allocation, localPath string, local *workingcopy.Local, info *client.FileInfo, kind singleTransfer,
 ) error {
 	if directory, name := splitLocalPath(localPath); kind != createdLocalFile && name == path.Base(info.Path) {
 		recordDirectory, _ := workingcopy.FindRecordDirectory() // Another account can have a record, although this one has none.
@@ -169,7 +168,6 @@ func recordSingleFile(
 	if err := errors.Join(syncLocalPath(localPath), syncLocalPath(w.directory)); err != nil {
 		return err
 	}
-	w.record.DeleteBasesOfCreatedDirectories(createdDirectoryCount)
 	file.Local = local
 	if kind == uploadedFile {
 		w.record.SetBase(file)

@@ -48,7 +48,6 @@ type Record struct {
 	// directories caches the result of statScope for listParents.
 	directories map[string]*scope
 	// hiddenKeys has the Bases that a mount now covers. Save deletes them, or their files would count as deleted after an unmount.
-	// It also has those of DeleteBasesOfCreatedDirectories, which can lie above prefix.
 	hiddenKeys map[string]*scope
 	// updates has a nil value for a deletion.
 	updates        map[string][]byte
@@ -325,17 +324,6 @@ func (r *Record) BeginDownload(f *File) {
 
 // DeleteBase records that f exists on neither side.
 func (r *Record) DeleteBase(f *File) { r.addUpdate(r.makeKey(f), nil) }
-
-// DeleteBasesOfCreatedDirectories covers the Location's directory and its parents, createdCount in all.
-// A download creates them with default permissions, which would otherwise count as a chmod.
-func (r *Record) DeleteBasesOfCreatedDirectories(createdCount int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	top := r.scopes[r.prefix]
-	for key := r.prefix; createdCount > 0 && key != top.key; key, createdCount = getParentKey(key), createdCount-1 {
-		r.hiddenKeys[key] = top
-	}
-}
 
 // RetainBases deletes the Bases of all other files than these.
 func (r *Record) RetainBases(files []*File) {
