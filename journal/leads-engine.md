@@ -81,7 +81,7 @@ Each test's name begins with `TestKnownBug`.
 | `HighestBallotBlocksMembersWithSlowClocks` | Not tried |
 | `ClockStepCausesFalseConflict` | Not tried. [Ignoring the times](bug-late-base-versions.md) would lose updates |
 | `WriteFailsIfEachRoundTakesSeconds` | [No fix is possible](bug-writes-give-up-with-a-quorum.md) beside the refusal within 5 s. Contention with slow rounds is fixed, after failed attempts |
-| `WriteFailsBehindLongPrefixOperation` | [Fixed in part](bug-write-behind-large-rename.md). The two remaining causes were not tried |
+| `WriteFailsBehindLongPrefixOperation` | [One attempt failed](bug-write-behind-large-rename.md), and two further causes were not tried |
 | `UndecidedWriteBlocksReadsWithSixMembers` | No fix is possible: see Availability |
 | `SlowReadLeavesWriteTooLittleTime` | No fix is possible beside the refusal within 5 s: see Availability |
 | `CopyNeedsSevenMembersAtItsOrigin`, `BypassAfterPruneHasUnknownOutcome` | Not tried. The first needs a new message, and the second a read before each write |

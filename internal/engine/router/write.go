@@ -235,9 +235,8 @@ func (w *routedWrite) extendDeadline(home wire.Home, ended wire.Attempt, duratio
 	isContended := errors.Is(ended.Err, wire.ErrContended)
 	// A named holder and a home's repeated loss of ballots each take W replies. One member suffices to preempt a Go client.
 	hasReachedQuorum := isContended && (!ended.Holder.IsZero() || !home.IsZero())
-	isReturned := errors.Is(ended.Err, wire.ErrUnconfirmed) || errors.Is(ended.Err, wire.ErrVersionBehind)
 	switch {
-	case duration > RefusalTimeout && (isContended || isReturned):
+	case duration > RefusalTimeout && (isContended || errors.Is(ended.Err, wire.ErrUnconfirmed)):
 		// Only progress, or a pause of this process, lets an attempt last this long, and a quorum has just answered.
 		w.Deadline += duration
 	case hasReachedQuorum && duration >= minSlowAttempt && w.attemptCount < maxContendedAttempts:

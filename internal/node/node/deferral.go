@@ -188,10 +188,7 @@ func (n *Node) submitPrefetch(deferred *deferredRequest, retry func()) {
 func (n *Node) prefetchReplica(allocation cluster.AllocationID, use func(*replica.Replica)) {
 	if group := n.env.Directory.GetGroup(allocation.Group); group != nil {
 		if membership, isMember := repair.GetMembership(group, n.id); isMember {
-			replica.Prefetch(n.store, allocation, membership, func(copied *replica.Replica) {
-				copied.SetPrefixObserver(&n.prefixWork)
-				use(copied)
-			})
+			replica.Prefetch(n.store, allocation, membership, use)
 		}
 	}
 }

@@ -122,7 +122,6 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		}
 		entry.replica = replica.LoadStoredReplica(n.store, entry.allocation, membership.Slot)
 	}
-	entry.replica.SetPrefixObserver(&n.prefixWork)
 	entry.replica.SetTruncated(n.repairer.IsTruncated(entry.allocation))
 	// A parked read must not be answered from a replica that the new membership has erased.
 	for _, read := range entry.parkedReads {

@@ -56,7 +56,6 @@ type Node struct {
 	salvageCount        atomic.Int32
 	stagingReports      stagingReports
 	deferralBudget      deferralBudget
-	prefixWork          prefixWork
 }
 
 // Start returns a node that serves only its peers' repair until it has compared
@@ -75,7 +74,6 @@ func Start(config Config) *Node {
 	if n.diskQueue == nil {
 		n.diskQueue = func(_ Priority, task func()) { n.env.Clock.AfterFunc(0, task) }
 	}
-	n.prefixWork.clock = n.env.Clock
 	n.stops.loadEpochs(n.store)
 	n.repairer = repair.New(config.Config, n)
 	n.collector = gc.New(config.Config, config.Collection, n, n.repairer)

@@ -124,9 +124,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	})
 	s.peers = pool
 	s.startNode(ctx, pool)
-	rpcServer := rpc.NewServer(rpc.ServerConfig{
-		TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, HasLongWork: s.node.HasPrefixWork, Logger: s.config.Logger,
-	})
+	rpcServer := rpc.NewServer(rpc.ServerConfig{TLS: s.credentials.NewServerConfig(), Accept: s.acceptConnection, Logger: s.config.Logger})
 	s.config.Logger.Info("node is serving", "name", s.config.Name, "id", s.credentials.Self.ID, "address", s.config.AdvertiseAddress)
 
 	var workers sync.WaitGroup

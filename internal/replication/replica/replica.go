@@ -78,17 +78,7 @@ type Replica struct {
 	isTruncated bool
 	// savepoint is set within TryCached.
 	savepoint *savepoint
-	// prefixObserver may be nil.
-	prefixObserver PrefixObserver
 }
-
-// PrefixObserver times the evaluations of batches that change a prefix, which can take seconds.
-type PrefixObserver interface {
-	BeginEvaluation() (endEvaluation func())
-}
-
-// SetPrefixObserver applies to later evaluations.
-func (r *Replica) SetPrefixObserver(observer PrefixObserver) { r.prefixObserver = observer }
 
 // LoadReplica reads a replica from store. One that was never written is empty.
 func LoadReplica(store kv.Store, allocation cluster.AllocationID, membership Membership) *Replica {

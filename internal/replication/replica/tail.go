@@ -41,10 +41,6 @@ func (r *Replica) hasBatch(head history.Head) bool {
 
 // evaluateBatch appends batch, whose parent is the head, to the tail in memory.
 func (r *Replica) evaluateBatch(batch *history.SealedBatch) *tailEntry {
-	if r.prefixObserver != nil && changesPrefix(batch) {
-		// A cache miss ends the evaluation with a panic.
-		defer r.prefixObserver.BeginEvaluation()()
-	}
 	var reader kv.Reader = r.store
 	parent := r.header.State
 	if len(r.tail) > 0 {
@@ -53,12 +49,6 @@ func (r *Replica) evaluateBatch(batch *history.SealedBatch) *tailEntry {
 	}
 	r.tail = append(r.tail, tailEntry{batch: batch, effects: r.machine.Apply(reader, parent, batch)})
 	return &r.tail[len(r.tail)-1]
-}
-
-// changesPrefix relies on the coordinator, which gives an operation on a prefix its own batch.
-func changesPrefix(batch *history.SealedBatch) bool {
-	isPrefixChange := func(change history.Change) bool { return change.Kind.IsPrefix() }
-	return len(batch.Operations) == 1 && slices.ContainsFunc(batch.Operations[0].Changes, isPrefixChange)
 }
 
 // tryExtendTail is extendTailWithinBudget for an empty t. If a batch needs a key that the

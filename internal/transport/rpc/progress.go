@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +19,6 @@ const (
 	maxBusyTime = 10 * time.Second
 	// progressLifetime exceeds every timeout that counts from a progress.
 	progressLifetime = time.Minute
-	// allCallsID in a notice means that every call waits for work that ends. An earlier build ignores it, like the ID of an ended call.
-	allCallsID = math.MaxUint64
 )
 
 // progressNotice is the payload of a frameReply with call ID 0. A client without notices discards it like a late reply.
@@ -93,10 +90,6 @@ func (c *clientConnection) recordPartialProgress(callID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.health.endSilence()
-	if callID == allCallsID {
-		c.peer.progress.addEvent(0, now)
-		return
-	}
 	c.recordCallProgress(callID, now)
 	if callID != 0 {
 		c.peer.pool.congestedUntil.Store(int64(now + congestedSilence))
@@ -146,16 +139,13 @@ func (c *serverConnection) checkHandler() {
 	w := &c.watch
 	w.duration += noticeInterval
 	expectedDuration := time.Duration(w.requestSize) * handlingTimePerByte
-	awaitsWork := (w.isHandling || c.activeCount > 0) && c.hasLongWork != nil && c.hasLongWork()
-	w.isTimerSet = !c.closed && (awaitsWork || (w.isHandling && w.duration <= expectedDuration+maxBusyTime))
+	w.isTimerSet = w.isHandling && !c.closed && w.duration <= expectedDuration+maxBusyTime
 	if !w.isTimerSet {
 		return
 	}
 	w.timer.Reset(noticeInterval)
 	var notice progressNotice
-	if awaitsWork {
-		notice.callID = allCallsID
-	} else if w.duration <= expectedDuration {
+	if w.duration <= expectedDuration {
 		notice.callID = c.inlineCallID
 	}
 	c.queueNotice(&notice)

@@ -77,28 +77,6 @@ func TestServerReportsBusyHandler(t *testing.T) {
 	}
 }
 
-func TestLongWorkIsProgressOfEveryCall(t *testing.T) {
-	config := ServerConfig{HasLongWork: func() bool { return true }}
-	requireProgress := func(f *fixture) {
-		sentAt := getElapsed()
-		waitUntil(f.t, func() bool { return f.pool.getPeer("server").progress.getProgressTime(0) > sentAt+3*noticeInterval })
-	}
-	t.Run("blocked-reader", func(t *testing.T) {
-		handler, resume := newBlockingHandler(t)
-		defer resume()
-		f := startConfiguredFixture(t, handler, config, PoolConfig[string]{})
-		// Like a Commit, this request has no call ID.
-		f.pool.Send("server", wire.ClassForeground, &testMessage{kind: 1})
-		requireProgress(f)
-	})
-	t.Run("deferred-request", func(t *testing.T) {
-		handler, _ := newDeferringHandler()
-		f := startConfiguredFixture(t, handler, config, PoolConfig[string]{})
-		f.startCall(&testMessage{kind: 1}, &testMessage{})
-		requireProgress(f)
-	})
-}
-
 func TestProgressOfLaterCallDoesNotCount(t *testing.T) {
 	var log progressLog
 	log.addEvent(time.Second, 2*time.Second)

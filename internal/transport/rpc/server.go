@@ -37,9 +37,6 @@ type ServerConfig struct {
 	// Its error reaches the client; one that wraps wire.ErrPermission stays recognizable.
 	// ctx ends when the connection does.
 	Accept func(ctx context.Context, state tls.ConnectionState, class wire.TrafficClass) (Handler, error)
-	// HasLongWork, if set, reports whether work of a bounded duration may delay any request. Clients count that time as progress.
-	// It must not block.
-	HasLongWork func() bool
 	// HandshakeTimeout covers the TLS handshake and Accept.
 	HandshakeTimeout time.Duration
 	// IdleTimeout is the time without a request after which the client is asked to close.
@@ -131,7 +128,6 @@ func (s *Server) serveConnection(connection net.Conn) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	c := newServerConnection(newStream(connection, s.config.TLS, tls.Server), cancel)
-	c.hasLongWork = s.config.HasLongWork
 	context.AfterFunc(ctx, c.close)
 
 	timeout := time.AfterFunc(s.config.HandshakeTimeout, cancel)

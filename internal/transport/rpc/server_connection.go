@@ -56,8 +56,6 @@ type serverConnection struct {
 	stream *stream
 	// cancel ends the context that the accept hook received.
 	cancel func()
-	// hasLongWork is that of ServerConfig.
-	hasLongWork func() bool
 	// runWriter is the method value of writeQueued, which a go statement would otherwise allocate.
 	runWriter func()
 
