@@ -13,4 +13,4 @@ Found by independent tests of storage, of the core and of leads, by a model.
 
 **Cost.** Two optional JSON fields.
 
-**Limit.** A file that is renamed behind the cursor is skipped if its earlier name is pruned before the scan of that allocation ends.
+**Limit,** [fixed later](bug-scrub-skips-renamed-file.md). A file that was renamed behind the cursor was skipped if its earlier name was pruned before the scan of that allocation ended.

@@ -18,7 +18,7 @@ and each fix was ported or rewritten, with a test.
 | Nodes exited or hung without space, inodes or descriptors; compaction began too late | Fixed |
 | A failed accept disabled a controller's peer port | Fixed |
 | Stalled downloads exhausted a gateway's memory | Fixed, without the `--memory` budget |
-| A controller exits on a full filesystem, or without descriptors | Left: its supervisor restarts it |
+| A controller exits on a full filesystem, or without descriptors | Fixed later, for [space](bug-controller-on-full-filesystem.md) and for [descriptors](bug-idle-connections-stop-controller.md) |
 | A down member stops pruning | Left: that fix changes the replicated state and the wire |
 | `log PATH` reads the whole history; deletions and releases of large blobs are slow | Left, as speed work |
 
