@@ -69,7 +69,7 @@ func (c *contentComparison) comparePage() {
 	})
 }
 
-// handleDigests replaces the replica only if no peer has its page, and a write quorum has one other page.
+// handleDigests replaces the replica only if a write quorum has one other page.
 func (c *contentComparison) handleDigests(page *wire.FetchSnapshotReply, holders digestHolders) {
 	agreeing, majorityCount := holders[computePageDigest(page)], 0
 	for _, slots := range holders {
@@ -77,14 +77,14 @@ func (c *contentComparison) handleDigests(page *wire.FetchSnapshotReply, holders
 	}
 	delay := time.Duration(0)
 	switch {
+	case agreeing.Count() < majorityCount && majorityCount >= cluster.WriteQuorum:
+		c.replaceReplica(page.State.Head.Version)
+		c.finishComparison()
+		return
 	case agreeing != 0 && !isLastPage(page):
 		index := slices.IndexFunc(c.peers, func(peer cluster.SlotHolder) bool { return agreeing.Has(peer.Slot) })
 		c.peers[0], c.peers[index] = c.peers[index], c.peers[0]
 		c.request.After, c.isDisputed, c.attemptCount = page.Page[len(page.Page)-1].Key, false, 0
-	case agreeing == 0 && majorityCount >= cluster.WriteQuorum:
-		c.replaceReplica(page.State.Head.Version)
-		c.finishComparison()
-		return
 	case agreeing == 0 && majorityCount > 0 && !c.isDisputed:
 		c.isDisputed, c.attemptCount = true, 0
 	case agreeing == 0 && c.attemptCount < maxPageAttempts:

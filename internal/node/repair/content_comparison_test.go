@@ -60,3 +60,13 @@ func TestScrubReplacesNoContentWithoutAWriteQuorum(t *testing.T) {
 	require.NotZero(t, c.RequestCounts[wire.KindFetchPageDigest])
 	require.Zero(t, c.RequestCounts[wire.KindFetchSnapshot])
 }
+
+func TestScrubReplacesContentThatTwoMembersHaveWrong(t *testing.T) {
+	c, client := startCluster(t)
+	key := revertFileRecord(c, client, 1, 2)
+	// A scrub misses the difference if the one peer that it asks first is node 2.
+	for serial := range uint64(4) {
+		runScrub(t, c, 1, serial+1)
+	}
+	require.Equal(t, c.Nodes[10].Store.Get(key), c.Nodes[1].Store.Get(key))
+}

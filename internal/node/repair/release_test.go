@@ -98,6 +98,16 @@ func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members have pruned that batch")
 }
 
+// A member keeps no hash of a pruned version, so nothing distinguishes this history from the node's own.
+func TestKnownBugMembersWithAnotherPrunedHistoryReleaseAReplica(t *testing.T) {
+	c, client := startCluster(t)
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
+	err := checkRelease(t, c, client.Allocation, history.Head{Version: 3, Hash: history.Hash{1}})
+	require.NoError(t, err, "the bug no longer shows")
+	t.Skip("known bug: a left node may erase a version that the members never had, once they have pruned its number")
+}
+
 func TestChangeOfEverySlotKeepsFiles(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")

@@ -31,7 +31,7 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 		entry := api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}}
 		s.server.catalog.storeEntry(entry, func() { reply(wire.StatusOK) })
 	}
-	if s.HasCachedGrant(id, wire.AccessWrite) && !s.server.node.HasLeft(id.Group) {
+	if mayQueueNaming(s, id) && !s.server.node.HasLeft(id.Group) {
 		s.server.diskQueue(node.PriorityForeground, storeName)
 		return
 	}
@@ -42,6 +42,11 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 			reply(status)
 		}
 	})
+}
+
+// mayQueueNaming is false for a user, because no budget bounds the requests in the disk queue. The authorization denies it instead.
+func mayQueueNaming(sender node.Sender, id cluster.AllocationID) bool {
+	return sender.HasCachedGrant(id, wire.AccessWrite) && !sender.GetRights(id).IsUser
 }
 
 // waitForNamingAdmission also waits for the allocation's group to be in the map, because a name can be
