@@ -12,4 +12,14 @@ Skipping an absent key was rejected: the member would vote with a wrong result. 
 
 **Cost.** A scrub reads each index about twice more, with one round trip for each 512 KiB. After a restart of all nodes into this release, a read waits for the scan of its allocation. Neither was measured. No format or message changes.
 
-**Limits.** Two members with the same wrong page confirm each other. A truncated replica still votes, and a write gets the result that most members computed.
+**Limits.** A truncated replica still votes, and a write gets the result that most members computed.
+
+## Two members with the same wrong page
+
+Found by a model's review of this fix: they confirmed each other.
+
+**Fix.** A page is replaced if 7 peers have one other page, also if a further peer has this one.
+
+**Test.** `TestScrubReplacesContentThatTwoMembersHaveWrong` fails without the fix.
+
+**Cost.** None. A scrub that asks the other wrong member first, 1 in 9, still misses the difference, and a later one finds it.

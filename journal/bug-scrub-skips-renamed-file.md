@@ -22,6 +22,8 @@ An independent test by a model (`node_scrub_drops_damage_of_renamed_files`) rena
 
 **Tests.** `TestScrubReplacesDamageOfFilesThatAreRenamedRepeatedly` fails without the fix. `TestDamageOfAReleasedBlobIsNotRecorded` covers released blobs.
 
+**Cost.** One more read of a key for each damaged fragment.
+
 **Limit.** A fragment that is absent without a record is still found only under an existing reference.
 
 **Open.** The scan reads a blob for each retained name, so it does not end while renames add names faster (`TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt`). No fix tried:

@@ -89,6 +89,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The migration of a record misjudged subdirectories](bug-migration-of-records.md)
 - [The gateway served requests as other ones](bug-misread-s3-requests.md)
 - [Members confirmed a new name before they had synced it](bug-name-confirmed-before-sync.md)
+- [A write key could fill a node's disk queue with names](bug-naming-outside-budget.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](bug-names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](bug-names-with-several-types.md)
 - [Without a Base, the newer file won](bug-newer-file-won-without-record.md)

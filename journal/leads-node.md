@@ -27,7 +27,10 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A scrub does not end while renames outpace it | [Open](bug-scrub-skips-renamed-file.md); no fix tried | Ran `TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt` |
 | Two undetected old or copied disks roll back a write | [No complete fix is possible](bug-two-old-disks.md) | Ran `TestKnownBugTwoOldDisksRollBackAcknowledgedWrite` |
 | The status is healthy beside unread damage | No fix: only a read finds it | Read |
-| A node exits after its index is unreadable for 10 s | By design: it would otherwise deny files | Read |
+| A node exits after its index is unreadable for 10 s, and its next start waits up to 5 minutes | By design: it would otherwise deny files, or give up a store that becomes readable | Ran `TestStoreOpensWholeAfterLongReadErrorOfTheIndex` and `TestStartWaitsForAnUnreadableStore` |
+| With `SetPanicOnFault`, a memory fault in Pebble's parsing of a block's header counts as corruption | Not reproduced, and not tried. The node exits in either case, and verifies its index at the next start. [No other flag exists](disk-waits.md) | Read |
+| Two members have the same wrong metadata | [Fixed](bug-absent-and-different-keys.md) | Ran its test |
+| A left node erases a version that outdated members have written past and pruned | Open. No fix is possible in this format: a member keeps no hash of a pruned version, and keeping every such replica would never free a drained node that was down | Ran `TestKnownBugMembersWithAnotherPrunedHistoryReleaseAReplica` |
 
 ## Space
 
@@ -60,9 +63,10 @@ A model checked each suspicion from earlier reviews. "Ran" names a test or a scr
 | A write key replaces stored fragments | [Fixed earlier](bug-replaced-fragments.md). Clients coordinate, so a modified one can still supply a missing fragment or forge the author | Ran its test |
 | A write key sees an undecided batch from before its grant | Open, with a modified client: [an attempt failed](bug-tail-before-grant.md) | Ran `TestKnownBugWriterSeesUndecidedBatchFromBeforeItsGrant` |
 | A read key fetches an earlier blob whose ID it knows or guesses | Open, with a modified client; no fix tried. A request names no path, and the format does not record when a blob was superseded, so each fetch would need a scan of the allocation | Ran `TestKnownBugReaderFetchesKnownBlobFromBeforeItsGrant` |
-| A write key commits a huge blob that does not exist | Open, with a modified client; no fix tried. A member must accept a batch whose stripes it lacks, because each stripe may have other holders | Ran `TestKnownBugWriterCommitsAbsentBlob` |
+| A write key commits a huge blob that does not exist | Open, with a modified client: an attempt failed. Members refused a batch whose first stripe they lacked. That stopped the test's write, but also a valid commit with 9 members up, after one of its 7 holders had died. A recovery must be exempt, and any writer can claim to run one | Ran `TestKnownBugWriterCommitsAbsentBlob` with and without the attempt |
+| A write key queues `NameAllocation` outside the budget of deferred requests | [Fixed](bug-naming-outside-budget.md) | Ran its test |
 | One key occupies the disk workers | Open; no fix tried. Nodes limit connections, not allocations | Ran `TestKnownBugOneKeyOccupiesAllForegroundDiskWorkers` |
-| A slow disk stalls a connection's reader; urgent catch-ups are not throttled; writes fail under saturation | Open, and documented; no fix tried. They cost time, not answers | Ran `TestKnownBugUrgentCatchUpIsNotThrottled`; read the slow disk |
+| A slow disk stalls a connection's reader; urgent catch-ups are not throttled; writes fail under saturation | Open, and documented; no fix tried. They cost time, not answers | Ran `TestKnownBugUrgentCatchUpIsNotThrottled` and `TestKnownBugBackpressureOfTheLogStallsAConnectionReader`; read the [other waits](disk-waits.md) |
 
 ## Handovers and reports
 
@@ -71,14 +75,16 @@ Only those with a test were run. Each is a documented wait or a late report, and
 | Case | State |
 |---|---|
 | A member that is stopped for a handover needs the controllers to resume | No fix: only they know whether the successor has the slot (`TestKnownBugStoppedMemberNeedsTheControllersToResume`) |
-| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open, never observed; no fix tried |
+| The final pass of a handover exceeds its timeout with terabytes of staged fragments | Open; no fix tried. Reproduced only in virtual time, with 8,192 fragments and slow pages (`TestKnownBugFinalPassListsEveryStagedFragment`) |
+| A damaged fragment of an undecided write costs a handover one timeout | Open; no fix tried. The successor would otherwise commit the batch without knowing that it lacks the fragment (`TestKnownBugDamagedTentativeFragmentStallsAHandover`) |
+| During the salvage of a replaced node, a file can be named as lost until the next pass | Open; read, and no fix tried. The file is unreadable during that time ([limits](bug-replaced-node-salvage.md)) |
 | A deleted allocation with fewer than 6 voters keeps an undecided batch | Open, with no fix tried (`TestKnownBugDeletedAllocationWithFiveVotersKeepsUndecidedBatch`) |
 | An upload's stripe that lacks holders is unreported for 1.5 s | The commit confirms it again |
 | A node that was replaced before its salvage does not serve from its earlier store | [Fixed](bug-replaced-node-salvage.md) |
 
 ## Regression tests
 
-Each regression test under `internal/node` from the format 2 release up to this entry was run with its fix removed through `go test -overlay`, except the randomized one and two that accompany the conflict markers.
+Each regression test under `internal/node` from the format 2 release up to this entry was run with its fix removed through `go test -overlay`.
 All failed but one half of `TestUncheckedReplicaAnswersNoReadAndPermitsNoPrune`, whose node was not ready yet. It was rewritten, and now fails too.
 
 The mutant `miss-keeps-partial-changes` is now detected by a unit test, which is narrower than the simulator. It made one schedule repeat a rebuild without end, so the simulator never reported a result.
