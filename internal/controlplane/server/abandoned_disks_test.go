@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -54,6 +55,10 @@ func TestDiskThatIsUnmountedAfterAForceStaysValid(t *testing.T) {
 		require.Error(t, <-result)
 	}
 
+	// The first registration begins a recovery, in which the five could not obtain new certificates without another force.
+	for _, member := range members {
+		require.NoError(t, getError(c.joinCluster(security.RoleNode, member.name, member.directory)))
+	}
 	c.restartNodes(members...)()
 	for _, member := range members {
 		require.False(t, member.LostState, member.name)

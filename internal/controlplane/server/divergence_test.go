@@ -97,6 +97,18 @@ func TestControllerWithADamagedRecordRejoins(t *testing.T) {
 	}
 }
 
+// damageRecordOfKey changes the length of the first record of a Raft log that has keyName.
+func damageRecordOfKey(log []byte, keyName string) []byte {
+	// Each record starts with 8 bytes: 56 bits of length, and then 3 of padding.
+	var start, end uint64
+	for end <= uint64(bytes.Index(log, []byte(keyName))) {
+		length := binary.LittleEndian.Uint64(log[end:])
+		start, end = end, end+8+length%(1<<56)+length>>56%8
+	}
+	log[start+4] ^= 1
+	return log
+}
+
 func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 	t.Parallel()
 	c, log := startCluster(t, 3), new(logBuffer)
@@ -105,16 +117,7 @@ func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
 	key := c.createWitnessedKeys(10, 0, 2)
 	c.stopAllControllers()
-	// Each record starts with 8 bytes: 56 bits of length, and then 3 of padding.
-	rewriteFile(t, c.getEtcdPath(2, "wal/*.wal"), func(content []byte) []byte {
-		var start, end uint64
-		for end <= uint64(bytes.Index(content, []byte("editor-0"))) {
-			length := binary.LittleEndian.Uint64(content[end:])
-			start, end = end, end+8+length%(1<<56)+length>>56%8
-		}
-		content[start+4] ^= 1
-		return content
-	})
+	rewriteFile(t, c.getEtcdPath(2, "wal/*.wal"), func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })
 	c.configs[2].Logger = log.newLogger()
 	c.startController(1)
 	c.startController(2)

@@ -219,7 +219,8 @@ func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, getError(api.Connect(ctx, c.newKeyConfig(user, c.addresses...))), api.ErrUnavailable, "the key may be revoked")
 
-	require.ErrorIs(t, c.admin.DiscardGroup(newShortContext(t), film.ID.Group), api.ErrUnavailable)
+	// A deadline during an attempt would make the outcome of this write unknown.
+	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), film.ID.Group), api.ErrUnavailable)
 
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForFive()

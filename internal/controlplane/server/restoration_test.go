@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,7 +54,10 @@ func TestStaleSurvivorRecoversAndReusesNoID(t *testing.T) {
 	require.NotNil(t, running.GetGroup(lost.ID.Group))
 	// These nodes keep no copy of the catalog.
 	require.NoError(t, c.admin.Refresh(t.Context()))
-	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "lost")), api.ErrNotFound, "a running client clears its caches")
+	// A running client expires its cache. The expired entry still answers if the lookup is slow.
+	waitUntil(t, func() bool {
+		return errors.Is(getError(c.admin.ResolveAllocation(t.Context(), "lost")), api.ErrNotFound)
+	})
 	require.NotEqual(t, lost.ID.Serial, c.createAllocation("new").ID.Serial)
 	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
 	require.NoError(t, err)
