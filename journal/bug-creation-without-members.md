@@ -10,7 +10,8 @@ Found by an independent test of losses, by a model: its random recoveries lost a
 
 **Cost.** While no member answers, a creation waits up to 4 s and ends as unknown, where it succeeded before. No format or protocol changes.
 
-**What remains.** The controllers keep the allocation, so a repeated creation says that it exists, although it can still be lost with them.
+**What remains.** The controllers keep the allocation, so a repeated creation says that it exists, although it can still be lost with them
+(`TestKnownBugAllocationThatOnlyTheControllersKnowExistsAndIsLost`). Such an allocation has no file. No fix was tried.
 
 **A regression of this fix**, found by an independent test of the engine, by a model. `engine_creation_has_unknown_outcome_after_leader_hangs`: the members' lookups of the key timed out at a hung leader,
 and each member was asked only once. The request is now repeated for the 4 s: `TestNamingIsRepeatedUntilItsTimeout`.

@@ -18,7 +18,8 @@ Comparing digests with the peers was rejected: it proves nothing while they are 
 
 **Cost.** One hash in memory for each record, and further reads of the log at each start. A leader of an earlier release drops the checksum, and the state is then unchecked.
 
-**What remains.** Damage in the entries of the last quarter second before a crash still looks like a torn write.
+**What remains.** Damage in the entries of the last quarter second before a crash still looks like a torn write (`TestKnownBugDamageAfterTheStoredRaftIndexIsATornWrite`).
+No fix was tried: it would take a second sync, of the index, before each acknowledgement of Raft.
 
 **A regression of this fix**, found by an independent test of it, by a model. `recovery_damaged_leader_spreads_its_database`: a running leader sent its damaged file as a snapshot, and the intact receiver rejoined in a loop.
 The receiver now has the sender check its database first, which costs one scan for each snapshot. A damaged sender hands over the leadership, and rejoins once both others vote;

@@ -11,3 +11,6 @@ Found by an independent test of the operator's tools, by a model.
 **Test.** `TestDiscardOfAGroupInUseEndsWithItsEpoch`.
 
 **Limit.** A node that has just left the group asks too, so the command is accepted for 10 minutes after a slot has moved.
+`TestKnownBugDiscardIsAcceptedAfterAnyQueryOfTheGroup` shows that. Asking the nodes for their `unknown_group` findings instead was not tried.
+
+**Cost.** A group that no running node reports cannot be discarded.

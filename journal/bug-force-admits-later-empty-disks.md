@@ -14,6 +14,9 @@ The leader keeps the set in memory, so no format changes.
 Neither the model nor the simulator runs the controllers' recovery.
 
 **Cost.** After a force without over 6 nodes, and over a quarter, one that returns with a replaced disk needs another force.
+An independent test, by a model, found that this includes empty nodes that started during the recovery (`recovery_restore_with_replaced_disks_needs_second_force`).
+They cannot join until the force, so the status had called them down, and the force rightly keeps their disks. A repeated test showed a further wait: a disk that is mounted again needs a new certificate,
+which it cannot get during a recovery. With five such members, that recovery needs a force too.
 
 **What remains, and why no fix is possible.** A node that waits with a failed mount at the force loses its disk (`TestKnownBugForceInvalidatesAnUnmountedDisk`). It sends exactly what a node with a replaced disk sends,
 and those must be admitted in some way. Likewise, a node that the state does not list at all cannot be told from a new one. The reversible admission [was rejected](bug-failed-mounts-on-old-state.md).

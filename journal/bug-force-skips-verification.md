@@ -11,4 +11,5 @@ Making such a node wait was rejected: one unconfirmed group would keep it out of
 
 **Cost.** The header has one more optional field while a forced recovery is active. After a force on a verified state, lookups wait about 2 s for the confirmation of their groups.
 
-**What remains.** The proofs are dropped when the last known group is confirmed. By reading, an old disk is therefore not judged again by the members of a group that the recovery never heard of.
+**What remains.** The proofs are dropped when the last known group is confirmed. An old disk is therefore not judged again by the members of a group that the recovery never heard of
+(`TestKnownBugOldDiskVotesInAGroupThatAForceDidNotKnow`). Keeping the proofs [was rejected](bug-empty-disk-votes-in-lost-group.md) without an attempt.

@@ -11,3 +11,5 @@ Found by a model's reading of the code, and then reproduced with controllers in 
 **Test.** `TestTwoForcedRecoveriesOfOneBackupIssueDifferentGroupIDs`.
 
 **Cost.** IDs have up to 7 digits after a force.
+
+**What remains.** The chance (`TestKnownBugTwoForcesCanSkipToTheSameID`). No fix is possible within 32-bit IDs, because both recoveries have the same inputs.

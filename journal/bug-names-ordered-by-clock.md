@@ -15,3 +15,4 @@ Found by a model's reading of the recovery, and reproduced with real controllers
 **Cost.** Two optional fields in each tombstone. A recreated name inherits a creation time that is in the future.
 
 **Limit.** If a forced recovery gives a name again, or the tombstone is of an earlier release or was recovered without its name, only the clocks order the two. The status names the one that loses.
+`TestKnownBugClocksOrderANameThatAForceGaveAgain` shows the first case, which loses no file. No fix was tried beyond the rejected ones.

@@ -13,7 +13,7 @@ Found by an independent test of the status, by a model ([its report](independent
 **Cost.** A drain starts no copy to such a node. An independent test, by a model, found that the status called such a drain running
 (`TestDrainWithOnlyUnreachableSparesIsReportedAsBlocked`).
 
-**Limit.** Without a gateway, nothing probes a node until it has a slot. The status then reports it.
+**Limit.** Without a gateway, nothing probes a node until it has a slot (`TestKnownBugNoNodeProbesANodeWithoutASlot`; no fix was tried). The status then reports it.
 The spread over failure domains still ranks first, because a worse one risks data. So a domain that is down, full or unreachable as a whole gets its share
 (`TestKnownBugSpreadOutranksAWriteQuorum`).
 

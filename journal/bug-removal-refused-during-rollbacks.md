@@ -16,3 +16,5 @@ while it starts or joins, has an unchecked, truncated or partly installed replic
 **Tests.** `TestEqualTailsHoldDuringComparisonsAndCatchUps`, `TestTailDigestOmitsTheEmptyBatchOfAnInterruptedRecovery`, and the others in `internal/node/repair/tail_digest_test.go`. The end-to-end test is unchanged.
 
 **Limit.** A write that only some of the six survivors hold still causes a refusal, because it may have been acknowledged.
+
+**Cost.** None measured. After the fix, the end-to-end test passed in 60 of 60 runs on two cores.

@@ -75,3 +75,9 @@ The tests of cold tables now disable both jobs, and this one passed 40 of 40 run
 No assertion has changed, and both tests still fail with their mutants.
 
 By reading, `TestDamagedStoreIsDeletedOnlyAfterTheRebuild` gave a restarted node only 3 s to set its store aside. Those 3 s now begin when the node is ready.
+
+## The controllers' tests on one core
+
+With `-test.cpu=1` on a loaded machine, two tests failed once each. `TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded` gave a refused write a deadline of 300 ms, which made its outcome unknown
+if it fell within an attempt. The write now gets its own retry period. `TestStaleSurvivorRecoversAndReusesNoID` expected "not found" from the first lookup of an expired name. By reading, the expired
+entry answers if that lookup is slow. The test now repeats the lookup.

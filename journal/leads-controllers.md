@@ -13,7 +13,7 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A second rejoin deletes the only earlier copy of etcd's directory | [Already fixed](bug-controllers-lose-quorum.md) | Ran `TestSecondRejoinKeepsTheDirectoryFromBeforeTheFirst` |
 | A force confirms outdated members, or lets a group with unknown allocations be deleted | [Already fixed](bug-forced-recovery-confirms-groups.md); the force on a verified state is [fixed now](bug-force-skips-verification.md) | Ran |
 | The list of conflicting nodes depends on the order of submissions; a discarded conflict returns; new allocations go to a conflicting group | Already fixed | Ran `TestDiscardedConflictDoesNotReturn`; read `mergeGroups` and `isPlanned` |
-| A conflict is stored by name, freezes its group, and returns if a merge precedes its discarding | No new conflict arises. One that an earlier release stored keeps data, and `discard-group` ends it | Read |
+| A conflict is stored by name, freezes its group, and returns if a merge precedes its discarding | No new conflict arises. One that an earlier release stored keeps data, and `discard-group` ends it. No fix was tried for its frozen membership: a move to a conflicting node would replace the kept data | Ran `TestKnownBugStoredConflictFreezesItsGroup`; read for the rest |
 | Six stale or empty nodes verify an old state | [Already fixed](bug-old-state-trusted-early.md) for names and IDs; fixed now for [epochs](bug-incomplete-state-raises-epochs.md) and [votes](bug-empty-disk-votes-in-lost-group.md) | Ran |
 | A state that is under 3 s old denies a recent name, and its test reads only afterwards | Already fixed: the test looks the name up from the nodes' start | Ran `TestAllocationIDIsNotReusedAfterControllersReturnWithOldDisks` |
 | A recovery ends before any node of a later group has started, and the status is healthy | Already fixed if a heard node knows the number of nodes; [fixed now](bug-joins-without-witnesses.md) otherwise, unless the heard nodes had been removed | Ran |
@@ -21,9 +21,9 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | Two recoveries without a common node issue the same IDs | [Fixed now](bug-forced-recoveries-share-ids.md), up to chance. Two confirmations of a group share a member, and so no epoch | Ran; read for epochs |
 | Two controllers return with disks from before a restore | Open for keys only, and no fix was tried, because nodes would have to store secrets in a new format. A recovery returned the later allocation and revocation, but not the later key. Two old disks are a majority that can start alone, and nodes have no secrets to return | Ran once; `TestKnownBugOldStateLosesLaterKeys` |
 | One node can forge a witness, and so revoke keys or remove nodes | No fix possible while one heard node must suffice to keep a revocation, short of signed records in a new format. A node can already change all data | Ran `TestKnownBugModifiedNodeRevokesAKey` |
-| A recovery loses later keys and a pause of repair, withdraws a reduced key's grants, and can keep the last admin key valid | Open, and not tried, because nodes hold no secrets. The status reports the keys | Ran `TestKnownBugOldStateLosesLaterKeys`; read for the rest |
+| A recovery loses later keys and a pause of repair, withdraws a reduced key's grants, and can keep the last admin key valid | Open, and not tried. Nodes hold no secrets, and a grant that was restored from one unsigned record would let a node give access. A lost pause only resumes repair. The status reports the keys | Ran `TestKnownBugOldStateLosesLaterKeys`; read for the rest |
 | A revoked admin key forces a recovery | [Fixed now](bug-revoked-admin-key-in-recovery.md), unless it stays in the secrets file, for which no fix is possible | Ran `TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery` |
-| An old disk from the last 4 s before the controllers were lost is not recognized | Open, as one source of the [two undetected old disks](bug-two-old-disks.md). A shorter window was not tried. Closing it would make every write wait for the controllers | Ran `TestKnownBugOldDiskThatNoPeerWitnessedVotes` |
+| An old disk from the last 4 s before the controllers were lost is not recognized | Open, as one source of the [two undetected old disks](bug-two-old-disks.md). That entry has three failed changes of the recovery rule. A shorter window was not tried, and closing it would make every write wait for the controllers | Ran `TestKnownBugOldDiskThatNoPeerWitnessedVotes` |
 | An incomplete state gives up unmounted disks | [Fixed now](bug-failed-mounts-on-old-state.md). After a force, [fixed now](bug-force-admits-later-empty-disks.md) for nodes that start later. No fix is possible for those that wait at the force, because replaced disks look the same | Ran; `TestKnownBugForceInvalidatesAnUnmountedDisk` |
 | Six removed nodes verify images from before their removal | [No fix possible](bug-joins-without-witnesses.md): those controllers and nodes have the same inputs as a cluster that was merely restarted | Ran `recovery_removed_nodes_verify_old_images` |
 | The status is `unavailable` beside a probe of over 2 s, or an isolated member that lags | [No fix possible](bug-probe-timeout-on-long-paths.md) for the first, apart from another timeout. The [second](bug-status-trusts-indirect-probes.md) was not tried: reports would have to show what a writer can relay | Their `TestKnownBug` tests |
@@ -47,10 +47,10 @@ A model checked each suspicion from the journal, the manual and earlier readings
 | A node whose certificate a backup lacks exits in the recovery | [Fixed now](bug-later-backup-stops-node.md) | Ran |
 | An emptied node that joined empty controllers exits with "was removed from the cluster", because its withdrawn ID is a removed node's | [Fixed now](bug-withdrawn-node-never-rejoins.md) | Ran |
 | An empty node that joins empty controllers first exits, and its directory must be emptied again | [Fixed now](bug-withdrawn-node-never-rejoins.md) | Ran |
-| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | By design: both wait for the operator, and destroy nothing | Read |
+| Two controllers with old disks wait beside a current one; older controllers refuse the witnesses of a higher cluster version | Open, and no fix was tried: both wait for the operator, and destroy nothing. The first is reproduced: the current controller alone is no majority, and so admits nobody | Ran `control_two_old_controllers_wait_beside_current_one`, whose control passes; read for the second |
 | After a move of all peer addresses, a snapshot brings the old ones back | Not reproduced: all three rejoined after a move, both followers fell 400 writes behind and caught up, and they then wrote without the leader | Ran once, in one process |
 | A controller's image is too recent for the positions, and Raft panics | [Already fixed](bug-diverged-controller.md) for diverged logs; otherwise it exits, and then rejoins | Ran `TestControllerWithTruncatedLogExitsAndThenRejoins` and `TestControllerRejoinsAfterTwoUnfinishedStarts` |
-| A lost allocation's space stays if members restart before its neighbors are deleted | Open while its group has another allocation, because no quorum commits its final batch. An erasure on the tombstone alone was not tried: one member can submit a tombstone. The restart of joining members was not tried either, so the manual keeps its advice | Ran `space_lost_allocation_outlasts_its_deletion` |
+| A lost allocation's space stays if members restart before its neighbors are deleted | Open while its group has another allocation, because no quorum commits its final batch. An erasure on the tombstone alone was not tried: one member can submit a tombstone. A restart of the 5 joining members between the deletions was tried on real processes, and not reproduced: the space was freed, once with 60 older allocations and once with 60 newer ones. The manual keeps its advice | Ran `space_lost_allocation_outlasts_its_deletion` |
 | Just after a lost allocation's forced deletion, a client gets "unavailable" | Open. No member can know of the deletion without a quorum. The error is definite, and ends with the client's next map | Ran `recovery_deleted_lost_allocation_is_unavailable` |
 | A member that has stopped for a handover stays stopped without the controllers; placement on unreachable nodes | Open; [fixed where that risks no data](bug-placement-on-unreachable-nodes.md) | `TestKnownBugStoppedMemberNeedsTheControllersToResume`; ran `TestKnownBugSpreadOutranksAWriteQuorum` |
 | Certificates never expire; a process without controllers honours a revoked key | The first breaks no promise, because a removal revokes a certificate. The second is the price of serving through an outage | Ran `TestKnownBugKeysAreOutdatedOrAbsentWithoutControllers` |
@@ -73,3 +73,6 @@ So were the fixes of 37 tests there of the status, drains, removals and placemen
 - The test of canceled rounds, which is now part of `TestCanceledSurveyIsAnError`
 
 The two new tests of removals in `test/` also failed without their fixes.
+
+The tests of these later fixes were also seen to fail without them: [the removal](bug-removal-refused-during-rollbacks.md), [the force](bug-force-admits-later-empty-disks.md) (its first two tests),
+[idle connections](bug-idle-connections-stop-controller.md) (the end-to-end test), [the withdrawn ID](bug-withdrawn-node-never-rejoins.md), [the empty node](bug-empty-node-ends-wait-of-empty-controllers.md) and [the hidden refusal](bug-node-of-empty-controllers-waits-after-restore.md).

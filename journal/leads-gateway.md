@@ -6,7 +6,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 
 | Case | State | Evidence |
 |---|---|---|
-| A node in a crash loop fires no alert | Already fixed | Ran `promtool test rules`: `OstrakaUnstable` fires if one minute in four is healthy. Read: such a node is not replaced, because each start ends its downtime |
+| A node in a crash loop fires no alert, and is not replaced | The alert is already fixed. The replacement is open, and no fix was tried | Ran `promtool test rules`: `OstrakaUnstable` fires if one minute in four is healthy. Ran `TestKnownBugNodeInACrashLoopIsNeverReplaced`: each start ends its downtime |
 | A member that stopped for a handover counts toward saves | [Fixed](bug-status-without-leader.md) | Ran the unit test |
 | The status is unavailable if four members cannot reach the leader | [Fixed](bug-status-without-leader.md) | Ran, with rejected and dropped packets. The leader does not step down |
 | Dead nodes without slots lower the fair load | Fixed | Ran `TestReplacedNodesDoNotLowerTheShareOfANewNode`: a new node got 1,105 allocations, where 1,286 are nine tenths of its share |
@@ -23,7 +23,7 @@ A model went through the suspicions and open findings of earlier entries. "Ran" 
 | A lost earlier version keeps the status degraded | [Already fixed](bug-status-of-space-and-losses.md) | Ran its script |
 | `domain_overloaded` stays with very uneven domains | Stands; the finding is true | Ran the planner with domains of 5, 4, 1, 1, 1 and 1 nodes: 4 of 24 groups kept 4 members in one, because it bounds a node's load. The finding asks for more nodes |
 | A released member reports `unknown_group` | Not reproduced | Ran one drain: none of 232 statuses in 35 s |
-| A node without contact during a recovery counts as unheard | Stands; the finding is true | Read: it needs a node that is down, and whose records the controllers lack |
+| A node without contact during a recovery counts as unheard | Tried, not reproduced | Ran once: a node was paused throughout a recovery of empty controllers. The finding ended when it resumed, and after a later kill `nodes remove` needed no force |
 | The browser test omits a case of the [dashboard's bugs](bug-dashboard.md) | All ten are covered | Only the banner of a killed controller had no assertion. Full disks are an injected finding there, and a closed port has no case of its own |
 | A slow lookup of a key hides a conflict | [Already fixed](bug-late-base-versions.md) | Ran its script |
 | XML attributes escape the limit on tags | Already fixed | Ran the new `TestAttributesCountTowardTheLimitOnTags` |
