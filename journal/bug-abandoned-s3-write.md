@@ -15,9 +15,12 @@ that waited for the lookup of its key also replaced a later save.
 models, abandoned a PUT during that lookup (`s3_write_abandoned_during_lookup_is_applied`, `s3_put_abandoned_during_name_lookup_is_applied`). The engine now calls
 the check in `CommitTo`, which every write passes.
 
-**Alternatives.** Deduplication by `amz-sdk-invocation-id` would need replicated state, and covers only AWS's SDKs.
+**Alternatives.** Deduplication by `amz-sdk-invocation-id` [was tried later](bug-sdk-repetition.md), and failed.
 
 **Test.** `TestS3/abandoned-writes`, `TestS3/abandoned-lookup`, `TestS3/late-deletion`.
 
 **Cost.** Up to three system calls for each write. A client that closes its output before the response gets 400. A proxy that keeps the connection open hides the
 abandonment, and so does a lost FIN. Only Linux has the check. A write that is abandoned after its submission may still be applied.
+
+**Behind a proxy.** A model repeated the pause behind nginx 1.31. With its default, the later save stayed in 3 of 3 runs. With `proxy_ignore_client_abort on`, the abandoned PUT replaced it in 3 of 3
+(`s3_proxy_hides_abandoned_write`, an expected failure). No fix is possible in the gateway: it receives the same bytes on an open connection as from a client that still waits, whose write must succeed.

@@ -18,3 +18,7 @@ condition, a checksum in an HTTP trailer and a `Range` on a PUT were ignored.
 
 **Cost.** An endpoint whose first label is also a bucket's name needs `--domain`. A virtual-host request is still misread if its host names no bucket of the
 key, or if its object key starts with the bucket's own name.
+
+**Open.** A model ran both cases (`s3_virtual_host_request_is_read_as_path_style`, an expected failure), and a patched gateway that refuses every host name outside `--domain`.
+That passed the script, and answered a valid path-style request to a DNS name with 400. No rule separates the two: each misread request has the same `Host` and path as a valid
+path-style request to an endpoint of that name. Only `--domain` tells the gateway which is meant.

@@ -22,4 +22,6 @@ the rest of the command, which can take hours. It may also reach another gateway
 
 **Test.** The script is an expected failure. With `--retries 1`, rclone fails and the save stays.
 
-**Not tried.** restic also [repeats a request after 409](s3-clients.md). It was not run beside another save.
+**restic.** It names each object but `config` by its content's hash, so only two `restic init` can write different bytes to one key. A model ran two at once
+(`s3_restic_repeats_conflicting_initialization`, an expected failure). Their uploads of `config` got 200, 409 and 200, both commands succeeded, and `restic snapshots` then called the config or key damaged.
+The attempts above were not repeated with restic. The argument holds for it too: it sends no invocation ID, so its repetition equals a new write.

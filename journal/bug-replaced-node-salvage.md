@@ -17,4 +17,6 @@ An independent test by a model found no defect in four runs with faults.
 **Cost.** One more request for each allocation of a segment. While the successor lacks fragments, the pass sends them one at a time, in at most a quarter of its time.
 
 **Limits.** A successor that was down or behind gets the fragments in a later pass, after at most an hour, and the status can name the file as lost until then.
+A model's run showed that for 63 s, after a successor had been down for 66 s (`status_names_file_as_lost_between_salvage_passes`, an expected failure). No fix was tried: the store is kept,
+the finding mentions such stores, and passes without the backoff would read the whole store again and again.
 Fragments of an upload that is not yet committed are not sent.

@@ -19,3 +19,5 @@ the allocations that lack only fragments of lost earlier versions. The status le
 
 **Cost.** Reports have optional new fields. An allocation with 100 or more lost versions still keeps the status `degraded`. By reading, a crash loop also
 restarted the timer of each alert; the rule `OstrakaUnstable` for it passed `promtool test rules` on a series that is healthy one minute in four.
+
+**Open.** `TestKnownBugManyLostEarlierVersionsCountAsPendingRepair` shows the limit of 100. A member's list of lost files ends there, and may then omit a current file, so `degraded` is the safe answer. No fix was tried.

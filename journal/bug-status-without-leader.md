@@ -24,5 +24,7 @@ selected it last. All 80 statuses were then `degraded`, with the only gateway cu
 
 **Cost.** Each gateway probes each down node once a second. The controllers' reports have an optional new field.
 
-**Limits.** The status can be `unavailable` for the first seconds of such a partition, which has no test of its own, and no fix was tried. Nodes that reach no controller do not count, since they cannot admit a key that they have not cached.
+**Limits.** The status can be `unavailable` for the first seconds of such a partition (`TestKnownBugMembersCutOffFromTheLeaderDoNotCountBeforeARefresh`).
+No fix was tried: before a node's first request to a follower, only a probe is known, with the gaps above.
+Nodes that reach no controller do not count, since they cannot admit a key that they have not cached.
 The tolerable losses count only members that report.

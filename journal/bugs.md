@@ -113,6 +113,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A download by s5cmd or rclone mixes two versions](bug-ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)
 - [rclone repeats an upload after a conflict, and replaces the other save](bug-rclone-repeats-conflict.md)
+- [An SDK's repetition replaces a later save, or hides an applied attempt](bug-sdk-repetition.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](bug-rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](bug-rebalancing-released-incomplete-member.md)
 - [The last 32 rebuilds of a backlog lost their order](bug-rebuild-order-dropped.md)
