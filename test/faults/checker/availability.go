@@ -136,3 +136,12 @@ func (c *availabilityChecker) checkRefusal(operation *record.Operation) {
 		}
 	}
 }
+
+// checkFailedActions requires a recent fault of a controller for each failed action. No guard refuses those, and they need no node.
+func (c *availabilityChecker) checkFailedActions() {
+	for _, action := range c.FailedActions {
+		if len(c.listImpaired(c.Controllers, "", makeInterval(action.Period).extendBack(newLeaderDelay), true)) == 0 {
+			c.report.addViolation(RuleFailedAction, nil, "%s at %d: %s", action.Name, action.Begun, action.Error)
+		}
+	}
+}

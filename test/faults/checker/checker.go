@@ -88,6 +88,9 @@ func scanRecord(directory string, options Options, faults *faultIndex, shards *s
 		},
 		OnInspection: allocations.noteInspection,
 	})
+	if faults != nil {
+		availability.checkFailedActions()
+	}
 	statuses.checkUnavailability()
 	if !options.SkipFinal {
 		allocations.checkConvergence(catalog.mustExist)

@@ -157,15 +157,35 @@ func TestAvailabilityDuringMembershipChange(t *testing.T) {
 	}{
 		"a drain excuses nothing":     {RuleUnavailable, refusedPut, makeOutages(record.OutageKill, 3)},
 		"handover lacks a controller": {"", refusedPut, append(makeOutages(record.OutageKill, 3), controllerKill)},
-		"7 remain beside a handover":  {RuleUnavailable, refusedPut, append(makeOutages(record.OutageKill, 2), controllerKill)},
-		"no controller quorum":        {"", refusedPut, []*record.Outage{controllerKill, controllerWipe}},
-		"hang without controllers":    {RuleUnavailable, makePut(11000, 27000, 1), []*record.Outage{controllerKill, controllerWipe}},
-		"a node may be no member":     {"", makePut(11000, 11001, 1), makeOutages(record.OutageKill, 4)},
+		"election has ended": {
+			RuleUnavailable, makePut(28000, 28001, 1).withOutcome(unavailable), append(makeOutages(record.OutageKill, 3), controllerKill),
+		},
+		"7 remain beside a handover": {RuleUnavailable, refusedPut, append(makeOutages(record.OutageKill, 2), controllerKill)},
+		"no controller quorum":       {"", refusedPut, []*record.Outage{controllerKill, controllerWipe}},
+		"hang without controllers":   {RuleUnavailable, makePut(11000, 27000, 1), []*record.Outage{controllerKill, controllerWipe}},
+		"a node may be no member":    {"", makePut(11000, 11001, 1), makeOutages(record.OutageKill, 4)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			timeline := record.Timeline{Outages: test.outages, MembershipChanges: []record.Period{makePeriod(9000, 31000)}}
 			requireViolation(t, writeRecordWithTimeline(t, timeline, test.call), Options{SkipFinal: true}, test.expected)
 		})
+	}
+}
+
+func TestFailedActionNeedsARecentFaultOfAController(t *testing.T) {
+	for _, test := range []struct {
+		expected Rule
+		process  string
+		failedAt int64
+	}{
+		{"", "controller-0", 11000}, {"", "controller-0", 45000},
+		{RuleFailedAction, "controller-0", 5000}, {RuleFailedAction, "controller-0", 55000}, {RuleFailedAction, "node-0", 11000},
+	} {
+		timeline := record.Timeline{
+			Outages:       []*record.Outage{makeOutage(record.OutageKill, test.process, 10000, 30000)},
+			FailedActions: []record.FailedAction{{Period: makePeriod(test.failedAt, test.failedAt+1), Name: "drain"}},
+		}
+		requireViolation(t, writeRecordWithTimeline(t, timeline, makePut(3, 4, 1)), Options{SkipFinal: true}, test.expected)
 	}
 }
 

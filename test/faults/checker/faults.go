@@ -122,10 +122,19 @@ func (f *faultIndex) mayLackControllerQuorum(period interval) bool {
 	return 2*len(f.listImpaired(f.Controllers, "", period, true)) > len(f.Controllers)
 }
 
+// mayLackLeader reports whether a process may have had no leading controller in period.
+// With a quorum, that ends newLeaderDelay after one controller has failed for all processes.
+func (f *faultIndex) mayLackLeader(period interval) bool {
+	return f.mayLackControllerQuorum(period) || slices.ContainsFunc(f.Outages, func(outage *record.Outage) bool {
+		isSettled := isTotal(outage) && period.isWithin(interval{outage.Injected + int64(newLeaderDelay), outage.Healing})
+		return slices.Contains(f.Controllers, outage.Process) && period.overlaps(interval{outage.Begun, GetReconnectTime(outage)}) && !isSettled
+	})
+}
+
 func (f *faultIndex) countImpairedNodes(operation *record.Operation, period interval, needsFragments bool) int {
 	count := len(f.listImpaired(f.Nodes, getCaller(operation), period, needsFragments))
 	// A member that is handing over its slot stays stopped until a controller names its successor.
-	if f.isMembershipChanging(period) && f.mayLackControllers(operation, period) {
+	if f.isMembershipChanging(period) && f.mayLackControllers(operation, period) && f.mayLackLeader(period) {
 		count++
 	}
 	return count

@@ -41,6 +41,7 @@ const (
 	RuleEarlyPruning      Rule = "version pruned within its retention"
 	RuleLostAllocation    Rule = "P1 allocation lost"
 	RuleRevivedAllocation Rule = "P1 deleted allocation exists"
+	RuleFailedAction      Rule = "operator's action failed without a fault of a controller"
 	RuleFalseHealthy      Rule = "status healthy despite a fault or a failure"
 	RuleFalseUnavailable  Rule = "status unavailable without a cause"
 	RuleMissedUnavailable Rule = "status not unavailable without a quorum"

@@ -157,7 +157,7 @@ func (i *injector) loseControllersDuringDrain() {
 func (i *injector) restoreControllersFromBackup() {
 	path := filepath.Join(i.config.Directory, "controllers.backup")
 	backUp := func() {
-		i.runAction("back up", path, func(context.Context) error {
+		i.runCheckedAction("back up", path, func(context.Context) error {
 			return runProgram(i.config.Binary, "--config", i.clientConfig, "cluster", "backup", path)
 		})
 		i.replaceByDrain(func(_, _ *process) {})

@@ -63,6 +63,19 @@ func (i *injector) runAction(name, subject string, action func(context.Context) 
 	}
 }
 
+// runCheckedAction is runAction for an action that needs only the controllers. It records each failed attempt for the checker.
+func (i *injector) runCheckedAction(name, subject string, action func(context.Context) error) {
+	i.runAction(name, subject, func(ctx context.Context) error {
+		begun := record.GetTime()
+		err := action(ctx)
+		if err != nil {
+			period := record.Period{Begun: begun, Ended: record.GetTime()}
+			i.timeline.FailedActions = append(i.timeline.FailedActions, record.FailedAction{Period: period, Name: name, Error: err.Error()})
+		}
+		return err
+	})
+}
+
 func (i *injector) logEvent(format string, arguments ...any) {
 	fmt.Fprintf(i.log, "%s %d %s\n", time.Now().Format("15:04:05.000"), record.GetTime(), fmt.Sprintf(format, arguments...))
 }

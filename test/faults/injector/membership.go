@@ -52,7 +52,7 @@ func (i *injector) addNodes(count int) (added []*process) {
 }
 
 func (i *injector) startDrain(node *process) {
-	i.runAction("drain", node.name, func(ctx context.Context) error { return i.observer.DrainNode(ctx, node.name) })
+	i.runCheckedAction("drain", node.name, func(ctx context.Context) error { return i.observer.DrainNode(ctx, node.name) })
 }
 
 func (i *injector) waitUntilDrained(node *process) {
@@ -179,7 +179,7 @@ func (i *injector) replaceNodeWithFormerMember() {
 		i.startDrain(former)
 		i.waitForHandover(former)
 		kill := i.destroyNode(lost)
-		i.runAction("cancel drain", former.name, func(ctx context.Context) error { return i.observer.CancelDrain(ctx, former.name) })
+		i.runCheckedAction("cancel drain", former.name, func(ctx context.Context) error { return i.observer.CancelDrain(ctx, former.name) })
 		i.sleepBetween(200*time.Millisecond, time.Second)
 		i.undoFaults(kill)
 		i.removeLostNode(lost)

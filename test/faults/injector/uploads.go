@@ -43,12 +43,12 @@ func (i *injector) stallUploadsOnSevenNodes() (pending *workload.PendingWrites, 
 
 // shareDegradedContent copies, restores and completes content with 6 reachable fragments. The results must survive a further loss (P2).
 func (i *injector) shareDegradedContent() {
-	i.runAction("pause repair", "", func(ctx context.Context) error { return i.observer.SetRepairPaused(ctx, true) })
+	i.runCheckedAction("pause repair", "", func(ctx context.Context) error { return i.observer.SetRepairPaused(ctx, true) })
 	pending, holders := i.stallUploadsOnSevenNodes()
 	i.killProcess(holders[0])
 	i.waitForReconnection()
 	i.finishWrites(pending)
 	i.killProcess(holders[1])
 	i.readFiles(pending)
-	i.runAction("resume repair", "", func(ctx context.Context) error { return i.observer.SetRepairPaused(ctx, false) })
+	i.runCheckedAction("resume repair", "", func(ctx context.Context) error { return i.observer.SetRepairPaused(ctx, false) })
 }

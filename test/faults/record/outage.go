@@ -57,6 +57,13 @@ type Status struct {
 	LostFiles []string `json:"lost_files,omitempty"`
 }
 
+// FailedAction is one failed attempt of an operator's action.
+type FailedAction struct {
+	Period
+	Name  string `json:"name"`
+	Error string `json:"error"`
+}
+
 // Timeline is what the fault injector knows. A record of faults from outside has none.
 type Timeline struct {
 	// Nodes has each node that ever ran. Outside MembershipChanges exactly 10 exist, and they are the members of every allocation.
@@ -71,6 +78,8 @@ type Timeline struct {
 	FaultsEnded int64 `json:"faults_ended"`
 	// Actions counts the operator's completed actions, such as drains, by name.
 	Actions map[string]int `json:"actions"`
+	// FailedActions omits the removals, which a guard may refuse, and the waits for a process.
+	FailedActions []FailedAction `json:"failed_actions,omitempty"`
 	// ExpectedCounts names the faults, actions, successful operations and applied rules that the run must contain.
 	ExpectedCounts []string `json:"expected_counts"`
 	// Failures describes each process that crashed or did not recover.
