@@ -34,7 +34,8 @@ Each server receives the same bytes at the same times. A must succeed in the sec
 | A member or a reader undoes several batches | Only a writer's recovery filled their versions | Every recovery does | `TestRecoveryFillsEachVersionThatItUndoes` | Further empty versions |
 
 **Skewed clocks.** With 4 slow members, the first 7 replies could date a write's start before an acknowledged batch, which gave a false conflict (`engine_clock_skew_makes_sequential_saves_conflict`, by another such test).
-If the clocks disagree, the read now waits briefly for all replies, and takes the fourth-highest (`TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum`). A conflict within that skew can be missed instead.
+If the clocks disagree, the read now waits briefly for all replies, and takes the fourth-highest (`TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum`). A conflict within that skew can be missed instead
+(`TestKnownBugClockSkewHidesConflictOfDelayedWrite`). A batch has the median time of its own quorum, which a reader does not know. With over 3 wrong clocks the quorums' medians differ, so any start time is too early for one and too late for another.
 
 **Open.** A step back of the members' clocks, or skew beside absent members, still causes false conflicts for that long (`TestKnownBugClockStepCausesFalseConflict`). Ignoring the times then would lose updates instead.
 

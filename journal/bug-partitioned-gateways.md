@@ -33,7 +33,8 @@ It now waits for the first read. The same test showed that several reads of unde
 towards the deadline (`TestConsecutiveShortReadsCountUpToALimit`), which leaves the write that much less time.
 
 A slow put with an estimate skipped the check for a pruned deletion (`engine_forwarded_slow_put_misses_pruned_deletion`, by the same test). A write now gets no estimate if its body took over 100 ms,
-or if it is older than 1 s. Only a retention below the wait for the lookup and the members still allows it.
+or if it is older than 1 s. Only a retention below the wait for the lookup and the members still allows it
+(`TestKnownBugEstimatedBaseMissesPrunedDeletion`). The check needs a read, which this gateway cannot do, and the released protocol cannot ask a home to. The only other choice is the refusal that was this entry's symptom.
 
 **Alternative.** Forwarding the write's age would be exact, but needs a new wire version.
 

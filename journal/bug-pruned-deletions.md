@@ -22,4 +22,5 @@ Any other write that is older than 100 ms searches the records between its base 
 Processes of the previous release show the markers in their listings and logs, and do not test for them.
 
 **Open.** A batch has no record that could be marked, and [refusing it](bug-batch-beyond-retained-log.md) where the evidence is pruned caused false conflicts.
-Full members accept no marker, so the prune then proceeds without one.
+Full members accept no marker, so the prune then proceeds without one (`TestKnownBugUploadMissesDeletionThatFullMembersPruned`).
+A prune that waits for the marker was tried: the full members then free no space, and `TestFullMembersPruneWithoutConflictMarker` fails.

@@ -194,6 +194,30 @@ func TestKnownBugBatchMissesDeletionBeyondRetainedLog(t *testing.T) {
 	t.Skip("known bug: a batch recreates a file whose deletion overlapped it, once the deletion's record is pruned")
 }
 
+// The commit check stands for the wait for the lookup and the members, which lasts up to 1 s.
+func TestKnownBugEstimatedBaseMissesPrunedDeletion(t *testing.T) {
+	t.Parallel()
+	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+	origin := (*engine.Handle)(f.OpenOtherHandle())
+	origin.DisconnectHalfOfNodes()
+	origin.ForwardAllWrites()
+	// A stall of the machine can make a write too old for an estimate, or fail its forwarding.
+	err := client.ErrUnavailable
+	for attempt := 0; attempt < 10 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
+		path := fmt.Sprint("file-", attempt)
+		ctx := engine.WithCommitCheck(t.Context(), func() error {
+			f.PutFile(path, []byte("concurrent"))
+			f.Cluster.MustRun("rm", "film/"+path)
+			pruneHistory(t, f)
+			return nil
+		})
+		delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-50 * time.Millisecond)))
+		_, err = delayed.PutBytes(ctx, path, []byte("delayed"), client.PutOptions{})
+	}
+	require.NoError(t, err, "if every attempt is refused, the bug is fixed")
+	t.Skip("known bug: a gateway without a read quorum recreates a file whose overlapping deletion is pruned within 1 s")
+}
+
 func TestKnownBugClockStepCausesFalseConflict(t *testing.T) {
 	t.Parallel()
 	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")

@@ -68,3 +68,22 @@ func TestFullMembersPruneWithoutConflictMarker(t *testing.T) {
 	}
 	f.requireFragmentCount(5*time.Minute, 0)
 }
+
+// Waiting for the marker would keep the members full: TestFullMembersPruneWithoutConflictMarker.
+func TestKnownBugUploadMissesDeletionThatFullMembersPruned(t *testing.T) {
+	statusByLevel := map[kv.SpaceLevel]history.Status{kv.SpaceAvailable: history.StatusConflict, kv.SpaceExhausted: history.StatusOK}
+	for level, expected := range statusByLevel {
+		f := newFixture(t, time.Minute)
+		part := f.beginUpload("file")
+		f.writeAndDelete("file")
+		for _, member := range f.Nodes {
+			member.Store.SetSpaceLevel(level)
+		}
+		f.requireFragmentCount(5*time.Minute, 0)
+		for _, member := range f.Nodes {
+			member.Store.SetSpaceLevel(kv.SpaceAvailable)
+		}
+		require.Equal(t, expected, f.completeUpload(part), "space level %v", level)
+	}
+	t.Skip("known bug: a multipart upload recreates a file whose overlapping deletion was pruned while the members were full")
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 )
 
@@ -48,4 +49,21 @@ func TestKnownBugTransientWrongChecksumsBesideOldDiskLoseWrite(t *testing.T) {
 	other.run(allMembers)
 	s.requireContent(allMembers, "x", "")
 	t.Skip("known bug: four transient wrong checksums beside an undetected old disk roll back an acknowledged write")
+}
+
+// No process of the write's quorum has a message from after the replacement: journal/bug-superseded-processes.md.
+func TestKnownBugSupersededProcessesAcknowledgeUnreadableWrite(t *testing.T) {
+	s := newScenario(t)
+	outdated := s.newClient()
+	s.replaceMembers("01")
+	write := outdated.put("x", "acknowledged")
+	outdated.run(firstSeven)
+	write.requireApplied()
+
+	s.completeWrite(allMembers)
+	reader := s.newClient()
+	read := reader.get("x")
+	reader.run(allMembers)
+	require.ErrorIs(t, read.err, wire.ErrUnavailable, "if the read succeeds, the bug is fixed")
+	t.Skip("known bug: two superseded processes, five members and a writer with the old map acknowledge a file with five fragments")
 }
