@@ -8,7 +8,7 @@ Found by an independent test of the clients, by a model (`client_deletion_drops_
 
 **Fix.** The marker stays while any stored entry below it does.
 
-**Test.** `TestDirectoryWithARemainingFileKeepsItsPermissions`.
+**Test.** `TestDirectoryWithARemainingFileKeepsItsPermissions`. It and the test below were seen to fail without their fixes.
 
 **Cost.** Once another writer deletes the last file, the directory stays, empty, until the next `put -r --delete`.
 
@@ -16,5 +16,7 @@ Found by an independent test of the clients, by a model (`client_deletion_drops_
 
 The same test found `client_partial_download_opens_private_directory`. After a 0700 directory was removed locally, a download of a part created it with mode 0755. Its old Base remained, so `put -r` stored that mode as a chmod.
 At its end, a download now gives the parents that it has created their recorded permissions (`TestWorkingCopyRecords/created-parent`). One that is killed, or loses its quorum, can leave the default ones, as `mkdir` does.
+
+**Cost.** One read of the record if a download creates directories. A parent that was read-only is so again, and refuses a later `get` without `-r`.
 
 **Failed attempt.** The first fix deleted those parents' Bases. A model's test showed that a later chmod or deletion of such a directory was then not stored, and that `get --at-version` was not covered.

@@ -29,5 +29,15 @@ A hard link as the backup, with a plain rename, would avoid that, but misses a s
 Only two calls can give a name content there. A rename replaces whatever has the name at that moment, and a save can arrive after any earlier check.
 An exclusive creation with writes replaces nothing, but mixes its bytes with a save in place for the whole copy, and leaves a partial file after a kill, which the next `put -r` would store.
 
-**Limits.** A program that keeps an unchanged file open, and writes after the replacement, writes to the old inode (`TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement`).
-Any atomic replacement has that effect. A refusal to replace open files was not tried: it would also stop each download beside a viewer.
+## A file that is open for writing
+
+Found by reading the code, and shown by a test. A program that kept an unchanged file open, and wrote after the replacement, wrote to the deleted inode. No version had that edit.
+
+**Fix.** Linux refuses a read lease while any process can write to the file. `get -r` asks for one before the exchange, and again for the displaced file, and reports a conflict after a refusal. Readers do not count.
+
+**Tests.** `TestDownloadLeavesAFileThatIsOpenForWriting`, which was seen to fail without the fix, and `TestRenameKeepsAFileThatAWriterOpenedAfterTheCheck`. Only ext4 was tested.
+
+**Cost.** Eight system calls for each replaced file. A program that holds a file open for writing, and never writes, delays that file's download. An open with `O_NONBLOCK` for writing fails during the microseconds of the lease.
+
+**Open.** Only a file's owner or root gets a lease, NFS and SMB also refuse one without a writer, and macOS has none for ordinary processes (`TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement`).
+No fix is possible there: `/proc` hides other users' descriptors, another machine's are invisible, and a write in place would give up the atomic replacement.

@@ -17,7 +17,8 @@ Found by an independent test of the clients, by a model (`client_resolved_confli
 
 **Cost.** One read of the allocation for a single-file command of a user who has records, and one further transaction for `put -r`.
 
-**Limits.** Where the history ends at a deletion or the retention, the local change time is compared with the time of the write, which depends on clocks, unless the [transfer left a mark](bug-undo-after-unrecorded-transfer.md).
+**Limits.** Where the history ends at a deletion or the retention, the local change time is compared with the time of the write, which depends on clocks, unless the [transfer left a mark](bug-undo-after-unrecorded-transfer.md) (`TestKnownBugClockThatIsAheadHidesAnUnrecordedDownload`).
+Without a mark or the history, only those times tell that download from a later edit. The alternative, a conflict for each edit after a restored deletion, would refuse the ordinary case of `TestWorkingCopyRecords/own-upload`.
 
 **Failed attempt with permissions.** `get` of one file kept a local chmod and recorded it in the new Base, so no `put -r` stored it (`client_single_get_hides_local_permission_change`, found by a model's test of the fix).
 The Base of a replaced file now keeps its earlier mode. That of a new file does not, or the umask would count as an edit (`TestWorkingCopyRecords/local-chmod`).

@@ -8,6 +8,6 @@ Found by an independent test of the clients, by a model (`client_renaming_put_ex
 
 **Fix.** That error ends the command.
 
-**Test.** `TestWriteRemote/PutEndsAtItsFirstUnavailableRead`.
+**Test.** `TestWriteRemote/PutEndsAtItsFirstUnavailableRead`, which was seen to fail without the fix.
 
 **Cost.** None.

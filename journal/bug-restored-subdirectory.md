@@ -60,16 +60,16 @@ Further tests by a model found three cases, which the format 2 release has too.
 | `client_tar_backup_with_future_time_reverts_stored_changes` | The hash of a replaced file covered nanoseconds, which tar truncates. That also hid a recorded backup with ordinary times | Each replaced file has a second hash, with whole seconds | `/backup-tar` |
 | `client_backup_with_edited_future_file_reverts_stored_changes` | Only downloads recorded the file that they replaced | Any new Base records a previous one with a future time. The list is separate, so a rename that undoes one's own edits stays an edit | `/edited-future` |
 
-Each rule adds only exact matches of a size and a time, or ignores a file that the CLI wrote. `/render-fetched` and `/render-future` guard jobs with fetched inputs, a clock that is ahead, and a fixed time.
+These three tests were seen to fail without the fix. Each rule adds only exact matches of a size and a time, or ignores a file that the CLI wrote. `/render-fetched` and `/render-future` guard jobs with fetched inputs, a clock that is ahead, and a fixed time.
 
 **Cost.** 16 bytes in a Base for each such version, instead of 8.
 
 ## Open
 
-The rules need birth times, and Bases that this release has written. No fix was tried for two further cases:
+The rules need birth times, and Bases that this release has written: the earlier ones have no directory identities or replaced files, and nothing else retains those. Two further cases were not attempted, for these reasons:
 
-- A recorded backup is not recognized after more than 16 downloads of each of its differing files (`TestKnownBugBackupIsNotRecognizedAfterManyDownloads`). Any bound on a Base's size has such a case.
-- A backup's file with a future time that has since been deleted has no Base, so it counts as a new file, as in the second script below. So does a job's new output from a clock that is ahead.
+- A recorded backup is not recognized after more than 16 downloads of each of its differing files (`TestKnownBugBackupIsNotRecognizedAfterManyDownloads`). No fix is possible with a bounded Base: any bound has such a case.
+- A backup's file with a future time that has since been deleted has no Base, so it counts as a new file, as in the second script below. A job's new output from a clock that is ahead gives the same record and directory, so no rule on those can tell them apart.
 
 No fix is possible for the two scripts below. In both cases, a job makes the same system calls, with the same bytes, as the user. The record, the directory and the allocation's history are then equal, so no rule can tell them apart.
 The job must succeed, because `put -r` stores a local change of a file whose stored version is the recorded one. The history keeps the replaced content.

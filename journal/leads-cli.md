@@ -12,7 +12,7 @@
 | `--delete` keeps a file that the working copy had | A [rule for recreated subdirectories](bug-restored-subdirectory.md) did that, and was removed | Before that change, ran 562 random commands in 15 schedules against a model of the documented table. Two differed, both by a kept file in such a directory |
 | `get -r` with an unreadable local directory causes false conflicts later | Fixed now: its files counted as absent, and lost their Bases | Ran `TestFileInAnUnreadableDirectoryKeepsItsBase` |
 | `mv FILE DIRECTORY` without a slash, and `cp -r` after a type change, store both types | [Fixed](bug-links-and-type-changes.md) | Ran `TestWorkingCopyRecords/target-types` |
-| A program writes through a descriptor that it opened before `get -r` replaced the file | [Open](bug-download-overwrote-save.md), with an expected-failure test: any atomic replacement leaves that descriptor on the old inode | Ran that test |
+| A program writes through a descriptor that it opened before `get -r` replaced the file | [Fixed](bug-download-overwrote-save.md#a-file-that-is-open-for-writing) for one's own files on local Linux filesystems, and open elsewhere | Ran its tests |
 | A writer pauses in mid-save for a whole upload | No fix: the file really had that content. The next `put -r` stores the rest | Read the code |
 | `rm -r film/shots/$UNSET` deletes `shots` | No fix: the command receives the text of an intended deletion. `restore` undoes it | Read the code |
 | `DeleteAllocation` without `OnlyIfNoHistory`, and S3's DeleteBucket, destroy an emptied allocation's history | As documented, and as S3 clients require. They need an admin key; the CLI needs `--force` | Ran `TestWorkingCopies/guards` for the CLI; read the rest |

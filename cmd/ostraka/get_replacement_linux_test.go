@@ -82,3 +82,46 @@ func TestReadOnlyFileCarriesItsBase(t *testing.T) {
 	workingcopy.DeleteBaseInFile(directory + "/file")
 	require.Nil(t, scanFile().Base)
 }
+
+func TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, root.WriteFile("temporary", []byte("download"), 0o600))
+	file, err := root.Create("file")
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Chmod(0o666))
+	if err := file.Chown(os.Getuid()+1, -1); err != nil {
+		t.Skip("the test cannot give a file to another user:", err)
+	}
+	dropCapabilities(t)
+	info, err := file.Stat()
+	require.NoError(t, err)
+	require.NoError(t, renameIfUnchanged(root, "temporary", "file", workingcopy.NewLocal(info)), "the bug no longer shows")
+	_, err = file.WriteString("save")
+	require.NoError(t, err)
+	content, err := root.ReadFile("file")
+	require.NoError(t, err)
+	require.Equal(t, "download", string(content), "the bug no longer shows")
+	t.Skip("known bug: get -r cannot see the writers of another user's file, which then write to the deleted inode")
+}
+
+func TestRenameKeepsAFileThatAWriterOpenedAfterTheCheck(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, root.WriteFile("temporary", []byte("download"), 0o600))
+	file, err := root.Create("file")
+	require.NoError(t, err)
+	defer file.Close()
+	if !workingcopy.IsOpenForWriting(root, "file") {
+		t.Skip("the filesystem does not show writers")
+	}
+	info, err := file.Stat()
+	require.NoError(t, err)
+	require.ErrorIs(t, renameIfUnchanged(root, "temporary", "file", workingcopy.NewLocal(info)), errLocalEdit)
+	current, err := root.Lstat("file")
+	require.NoError(t, err)
+	require.True(t, os.SameFile(info, current))
+}

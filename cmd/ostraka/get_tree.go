@@ -27,6 +27,9 @@ const (
 
 var errLocalEdit = errors.New("it was changed locally during this command")
 
+// errOpenForWriting keeps a file whose replacement would direct a program's later writes to a deleted inode.
+var errOpenForWriting = errors.New("a program has it open for writing; close it, and repeat the command")
+
 // treeDownload is one run of get -r. Its allocation reads one version, so it never mixes the files before and after an atomic change.
 type treeDownload struct {
 	workingCopy
@@ -143,6 +146,9 @@ func (d *treeDownload) checkUnchanged(parent *os.Root, name string, file *workin
 	if !current.HasSameStat(file.Local) {
 		return errLocalEdit
 	}
+	if info.Mode().IsRegular() && workingcopy.IsOpenForWriting(parent, name) {
+		return errOpenForWriting
+	}
 	return nil
 }
 
@@ -222,7 +228,7 @@ func (d *treeDownload) publishFile(root *os.Root, temporaryName, name string, fi
 
 func (d *treeDownload) classifyLocalError(file *workingcopy.File, err error) error {
 	switch {
-	case errors.Is(err, errLocalEdit):
+	case errors.Is(err, errLocalEdit), errors.Is(err, errOpenForWriting):
 		return conflictError{d.getLocalPath(file.Name), err.Error()}
 	case errors.Is(err, errIsDirectory), errors.Is(err, syscall.ENAMETOOLONG):
 		return skipError{file.Stored.Path, err}

@@ -122,7 +122,7 @@ func keepDisplacedFile(root *os.Root, source, target string) error {
 	return fmt.Errorf("%w; one save is beside it, as %s", errLocalEdit, path.Base(keptName))
 }
 
-// isUnchangedByRename ignores the change time, which a rename sets.
+// isUnchangedByRename ignores the change time, which a rename sets. A file that a writer has opened counts as changed.
 func isUnchangedByRename(root *os.Root, name string, expected *workingcopy.Local) bool {
 	info, err := root.Lstat(name)
 	if err != nil {
@@ -130,5 +130,5 @@ func isUnchangedByRename(root *os.Root, name string, expected *workingcopy.Local
 	}
 	current := workingcopy.NewLocal(info)
 	current.ChangeTime = expected.ChangeTime
-	return current.HasSameStat(expected)
+	return current.HasSameStat(expected) && (!info.Mode().IsRegular() || !workingcopy.IsOpenForWriting(root, name))
 }

@@ -42,22 +42,3 @@ func checkRenameKeepsSave(t *testing.T, renameFile func(*os.Root, string, string
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 }
-
-func TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement(t *testing.T) {
-	root, err := os.OpenRoot(t.TempDir())
-	require.NoError(t, err)
-	defer root.Close()
-	require.NoError(t, root.WriteFile("temporary", []byte("download"), 0o600))
-	file, err := root.Create("file")
-	require.NoError(t, err)
-	defer file.Close()
-	info, err := file.Stat()
-	require.NoError(t, err)
-	require.NoError(t, renameIfUnchanged(root, "temporary", "file", workingcopy.NewLocal(info)), "the bug no longer shows")
-	_, err = file.WriteString("save")
-	require.NoError(t, err)
-	content, err := root.ReadFile("file")
-	require.NoError(t, err)
-	require.Equal(t, "download", string(content), "the bug no longer shows")
-	t.Skip("known bug: a descriptor that was opened before get -r replaced the file writes to the deleted inode")
-}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
+	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 var caughtSignalsPattern = regexp.MustCompile(`(?m)^SigCgt:\s*(\w+)`)
@@ -47,4 +49,35 @@ func TestInterruptedPipelineStoresNothing(t *testing.T) {
 	require.Error(t, upload.Wait())
 	require.Equal(t, "complete", c.MustRun("get", "film/archive", "-"))
 	require.False(t, hasHandler, "a handler for SIGTERM can run after the read of EOF")
+}
+
+func TestDownloadLeavesAFileThatIsOpenForWriting(t *testing.T) {
+	t.Parallel()
+	runCopyPairChecks(t, map[string]func(*copyPair){"open-writer": func(p *copyPair) {
+		// Unlike a descriptor of this process, that of a child is not inherited by the commands of parallel tests.
+		writer := exec.Command("sh", "-c", `exec 3>>a 4<b && echo && read line`)
+		writer.Dir = p.second
+		input, inputErr := writer.StdinPipe()
+		output, outputErr := writer.StdoutPipe()
+		require.NoError(p, errors.Join(inputErr, outputErr, writer.Start()))
+		defer input.Close()
+		_, err := output.Read(make([]byte, 1))
+		require.NoError(p, err)
+		root, err := os.OpenRoot(p.second)
+		require.NoError(p, err)
+		defer root.Close()
+		if !workingcopy.IsOpenForWriting(root, "a") {
+			p.Skip("the filesystem does not show writers")
+		}
+		p.writeFile(p.first, "a", "a1")
+		p.writeFile(p.first, "b", "b1")
+		p.put(0, p.first)
+		require.Contains(p, p.get(exitConflict, p.second).Stderr, "open for writing")
+		require.Equal(p, map[string]string{"a": "a0", "b": "b1", "sub/c": "c0"}, readTree(p.T, p.second))
+
+		_, err = input.Write([]byte("\n"))
+		require.NoError(p, errors.Join(err, writer.Wait()))
+		p.get(0, p.second)
+		require.Equal(p, readTree(p.T, p.first), readTree(p.T, p.second))
+	}})
 }
