@@ -359,6 +359,9 @@ func TestEmptyControllersWithdrawWhatTheyIssuedBeforeTheFirstNodeWithData(t *tes
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, getError(running.ListAllocations(ctx, api.AllocationQuery{})), api.ErrUnavailable)
+	// Unlike allocations, nodes are listed for a new client, so only this client's position explains the refusal.
+	require.NoError(t, getError(c.admin.ListNodes(t.Context())))
+	require.ErrorIs(t, getError(running.ListNodes(newShortContext(t))), api.ErrUnavailable)
 
 	c.restartNodes(nodes[1:]...)()
 	<-wiped.WatchSuperseded()
