@@ -32,6 +32,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A damaged staged fragment counted as a holder](bug-damaged-holder.md)
 - [The dashboard showed stale or wrong states](bug-dashboard.md)
 - [A fence that an unheard group skipped was never applied](bug-deferred-fences.md)
+- [A lost file that was renamed and then deleted kept the status degraded](bug-deleted-lost-file-stays-current.md)
 - [A directory that remained lost its permissions](bug-deletion-dropped-directory-permissions.md)
 - [One full member could not store a deletion, so no node freed the files](bug-deletion-exceeds-full-member.md)
 - [`put -r` deleted or replaced what the user had not](bug-deletions-of-put.md)
@@ -89,9 +90,9 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The migration of a record misjudged subdirectories](bug-migration-of-records.md)
 - [The gateway served requests as other ones](bug-misread-s3-requests.md)
 - [Members confirmed a new name before they had synced it](bug-name-confirmed-before-sync.md)
-- [A write key could fill a node's disk queue with names](bug-naming-outside-budget.md)
 - [After a clock step, a recovery gave a name to its deleted allocation](bug-names-ordered-by-clock.md)
 - [Commands saw only one file type of a name](bug-names-with-several-types.md)
+- [A write key could fill a node's disk queue with names](bug-naming-outside-budget.md)
 - [Without a Base, the newer file won](bug-newer-file-won-without-record.md)
 - [A node that joined empty controllers waits after their restore](bug-node-of-empty-controllers-waits-after-restore.md)
 - [An old pyarrow's move deleted a source that it had not copied](bug-old-cpp-sdk-ignores-error-in-body.md)
@@ -113,7 +114,6 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [A download by s5cmd or rclone mixes two versions](bug-ranged-download-mixes-versions.md)
 - [rclone drops the permissions of directories](bug-rclone-directory-permissions.md)
 - [rclone repeats an upload after a conflict, and replaces the other save](bug-rclone-repeats-conflict.md)
-- [An SDK's repetition replaces a later save, or hides an applied attempt](bug-sdk-repetition.md)
 - [A rebalancing omitted promised moves, and overwrote a replacement](bug-rebalancing-omissions.md)
 - [A rebalancing released members whose real disks were unmounted](bug-rebalancing-released-incomplete-member.md)
 - [The last 32 rebuilds of a backlog lost their order](bug-rebuild-order-dropped.md)
@@ -147,6 +147,7 @@ The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [
 - [The scrub and `repair status` reported too little](bug-scrub-and-repair-status.md)
 - [The scrub passed damaged fragments whose pages were cached](bug-scrub-reads-page-cache.md)
 - [The scrub skipped a file that was renamed behind its cursor](bug-scrub-skips-renamed-file.md)
+- [An SDK's repetition replaces a later save, or hides an applied attempt](bug-sdk-repetition.md)
 - [Secrets reached logs](bug-secrets-in-logs.md)
 - [Two accounts in one working copy](bug-shared-working-copy.md)
 - [Downloads failed for 22 s after connections were silently dropped](bug-silent-connections.md)

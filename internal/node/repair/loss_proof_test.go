@@ -166,3 +166,27 @@ func TestWritesThatAMemberCoordinatesThrottleRepair(t *testing.T) {
 		coordinator.Submit(client.MakePut("file", "forwarded"), func(_ history.Result, err error) { done(err) })
 	}))
 }
+
+func TestLostFileIsNoLongerCurrentAfterItsRenameAndDeletion(t *testing.T) {
+	c, client := startCluster(t)
+	c.KillNodes(1, 2, 3)
+	client.Put("lost", "content")
+	c.Clock.Advance(time.Second)
+	c.RestartNodes(1, 2, 3)
+	c.KillNodes(4, 5)
+	c.RemovedNodes = []cluster.NodeID{4, 5}
+	listCurrentPaths := func(change history.Change) (paths []string) {
+		client.RequireApplied(client.MakeChange(change))
+		c.Clock.Advance(time.Hour)
+		files := getRepairer(c, 1).GetUnrebuildableFiles()
+		require.NotEmpty(t, files)
+		for _, file := range files {
+			if file.Kind == history.ReferenceCurrent {
+				paths = append(paths, file.Path)
+			}
+		}
+		return paths
+	}
+	require.Equal(t, []string{"renamed"}, listCurrentPaths(history.Change{Kind: history.ChangeRename, Source: "lost", Path: "renamed"}))
+	require.Empty(t, listCurrentPaths(history.Change{Kind: history.ChangeDelete, Path: "renamed"}))
+}

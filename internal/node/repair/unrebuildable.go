@@ -42,9 +42,17 @@ type stalledRebuild struct {
 	// blobs is sorted by ID.
 	blobs []lostBlob
 	files []UnrebuildableFile
-	since time.Duration
+	// version is the last one that the pass covered.
+	version uint64
+	since   time.Duration
 	// isOutdated means that a fragment was found damaged after the pass, or that the pass was undecided.
 	isOutdated bool
+}
+
+// mayHideFileChange reports whether a named file can be renamed or deleted while blobs stays equal, because its blob is already superseded.
+func (s *stalledRebuild) mayHideFileChange() bool {
+	return slices.ContainsFunc(s.blobs, func(blob lostBlob) bool { return blob.isSuperseded }) &&
+		slices.ContainsFunc(s.files, func(file UnrebuildableFile) bool { return file.Kind != history.ReferenceSuperseded })
 }
 
 // GetUnrebuildableFiles reads only memory.
@@ -115,14 +123,17 @@ func (r *Repairer) recordFailures(allocation cluster.AllocationID, pass *rebuild
 	if failureCount < 2 {
 		return
 	}
-	stalled := &stalledRebuild{blobs: lostBlobs, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided}
+	stalled := &stalledRebuild{blobs: lostBlobs, version: pass.maxVersion, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided}
 	if previous != nil {
 		stalled.since = previous.since
 	}
-	if previous != nil && slices.Equal(previous.blobs, lostBlobs) {
+	hasSameBlobs := previous != nil && slices.Equal(previous.blobs, lostBlobs)
+	if hasSameBlobs && (previous.version == stalled.version || !previous.mayHideFileChange()) {
 		stalled.files = previous.files
 	} else if len(lostBlobs) > 0 {
 		stalled.files = r.findFiles(allocation, lostBlobs)
+	}
+	if !hasSameBlobs && len(lostBlobs) > 0 {
 		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation, "file_count", len(stalled.files))
 	}
 	r.mutex.Lock()
