@@ -33,11 +33,16 @@ An exclusive creation with writes replaces nothing, but mixes its bytes with a s
 
 Found by reading the code, and shown by a test. A program that kept an unchanged file open, and wrote after the replacement, wrote to the deleted inode. No version had that edit.
 
-**Fix.** Linux refuses a read lease while any process can write to the file. `get -r` asks for one before the exchange, and again for the displaced file, and reports a conflict after a refusal. Readers do not count.
+**Fix.** Linux refuses a read lease while any process can write to the file. `get -r` asks for one in its plan, before the exchange, and again for the displaced file, and reports a conflict after a refusal. Readers do not count.
 
 **Tests.** `TestDownloadLeavesAFileThatIsOpenForWriting`, which was seen to fail without the fix, and `TestRenameKeepsAFileThatAWriterOpenedAfterTheCheck`. Only ext4 was tested.
 
-**Cost.** Eight system calls for each replaced file. A program that holds a file open for writing, and never writes, delays that file's download. An open with `O_NONBLOCK` for writing fails during the microseconds of the lease.
+**Failed attempt.** A model's test found two faults of the first version, which had no check in the plan. The record had begun the refused transfer, so a file with a new change time stayed in conflict after it was closed.
+And a change of file type stopped halfway, with exit code 1. That command now changes nothing, and exits with 3; it does not fetch the other files, as that test expected.
+A file that is opened after the plan, or whose download fails, can still get that lasting conflict, which `--force` resolves. The check in the plan had no independent test.
+
+**Cost.** Twelve system calls for each replaced file. A program that holds a file open for writing, and never writes, delays that file's download. An open with `O_NONBLOCK` for writing fails during the microseconds of the lease.
 
 **Open.** Only a file's owner or root gets a lease, NFS and SMB also refuse one without a writer, and macOS has none for ordinary processes (`TestKnownBugWriteToAnOpenFileIsLostAfterItsReplacement`).
 No fix is possible there: `/proc` hides other users' descriptors, another machine's are invisible, and a write in place would give up the atomic replacement.
+`get` without `-r` overwrites on request, and makes no such check.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -72,6 +73,9 @@ func TestDownloadLeavesAFileThatIsOpenForWriting(t *testing.T) {
 		p.writeFile(p.first, "a", "a1")
 		p.writeFile(p.first, "b", "b1")
 		p.put(0, p.first)
+		// After a refusal, this new change time must not look like an undo.
+		require.NoError(p, os.Link(filepath.Join(p.second, "a"), filepath.Join(p.TempDir(), "link")))
+		require.Contains(p, p.get(exitConflict, p.second, "--dry-run").Stderr, "open for writing")
 		require.Contains(p, p.get(exitConflict, p.second).Stderr, "open for writing")
 		require.Equal(p, map[string]string{"a": "a0", "b": "b1", "sub/c": "c0"}, readTree(p.T, p.second))
 

@@ -27,9 +27,6 @@ const (
 
 var errLocalEdit = errors.New("it was changed locally during this command")
 
-// errOpenForWriting keeps a file whose replacement would direct a program's later writes to a deleted inode.
-var errOpenForWriting = errors.New("a program has it open for writing; close it, and repeat the command")
-
 // treeDownload is one run of get -r. Its allocation reads one version, so it never mixes the files before and after an atomic change.
 type treeDownload struct {
 	workingCopy
@@ -45,6 +42,9 @@ func (d *treeDownload) fetchTree(ctx context.Context, remotePath string) error {
 		return err
 	}
 	if err := d.planFiles(ctx, files); err != nil {
+		return err
+	}
+	if err := d.excludeOpenFiles(files); err != nil {
 		return err
 	}
 	if d.isDryRun {
