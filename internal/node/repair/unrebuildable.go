@@ -123,7 +123,9 @@ func (r *Repairer) recordFailures(allocation cluster.AllocationID, pass *rebuild
 	if failureCount < 2 {
 		return
 	}
-	stalled := &stalledRebuild{blobs: lostBlobs, version: pass.maxVersion, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided}
+	stalled := &stalledRebuild{
+		blobs: lostBlobs, version: pass.maxVersion, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided,
+	}
 	if previous != nil {
 		stalled.since = previous.since
 	}
