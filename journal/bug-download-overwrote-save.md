@@ -39,7 +39,8 @@ Found by reading the code, and shown by a test. A program that kept an unchanged
 
 **Failed attempt.** A model's test found two faults of the first version, which had no check in the plan. The record had begun the refused transfer, so a file with a new change time stayed in conflict after it was closed.
 And a change of file type stopped halfway, with exit code 1. That command now changes nothing, and exits with 3; it does not fetch the other files, as that test expected.
-A file that is opened after the plan, or whose download fails, can still get that lasting conflict, which `--force` resolves. The check in the plan had no independent test.
+A file that is opened after the plan, or whose download fails, can still get that lasting conflict, which `--force` resolves (`client_failed_download_causes_lasting_conflict`).
+That is the cost of [protecting an undo](bug-undo-after-unrecorded-transfer.md), so the format 2 release does not have it. No fix was tried. The check in the plan had no independent test.
 
 **Cost.** Twelve system calls for each replaced file. A program that holds a file open for writing, and never writes, delays that file's download. An open with `O_NONBLOCK` for writing fails during the microseconds of the lease.
 
