@@ -12,3 +12,6 @@ The first attempt repeated it after every new version. That would have scanned a
 **Test.** `TestLostFileIsNoLongerCurrentAfterItsRenameAndDeletion` fails without the fix, and so does the script.
 
 **Cost.** In that state, each complete pass of repair after a write scans the allocation's references once more.
+
+**Open.** A model's test of this fix found the same for the part of an aborted upload that had copied a deleted file (`node_aborted_upload_stays_lost`). The format 2 release has it too.
+By reading, that blob is not marked as superseded, so `mayHideFileChange` would also have to accept any named part. That was not tried.

@@ -112,3 +112,7 @@ Each test's name begins with `TestKnownBug`.
 | `SlowReadLeavesWriteTooLittleTime` | No fix is possible beside the refusal within 5 s: see Availability |
 | `CopyNeedsSevenMembersAtItsOrigin`, `BypassAfterPruneHasUnknownOutcome` | Not tried. The first needs a new message, and the second a read before each write |
 | `SilentConnectionIsNotRedialedBeforeItsTimeout` | [Shortened](bug-silent-connections.md). An earlier redial was not tried |
+
+## Seen once
+
+In one recorded run, a batch created and deleted an absent path during a multipart upload of it, and the completion got no conflict. Nothing was replaced. It was not repeated, and has no test.
