@@ -9,7 +9,7 @@ These are later than the entries below, and prevail where they differ.
 
 | Entry | Content |
 |---|---|
-| [bugs](bugs.md) | One entry for each fixed bug |
+| [bugs](bugs/README.md) | One entry for each fixed bug |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost together |
 | [model-check-of-fixes](model-check-of-fixes.md) | The changed protocol rules in the model |
 | [unmerged-work](unmerged-work.md) | What was kept of a change that CI refused |

@@ -7,18 +7,18 @@ A model that listed the manual's promises found 16 pairs of statements that disa
 
 | | Stronger statement | Outcome |
 |---|---|---|
-| X1 | An allocation exists whatever happens to the controllers' disks | Fixed in the product: a [creation waits for the members](bug-name-confirmed-before-sync.md), and a recovery for 6 of each group. A forced recovery is a known issue with a test |
+| X1 | An allocation exists whatever happens to the controllers' disks | Fixed in the product: a [creation waits for the members](bugs/name-confirmed-before-sync.md), and a recovery for 6 of each group. A forced recovery is a known issue with a test |
 | X2 | `healthy` means that everything is up | Fixed in the product, by `unheard_node` and `unconfirmed_group`. Narrowed for a node that a forced recovery never heard of |
-| X3 | A revocation is permanent | [Running nodes sync it first](bug-changes-acknowledged-before-witnesses.md). Narrowed: a heard node must know it, and a recovery that would leave no admin key revives one |
-| X4 | Only a disk that lacks about its last second goes undetected | Narrowed to P7's limits. Positions reach peers only through the controllers. A new message between nodes was [tried in the model](bug-two-old-disks.md), and failed for a member that reaches no peer. Two such disks are a known issue with a test |
-| X5 | Writes need 7 voting members | Both hold: 6 voters admit a joining member on demand. The [status was fixed](bug-status-misjudges-saves.md) for the case in which they cannot |
+| X3 | A revocation is permanent | [Running nodes sync it first](bugs/changes-acknowledged-before-witnesses.md). Narrowed: a heard node must know it, and a recovery that would leave no admin key revives one |
+| X4 | Only a disk that lacks about its last second goes undetected | Narrowed to P7's limits. Positions reach peers only through the controllers. A new message between nodes was [tried in the model](bugs/two-old-disks.md), and failed for a member that reaches no peer. Two such disks are a known issue with a test |
+| X5 | Writes need 7 voting members | Both hold: 6 voters admit a joining member on demand. The [status was fixed](bugs/status-misjudges-saves.md) for the case in which they cannot |
 | X6 | A running upload is never aborted | Holds for nodes, and for the parts of an S3 upload. Narrowed for one S3 request that is silent for a minute: it cannot be told from a dead client's, and those would use up the gateway's limit on requests |
-| X7 | A rolling restart or upgrade fails no request | Fixed for restarts: the gateway [waits for its transfers](bug-s3-transfer-timeouts.md), and its unit no longer ends that after an hour (`TestGatewayUnitEndsNoRunningTransfer`). So a slow client can hold a restart until `systemctl kill`, and a reboot for the 30 minutes of `reboot.target`. Narrowed for release 0.1.0, which shares no wire version |
+| X7 | A rolling restart or upgrade fails no request | Fixed for restarts: the gateway [waits for its transfers](bugs/s3-transfer-timeouts.md), and its unit no longer ends that after an hour (`TestGatewayUnitEndsNoRunningTransfer`). So a slow client can hold a restart until `systemctl kill`, and a reboot for the 30 minutes of `reboot.target`. Narrowed for release 0.1.0, which shares no wire version |
 | X8 | Any change after the call began is a conflict | Narrowed: the comments refer to the exact rule. The missed conflicts that remain are known issues with tests |
 | X9 | After an error of `Complete`, the upload exists | The comment was wrong, and now excepts an unknown outcome |
 | X10 | Exit codes 1 and 3 mean not applied | Both pages now say that the code describes the failed write. The table has 501, 507 and the further unknown outcomes |
 | X11 | No save or open waits for a controller | Narrowed: a first use and a change of members do |
-| X12 | A full disk refuses new data | [Fixed in the product](bug-exhausted-resources.md), also if another program fills it. Deletions beside members without space for metadata are a known issue with a test |
+| X12 | A full disk refuses new data | [Fixed in the product](bugs/exhausted-resources.md), also if another program fills it. Deletions beside members without space for metadata are a known issue with a test |
 | X13 | Each limit gives `ErrInvalid` | limits.md was wrong, and now names `ErrQuotaExceeded` |
 | X14 | Pruning is 3 h late, or takes seconds | The formula now gives 3 h, and cli.md says that pruning may wait |
 | X15 | The `.log` files are the data | operations.md was wrong, and now names all files under `store` |

@@ -91,7 +91,7 @@ A node that nobody has mentioned has no finding. A node that ran through a recov
 
 ## Limits
 
-Later fixes have replaced the forced confirmation and the verification by any 6 nodes: [bug-forced-recovery-confirms-groups.md](bug-forced-recovery-confirms-groups.md), [bug-old-state-trusted-early.md](bug-old-state-trusted-early.md).
+Later fixes have replaced the forced confirmation and the verification by any 6 nodes: [bug-forced-recovery-confirms-groups.md](bugs/forced-recovery-confirms-groups.md), [bug-old-state-trusted-early.md](bugs/old-state-trusted-early.md).
 
 - A node can forge a witness, and so revoke keys and remove nodes. It could already read and write all data.
 - A change that none of the first 6 nodes had seen is not noticed at the start. A later node that shows it still starts a recovery.

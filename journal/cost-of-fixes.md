@@ -21,5 +21,5 @@ Four earlier series of `studio` ran with fewer of the fixes. The first had 6,363
 The third had 30,305, 33,763 and 27,686 against 30,246, 30,640 and 31,204. The fourth had 25,045, 30,070 and 29,083 against 27,779, 29,096 and 29,254.
 
 Not measured here: writes with three members down, which take two more round trips; concurrent writes of one path; and the CLI's large uploads, which now
-compute an MD5. [Each bug's entry](bugs.md) has its changes of availability, format and protocol. The format, wire and cluster versions are unchanged;
+compute an MD5. [Each bug's entry](bugs/README.md) has its changes of availability, format and protocol. The format, wire and cluster versions are unchanged;
 the wire has two more optional kinds of message, and stores, reports and records have optional keys or fields.

@@ -55,7 +55,7 @@ and 0 in 1,200,000 with handovers, **if only completed fills are checked**.
 | A stored bound on promises is reloaded after a crash | 10,352,419 | 1 / 82,676 |
 
 The first rule is incomplete. A recovery's first `Accept` can undo versions 2 and 3, fill only version 2, and stop. Another write then takes version 3, and a slow write with that base replaces it without a conflict.
-The product's code showed it too. One `Accept` with all the empty batches [has fixed it](bug-reused-base-version.md).
+The product's code showed it too. One `Accept` with all the empty batches [has fixed it](bugs/reused-base-version.md).
 
 ## Changed checks, at 09012ec against f56a65f
 

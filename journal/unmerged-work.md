@@ -1,6 +1,6 @@
 # What was kept of an unmerged change
 
-A change of 31,000 lines on top of the format 2 release failed CI, on [a port collision](bug-test-port-collision.md). It mixed features, speed work and
+A change of 31,000 lines on top of the format 2 release failed CI, on [a port collision](bugs/test-port-collision.md). It mixed features, speed work and
 bug fixes, and it changed format 2, which had been released meanwhile.
 
 Removing the features from it would have left their changes of the format and the protocol to be found one by one. So the work restarted from the release,
@@ -14,11 +14,11 @@ and each fix was ported or rewritten, with a test.
 | `discard-group` deleted a group whose sixth member had just been heard | Fixed |
 | `--lost-file-timeout` destroyed a version too early | Fixed |
 | `DeleteObjects` was refused halfway | Fixed. It also happened without that change's admission control |
-| Homes preempted each other when rounds were slow | [Fixed](bug-writes-give-up-with-a-quorum.md) |
+| Homes preempted each other when rounds were slow | [Fixed](bugs/writes-give-up-with-a-quorum.md) |
 | Nodes exited or hung without space, inodes or descriptors; compaction began too late | Fixed |
 | A failed accept disabled a controller's peer port | Fixed |
 | Stalled downloads exhausted a gateway's memory | Fixed, without the `--memory` budget |
-| A controller exits on a full filesystem, or without descriptors | Fixed later, for [space](bug-controller-on-full-filesystem.md) and for [descriptors](bug-idle-connections-stop-controller.md) |
+| A controller exits on a full filesystem, or without descriptors | Fixed later, for [space](bugs/controller-on-full-filesystem.md) and for [descriptors](bugs/idle-connections-stop-controller.md) |
 | A down member stops pruning | Left: that fix changes the replicated state and the wire |
 | `log PATH` reads the whole history; deletions and releases of large blobs are slow | Left, as speed work |
 

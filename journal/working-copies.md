@@ -1,6 +1,6 @@
 # Working copies, and commands that a typo makes destructive
 
-Status: current, except for [the key of a record](bug-record-of-another-directory.md), [the rules without one](bug-newer-file-won-without-record.md) and [an outdated one](bug-outdated-record.md)
+Status: current, except for [the key of a record](bugs/record-of-another-directory.md), [the rules without one](bugs/newer-file-won-without-record.md) and [an outdated one](bugs/outdated-record.md)
 
 ## The problem
 

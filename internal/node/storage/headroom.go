@@ -10,7 +10,7 @@ import (
 )
 
 // The log keeps allocated blocks after its end. They stay in its own file, because a program that
-// fills the filesystem would take any block that the store frees. journal/bug-exhausted-resources.md has the alternatives.
+// fills the filesystem would take any block that the store frees. journal/bugs/exhausted-resources.md has the alternatives.
 const (
 	// The headroom takes deletes, and the promises that reads need, while the filesystem is full.
 	// It is 1/headroomDivisor of the capacity, up to maxHeadroom, and is extended to twice that.

@@ -9,7 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// The lost members may have certified the write, which acknowledges it, or may lack it and roll it back: journal/leads-engine.md.
+// The lost members may have certified the write, which acknowledges it, or may lack it and roll it back: journal/bugs/leads-engine.md.
 func TestKnownBugUndecidedWriteBlocksReadsWithSixMembers(t *testing.T) {
 	const survivors = "012345"
 	s := newScenario(t)

@@ -56,7 +56,7 @@ func submitPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client) (err 
 	return err
 }
 
-// This client has no router, like one that reaches no gateway: journal/bug-user-beside-admin-batch.md.
+// This client has no router, like one that reaches no gateway: journal/bugs/user-beside-admin-batch.md.
 func TestKnownBugUserCannotRelayAdminBatch(t *testing.T) {
 	c := nodetest.NewCluster(t, 1)
 	admin := c.NewClient(c.CreateAllocation())

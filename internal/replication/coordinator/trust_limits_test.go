@@ -51,7 +51,7 @@ func TestKnownBugTransientWrongChecksumsBesideOldDiskLoseWrite(t *testing.T) {
 	t.Skip("known bug: four transient wrong checksums beside an undetected old disk roll back an acknowledged write")
 }
 
-// No process of the write's quorum has a message from after the replacement: journal/bug-superseded-processes.md.
+// No process of the write's quorum has a message from after the replacement: journal/bugs/superseded-processes.md.
 func TestKnownBugSupersededProcessesAcknowledgeUnreadableWrite(t *testing.T) {
 	s := newScenario(t)
 	outdated := s.newClient()

@@ -66,7 +66,7 @@ func TestBaseReadExcludesBatchWithFewHolders(t *testing.T) {
 	commitAfterUnseenBatch(t, allMembers).requireStatus(history.StatusConflict)
 }
 
-// Two certificates among six replies may belong to an acknowledged write: journal/bug-reused-base-version.md.
+// Two certificates among six replies may belong to an acknowledged write: journal/bugs/reused-base-version.md.
 func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
 	commitAfterUnseenBatch(t, "012345").requireStatus(history.StatusOK)
 	t.Skip("known bug: a write that reached too few members replaces a concurrent one that has reused the number of its base version")

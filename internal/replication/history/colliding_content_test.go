@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Only a write of over 25 ms compares the bytes itself, before its commit: journal/bug-equal-md5-hides-conflict.md.
+// Only a write of over 25 ms compares the bytes itself, before its commit: journal/bugs/equal-md5-hides-conflict.md.
 func TestKnownBugEqualMD5HidesConflictFromMembers(t *testing.T) {
 	r := newTestReplica(t)
 	// The contents are a published MD5 collision.

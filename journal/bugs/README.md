@@ -1,0 +1,182 @@
+# Bugs of the format 2 release
+
+Each entry has who found the bug, its cause, its fix, its test and its cost. The scripts that they name belong to the independent tests; only those of
+[open bugs](../../README.md#known-issues) are in this repository.
+
+The suspected bugs and their outcomes are listed by area: [cli](leads-cli.md), [controllers](leads-controllers.md), [engine](leads-engine.md), [gateway](leads-gateway.md), [node](leads-node.md).
+
+- [A resumed gateway applied writes that their clients had abandoned](abandoned-s3-write.md)
+- [An absent key stopped the node, and a different one stayed](absent-and-different-keys.md)
+- [A backup replaced a symbolic link](backup-replaced-link.md)
+- [A write that waited at its coordinator replaced later saves](base-version-after-wait.md)
+- [A batch recreates a file whose deletion has no record](batch-beyond-retained-log.md)
+- [A batch's conflict checks counted towards its limit](batch-checks-exceed-limit.md)
+- [Operations that must not share a batch](batch-packing.md)
+- [A batch that wrote a path twice missed its conflict](batch-writes-path-twice.md)
+- [Bucket calls trusted the cache of names, or discarded it](bucket-name-cache.md)
+- [Bulk deletions in one bucket made others fail](bulk-delete-overload.md)
+- [A full member cannot delete many keys](bulk-deletion-fills-filesystem.md)
+- [After a restart of the controllers, running nodes counted as down](catalogs-delay-heartbeats.md)
+- [A removal or revocation was acknowledged before any node had synced it](changes-acknowledged-before-witnesses.md)
+- [rclone skipped changed files that the CLI had stored](cli-files-without-md5.md)
+- [The CLI's output and exit codes misled](cli-output.md)
+- [Times selected the wrong version](cli-times.md)
+- [Restarts and missing files delayed the freeing of space](collection-after-restart.md)
+- [Two commands on one working copy disturbed each other](concurrent-working-copy-commands.md)
+- [A conflicting completion took over 5 s to fail without a quorum](conflicting-completion-outlasts-quorum.md)
+- [A call to the controllers misjudged its attempts](controller-call-attempts.md)
+- [A controller on a full filesystem exited, and then discarded its state](controller-on-full-filesystem.md)
+- [Controllers lost their quorum, or did not regain it](controllers-lose-quorum.md)
+- [A creation was acknowledged although no node had its name](creation-without-members.md)
+- [A controller voted and answered with a damaged database or log](damaged-controller-state.md)
+- [A damaged staged fragment counted as a holder](damaged-holder.md)
+- [The dashboard showed stale or wrong states](dashboard.md)
+- [A fence that an unheard group skipped was never applied](deferred-fences.md)
+- [A lost file that was renamed and then deleted kept the status degraded](deleted-lost-file-stays-current.md)
+- [A directory that remained lost its permissions](deletion-dropped-directory-permissions.md)
+- [One full member could not store a deletion, so no node freed the files](deletion-exceeds-full-member.md)
+- [`put -r` deleted or replaced what the user had not](deletions-of-put.md)
+- [`dev up` failed after a node was removed](dev-up-after-removal.md)
+- [Transfers changed permissions and times that nobody had changed](directory-permissions.md)
+- [`discard-group` accepted a healthy group](discard-of-healthy-group.md)
+- [A third controller diverged from, or crashed, two that had started on old images](diverged-controller.md)
+- [An allocation with divergent histories could not be deleted](divergent-allocation-undeletable.md)
+- [A download replaced a save that it had not seen](download-overwrote-save.md)
+- [The drain of a slow node never ended](drain-of-slow-node.md)
+- [Each pass of a drain copied a whole snapshot](drain-repeats-snapshot.md)
+- [A read at a time returned a later write](early-batch-times.md)
+- [A copy of over 30 s replaced an overlapping save](early-header-hides-conflict.md)
+- [An empty disk voted in a group that an old state lacked](empty-disk-votes-in-lost-group.md)
+- [Replaced members of an empty group outvoted its real members after a recovery](empty-group-replaced-without-witness.md)
+- [One empty node made empty controllers deny every allocation](empty-node-ends-wait-of-empty-controllers.md)
+- [Content with an equal MD5 hid the conflict of a copy or a batch](equal-md5-hides-conflict.md)
+- [Two multipart uploads of equal content conflicted](equal-uploads-conflict.md)
+- [Nodes erased replicas on the controllers' word](erasure-without-evidence.md)
+- [Nodes stopped without space, inodes or descriptors](exhausted-resources.md)
+- [A failed or interrupted download left damage, or reported success](failed-download.md)
+- [On an old state, failed mounts ended every vote of a group](failed-mounts-on-old-state.md)
+- [A file that changed during its upload was stored as a mixture, or stopped the command](file-changed-during-upload.md)
+- [Fixed timeouts ended requests that were making progress](fixed-timeouts.md)
+- [A force gave up the disks of later failed mounts](force-admits-later-empty-disks.md)
+- [A force skipped two checks of a recovery](force-skips-verification.md)
+- [Two forced recoveries issued the same IDs](forced-recoveries-share-ids.md)
+- [A forced recovery confirmed outdated groups](forced-recovery-confirms-groups.md)
+- [A malformed forwarded write took 90 times its size](forwarded-write-memory.md)
+- [Three full members and one down stopped deletions](full-members-block-deletions.md)
+- [A full node could not free space](full-nodes.md)
+- [The gateway's log lacked request IDs and callers](gateway-log-gaps.md)
+- [Wrong answers and error classes of the Go client](go-client-answers.md)
+- [A change of grants misjudged renamed and deleted allocations](grants-by-name.md)
+- [Each grant on a large key kept a copy of the key in the controllers' memory](grants-fill-raft-log.md)
+- [Guards of `restore` and `rm` had gaps](guards-of-restore-and-rm.md)
+- [A pruned tombstone or an MD5 collision hid a conflict](hidden-conflicts.md)
+- [Idle connections made a controller exit](idle-connections-stop-controller.md)
+- [An incomplete state raised the epoch of an outdated group](incomplete-state-raises-epochs.md)
+- [An interrupted pipeline stored a truncated file](interrupted-pipeline.md)
+- [Old images denied an allocation whose nodes had all joined later](joins-without-witnesses.md)
+- [An edited file was served with its old checksum](kept-checksum-attribute.md)
+- [A key that left the cache was denied or forgotten](key-cache-misses.md)
+- [A key without a grant could block buckets and discover them](key-without-grant.md)
+- [Writes lost their conflict check during a wait](late-base-versions.md)
+- [Client calls and commands began their conflict check late](late-conflict-checks-of-clients.md)
+- [A node whose disk was mounted late stayed down](late-mount.md)
+- [A backup that was restored after a recovery stopped a node](later-backup-stops-node.md)
+- [Commands on links, and on names that changed their type](links-and-type-changes.md)
+- [`get` replaced another local file than the named one](local-target-of-get.md)
+- [A long copy or completion outlasted the client's read timeout](long-copy-timeout.md)
+- [One allocation's work blocked a connection for all others](long-work-under-the-lock.md)
+- [`--lost-file-timeout` destroyed versions early](lost-file-timeout.md)
+- [A copy of an object onto itself reverted a save](metadata-copy-reverts-save.md)
+- [The migration of a record misjudged subdirectories](migration-of-records.md)
+- [The gateway served requests as other ones](misread-s3-requests.md)
+- [Members confirmed a new name before they had synced it](name-confirmed-before-sync.md)
+- [After a clock step, a recovery gave a name to its deleted allocation](names-ordered-by-clock.md)
+- [Commands saw only one file type of a name](names-with-several-types.md)
+- [A write key could fill a node's disk queue with names](naming-outside-budget.md)
+- [Without a Base, the newer file won](newer-file-won-without-record.md)
+- [A node that joined empty controllers waits after their restore](node-of-empty-controllers-waits-after-restore.md)
+- [An old pyarrow's move deleted a source that it had not copied](old-cpp-sdk-ignores-error-in-body.md)
+- [Controllers trusted an old state after too few nodes](old-state-trusted-early.md)
+- [`log` and `stat` omitted facts](omissions-of-log-and-stat.md)
+- [A gateway forgot the names that were in use at the end of an outage](outage-drops-cached-names.md)
+- [An outdated record reverted a restore or an undo](outdated-record.md)
+- [A prune used an outdated retention](outdated-retention.md)
+- [A multipart copy was refused below the limits on size and parts](part-copy-extent-limit.md)
+- [Two safety fixes stopped partitioned gateways](partitioned-gateways.md)
+- [New allocations and rebuilds stayed on full nodes while others were empty](placement-on-full-nodes.md)
+- [New allocations and replacements got unreachable nodes](placement-on-unreachable-nodes.md)
+- [The status was unavailable if round trips took 100 ms](probe-timeout-on-long-paths.md)
+- [A prune was repeated without end behind an undecided change of the retention](prune-behind-undecided-retention.md)
+- [A prune passed full members, and two losses then destroyed every version of a file](prune-past-full-members.md)
+- [Uploads and batches missed a pruned deletion](pruned-deletions.md)
+- [A put waited twice for a quorum](put-waited-twice.md)
+- [pyarrow's copy timed out before its first stripe arrived](pyarrow-copy-first-stripe.md)
+- [A download by s5cmd or rclone mixes two versions](ranged-download-mixes-versions.md)
+- [rclone drops the permissions of directories](rclone-directory-permissions.md)
+- [rclone repeats an upload after a conflict, and replaces the other save](rclone-repeats-conflict.md)
+- [A rebalancing omitted promised moves, and overwrote a replacement](rebalancing-omissions.md)
+- [A rebalancing released members whose real disks were unmounted](rebalancing-released-incomplete-member.md)
+- [The last 32 rebuilds of a backlog lost their order](rebuild-order-dropped.md)
+- [A working copy used the record of another directory](record-of-another-directory.md)
+- [A recovery forgot a gateway that was down](recovery-forgets-gateway.md)
+- [A recovery or verification could not end](recovery-never-ends.md)
+- [A recovery reverted names and drains](recovery-reverts-names-and-drains.md)
+- [A deletion that every member refused had an unknown outcome](refused-deletion-unknown.md)
+- [Refused saves, relayed batches and foreign stores used a node's last space](refused-saves-use-space.md)
+- [`nodes remove` still refused four nodes that died during a save, by chance](removal-refused-during-rollbacks.md)
+- [`nodes remove` refused four nodes that died during a save](removal-with-undecided-save.md)
+- [`nodes remove` revoked running nodes without a drain](removal-without-drain.md)
+- [A repeated completion failed beside equal uploads](repeated-completion-loses-digest.md)
+- [A repeated completion had an unknown outcome if its file was replaced](repeated-completion-of-replaced-file.md)
+- [After a failed start of etcd, a controller could not stop](repeated-etcd-start.md)
+- [A write key could replace committed fragments](replaced-fragments.md)
+- [A replaced node withheld the fragments of its damaged store](replaced-node-salvage.md)
+- [A node with a hung disk was never replaced, nor one during frequent elections](replacement-never-begins.md)
+- [After a restart of the controllers, 7 down nodes blocked a large cluster](restart-blocks-large-cluster.md)
+- [A restored subdirectory reverted stored changes](restored-subdirectory.md)
+- [A write took the number of another write's base version](reused-base-version.md)
+- [A process without a route to the leader missed revocations](revocation-needs-leader.md)
+- [A revoked admin key could change a restored state](revoked-admin-key-in-recovery.md)
+- [A revoked key finished its open S3 requests](revoked-key-finishes-requests.md)
+- [Routed writes failed although a quorum was reachable](router-fallbacks.md)
+- [rclone lost a file, and s3fs stored wrong bytes](s3-client-compatibility.md)
+- [Valid copies and completions were refused, or lost their parts](s3-copies-and-completions.md)
+- [Fixed timeouts ended S3 transfers that advanced](s3-transfer-timeouts.md)
+- [s3fs stored wrong bytes after a truncation](s3fs-truncation.md)
+- [Three defects of the salvage](salvage.md)
+- [The scrub and `repair status` reported too little](scrub-and-repair-status.md)
+- [The scrub passed damaged fragments whose pages were cached](scrub-reads-page-cache.md)
+- [The scrub skipped a file that was renamed behind its cursor](scrub-skips-renamed-file.md)
+- [An SDK's repetition replaces a later save, or hides an applied attempt](sdk-repetition.md)
+- [Secrets reached logs](secrets-in-logs.md)
+- [Two accounts in one working copy](shared-working-copy.md)
+- [Downloads failed for 22 s after connections were silently dropped](silent-connections.md)
+- [Commands on one file or link ignored the working copy](single-entry-commands.md)
+- [Slots moved to full nodes, and to a node whose files were deleted](slots-moved-to-unfit-nodes.md)
+- [A forced deletion outlasted its quorum by over 5 s](slow-forced-deletion.md)
+- [A recovery did not end if stale nodes had registered first](stale-nodes-block-recovery.md)
+- [Stalled downloads held their read-ahead](stalled-downloads.md)
+- [A stalled reader of the log stopped a server](stalled-log-stops-server.md)
+- [The status counted a gateway that refused connections](starting-gateway-counted.md)
+- [The status misjudged whether saves work](status-misjudges-saves.md)
+- [The status kept an old capacity, and a loss that no longer mattered](status-of-space-and-losses.md)
+- [The status ignored different hashes of a recently written allocation](status-skips-active-hashes.md)
+- [The status was unavailable because of probes that no save depends on](status-trusts-indirect-probes.md)
+- [The status was unavailable while members reached only followers](status-without-leader.md)
+- [Removed and superseded processes voted and acknowledged](superseded-processes.md)
+- [A write key could see a batch from before its grant](tail-before-grant.md)
+- [Test clusters found their reserved ports in use](test-port-collision.md)
+- [A scan ended early, and a rebuilt member lacked files](truncated-scans.md)
+- [Two recent disk images rolled back an acknowledged deletion](two-old-disks.md)
+- [A repeated completion and a prefix restore were acknowledged without 7 holders](unconfirmed-repetitions.md)
+- [An undo after an unrecorded transfer was overwritten](undo-after-unrecorded-transfer.md)
+- [A drain's copy escaped the throttle](unthrottled-copy.md)
+- [Disks of release 0.1.0 were misjudged as witnesses](upgrade-on-old-controllers.md)
+- [Uploads were listed by gateway, and a false source condition read as "not found"](upload-order-and-source-condition.md)
+- [Users' requests failed beside a prune or a change of settings](user-beside-admin-batch.md)
+- [Any key could exhaust a controller's memory](user-requests-exhaust-controller.md)
+- [Empty disks and a pause of repair left a group with five voters](vote-given-up-without-six-voters.md)
+- [An empty node that joined empty controllers never started again](withdrawn-node-never-rejoins.md)
+- [Saves fail behind a large rename](write-behind-large-rename.md)
+- [Writes failed beside a slow, isolated or full member](writes-beside-impaired-members.md)
+- [Writes gave up while a quorum kept answering them](writes-give-up-with-a-quorum.md)
