@@ -1,4 +1,4 @@
-// Package knownbugs has the expected-failure tests of the README's known issues that need a cluster.
+// Package knownbugs has the expected-failure tests of the known issues that need a cluster.
 // The others are named TestKnownBug, in their packages. Those skip while their bug shows, and fail once it does not.
 //
 // Each test here is a script in testdata that drives real processes. It exits with 1 after a line "BUG: ..."

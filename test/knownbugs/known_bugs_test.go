@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,10 +29,10 @@ const (
 
 var (
 	bugLinePattern    = regexp.MustCompile(`(?m)^BUG: (.*)`)
-	scriptLinkPattern = regexp.MustCompile(`\(test/knownbugs/(testdata/\w+\.py)\)`)
+	scriptLinkPattern = regexp.MustCompile(`\((?:\.\./)?test/knownbugs/(testdata/\w+\.py)\)`)
 
 	testDeclarationPattern = regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
-	testLinkPattern        = regexp.MustCompile(`\]\((\S+ "TestKnownBug\w+")\)`)
+	testLinkPattern        = regexp.MustCompile(`\]\((?:\.\./)?(\S+ "TestKnownBug\w+")\)`)
 )
 
 func listScripts(t *testing.T) []string {
@@ -40,19 +41,33 @@ func listScripts(t *testing.T) []string {
 	return scripts
 }
 
-func TestReadmeLinksEachScriptOnce(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
-	require.NoError(t, err)
-	var linked []string
-	for _, match := range scriptLinkPattern.FindAllStringSubmatch(string(readme), -1) {
-		linked = append(linked, match[1])
+// requireLinkedOnce compares declared with the first group of each match of linkPattern in the pages that list bugs and assumptions.
+func requireLinkedOnce(t *testing.T, declared []string, linkPattern *regexp.Regexp) {
+	linkCounts := map[string]int{}
+	for _, page := range []string{"README.md", "docs/known-issues.md", "docs/guarantees.md"} {
+		text, err := os.ReadFile(filepath.Join(repositoryRoot, page))
+		require.NoError(t, err)
+		for _, match := range linkPattern.FindAllStringSubmatch(string(text), -1) {
+			linkCounts[match[1]]++
+			if !slices.Contains(declared, match[1]) {
+				t.Errorf("%s links to %s, which does not exist", page, match[1])
+			}
+		}
 	}
-	require.ElementsMatch(t, listScripts(t), linked)
+	for _, name := range declared {
+		if linkCounts[name] != 1 {
+			t.Errorf("%s has %d links in README.md, docs/known-issues.md and docs/guarantees.md, expected 1", name, linkCounts[name])
+		}
+	}
 }
 
-func TestReadmeLinksEachPackageTestOnce(t *testing.T) {
+func TestManualLinksEachScriptOnce(t *testing.T) {
+	requireLinkedOnce(t, listScripts(t), scriptLinkPattern)
+}
+
+func TestManualLinksEachPackageTestOnce(t *testing.T) {
 	repository := os.DirFS(repositoryRoot)
-	var declared, linked []string
+	var declared []string
 	for _, directory := range []string{"client", "cmd", "internal"} {
 		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {
@@ -65,12 +80,7 @@ func TestReadmeLinksEachPackageTestOnce(t *testing.T) {
 			return err
 		}))
 	}
-	readme, err := fs.ReadFile(repository, "README.md")
-	require.NoError(t, err)
-	for _, match := range testLinkPattern.FindAllStringSubmatch(string(readme), -1) {
-		linked = append(linked, match[1])
-	}
-	require.ElementsMatch(t, declared, linked)
+	requireLinkedOnce(t, declared, testLinkPattern)
 }
 
 // Some bugs are races, and some scripts need root or a tool. So a bug that does not show is a skip, unless the mode is strict.
@@ -92,7 +102,7 @@ func TestKnownBugStillShows(t *testing.T) {
 			output, err := runScript(t, script)
 			switch bugLine := bugLinePattern.FindStringSubmatch(output); {
 			case err == nil:
-				reportUnexpected("UNEXPECTED PASS: if the bug is fixed, delete %s and its entry in the README", script)
+				reportUnexpected("UNEXPECTED PASS: if the bug is fixed, delete %s and its known issue", script)
 			case bugLine == nil:
 				reportUnexpected("the script cannot run here: %v: %s", err, output[strings.LastIndexByte(output, '\n')+1:])
 			default:
