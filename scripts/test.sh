@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs all tests. It first installs the S3 clients and the browser tools, and Go downloads the modules. Arguments go to `go test`.
 # With -race, it runs the tests of concurrent code.
-# OSTRAKA_TEST_SET=background selects only the simulator and the mutants, known-bugs the expected failures, and foreground all others.
+# OSTRAKA_TEST_SET=background selects only the simulator, the models and the mutants, known-bugs the expected failures, and foreground all others.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 # shellcheck source=scripts/background.sh
@@ -13,8 +13,8 @@ scripts/install-browser-tools.sh
 # lint.sh runs go vet. The timeout applies to a whole package, and detects a hang.
 go_test=(go test -vet=off -timeout=25m)
 # These packages depend on no clock, so they can run at a low priority.
-background_packages=(./internal/testing/sim ./test/mutants)
-excluded_pattern='/(internal/testing/sim|test/mutants)$'
+background_packages=(./internal/testing/sim ./test/model/... ./test/mutants)
+excluded_pattern='/(internal/testing/sim|test/model(/.*)?|test/mutants)$'
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test_set=${OSTRAKA_TEST_SET:-all}
 

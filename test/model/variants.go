@@ -1,0 +1,190 @@
+package main
+
+// ruleSet holds deviations from the corrected protocol, which is the zero value.
+type ruleSet uint64
+
+func (r ruleSet) has(rule ruleSet) bool { return r&rule != 0 }
+
+const (
+	// Mutants: the draft forbids these.
+	decideWithoutCertificate ruleSet = 1 << iota
+	fastPathNine
+	deleteAtUndo
+	readSkipsTentative
+	joiningVotesAtOnce
+	readQuorumFour
+	longestHistoryWins
+	rollbackBelowSeven
+	noClipping
+	anyCertificateKeeps
+	copyTruncatesTail
+	decodeIgnoresBlobID
+
+	// The draft states or permits these.
+	sixRepliesNeverWait
+	readQuorumFive
+	optionalCertificate
+	shortCertificate
+	missingIsNotCovered
+	metadataOnlyCatchUp
+	stagedBlobExpires
+	stagedBlobCollectedWithBatch
+	shortcutUsesReplyState
+	shortcutBeforeDecision
+	joiningAcceptsOldEpoch
+	joiningIsNotSilent
+	epochFromRejection
+	replanInSameBallot
+	acceptUndoesCommitted
+	absenceProvesRollback
+
+	// Handover mutants.
+	drainedSlotJoins
+	readBeforeStop
+	stopIsVolatile
+	stoppedAnswersReads
+	transferOmitsTail
+	transferOmitsTailFragments
+	transferOmitsCertificate
+	transferOmitsUndone
+	transferOmitsStaged
+	transferOmitsCommitted
+	joiningPredecessorVotes
+	votesBeforeInstall
+	installsAfterEpoch
+	ignoresReplacement
+	successorAcceptsOldEpoch
+
+	// The alternative order raises the epoch before the transfer. The last three are its mutants.
+	epochFirst
+	pendingAnswersJoining
+	pendingSuccessorJoins
+	drainsPendingSuccessor
+
+	// Mutants of the rules for wide batches.
+	certificateSkipsNarrow
+	markDoesNotCoverNarrow
+	certificateCoversWide
+	catchUpOmitsWideFragments
+	recoveryCertificateOmitsWide
+	keptWideSentNarrow
+	twoHoldersNeverWait
+	twoHoldersAlwaysWait
+	twoHoldersKeep
+	extraDeletedAtCertificate
+	missingExtraIsNotCovered
+	repairedHolderIsNotCovered
+)
+
+// inlineMode selects the kinds of inline batch that coordinators create.
+type inlineMode int
+
+const (
+	narrowOnly inlineMode = iota
+	mixed                 // narrow and wide batches interleave in one pipeline
+	wideOnly              // no narrow batch, no fast path, no Certify and no rule [1]
+)
+
+var inlineModeNames = []string{narrowOnly: "narrow-only", mixed: "mixed", wideOnly: "wide-only"}
+
+// variant is a rule set with a fault model. Message loss, duplication, reordering,
+// coordinator crashes and member crashes are always enabled.
+type variant struct {
+	name          string
+	rules         ruleSet
+	mode          inlineMode
+	amnesia       bool // the member in slot 0 can revert to any earlier state, repeatedly
+	replacements  int  // maximum number of member replacements
+	handoverLimit int  // maximum number of handovers before the final phase, and again after it
+
+	// counterexampleSeed is the seed of a schedule with a violation. It is 0 for a variant that must have none.
+	counterexampleSeed uint64
+}
+
+func (v *variant) expectsViolation() bool { return v.counterexampleSeed != 0 }
+
+func (v *variant) hasFastPath() bool { return v.mode != wideOnly }
+
+// draftRules is the most favorable reading of the draft: only its explicit numbers differ.
+const draftRules = sixRepliesNeverWait | readQuorumFive
+
+var variants = []variant{
+	{"corrected", 0, narrowOnly, true, 6, 0, 0},
+	{"corrected-no-amnesia", 0, narrowOnly, false, 6, 0, 0},
+	{"draft-amnesia", draftRules, narrowOnly, true, 0, 0, 0},
+	{"draft-replacement", draftRules, narrowOnly, false, 6, 0, 0},
+
+	{"six-replies-never-wait", sixRepliesNeverWait, narrowOnly, true, 1, 0, 5669},
+	{"read-quorum-five", readQuorumFive, narrowOnly, true, 1, 0, 24462},
+	{"optional-certificate", optionalCertificate, narrowOnly, false, 4, 0, 10697871},
+	{"short-certificate", shortCertificate, narrowOnly, false, 0, 0, 4019},
+	{"missing-is-not-covered", missingIsNotCovered, narrowOnly, false, 0, 0, 233615},
+	{"metadata-only-catch-up", metadataOnlyCatchUp, narrowOnly, false, 0, 0, 2510},
+	{"staged-blob-expires", stagedBlobExpires, narrowOnly, false, 0, 0, 2512},
+	{"staged-blob-collected-with-batch", stagedBlobCollectedWithBatch, narrowOnly, false, 0, 0, 512046},
+	{"shortcut-uses-reply-state", shortcutUsesReplyState, narrowOnly, false, 0, 0, 18},
+	{"shortcut-before-decision", shortcutBeforeDecision, narrowOnly, false, 0, 0, 3519},
+	{"joining-accepts-old-epoch", joiningAcceptsOldEpoch, narrowOnly, false, 4, 0, 107543},
+	{"joining-is-not-silent", joiningIsNotSilent, narrowOnly, false, 2, 0, 2077},
+	{"epoch-from-rejection", epochFromRejection, narrowOnly, false, 2, 0, 38221},
+	{"replan-in-same-ballot", replanInSameBallot, narrowOnly, false, 0, 0, 2561},
+	{"accept-undoes-committed", acceptUndoesCommitted, narrowOnly, false, 0, 0, 180899},
+	{"absence-proves-rollback", absenceProvesRollback, narrowOnly, false, 0, 0, 3011},
+
+	{"a-decide-without-certificate", decideWithoutCertificate, narrowOnly, false, 0, 0, 12},
+	{"b-fast-path-nine", fastPathNine, narrowOnly, true, 0, 0, 1039},
+	{"c-delete-at-undo", deleteAtUndo, narrowOnly, false, 0, 0, 506},
+	{"d-read-skips-tentative", readSkipsTentative, narrowOnly, false, 0, 0, 2005},
+	{"e-joining-votes-at-once", joiningVotesAtOnce, narrowOnly, false, 2, 0, 3034},
+	{"f-read-quorum-four", readQuorumFour, narrowOnly, true, 0, 0, 508},
+	{"g-longest-history-wins", longestHistoryWins, narrowOnly, false, 0, 0, 7382},
+	{"h-rollback-below-seven", rollbackBelowSeven, narrowOnly, true, 0, 0, 3821},
+	{"i-no-clipping", noClipping, narrowOnly, false, 0, 0, 2112860},
+	{"j-any-certificate-keeps", anyCertificateKeeps, narrowOnly, false, 0, 0, 1562},
+	{"k-copy-truncates-tail", copyTruncatesTail, narrowOnly, false, 0, 0, 1250},
+	{"l-decode-ignores-blob-id", decodeIgnoresBlobID, narrowOnly, false, 0, 0, 28186},
+
+	{"wide-mixed", 0, mixed, true, 6, 0, 0},
+	{"wide-mixed-no-amnesia", 0, mixed, false, 6, 0, 0},
+	{"wide-only", 0, wideOnly, true, 6, 0, 0},
+	{"wide-only-no-amnesia", 0, wideOnly, false, 6, 0, 0},
+	{"wide-only-delete-at-undo", deleteAtUndo, wideOnly, true, 6, 0, 0},
+
+	{"w1-certificate-skips-narrow", certificateSkipsNarrow, mixed, false, 0, 0, 528},
+	{"w2-mark-does-not-cover-narrow", markDoesNotCoverNarrow, mixed, false, 0, 0, 529},
+	{"w3-certificate-covers-wide", certificateCoversWide, mixed, false, 0, 0, 11},
+	{"w4-catch-up-omits-wide-fragments", catchUpOmitsWideFragments, mixed, false, 0, 0, 1519},
+	{"w5-recovery-certificate-omits-wide", recoveryCertificateOmitsWide, mixed, false, 0, 0, 1090},
+	{"w6-kept-wide-sent-narrow", keptWideSentNarrow, mixed, false, 0, 0, 1062},
+	{"w7-two-holders-never-wait", twoHoldersNeverWait, mixed, true, 1, 0, 506},
+	{"w8-two-holders-always-wait", twoHoldersAlwaysWait, mixed, false, 4, 0, 1009},
+	{"w9-two-holders-keep", twoHoldersKeep, mixed, false, 1, 0, 1009},
+	{"w10-extra-deleted-at-certificate", extraDeletedAtCertificate, mixed, false, 0, 0, 11},
+	{"w11-missing-extra-is-not-covered", missingExtraIsNotCovered, mixed, false, 0, 0, 1125},
+	{"w12-repaired-holder-is-not-covered", repairedHolderIsNotCovered, mixed, false, 4, 0, 362887},
+
+	{"handover", 0, narrowOnly, true, 6, 8, 0},
+	{"handover-no-amnesia", 0, narrowOnly, false, 6, 8, 0},
+	{"handover-wide-mixed", 0, mixed, true, 6, 8, 0},
+	{"handover-wide-only", deleteAtUndo, wideOnly, true, 6, 8, 0},
+	{"handover-successor-joins", drainedSlotJoins, narrowOnly, false, 0, 1, 1501},
+	{"handover-read-before-stop", readBeforeStop, narrowOnly, false, 0, 8, 85},
+	{"handover-volatile-stop", stopIsVolatile, narrowOnly, false, 0, 8, 812},
+	{"handover-stopped-answers-reads", stoppedAnswersReads, narrowOnly, false, 0, 8, 557},
+	{"handover-omits-tail", transferOmitsTail, narrowOnly, false, 0, 8, 527},
+	{"handover-omits-tail-fragments", transferOmitsTailFragments, narrowOnly, false, 0, 8, 3506},
+	{"handover-omits-certificate", transferOmitsCertificate, narrowOnly, false, 0, 8, 580},
+	{"handover-omits-undone", transferOmitsUndone, narrowOnly, false, 0, 8, 6042},
+	{"handover-omits-staged", transferOmitsStaged, narrowOnly, false, 0, 8, 3582},
+	{"handover-omits-committed", transferOmitsCommitted, narrowOnly, false, 0, 8, 1610},
+	{"handover-joining-predecessor", joiningPredecessorVotes, narrowOnly, false, 4, 8, 2208},
+	{"handover-votes-before-install", votesBeforeInstall, narrowOnly, false, 0, 8, 1615},
+	{"handover-installs-after-epoch", installsAfterEpoch, narrowOnly, false, 0, 8, 3009},
+	{"handover-ignores-replacement", ignoresReplacement, narrowOnly, false, 4, 8, 4488},
+	{"handover-accepts-old-epoch", successorAcceptsOldEpoch, narrowOnly, false, 0, 8, 21062},
+
+	{"epoch-first", epochFirst, narrowOnly, true, 6, 8, 0},
+	{"epoch-first-joining-reply", epochFirst | pendingAnswersJoining, narrowOnly, true, 3, 1, 582646},
+	{"epoch-first-joining-accept", epochFirst | pendingSuccessorJoins, narrowOnly, false, 0, 8, 6359},
+	{"epoch-first-second-drain", epochFirst | drainsPendingSuccessor, narrowOnly, false, 0, 8, 2011},
+}
