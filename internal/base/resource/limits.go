@@ -3,7 +3,6 @@ package resource
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"syscall"
 )
@@ -34,9 +33,5 @@ const minDescriptorCount = 16
 
 // CountDescriptors returns the size of the share under the present limit, which prlimit can change at any time.
 func (s DescriptorShare) CountDescriptors() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return max(int(min(limit.Cur, math.MaxInt32))/int(s), minDescriptorCount)
+	return max(getDescriptorLimit()/int(s), minDescriptorCount)
 }

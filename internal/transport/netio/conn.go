@@ -17,7 +17,7 @@ import (
 // Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
 type Conn struct {
 	net.Conn
-	// raw is nil if the wrapped connection has no descriptor.
+	// raw is nil if the wrapped connection has no non-blocking descriptor.
 	raw            syscall.RawConn
 	reader, writer transfer
 }
@@ -39,7 +39,7 @@ type transfer struct {
 func Wrap(connection net.Conn) *Conn {
 	c := &Conn{Conn: connection}
 	c.reader.attempt, c.writer.attempt = c.reader.attemptRead, c.writer.attemptWrite
-	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor && hasNonBlockingSockets {
 		// This fails only on a closed connection, which the first call then reports.
 		c.raw, _ = source.SyscallConn()
 	}

@@ -1,0 +1,7 @@
+//go:build unix
+
+package netio
+
+type socketDescriptor = int
+
+const hasNonBlockingSockets = true
