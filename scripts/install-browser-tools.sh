@@ -3,11 +3,13 @@
 # Chromium is a system package, so it is installed only in CI, which sets OSTRAKA_REQUIRE_BROWSER and runs as root.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=scripts/report-failure.sh
+source scripts/report-failure.sh
 
 if ! command -v npm >/dev/null; then
 	echo "npm is missing, so the dashboard cannot be linted or tested in a browser: install Node.js 20 or later" >&2
 elif ! cmp --silent package-lock.json node_modules/installed-lock.json; then
-	npm ci --ignore-scripts --no-audit --no-fund --silent
+	npm ci --ignore-scripts --no-audit --no-fund --loglevel=error
 	cp package-lock.json node_modules/installed-lock.json
 fi
 

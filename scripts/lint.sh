@@ -2,6 +2,16 @@
 # Runs the static checks. The linters that are missing are installed into .tools.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=scripts/report-failure.sh
+source scripts/report-failure.sh
+
+# A link out of the repository works only on the machine that committed it.
+while IFS= read -r -d '' path; do
+	if [[ -L $path && ($(readlink "$path") == /* || $(realpath --quiet --canonicalize-existing "$path" || true) != "$(pwd -P)"/*) ]]; then
+		echo "the tracked link $path has the target $(readlink "$path"), which is not a relative path to a file of the repository" >&2
+		exit 1
+	fi
+done < <(git ls-files -z)
 
 golangci_lint_version=2.12.2
 golangci_lint_prefix=$PWD/.tools/golangci-lint-$golangci_lint_version
@@ -31,6 +41,8 @@ ruff format --quiet --check
 scripts/install-browser-tools.sh
 npm run --silent lint
 go vet ./...
+GOOS=darwin GOARCH=arm64 go build ./client
+GOOS=windows GOARCH=amd64 go build ./client
 # go vet checks this experiment's package, but not the overlay that puts it into a node.
 experiments/pebblestore/build.sh /dev/null
 # A shared cache returns findings with the paths of other clones. If those are deleted, their nolint comments are ignored.
