@@ -2,6 +2,4 @@
 
 package netio
 
-type socketDescriptor = int
-
 const hasNonBlockingSockets = true

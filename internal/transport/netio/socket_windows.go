@@ -2,7 +2,9 @@ package netio
 
 import "syscall"
 
-type socketDescriptor = syscall.Handle
-
 // hasNonBlockingSockets is false because package net uses overlapped I/O on Windows, where a direct call would block.
 const hasNonBlockingSockets = false
+
+func readDescriptor(uintptr, []byte) (int, syscall.Errno) { return 0, syscall.EWINDOWS }
+
+func writeDescriptor(uintptr, []byte, []byte) (int, syscall.Errno) { return 0, syscall.EWINDOWS }

@@ -1,4 +1,4 @@
-//go:build !linux || !(amd64 || arm64) || race
+//go:build unix && (!linux || !(amd64 || arm64) || race)
 
 package netio
 
@@ -11,7 +11,7 @@ import (
 // These are ordinary system calls. The race detector needs them too, to see that a write precedes the peer's read.
 
 func readDescriptor(descriptor uintptr, output []byte) (int, syscall.Errno) {
-	return convertResult(syscall.Read(socketDescriptor(descriptor), output))
+	return convertResult(syscall.Read(int(descriptor), output))
 }
 
 // maxJoinedSize bounds the data that is copied to share a system call with its prefix.
@@ -23,7 +23,7 @@ func writeDescriptor(descriptor uintptr, prefix, data []byte) (int, syscall.Errn
 	if len(prefix) > 0 {
 		data = slices.Concat(prefix, data[:min(len(data), maxJoinedSize)])
 	}
-	return convertResult(syscall.Write(socketDescriptor(descriptor), data))
+	return convertResult(syscall.Write(int(descriptor), data))
 }
 
 func convertResult(count int, err error) (int, syscall.Errno) {
