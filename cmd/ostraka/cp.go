@@ -134,7 +134,7 @@ func (r *copyRequest) copyDirectory(command *cobra.Command) error {
 		if file.Path == r.sourcePath && !isDirectoryPath(file.Path) {
 			targetPath = r.targetPath // A file can have the name of the directory, and rm -r deletes both.
 		}
-		if !group.startTask(decodeMetadata(&file).mode, file.Size, func() error {
+		if !group.startTask(decodeMetadata(&file).Mode, file.Size, func() error {
 			err := r.copyListedFile(ctx, &file, targetPath)
 			group.progress.byteCount.Add(file.Size)
 			if isDirectoryMarker(&file) && errors.Is(err, client.ErrConcurrentWrite) {

@@ -222,7 +222,7 @@ func getSingleFile(command *cobra.Command, allocation *client.Allocation, remote
 		return writeDevice(local, download)
 	}
 	metadata := decodeMetadata(&info)
-	metadata.hasMode = metadata.hasMode && metadata.mode.IsRegular()
+	metadata.HasMode = metadata.HasMode && metadata.Mode.IsRegular()
 	if local, err = followNamedLink(command.Context(), allocation, local, remotePath); err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func (d *treeDownload) finishDirectory(update *directoryUpdate) error {
 	name := cmp.Or(update.Name, ".")
 	info, err := d.root.Lstat(name)
 	if err == nil && workingcopy.MakeTimestamp(info.ModTime()) != update.Stored.ModTime {
-		err = setModTime(d.root, name, getStoredMetadata(update.Stored).modTime)
+		err = setModTime(d.root, name, getStoredMetadata(update.Stored).ModTime)
 	}
 	if name == "." && errors.Is(err, fs.ErrPermission) {
 		return nil // The output directory may be a shared one, such as /tmp.

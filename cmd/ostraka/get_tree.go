@@ -119,9 +119,9 @@ func isValidLocalName(name string) bool {
 }
 
 func getStoredMetadata(stored *workingcopy.Stored) fileMetadata {
-	metadata := fileMetadata{mode: stored.Mode, hasMode: stored.HasMode}
+	metadata := fileMetadata{Mode: stored.Mode, HasMode: stored.HasMode}
 	if stored.HasModTime {
-		metadata.modTime = stored.ModTime.GetTime()
+		metadata.ModTime = stored.ModTime.GetTime()
 	}
 	return metadata
 }

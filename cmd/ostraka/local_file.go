@@ -76,9 +76,9 @@ func (r *localReplacement) writeContent(output io.Writer) error {
 }
 
 func (r *localReplacement) replaceFile() error {
-	permissions, isModeExact := os.FileMode(0o666), r.isModeExact && r.metadata.hasMode
-	if r.metadata.hasMode {
-		permissions = r.metadata.mode.Perm()
+	permissions, isModeExact := os.FileMode(0o666), r.isModeExact && r.metadata.HasMode
+	if r.metadata.HasMode {
+		permissions = r.metadata.Mode.Perm()
 	}
 	previous, err := r.root.Lstat(r.name)
 	if err == nil && previous.IsDir() {
@@ -101,7 +101,7 @@ func (r *localReplacement) replaceFile() error {
 		err = file.Sync() // A power loss must not destroy both the old and the new content.
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = setModTime(r.root, temporaryName, r.metadata.modTime)
+		err = setModTime(r.root, temporaryName, r.metadata.ModTime)
 	}
 	return r.publishTemporary(temporaryName, err)
 }
@@ -119,7 +119,7 @@ func (r *localReplacement) replaceLink() error {
 	if err := r.root.Symlink(target.String(), temporaryName); err != nil {
 		return fmt.Errorf("create %s: %w", r.getPath(), err)
 	}
-	return r.publishTemporary(temporaryName, setModTime(r.root, temporaryName, r.metadata.modTime))
+	return r.publishTemporary(temporaryName, setModTime(r.root, temporaryName, r.metadata.ModTime))
 }
 
 // setModTime exists because Root.Chtimes follows a link, and overflows outside the years 1678 to 2262.

@@ -151,7 +151,7 @@ func putSingleFile(command *cobra.Command, allocation *client.Allocation, local,
 	progress := startProgress(command)
 	if body.local != nil {
 		// With Size, the client refuses a file that grows or shrinks during the upload.
-		content, options.Size, options.Attributes = body, body.local.Size, makeMetadata(body.local).encodeAttributes()
+		content, options.Size, options.Attributes = body, body.local.Size, makeMetadata(body.local).EncodeForNewContent(path, nil)
 		progress.addTotal(0, options.Size)
 	} else {
 		enlargePipe(content)

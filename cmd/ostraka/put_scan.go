@@ -169,7 +169,7 @@ func (s *uploadScanner) statChild(name string, child fs.DirEntry) *workingcopy.F
 }
 
 func checkFileType(local string, mode fs.FileMode) error {
-	if _, isSupported := unixFileTypes[mode.Type()]; !isSupported {
+	if mode.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return fmt.Errorf("mode %v is not that of a regular file, directory or symbolic link", mode)
 	}
 	if mode.Type() != fs.ModeSymlink {
@@ -188,7 +188,7 @@ func (s *uploadScanner) addLocalFile(file *workingcopy.File, stored storedDirect
 	if file.Type == fs.ModeSymlink {
 		// s3fs marks a link only by its mode. A download prefers the path with linkSuffix, if both exist.
 		plain := stored[strings.TrimSuffix(storedPath, linkSuffix)]
-		if plain != nil && decodeMetadata(&plain.FileInfo).mode.Type() == fs.ModeSymlink && !strings.HasSuffix(plain.Path, linkSuffix) {
+		if plain != nil && decodeMetadata(&plain.FileInfo).Mode.Type() == fs.ModeSymlink && !strings.HasSuffix(plain.Path, linkSuffix) {
 			entry = cmp.Or(entry, plain)
 			delete(stored, plain.Path)
 		}

@@ -224,12 +224,12 @@ func (u *treeUpload) uploadFile(ctx context.Context, file *workingcopy.File) (ve
 	file.Local = cmp.Or(body.local, file.Local) // The file may have changed since the scan.
 	metadata := makeMetadata(file.Local)
 	if u.keepsStoredMode(file) {
-		metadata.mode = file.Stored.Mode
+		metadata.Mode = file.Stored.Mode
 	}
-	stored := &workingcopy.Stored{Path: u.getStoredPath(file), Mode: metadata.mode}
+	stored := &workingcopy.Stored{Path: u.getStoredPath(file), Mode: metadata.Mode}
 	// With Size, the client refuses a file that grows or shrinks. Without an MD5, rclone --checksum compares only the sizes.
 	options := client.PutOptions{
-		Condition: u.makeCondition(file), Attributes: metadata.encodeAttributes(), Size: file.Local.Size, ComputeMD5: true,
+		Condition: u.makeCondition(file), Attributes: metadata.EncodeForNewContent(stored.Path, nil), Size: file.Local.Size, ComputeMD5: true,
 		BeforeCommit: func(sent *client.Content) error {
 			stored.ETag = hex.EncodeToString(sent.MD5)
 			return body.checkUnchanged()

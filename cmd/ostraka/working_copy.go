@@ -209,16 +209,16 @@ func (w *workingCopy) getStoredPath(file *workingcopy.File) string {
 func (w *workingCopy) newStoredFile(info *client.FileInfo) *workingcopy.File {
 	metadata := decodeMetadata(info)
 	name := getLocalName(strings.TrimPrefix(info.Path, w.prefix), metadata)
-	file := &workingcopy.File{Name: w.localName + strings.TrimPrefix(name, w.storedName), Type: metadata.mode.Type()}
+	file := &workingcopy.File{Name: w.localName + strings.TrimPrefix(name, w.storedName), Type: metadata.Mode.Type()}
 	if file.Type == fs.ModeDir {
 		file.Name = strings.TrimSuffix(file.Name, "/")
 	}
 	file.Stored = &workingcopy.Stored{
 		Path: info.Path, Version: info.Version, ETag: info.ETag, Size: info.Size,
-		Mode: metadata.mode, HasMode: metadata.hasMode, WriteTime: info.ModTime.UnixNano(),
+		Mode: metadata.Mode, HasMode: metadata.HasMode, WriteTime: info.ModTime.UnixNano(),
 	}
-	if !metadata.modTime.IsZero() {
-		file.Stored.ModTime, file.Stored.HasModTime = workingcopy.MakeTimestamp(metadata.modTime), true
+	if !metadata.ModTime.IsZero() {
+		file.Stored.ModTime, file.Stored.HasModTime = workingcopy.MakeTimestamp(metadata.ModTime), true
 	}
 	return file
 }

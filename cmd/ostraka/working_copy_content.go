@@ -78,7 +78,7 @@ func (w *workingCopy) findIntermediateEdit(ctx context.Context, file *workingcop
 			// The history ends at a deletion, the retention or the grant. A file from before the last write can be a download too.
 			return file.Local == nil || file.Base.MayBeOutdated || file.Local.ChangeTime < file.Stored.WriteTime, nil
 		}
-		if err != nil || earlier.ETag != file.Base.ETag || decodeMetadata(&earlier).mode != file.Base.StoredMode {
+		if err != nil || earlier.ETag != file.Base.ETag || decodeMetadata(&earlier).Mode != file.Base.StoredMode {
 			return true, err
 		}
 		version = earlier.Version

@@ -57,7 +57,7 @@ func findEntryTypes(ctx context.Context, allocation *client.Allocation, remotePa
 		if err != nil {
 			return false, false, err
 		}
-		if decodeMetadata(&entry.FileInfo).mode.IsRegular() {
+		if decodeMetadata(&entry.FileInfo).Mode.IsRegular() {
 			isFile = true
 		} else {
 			isLink = true
@@ -149,7 +149,7 @@ func recordSingleFile(
 	if w == nil && kind == uploadedFile {
 		workingcopy.DeleteBaseInFile(localPath)
 	}
-	if w == nil || !decodeMetadata(info).mode.IsRegular() {
+	if w == nil || !decodeMetadata(info).Mode.IsRegular() {
 		return err
 	}
 	file := w.newStoredFile(info)
