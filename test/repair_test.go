@@ -179,7 +179,7 @@ func copyHistoryTo(t *testing.T, allocation *client.Allocation, node string) {
 }
 
 // Pruning needs the current files on all members, so the straggler may lack only the earlier version.
-func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsASnapshot(t *testing.T) {
+func TestPrunedDataIsNotRebuiltAndAnEmptyNodeGetsAStateTransfer(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	allocation := createAllocation(t, c, "film")

@@ -153,8 +153,8 @@ var _ = registerMutants([]mutant{
 		},
 	},
 	{
-		"snapshot-drops-promise", simulatorTest, []edit{
-			{"replication/replica/snapshot.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
+		"state-transfer-drops-promise", simulatorTest, []edit{
+			{"replication/replica/state_transfer.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
 		},
 	},
 	{"prune-before-replication", simulatorTest, []edit{{"node/gc/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},

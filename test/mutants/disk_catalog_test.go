@@ -3,9 +3,9 @@
 package mutants
 
 const (
-	damageFile          = "replication/replica/damage.go"
-	dataDirectoryFile   = "node/server/data_directory.go"
-	snapshotInstallFile = "node/repair/snapshot_install.go"
+	damageFile               = "replication/replica/damage.go"
+	dataDirectoryFile        = "node/server/data_directory.go"
+	stateTransferInstallFile = "node/repair/state_transfer_install.go"
 )
 
 var _ = registerMutants([]mutant{
@@ -33,10 +33,11 @@ var _ = registerMutants([]mutant{
 	{"foreign-store-is-set-aside", "internal/node/server.TestStoreOfAnotherNodeIsRefused", []edit{
 		{dataDirectoryFile, "ids != nil &&", "false &&"},
 	}},
-	{"page-without-witness", "internal/node/repair.TestSnapshotWithWrongContentIsRefused", []edit{
-		{snapshotInstallFile, "!holders.isConfirmed(digest)", "false"},
+	{"page-without-witness", "internal/node/repair.TestStateTransferWithWrongContentIsRefused", []edit{
+		{stateTransferInstallFile, "!holders.isConfirmed(digest)", "false"},
 	}},
-	{"witness-does-not-advance", "internal/node/repair.TestSnapshotOfABusyAllocationIsConfirmed", []edit{
-		{"node/repair/snapshot_witness.go", "snapshot.AdvanceTo(request.Version, r.Store)", "snapshot.State.Head.Version == request.Version"},
+	{"witness-does-not-advance", "internal/node/repair.TestStateTransferOfABusyAllocationIsConfirmed", []edit{
+		{"node/repair/state_transfer_witness.go", "transfer.AdvanceTo(request.Version, r.Store)",
+			"transfer.State.Head.Version == request.Version"},
 	}},
 })

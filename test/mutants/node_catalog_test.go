@@ -4,7 +4,7 @@ package mutants
 
 var _ = registerMutants([]mutant{
 	{"completeness-is-not-checked", "internal/node/repair.TestTruncatedReplicasAreReplacedAfterUpgrade", []edit{
-		{"node/repair/completeness.go", "err := snapshot.CheckCompleteness()", "var err error"},
+		{"node/repair/completeness.go", "err := transfer.CheckCompleteness()", "var err error"},
 	}},
 	{"prune-ignores-later-retention", "internal/node/gc.TestPruneWithOutdatedRetentionIsRefused", []edit{
 		{"node/gc/collector.go", "operation.MarkExpiry(knownVersion)", ""},

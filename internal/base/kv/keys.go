@@ -27,7 +27,7 @@ const (
 	SpaceStaged     Space = 'S' // staged blobs that no committed batch names
 )
 
-// ReplicatedSpaces lists, in key order, the spaces that a snapshot transfers.
+// ReplicatedSpaces lists, in key order, the spaces that a state transfer copies.
 var ReplicatedSpaces = []Space{SpaceBlob, SpaceFile, SpaceHistory, SpaceOld, SpaceUpload}
 
 // IsFragmentKey reports whether key is in SpaceFragment.

@@ -11,7 +11,7 @@ import (
 )
 
 // A member may have no space for the records of a deletion, although their prune is what would free it. So a prune passes
-// such a member if each affected path is deleted, or has a current file that the member holds. The member then installs a snapshot.
+// such a member if each affected path is deleted, or has a current file that the member holds. The member then installs a state transfer.
 // No earlier version is ever exchanged for a file with fewer than 10 holders: journal/bugs/prune-past-full-members.md.
 
 // answerForFullMembers replaces the replies of the members that cannot store further history by what they imply for the present files.

@@ -22,10 +22,10 @@ import (
 
 var fullMemberSeedCount = flag.Uint64("full-member-seeds", 4, "number of schedules of TestRandomDeletionsBesideFullMembers")
 
-// interruptInstallations crashes the receivers of snapshots between their pages, and loses requests. It counts the crashes.
+// interruptInstallations crashes the receivers of state transfers between their pages, and loses requests. It counts the crashes.
 func (f *fixture) interruptInstallations(random *rand.Rand, crashCount *int) {
 	f.DropRequest = func(from *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		fetch, isFetch := request.(*wire.FetchSnapshot)
+		fetch, isFetch := request.(*wire.FetchStateTransfer)
 		if !isFetch || fetch.After == nil || f.Inspect(from.ID, fetch.Allocation).Status == wire.StatusOK {
 			return false
 		}

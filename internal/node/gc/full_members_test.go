@@ -72,7 +72,7 @@ func TestFullMemberKeepsItsStateIfALaterPageDoesNotFit(t *testing.T) {
 	f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
 	f.putLargeRecords("second-page/", 3)
 	f.requireFragmentCount(3*time.Minute, 53)
-	require.NotZero(t, f.RequestCounts[wire.KindFetchSnapshot])
+	require.NotZero(t, f.RequestCounts[wire.KindFetchStateTransfer])
 	require.Equal(t, wire.StatusOK, f.Inspect(fullNode, f.client.Allocation).Status)
 
 	f.fillMembers(kv.SpaceAvailable)
@@ -90,7 +90,7 @@ func TestKnownBugPassedMemberKeepsPrunedFragments(t *testing.T) {
 	t.Skip("known bug: a full member frees no pruned fragment while the metadata of later files does not fit")
 }
 
-func TestFullMemberBeginsNoSnapshotWhoseDeletionsDoNotFit(t *testing.T) {
+func TestFullMemberBeginsNoStateTransferWhoseDeletionsDoNotFit(t *testing.T) {
 	f := newFixture(t, time.Minute)
 	f.putLargeRecords("deleted/"+strings.Repeat("n", 4000), 5)
 	f.Nodes[fullNode].Store.SetSpaceLevel(kv.SpaceExhausted)

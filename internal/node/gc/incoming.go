@@ -16,7 +16,7 @@ const incomingTimeout = time.Hour
 var errIncomingBehind = errors.New("a node that is taking over a slot has yet to copy these versions")
 
 // limitToIncoming lowers request.Version to what the group's incoming node has copied. Without the later
-// batches, each of its passes would need a whole snapshot, and the handover might never end.
+// batches, each of its passes would need a whole state transfer, and the handover might never end.
 func (c *Collector) limitToIncoming(group *cluster.Group, t *tracker, request *wire.CheckPrune, done func(error)) {
 	// Freeing space comes first.
 	if group.Incoming.Node == 0 || c.store.GetSpaceLevel() != kv.SpaceAvailable || c.repairer.IsPaused() {
@@ -25,7 +25,7 @@ func (c *Collector) limitToIncoming(group *cluster.Group, t *tracker, request *w
 	}
 	fetch, reply := &wire.FetchHistory{Allocation: request.Allocation, After: math.MaxUint64}, new(wire.FetchHistoryReply)
 	c.env.Transport.Call(group.Incoming.Node, wire.ClassRepair, fetch, reply, func(err error) {
-		// The status is StatusNotReady during the installation of a snapshot.
+		// The status is StatusNotReady during the installation of a state transfer.
 		if hasBegun := err == nil && (reply.Committed > 0 || reply.Status == wire.StatusNotReady); !hasBegun {
 			done(nil)
 			return

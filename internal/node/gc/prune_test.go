@@ -219,7 +219,7 @@ func TestPruneKeepsTheBatchesThatAnIncomingNodeLacks(t *testing.T) {
 	f.Clock.Advance(time.Minute)
 	f.DropRequest = nil
 	f.HandOverSlot()
-	require.Zero(t, f.RequestCounts[wire.KindFetchSnapshot])
+	require.Zero(t, f.RequestCounts[wire.KindFetchStateTransfer])
 	f.requireFragmentCount(time.Minute, 1)
 }
 

@@ -131,7 +131,8 @@ func TestUncachedGrantIsLookedUp(t *testing.T) {
 
 func TestOnlyNodesMaySendRepairRequests(t *testing.T) {
 	_, client := startCluster(t)
-	for _, request := range []wire.Request{&wire.Compare{Group: 1}, &wire.Announce{}, &wire.FetchSnapshot{Allocation: client.Allocation}} {
+	requests := []wire.Request{&wire.Compare{Group: 1}, &wire.Announce{}, &wire.FetchStateTransfer{Allocation: client.Allocation}}
+	for _, request := range requests {
 		require.ErrorIs(t, client.CallNode(1, request, &wire.StatusReply{}), wire.ErrPermission, "%T", request)
 	}
 }
@@ -247,7 +248,7 @@ func TestMalformedRequestsGetExactlyOneAnswer(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	requests := append(makeWrites(client.Allocation, 1), makeReads(client.Allocation)...)
 	requests = append(requests, &wire.Commit{Allocation: client.Allocation}, &wire.Compare{Group: 1},
-		&wire.Announce{Groups: []cluster.GroupID{1}}, &wire.FetchSnapshot{Allocation: client.Allocation})
+		&wire.Announce{Groups: []cluster.GroupID{1}}, &wire.FetchStateTransfer{Allocation: client.Allocation})
 	var responders []*recorder
 	for range 5000 {
 		request, responder := requests[random.IntN(len(requests))], &recorder{}

@@ -69,7 +69,7 @@ func (a *audit) applyVerdict() outcome {
 	}
 }
 
-// discardState has the replica replaced by a snapshot. With any batch above the audited version, tentative
+// discardState has the replica replaced by a state transfer. With any batch above the audited version, tentative
 // or committed, it needs a write quorum of other members, because they may have to decide that batch without it.
 func (a *audit) discardState(majorityCount int) outcome {
 	r, allocation, isDiscarded := a.repairer, a.own.allocation, false
@@ -87,6 +87,6 @@ func (a *audit) discardState(majorityCount int) outcome {
 	}
 	r.Logger.Error("the replica's state differs from that of the other members, and is replaced",
 		"allocation", allocation, "version", a.own.version)
-	r.requestSnapshot(allocation, snapshotRequest{isUrgent: true})
+	r.requestStateTransfer(allocation, stateTransferRequest{isUrgent: true})
 	return outcomeFinished
 }

@@ -67,7 +67,7 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 	divergeReplica(t, c, 3, client.Allocation)
 	c.Clock.Advance(10 * time.Second)
 	require.NotZero(t, c.RequestCounts[wire.KindFetchDigest])
-	require.Zero(t, c.RequestCounts[wire.KindFetchSnapshot])
+	require.Zero(t, c.RequestCounts[wire.KindFetchStateTransfer])
 
 	c.DropRequest = nil
 	c.RestartNodes(8, 9, 10)
@@ -76,15 +76,15 @@ func TestJoiningMemberDoesNotCountInAudit(t *testing.T) {
 }
 
 // Member 10 would answer reads from the copied state, and count toward a majority for it.
-func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
+func TestStateTransferOfDivergedMemberIsNotInstalled(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
 	pruneWithoutNode(c, client)
 	c.Clock.Advance(time.Second)
-	// Member 1 cannot finish an audit, and is the only source of a snapshot.
+	// Member 1 cannot finish an audit, and is the only source of a state transfer.
 	c.DropRequest = func(from *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
 		return (request.GetKind() == wire.KindFetchDigest && from == c.Nodes[1].Process) ||
-			(request.GetKind() == wire.KindFetchSnapshot && to != 1)
+			(request.GetKind() == wire.KindFetchStateTransfer && to != 1)
 	}
 	divergeReplica(t, c, 1, client.Allocation)
 	c.RestartNodes(10)
@@ -92,7 +92,7 @@ func TestSnapshotOfDivergedMemberIsNotInstalled(t *testing.T) {
 		return c.Inspect(10, client.Allocation).StateDigest == c.Inspect(1, client.Allocation).StateDigest
 	}
 	require.False(t, c.Clock.AdvanceUntil(2*time.Minute, isCopied))
-	require.NotZero(t, c.RequestCounts[wire.KindFetchSnapshot])
+	require.NotZero(t, c.RequestCounts[wire.KindFetchStateTransfer])
 
 	c.DropRequest = nil
 	c.RequireConverged(time.Minute)

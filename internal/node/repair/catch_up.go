@@ -124,7 +124,7 @@ func (c *catchUp) takeStep(peerVersion uint64) {
 	case !isMember:
 		c.finish()
 	case local.IsInstalling:
-		c.awaitSnapshot(0)
+		c.awaitStateTransfer(0)
 	case local.Committed.Version >= max(c.version, peerVersion) && (c.version > 0 || c.hasAnswer):
 		c.finish()
 	case peerVersion > 0 && !c.isUrgent:
@@ -152,10 +152,10 @@ func (c *catchUp) finish() {
 	}
 }
 
-// awaitSnapshot ends the run, and continues the catch-up in a new one after the snapshot. peer is 0 or the preferred source.
-func (c *catchUp) awaitSnapshot(peer cluster.NodeID) {
+// awaitStateTransfer ends the run, and continues the catch-up in a new one after the state transfer. peer is 0 or the preferred source.
+func (c *catchUp) awaitStateTransfer(peer cluster.NodeID) {
 	r := c.repairer
-	r.requestSnapshot(c.allocation, snapshotRequest{peer: peer, isUrgent: c.isUrgent, waiters: []func(bool){func(isInstalled bool) {
+	r.requestStateTransfer(c.allocation, stateTransferRequest{peer: peer, isUrgent: c.isUrgent, waiters: []func(bool){func(isInstalled bool) {
 		if isInstalled {
 			r.requestCatchUp(c.catchUpKey, c.catchUpRequest)
 			return
@@ -234,7 +234,7 @@ func (c *catchUp) handlePage(reply *wire.FetchHistoryReply, err error) {
 	case errors.Is(err, wire.ErrNoSpace):
 		c.skipToDeletion()
 	case err == nil && reply.Pruned:
-		c.awaitSnapshot(c.peers[0].Node)
+		c.awaitStateTransfer(c.peers[0].Node)
 	default:
 		c.peers, c.hasFailed = c.peers[1:], c.hasFailed || err != nil
 		c.takeStep(0)

@@ -11,7 +11,7 @@ import (
 )
 
 // A replica is truncated if it lacks replicated keys although its state digest is correct. Earlier releases could
-// install such snapshots. So a node checks each replica once after the upgrade, and again in each pass of the scrub.
+// install such state transfers. So a node checks each replica once after the upgrade, and again in each pass of the scrub.
 
 // completenessKey exists while every stored replica has passed history.CheckCompleteness.
 var completenessKey = append([]byte{byte(kv.SpaceNode)}, "complete"...)
@@ -81,7 +81,7 @@ func (r *Repairer) recordCompleteness(allocation cluster.AllocationID, isComplet
 // ObserveTruncation schedules the replacement of a truncated replica, which must be locked.
 func (r *Repairer) ObserveTruncation(allocation cluster.AllocationID) {
 	if !r.IsTruncated(allocation) {
-		r.Logger.Error("the replica has absent or wrong keys, and is replaced by a snapshot", "allocation", allocation)
+		r.Logger.Error("the replica has absent or wrong keys, and is replaced by a state transfer", "allocation", allocation)
 		r.recordCompleteness(allocation, false)
 		r.truncationRepairs.add(allocation, 0)
 	}
@@ -89,19 +89,19 @@ func (r *Repairer) ObserveTruncation(allocation cluster.AllocationID) {
 
 // checkCompleteness reads all keys of the replica without its lock, and schedules the replacement of a truncated one.
 func (r *Repairer) checkCompleteness(allocation cluster.AllocationID) {
-	var snapshot *replica.Snapshot
-	r.replicas.WithReplica(allocation, func(locked *replica.Replica) { snapshot = locked.OpenSnapshot() })
-	if snapshot == nil {
+	var transfer *replica.StateTransfer
+	r.replicas.WithReplica(allocation, func(locked *replica.Replica) { transfer = locked.OpenStateTransfer() })
+	if transfer == nil {
 		return
 	}
-	err := snapshot.CheckCompleteness()
-	snapshot.Close()
+	err := transfer.CheckCompleteness()
+	transfer.Close()
 	r.replicas.WithReplica(allocation, func(locked *replica.Replica) {
 		locked.SetTruncated(err != nil || locked.IsTruncated())
 		r.recordCompleteness(allocation, !locked.IsTruncated())
 	})
 	if err != nil {
-		r.Logger.Error("the replica lacks keys, and is replaced by a snapshot", "allocation", allocation, "error", err)
+		r.Logger.Error("the replica lacks keys, and is replaced by a state transfer", "allocation", allocation, "error", err)
 		r.truncationRepairs.add(allocation, 0)
 	}
 }
@@ -114,15 +114,15 @@ func (r *Repairer) runCompletenessCheck(allocation cluster.AllocationID, done fu
 	done(outcomeFinished)
 }
 
-// runTruncationRepair ends once a snapshot has replaced the replica.
+// runTruncationRepair ends once a state transfer has replaced the replica.
 func (r *Repairer) runTruncationRepair(allocation cluster.AllocationID, done func(outcome)) {
 	group, _ := r.findMembership(allocation.Group)
 	if group == nil || !r.IsTruncated(allocation) {
 		done(outcomeFinished)
 		return
 	}
-	// The keys stay until a snapshot is confirmed, because the other members may be truncated too.
-	r.requestSnapshot(allocation, snapshotRequest{isUrgent: true, waiters: []func(bool){func(isInstalled bool) {
+	// The keys stay until a state transfer is confirmed, because the other members may be truncated too.
+	r.requestStateTransfer(allocation, stateTransferRequest{isUrgent: true, waiters: []func(bool){func(isInstalled bool) {
 		if isInstalled {
 			done(outcomeFinished)
 		} else {
@@ -131,7 +131,7 @@ func (r *Repairer) runTruncationRepair(allocation cluster.AllocationID, done fun
 	}}})
 }
 
-// discardTruncatedState is for a busy allocation, in which the replica is ahead of each snapshot when that arrives.
+// discardTruncatedState is for a busy allocation, in which the replica is ahead of each state transfer when that arrives.
 // It needs a write quorum of other members. Truncated ones do not answer, so at most three discard their states.
 func (r *Repairer) discardTruncatedState(allocation cluster.AllocationID, group *cluster.Group, done func()) {
 	entry := r.inventory.getEntry(allocation)
@@ -143,7 +143,7 @@ func (r *Repairer) discardTruncatedState(allocation cluster.AllocationID, group 
 					locked.DiscardState()
 				}
 			})
-			r.requestSnapshot(allocation, snapshotRequest{isUrgent: true})
+			r.requestStateTransfer(allocation, stateTransferRequest{isUrgent: true})
 		}
 		done()
 	})

@@ -32,7 +32,7 @@ func writeEveryKeyKind(c *nodetest.Cluster, client *nodetest.Client) {
 	c.RequireConverged(time.Second)
 }
 
-// truncateSpace deletes the last key of space on each node, as an incomplete snapshot does.
+// truncateSpace deletes the last key of space on each node, as an incomplete state transfer does.
 func truncateSpace(c *nodetest.Cluster, space kv.Space, ids ...cluster.NodeID) {
 	for _, id := range ids {
 		var lastKey []byte
@@ -73,7 +73,7 @@ func TestTruncatedReplicasAreReplacedAfterUpgrade(t *testing.T) {
 func TestTruncatedReplicaDeniesNoFile(t *testing.T) {
 	c, client := startCluster(t)
 	writeEveryKeyKind(c, client)
-	dropKinds(c, wire.KindFetchSnapshot, wire.KindFetchDigest)
+	dropKinds(c, wire.KindFetchStateTransfer, wire.KindFetchDigest)
 	truncateSpace(c, kv.SpaceFile, 1, 2, 3)
 	upgradeNodes(c, 1, 2, 3)
 	c.Clock.Advance(2 * time.Second)
@@ -82,7 +82,7 @@ func TestTruncatedReplicaDeniesNoFile(t *testing.T) {
 	require.Equal(t, 1, c.GetStatus(1).LaggingCount)
 }
 
-func TestConfirmedSnapshotWithoutAllFilesIsRefused(t *testing.T) {
+func TestConfirmedStateTransferWithoutAllFilesIsRefused(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	c.Clock.Advance(time.Second)
@@ -99,7 +99,7 @@ func TestConfirmedSnapshotWithoutAllFilesIsRefused(t *testing.T) {
 	require.Equal(t, readReplicatedKeys(c, 9), readReplicatedKeys(c, 1))
 }
 
-func TestSnapshotKeepsTheRecordsOfDamagedFragments(t *testing.T) {
+func TestStateTransferKeepsTheRecordsOfDamagedFragments(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("damaged", "content")
 	blob := client.GetBlob("damaged")

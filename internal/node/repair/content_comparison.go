@@ -17,7 +17,7 @@ const (
 	commitPropagationDelay = 50 * time.Millisecond
 )
 
-// contentComparison compares the stored keys of a replica with those of its peers, page by page, as the witnesses of a snapshot do.
+// contentComparison compares the stored keys of a replica with those of its peers, page by page, as the witnesses of a state transfer do.
 // It finds a key that has changed without a checksum error, which the state digest does not cover.
 type contentComparison struct {
 	repairer *Repairer
@@ -42,13 +42,13 @@ func (r *Repairer) runContentComparison(allocation cluster.AllocationID, done fu
 	c.comparePage()
 }
 
-// comparePage uses the latest version for a repeated attempt, because a peer can advance its snapshot, but not rewind it.
+// comparePage uses the latest version for a repeated attempt, because a peer can advance its state transfer, but not rewind it.
 func (c *contentComparison) comparePage() {
 	r, request, isRepeated := c.repairer, c.request, c.attemptCount > 0
 	c.attemptCount++
 	latestVersion := r.inventory.getEntry(request.Allocation).version
-	page := r.readTransferPage(&request, func(snapshot *replica.Snapshot) bool {
-		return !isRepeated || snapshot.AdvanceTo(max(latestVersion, snapshot.State.Head.Version), r.Store)
+	page := r.readTransferPage(&request, func(transfer *replica.StateTransfer) bool {
+		return !isRepeated || transfer.AdvanceTo(max(latestVersion, transfer.State.Head.Version), r.Store)
 	})
 	if page.Status != wire.StatusOK || page.State.Deleted {
 		c.finishComparison()
@@ -70,7 +70,7 @@ func (c *contentComparison) comparePage() {
 }
 
 // handleDigests replaces the replica only if a write quorum has one other page.
-func (c *contentComparison) handleDigests(page *wire.FetchSnapshotReply, holders digestHolders) {
+func (c *contentComparison) handleDigests(page *wire.FetchStateTransferReply, holders digestHolders) {
 	agreeing, majorityCount := holders[computePageDigest(page)], 0
 	for _, slots := range holders {
 		majorityCount = max(majorityCount, slots.Count())
@@ -105,9 +105,9 @@ func (c *contentComparison) replaceReplica(version uint64) {
 }
 
 func (c *contentComparison) finishComparison() {
-	snapshots := &c.repairer.snapshots
-	snapshots.mutex.Lock()
-	snapshots.closeSnapshot(c.request.Transfer)
-	snapshots.mutex.Unlock()
+	transfers := &c.repairer.transfers
+	transfers.mutex.Lock()
+	transfers.closeStateTransfer(c.request.Transfer)
+	transfers.mutex.Unlock()
 	c.done(outcomeFinished)
 }

@@ -58,7 +58,7 @@ func TestScrubReplacesNoContentWithoutAWriteQuorum(t *testing.T) {
 	}
 	runScrub(t, c, 1, 1)
 	require.NotZero(t, c.RequestCounts[wire.KindFetchPageDigest])
-	require.Zero(t, c.RequestCounts[wire.KindFetchSnapshot])
+	require.Zero(t, c.RequestCounts[wire.KindFetchStateTransfer])
 }
 
 func TestScrubReplacesContentThatTwoMembersHaveWrong(t *testing.T) {

@@ -157,7 +157,7 @@ func TestUnfoundedCommitCausesBoundedWork(t *testing.T) {
 	require.Equal(t, 8, c.RequestCounts[wire.KindFetchHistory])
 }
 
-// pruneWithoutNode leaves node 10, which is down, behind the pruned history. Its snapshot has several pages.
+// pruneWithoutNode leaves node 10, which is down, behind the pruned history. Its state transfer has several pages.
 func pruneWithoutNode(c *nodetest.Cluster, client *nodetest.Client) {
 	client.Put("overwritten", "old")
 	c.KillNodes(10)
@@ -172,21 +172,21 @@ func pruneWithoutNode(c *nodetest.Cluster, client *nodetest.Client) {
 	}
 }
 
-func TestSnapshotReplacesPrunedHistory(t *testing.T) {
+func TestStateTransferReplacesPrunedHistory(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	c.RestartNodes(10)
 	c.RequireConverged(time.Second)
-	require.Greater(t, c.RequestCounts[wire.KindFetchSnapshot], 2)
+	require.Greater(t, c.RequestCounts[wire.KindFetchStateTransfer], 2)
 	c.KillNodes(1, 2, 3, 4)
 	require.Equal(t, "new", client.Get("overwritten"))
 }
 
-func TestInterruptedSnapshotBeginsAgain(t *testing.T) {
+func TestInterruptedStateTransferBeginsAgain(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	c.RestartNodes(10)
-	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.RequestCounts[wire.KindFetchSnapshot] == 2 }))
+	require.True(t, c.Clock.AdvanceUntil(time.Second, func() bool { return c.RequestCounts[wire.KindFetchStateTransfer] == 2 }))
 	require.Equal(t, wire.StatusNotReady, c.Inspect(10, client.Allocation).Status)
 	c.Nodes[10].Store.Sync()
 	c.RestartNodes(10)

@@ -36,7 +36,7 @@ func (r *Repairer) recordLackOfSpace(allocation cluster.AllocationID) {
 	r.lastFittingVersions[allocation] = version
 }
 
-// LacksSpaceAfter reports whether the batch or the snapshot after the committed version did not fit, even into the reserve.
+// LacksSpaceAfter reports whether the batch or the state transfer after the committed version did not fit, even into the reserve.
 func (r *Repairer) LacksSpaceAfter(allocation cluster.AllocationID, version uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -65,7 +65,7 @@ func hasPrune(encodedBatches [][]byte) bool {
 	return false
 }
 
-// skipToDeletion ends a catch-up whose next batch does not fit. A snapshot
+// skipToDeletion ends a catch-up whose next batch does not fit. A state transfer
 // replaces the batches if the allocation is deleted, or a prune has passed this member.
 func (c *catchUp) skipToDeletion() {
 	r, peer, reply := c.repairer, c.peers[0].Node, &wire.ReadReply{}
@@ -75,7 +75,7 @@ func (c *catchUp) skipToDeletion() {
 		hasAnswer := err == nil && reply.Status == wire.StatusOK && codec.Decode(reply.Answer, &answer) == nil
 		isPassed := answer.State != nil && answer.State.Horizon > r.inventory.getEntry(c.allocation).version
 		if hasAnswer && (answer.Deleted || isPassed) {
-			c.awaitSnapshot(peer)
+			c.awaitStateTransfer(peer)
 			return
 		}
 		r.hintedComparisons.add(c.allocation.Group, comparisonRetryDelay)

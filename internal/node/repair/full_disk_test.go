@@ -98,7 +98,7 @@ func TestFullMembersCatchUpForChangesThatAddNoData(t *testing.T) {
 
 // During a salvage, the store that is set aside occupies the disk. A catch-up that filled the remainder would stall the log permanently.
 func TestRejoiningMemberCopiesNoHistoryUntilItHasSpace(t *testing.T) {
-	for name, isPruned := range map[string]bool{"batches": false, "snapshot": true} {
+	for name, isPruned := range map[string]bool{"batches": false, "state transfer": true} {
 		t.Run(name, func(t *testing.T) {
 			c, client := startCluster(t)
 			putFilesWithMetadata(client, 2*history.RetainedRecords)
@@ -110,7 +110,7 @@ func TestRejoiningMemberCopiesNoHistoryUntilItHasSpace(t *testing.T) {
 			store.SetSpaceLevel(kv.SpaceExhausted)
 			c.ReplaceMember(9, 10, store)
 			c.Clock.Advance(10 * time.Second)
-			require.Equal(t, isPruned, c.RequestCounts[wire.KindFetchSnapshot] > 0)
+			require.Equal(t, isPruned, c.RequestCounts[wire.KindFetchStateTransfer] > 0)
 			for key := range kv.ScanPrefix(store, []byte{byte(kv.SpaceFile)}) {
 				t.Fatalf("the member stored file key %x at kv.SpaceExhausted", key)
 			}

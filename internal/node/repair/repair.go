@@ -77,7 +77,7 @@ type Repairer struct {
 	replicas  Replicas
 	inventory inventory
 	hints     hints
-	snapshots snapshotSource
+	transfers stateTransferSource
 	budget    budget
 	batcher   batcher
 	throttle  *throttle
@@ -112,15 +112,15 @@ type Repairer struct {
 	contentComparisons *queue[cluster.AllocationID]
 
 	// mutex guards the fields below. No other lock is taken while it is held.
-	mutex            sync.Mutex
-	memberships      map[cluster.GroupID]replica.Membership
-	catchUpRequests  map[catchUpKey]catchUpRequest
-	snapshotRequests map[cluster.AllocationID]snapshotRequest
-	ranking          ranking
-	rebuildStates    map[cluster.AllocationID]*rebuildState
-	stalledRebuilds  map[cluster.AllocationID]*stalledRebuild
-	damageReports    map[cluster.AllocationID][]wire.FragmentAddress
-	recoveryWaiters  map[cluster.AllocationID][]func(error)
+	mutex                 sync.Mutex
+	memberships           map[cluster.GroupID]replica.Membership
+	catchUpRequests       map[catchUpKey]catchUpRequest
+	stateTransferRequests map[cluster.AllocationID]stateTransferRequest
+	ranking               ranking
+	rebuildStates         map[cluster.AllocationID]*rebuildState
+	stalledRebuilds       map[cluster.AllocationID]*stalledRebuild
+	damageReports         map[cluster.AllocationID][]wire.FragmentAddress
+	recoveryWaiters       map[cluster.AllocationID][]func(error)
 	// lastFittingVersions has the committed version of each replica whose catch-up has exceeded the metadata budget.
 	lastFittingVersions map[cluster.AllocationID]uint64
 }
@@ -129,20 +129,20 @@ type Repairer struct {
 func New(config Config, replicas Replicas) *Repairer {
 	env := config.Environment
 	r := &Repairer{
-		Config:           config,
-		replicas:         replicas,
-		inventory:        inventory{groups: map[cluster.GroupID]*groupInventory{}},
-		hints:            hints{byPeer: map[cluster.NodeID]*peerHints{}},
-		snapshots:        snapshotSource{open: map[cluster.UniqueID]*openSnapshot{}},
-		throttle:         newThrottle(env.Clock, config.Options.FixedShare),
-		windows:          recoveryWindows{clock: env.Clock, byGroup: map[cluster.GroupID]recoveryWindow{}},
-		memberships:      map[cluster.GroupID]replica.Membership{},
-		catchUpRequests:  map[catchUpKey]catchUpRequest{},
-		snapshotRequests: map[cluster.AllocationID]snapshotRequest{},
-		rebuildStates:    map[cluster.AllocationID]*rebuildState{},
-		stalledRebuilds:  map[cluster.AllocationID]*stalledRebuild{},
-		damageReports:    map[cluster.AllocationID][]wire.FragmentAddress{},
-		recoveryWaiters:  map[cluster.AllocationID][]func(error){},
+		Config:                config,
+		replicas:              replicas,
+		inventory:             inventory{groups: map[cluster.GroupID]*groupInventory{}},
+		hints:                 hints{byPeer: map[cluster.NodeID]*peerHints{}},
+		transfers:             stateTransferSource{open: map[cluster.UniqueID]*openStateTransfer{}},
+		throttle:              newThrottle(env.Clock, config.Options.FixedShare),
+		windows:               recoveryWindows{clock: env.Clock, byGroup: map[cluster.GroupID]recoveryWindow{}},
+		memberships:           map[cluster.GroupID]replica.Membership{},
+		catchUpRequests:       map[catchUpKey]catchUpRequest{},
+		stateTransferRequests: map[cluster.AllocationID]stateTransferRequest{},
+		rebuildStates:         map[cluster.AllocationID]*rebuildState{},
+		stalledRebuilds:       map[cluster.AllocationID]*stalledRebuild{},
+		damageReports:         map[cluster.AllocationID][]wire.FragmentAddress{},
+		recoveryWaiters:       map[cluster.AllocationID][]func(error){},
 
 		lastFittingVersions: map[cluster.AllocationID]uint64{},
 	}
@@ -196,8 +196,8 @@ func (r *Repairer) StoreInitialState() {
 	}
 }
 
-// Close releases the open snapshots. No timer or callback of the environment may run any more.
-func (r *Repairer) Close() { r.snapshots.closeAll() }
+// Close releases the open state transfers. No timer or callback of the environment may run any more.
+func (r *Repairer) Close() { r.transfers.closeAll() }
 
 // HandleMapChange starts the repair of each group in which the node has a new membership.
 func (r *Repairer) HandleMapChange() {
@@ -251,7 +251,7 @@ func (r *Repairer) ObserveReplica(allocation cluster.AllocationID, summary *Summ
 	now := r.Environment.Clock.GetElapsed()
 	previous := r.inventory.updateEntry(allocation, summary, now)
 	if summary.Committed.Version == 0 && previous.version > 0 {
-		// The replica is erased, or installs a snapshot, which FinishSnapshot checks.
+		// The replica is erased, or installs a state transfer, which FinishStateTransfer checks.
 		r.recordCompleteness(allocation, true)
 	}
 	if summary.HasTail && !previous.hasTail {
@@ -279,8 +279,8 @@ func (r *Repairer) Serve(request wire.Request, reply func(codec.Value)) {
 		reply(r.serveCompare(request))
 	case *wire.Announce:
 		reply(r.serveAnnounce(request))
-	case *wire.FetchSnapshot:
-		r.serveFetchSnapshot(request, reply)
+	case *wire.FetchStateTransfer:
+		r.serveFetchStateTransfer(request, reply)
 	case *wire.FetchBatch:
 		r.serveFetchBatch(request, reply)
 	case *wire.ListIncomplete:

@@ -34,7 +34,7 @@ type scrubRecheck struct {
 	cursor     scrubCursor
 }
 
-// loadReplicaState returns the zero state while the replica installs a snapshot.
+// loadReplicaState returns the zero state while the replica installs a state transfer.
 func (s *scrubStep) loadReplicaState() (state history.State) {
 	for allocation, header := range replica.ScanReplicasFrom(s.view, s.cursor.allocation) {
 		if allocation == s.cursor.allocation && !header.Installing {

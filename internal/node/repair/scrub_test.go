@@ -177,7 +177,7 @@ func TestDivergenceWithoutMajorityDiscardsNothing(t *testing.T) {
 	c.KillNodes(7, 8, 9, 10)
 	divergeReplica(t, c, 1, client.Allocation)
 	c.Clock.Advance(10 * time.Second)
-	require.Zero(t, c.RequestCounts[wire.KindFetchSnapshot])
+	require.Zero(t, c.RequestCounts[wire.KindFetchStateTransfer])
 	c.RestartNodes(7)
 	c.RequireConverged(10 * time.Second)
 	requireFileOnMember(t, c, 1, client.Allocation)

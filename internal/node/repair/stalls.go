@@ -78,7 +78,7 @@ func (r *Repairer) ListStalls() (stalls []Stall) {
 	}
 	stalls = r.comparisons.appendStall(stalls, "comparison", "too few members answer")
 	stalls = r.listings.appendStall(stalls, "listing of allocations", "the controllers do not answer")
-	stalls = r.installations.appendStall(stalls, "snapshot copy", "no member supplies a snapshot")
+	stalls = r.installations.appendStall(stalls, "state transfer", "no member supplies a state transfer")
 	stalls = r.truncationRepairs.appendStall(stalls, "replacement of a replica that lacks keys", "fewer than two members have all keys")
 	stalls = r.audits.appendStall(stalls, "audit", "the members have different states, and too few of them agree")
 	// In a backlog, an admission also fails while it waits for its turn.

@@ -357,7 +357,7 @@ func TestFileWithFiveFragmentsIsUnavailable(t *testing.T) {
 	require.ErrorIs(t, read.err, wire.ErrUnavailable)
 }
 
-func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
+func TestStateTransferReplacesStateAndKeepsPromise(t *testing.T) {
 	s := newScenario(t)
 	s.decideWrite(allMembers, "x", "X").deliver(wire.KindCommit, allMembers)
 	s.startWrite("9", "undone", "U")
@@ -365,21 +365,21 @@ func TestSnapshotReplacesStateAndKeepsPromise(t *testing.T) {
 	promised, undoneBlob := target.replica.GetHeader().Promised, target.loadTail(t)[0].InlineBlobs[0].ID
 	s.decideWrite(firstSeven, "y", "Y").run(firstSeven)
 
-	snapshot := s.getMember(0).replica.OpenSnapshot()
-	defer snapshot.Close()
-	require.True(t, target.replica.BeginSnapshot(snapshot.State))
+	transfer := s.getMember(0).replica.OpenStateTransfer()
+	defer transfer.Close()
+	require.True(t, target.replica.BeginStateTransfer(transfer.State))
 	target.store.Sync()
 	s.crashMembers("9")
 	require.Equal(t, wire.StatusNotReady, target.replica.Inspect().Status)
-	require.False(t, target.replica.BeginSnapshot(history.State{}))
-	require.True(t, target.replica.BeginSnapshot(snapshot.State))
+	require.False(t, target.replica.BeginStateTransfer(history.State{}))
+	require.True(t, target.replica.BeginStateTransfer(transfer.State))
 	var after []byte
-	for entries := snapshot.ReadPage(after, 1); len(entries) > 0; entries = snapshot.ReadPage(after, 1) {
-		require.NoError(t, target.replica.InstallSnapshotPage(&replica.SnapshotPage{After: after, Entries: entries}))
+	for entries := transfer.ReadPage(after, 1); len(entries) > 0; entries = transfer.ReadPage(after, 1) {
+		require.NoError(t, target.replica.InstallStateTransferPage(&replica.StateTransferPage{After: after, Entries: entries}))
 		after = entries[0].Key
 	}
-	require.NoError(t, target.replica.InstallSnapshotPage(&replica.SnapshotPage{After: after, IsLast: true}))
-	require.NoError(t, target.replica.FinishSnapshot())
+	require.NoError(t, target.replica.InstallStateTransferPage(&replica.StateTransferPage{After: after, IsLast: true}))
+	require.NoError(t, target.replica.FinishStateTransfer())
 
 	require.Equal(t, promised, target.replica.GetHeader().Promised)
 	require.Equal(t, uint64(1), target.replica.Inspect().MissingFragments)
@@ -481,20 +481,20 @@ func TestQuorumOfOldPromisesDoesNotRestartTheStallTimeout(t *testing.T) {
 	require.ErrorIs(t, write.err, wire.ErrOutcomeUnknown)
 }
 
-func TestOnlyTheHeadOfASnapshotIsKnownToBeDecided(t *testing.T) {
+func TestOnlyTheHeadOfAStateTransferIsKnownToBeDecided(t *testing.T) {
 	s := newScenario(t)
 	s.completeWrite(firstSeven)
 	source, straggler := s.getMember(0).replica, s.getMember(9).replica
-	_, isDecided := straggler.GetSnapshotHead()
+	_, isDecided := straggler.GetStateTransferHead()
 	require.False(t, isDecided)
 
-	require.True(t, straggler.BeginSnapshot(source.GetHeader().State))
-	head, isDecided := straggler.GetSnapshotHead()
+	require.True(t, straggler.BeginStateTransfer(source.GetHeader().State))
+	head, isDecided := straggler.GetStateTransferHead()
 	require.True(t, isDecided)
 	require.Equal(t, source.GetCommitted(), head)
 
 	s.startWrite("0", "y", "Y")
 	source.DiscardState()
-	_, isDecided = source.GetSnapshotHead()
+	_, isDecided = source.GetStateTransferHead()
 	require.False(t, isDecided, "the head is tentative")
 }

@@ -87,7 +87,7 @@ func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish 
 	if !r.beginAnswer(request, reply) {
 		return func() {}
 	}
-	snapshot := r.OpenSnapshot()
+	snapshot := r.OpenStateTransfer()
 	return func() {
 		defer snapshot.Close()
 		reply.Answer = codec.Encode(history.AnswerQuery(snapshot.base, snapshot.allocation, &snapshot.State, &request.Query))

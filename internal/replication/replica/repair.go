@@ -53,7 +53,7 @@ func countFragmentBytes(fragments []RebuiltFragment) (byteCount int64) {
 }
 
 // DiscardState gives up a state that differs from that of the other members. The promise and the
-// fragments stay. The replica answers nothing until it has a snapshot at or above the version of its
+// fragments stay. The replica answers nothing until it has a state transfer at or above the version of its
 // head, in which every version that it has voted on is decided.
 func (r *Replica) DiscardState() { r.beginInstallation(history.State{Head: r.GetHead()}) }
 

@@ -32,7 +32,7 @@ type Header struct {
 	// TailWithoutFragments has one element for each tentative batch.
 	TailWithoutFragments []bool
 	MissingFragments     uint64
-	// Installing marks the replicated keys as incomplete, until a snapshot at or
+	// Installing marks the replicated keys as incomplete, until a state transfer at or
 	// above State's version replaces them. The replica answers nothing meanwhile.
 	Installing bool
 	undone     []wire.UndoneBatch

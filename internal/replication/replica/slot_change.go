@@ -59,7 +59,7 @@ func (r *Replica) changeSlot(slot cluster.Slot) {
 	t, wasInstalling := r.beginTransaction(), r.header.Installing
 	r.setEarlierSlots(t, (LoadEarlierSlots(r.store, r.allocation)|1<<r.header.Slot)&^(1<<slot))
 	r.undoTail(t, r.GetCommitted().Version+1)
-	// The records of missing fragments are incomplete until FinishSnapshot, also after a crash.
+	// The records of missing fragments are incomplete until FinishStateTransfer, also after a crash.
 	r.header = Header{Slot: slot, Promised: r.header.Promised, State: r.header.State, Installing: true}
 	r.isTruncated = false
 	r.writeTransaction(t)
@@ -67,7 +67,7 @@ func (r *Replica) changeSlot(slot cluster.Slot) {
 		r.deleteKeys(space, func([]byte) bool { return true })
 	}
 	if !wasInstalling {
-		_ = r.FinishSnapshot() // A truncated replica stays incomplete, and gets a snapshot.
+		_ = r.FinishStateTransfer() // A truncated replica stays incomplete, and gets a state transfer.
 	}
 }
 

@@ -59,15 +59,15 @@ func (r *Replica) extendTailWithinBudget(t *transaction, isRefusable bool, exten
 	return budget >= 0
 }
 
-// CheckPageFits returns an error for wire.ErrNoSpace unless the member has space for a page of the snapshot with state.
+// CheckPageFits returns an error for wire.ErrNoSpace unless the member has space for a page of the state transfer with state.
 // That of a deleted allocation always fits, because it frees all else.
-func (r *Replica) CheckPageFits(state *history.State, page *SnapshotPage) error {
+func (r *Replica) CheckPageFits(state *history.State, page *StateTransferPage) error {
 	if state.Deleted || !IsBudgetLimited(r.store) {
 		return nil
 	}
 	byteCount := page.CountChangedBytes(r.store)
 	if r.GetCommitted().Version == 0 {
-		// An empty replica does not begin a snapshot whose current files alone exceed the budget.
+		// An empty replica does not begin a state transfer whose current files alone exceed the budget.
 		const minFileBytes = 64
 		byteCount = max(byteCount, state.FileCount*minFileBytes)
 	}

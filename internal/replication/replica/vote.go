@@ -217,7 +217,7 @@ func (r *Replica) Commit(decided history.Head) bool {
 // no ballot, and undoes the tail only where it conflicts.
 func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {
 	if r.header.Installing {
-		return fmt.Errorf("allocation %v: a snapshot is being installed", r.allocation)
+		return fmt.Errorf("allocation %v: a state transfer is being installed", r.allocation)
 	}
 	for _, encoded := range encodedBatches {
 		batch, err := history.ParseBatch(encoded)

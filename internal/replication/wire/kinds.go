@@ -24,14 +24,14 @@ const (
 	KindRelayHistory   Kind = 15
 	KindFetchGroup     Kind = 16
 
-	KindCompare         Kind = 32
-	KindAnnounce        Kind = 33
-	KindFetchSnapshot   Kind = 34
-	KindFetchBatch      Kind = 35
-	KindListIncomplete  Kind = 36
-	KindFetchDigest     Kind = 37
-	KindRebuildStripes  Kind = 38
-	KindFetchPageDigest Kind = 39
+	KindCompare            Kind = 32
+	KindAnnounce           Kind = 33
+	KindFetchStateTransfer Kind = 34
+	KindFetchBatch         Kind = 35
+	KindListIncomplete     Kind = 36
+	KindFetchDigest        Kind = 37
+	KindRebuildStripes     Kind = 38
+	KindFetchPageDigest    Kind = 39
 
 	KindListReplicas Kind = 48
 	KindListStaged   Kind = 49
@@ -63,9 +63,10 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindRelayHistory:   describe[RelayHistory, StatusReply]("relay_history", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindFetchGroup:     describe[FetchGroup, FetchGroupReply]("fetch_group", ServiceMap, AccessAny, CategoryUnmeasured),
 
-	KindCompare:         describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
-	KindAnnounce:        describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),
-	KindFetchSnapshot:   describe[FetchSnapshot, FetchSnapshotReply]("fetch_snapshot", ServiceRepair, AccessNode, CategoryUnmeasured),
+	KindCompare:  describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
+	KindAnnounce: describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),
+	KindFetchStateTransfer: describe[FetchStateTransfer, FetchStateTransferReply]("fetch_state_transfer",
+		ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindFetchBatch:      describe[FetchBatch, FetchBatchReply]("fetch_batch", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindListIncomplete:  describe[ListIncomplete, ListIncompleteReply]("list_incomplete", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindFetchDigest:     describe[FetchDigest, FetchDigestReply]("fetch_digest", ServiceRepair, AccessNode, CategoryUnmeasured),

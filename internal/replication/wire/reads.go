@@ -109,7 +109,7 @@ func (m *FetchHistory) Code(c *codec.Codec) {
 type FetchHistoryReply struct {
 	Status    Status
 	Committed uint64
-	// Pruned means that the member no longer has the batch after After, so a snapshot is needed.
+	// Pruned means that the member no longer has the batch after After, so a state transfer is needed.
 	Pruned  bool
 	Batches [][]byte
 }

@@ -22,7 +22,7 @@ const (
 	StatusSuperseded
 	// StatusNotMember: by the node's map, it is no longer a member, or it has stopped for a handover. The sender refreshes its map.
 	StatusNotMember
-	// StatusNotReady: the node is starting, installs a snapshot, or does not know the epoch yet.
+	// StatusNotReady: the node is starting, installs a state transfer, or does not know the epoch yet.
 	StatusNotReady
 	// StatusDenied: the sender's key lacks the grant.
 	StatusDenied

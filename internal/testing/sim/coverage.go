@@ -68,7 +68,7 @@ const (
 	markPrefixChange
 	markListing
 	markLostFileUnavailable
-	markSnapshotInstalled
+	markStateTransferInstalled
 	markFragmentRebuilt
 	markCorruptFragmentFound
 	markReadError
@@ -182,7 +182,7 @@ var markNames = [markCount]string{
 	markPrefixChange:              "change of a prefix",
 	markListing:                   "listing",
 	markLostFileUnavailable:       "file with fewer than K fragments",
-	markSnapshotInstalled:         "snapshot installed",
+	markStateTransferInstalled:    "state transfer installed",
 	markFragmentRebuilt:           "missing fragment stored",
 	markCorruptFragmentFound:      "corrupt fragment found by a read or the scrub",
 	markReadError:                 "read of an intact fragment fails",

@@ -243,7 +243,7 @@ func (m *allocationModel) checkHeader(p *process, previous, header *replica.Head
 	}
 	s.markIf(header.AdmittedEpoch == 0 && header.Promised.Counter > 0 && m.id.CreationEpoch > 1 &&
 		p.group.Members[p.machine.slot].JoinEpoch == m.id.CreationEpoch, markLateAllocation)
-	s.markIf(previous.Installing && !header.Installing, markSnapshotInstalled)
+	s.markIf(previous.Installing && !header.Installing, markStateTransferInstalled)
 	s.markIf(header.AdmittedEpoch > max(previous.AdmittedEpoch, m.id.CreationEpoch), markMemberAdmitted)
 	s.markIf(header.MissingFragments < previous.MissingFragments && head == previous.State.Head, markFragmentRebuilt)
 	s.markIf(header.Certificate.IsBelow(previous.Certificate), markCertificateClipped)

@@ -238,7 +238,7 @@ func (s *simulation) runWithHealthyNetwork(run func()) {
 }
 
 // writeLongHistory decides more batches than are retained while some members are
-// cut off, and prunes them, so that those members need a snapshot.
+// cut off, and prunes them, so that those members need a state transfer.
 func (s *simulation) writeLongHistory() {
 	if s.models[0].declared > history.RetainedRecords {
 		return

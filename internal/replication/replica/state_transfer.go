@@ -15,11 +15,11 @@ import (
 // bulkWriteLength bounds the mutations of one write when all of a replica's keys change.
 const bulkWriteLength = 4096
 
-// maxAdvanceLength bounds the batches that a snapshot applies at once, and holds in memory.
+// maxAdvanceLength bounds the batches that a state transfer applies at once, and holds in memory.
 const maxAdvanceLength = 4096
 
-// Snapshot is a replica's committed state at one version, for a member that the pruned history can no longer bring up to date.
-type Snapshot struct {
+// StateTransfer is a replica's committed state at one version, for a member that the pruned history can no longer bring up to date.
+type StateTransfer struct {
 	State      history.State
 	allocation cluster.AllocationID
 	base       kv.Snapshot
@@ -27,18 +27,18 @@ type Snapshot struct {
 	view *kv.Overlay
 }
 
-// OpenSnapshot returns a snapshot that the caller must close, or nil if the replica itself is incomplete.
-func (r *Replica) OpenSnapshot() *Snapshot {
+// OpenStateTransfer returns a state transfer that the caller must close, or nil if the replica itself is incomplete.
+func (r *Replica) OpenStateTransfer() *StateTransfer {
 	if r.header.Installing || r.isTruncated {
 		return nil
 	}
 	base := r.store.NewSnapshot()
-	return &Snapshot{State: r.header.State, allocation: r.allocation, base: base, view: kv.NewOverlay(base)}
+	return &StateTransfer{State: r.header.State, allocation: r.allocation, base: base, view: kv.NewOverlay(base)}
 }
 
 // AdvanceTo applies the batches up to version, which the replica must have committed in store.
-// It reports whether the snapshot is then at version.
-func (s *Snapshot) AdvanceTo(version uint64, store kv.Reader) bool {
+// It reports whether the state transfer is then at version.
+func (s *StateTransfer) AdvanceTo(version uint64, store kv.Reader) bool {
 	machine := history.NewMachine(s.allocation)
 	for s.State.Head.Version < version && version-s.State.Head.Version <= maxAdvanceLength {
 		record, isFound := history.LoadRecord(store, s.allocation, s.State.Head.Version+1)
@@ -60,7 +60,7 @@ func (s *Snapshot) AdvanceTo(version uint64, store kv.Reader) bool {
 
 // ReadPage returns the keys above after, which is nil at first, until they have maxBytes. A smaller page is the last.
 // All members return the same pages at one version.
-func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
+func (s *StateTransfer) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 	for _, space := range kv.ReplicatedSpaces {
 		lower := kv.MakeKey(space, s.allocation, 0)
 		upper := kv.GetPrefixEnd(lower)
@@ -88,34 +88,34 @@ func (s *Snapshot) ReadPage(after []byte, maxBytes int) (page []kv.Mutation) {
 	return page
 }
 
-// CheckCompleteness is history.CheckCompleteness for the snapshot.
-func (s *Snapshot) CheckCompleteness() error {
+// CheckCompleteness is history.CheckCompleteness for the state transfer.
+func (s *StateTransfer) CheckCompleteness() error {
 	return history.CheckCompleteness(s.view, s.allocation, &s.State)
 }
 
-// SetTruncated records whether the replica lacks replicated keys. Until a snapshot replaces them, it then still
-// votes, but gives no answer that an absent key could falsify, and neither supplies nor confirms a snapshot.
+// SetTruncated records whether the replica lacks replicated keys. Until a state transfer replaces them, it then still
+// votes, but gives no answer that an absent key could falsify, and neither supplies nor confirms a state transfer.
 func (r *Replica) SetTruncated(isTruncated bool) { r.isTruncated = isTruncated && !r.header.Installing }
 
 // IsTruncated returns the value of SetTruncated, until an installation begins.
 func (r *Replica) IsTruncated() bool { return r.isTruncated }
 
-// Close releases the snapshot.
-func (s *Snapshot) Close() { s.base.Close() }
+// Close releases the state transfer.
+func (s *StateTransfer) Close() { s.base.Close() }
 
-// BeginSnapshot starts to replace the committed state with state. It returns
+// BeginStateTransfer starts to replace the committed state with state. It returns
 // false if that is not needed or state is too old. The replica then answers
-// nothing until FinishSnapshot, also across restarts, after which the node begins again.
-func (r *Replica) BeginSnapshot(state history.State) bool {
+// nothing until FinishStateTransfer, also across restarts, after which the node begins again.
+func (r *Replica) BeginStateTransfer(state history.State) bool {
 	if r.header.Installing {
-		// The dropped tail may have been decided, up to the first snapshot's version.
+		// The dropped tail may have been decided, up to the first state transfer's version.
 		if state.Head.Version < r.GetCommitted().Version {
 			return false
 		}
 	} else if r.Commit(state.Head) && (!r.isTruncated || r.GetHead() != state.Head) {
 		return false
 	}
-	// The tail is empty or lacks the snapshot's last batch, so no part of it extends the snapshot.
+	// The tail is empty or lacks the state transfer's last batch, so no part of it extends the state transfer.
 	r.beginInstallation(state)
 	return true
 }
@@ -125,29 +125,29 @@ func (r *Replica) beginInstallation(state history.State) {
 	r.undoTail(t, r.GetCommitted().Version+1)
 	r.header.Installing, r.header.State, r.header.MissingFragments = true, state, 0
 	r.machine, r.isTruncated = history.NewMachine(r.allocation), false
-	// The records of missing blobs stay until FinishSnapshot, because only they know the damaged fragments.
+	// The records of missing blobs stay until FinishStateTransfer, because only they know the damaged fragments.
 	r.writeTransaction(t)
 }
 
-// GetSnapshotHead returns the committed head of the snapshot that is being installed. It returns false
+// GetStateTransferHead returns the committed head of the state transfer that is being installed. It returns false
 // otherwise, and after DiscardState, which records no digest and whose head may be tentative.
-func (r *Replica) GetSnapshotHead() (history.Head, bool) {
+func (r *Replica) GetStateTransferHead() (history.Head, bool) {
 	return r.header.State.Head, r.header.Installing && r.header.State.Digest != 0
 }
 
-// SnapshotPage is a result of Snapshot.ReadPage. It has all keys above After, up to its last entry, or to the end if IsLast.
-type SnapshotPage struct {
+// StateTransferPage is a result of StateTransfer.ReadPage. It has all keys above After, up to its last entry, or to the end if IsLast.
+type StateTransferPage struct {
 	After   []byte
 	Entries []kv.Mutation
 	IsLast  bool
 }
 
-func (p *SnapshotPage) listChanges(reader kv.Reader) []kv.Mutation {
+func (p *StateTransferPage) listChanges(reader kv.Reader) []kv.Mutation {
 	return slices.DeleteFunc(slices.Clone(p.Entries), func(entry kv.Mutation) bool { return bytes.Equal(reader.Get(entry.Key), entry.Value) })
 }
 
 // CountChangedBytes returns the size of the entries that reader lacks.
-func (p *SnapshotPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
+func (p *StateTransferPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
 	for _, entry := range p.listChanges(reader) {
 		byteCount += int64(len(entry.Key) + len(entry.Value))
 	}
@@ -155,7 +155,7 @@ func (p *SnapshotPage) CountChangedBytes(reader kv.Reader) (byteCount int64) {
 }
 
 // CountDeletedBytes returns the size of the keys that reader has in the page's range, and the page lacks. The log stores each deletion.
-func (p *SnapshotPage) CountDeletedBytes(reader kv.Reader, allocation cluster.AllocationID) (byteCount int64) {
+func (p *StateTransferPage) CountDeletedBytes(reader kv.Reader, allocation cluster.AllocationID) (byteCount int64) {
 	for lower, upper := range p.listRanges(allocation) {
 		for key := range kv.ScanRange(reader, lower, upper) {
 			if p.lacksKey(key) {
@@ -167,7 +167,7 @@ func (p *SnapshotPage) CountDeletedBytes(reader kv.Reader, allocation cluster.Al
 }
 
 // listRanges iterates over the bounds of the page's range in each space.
-func (p *SnapshotPage) listRanges(allocation cluster.AllocationID) iter.Seq2[[]byte, []byte] {
+func (p *StateTransferPage) listRanges(allocation cluster.AllocationID) iter.Seq2[[]byte, []byte] {
 	return func(yield func(lower, upper []byte) bool) {
 		for _, space := range kv.ReplicatedSpaces {
 			lower := kv.MakeKey(space, allocation, 0)
@@ -185,20 +185,20 @@ func (p *SnapshotPage) listRanges(allocation cluster.AllocationID) iter.Seq2[[]b
 	}
 }
 
-func (p *SnapshotPage) lacksKey(key []byte) bool {
+func (p *StateTransferPage) lacksKey(key []byte) bool {
 	_, isFound := slices.BinarySearchFunc(p.Entries, key, func(entry kv.Mutation, key []byte) int { return bytes.Compare(entry.Key, key) })
 	return !isFound
 }
 
-// InstallSnapshotPage makes the keys in the page's range equal to it. It writes only the differences, which may fit on a full disk.
-func (r *Replica) InstallSnapshotPage(page *SnapshotPage) error {
+// InstallStateTransferPage makes the keys in the page's range equal to it. It writes only the differences, which may fit on a full disk.
+func (r *Replica) InstallStateTransferPage(page *StateTransferPage) error {
 	if !r.header.Installing {
-		return fmt.Errorf("allocation %v: no snapshot is being installed", r.allocation)
+		return fmt.Errorf("allocation %v: no state transfer is being installed", r.allocation)
 	}
 	for _, entry := range page.Entries {
 		if len(entry.Key) < kv.PrefixLength || len(entry.Value) == 0 ||
 			!slices.Contains(kv.ReplicatedSpaces, kv.Space(entry.Key[0])) || cluster.ParseAllocationKey(entry.Key[1:]) != r.allocation {
-			return fmt.Errorf("allocation %v: snapshot has the invalid entry %q", r.allocation, entry.Key)
+			return fmt.Errorf("allocation %v: state transfer has the invalid entry %q", r.allocation, entry.Key)
 		}
 	}
 	for lower, upper := range page.listRanges(r.allocation) {
@@ -213,12 +213,12 @@ func (r *Replica) InstallSnapshotPage(page *SnapshotPage) error {
 	return nil
 }
 
-// FinishSnapshot records the missing fragments, deletes those that the skipped
+// FinishStateTransfer records the missing fragments, deletes those that the skipped
 // history released, and lets the replica answer again. The promise is unchanged.
 // If the pages lacked keys, it changes nothing and returns an error.
-func (r *Replica) FinishSnapshot() error {
+func (r *Replica) FinishStateTransfer() error {
 	if err := history.CheckCompleteness(r.store, r.allocation, &r.header.State); err != nil {
-		return fmt.Errorf("allocation %v: snapshot is incomplete: %w", r.allocation, err)
+		return fmt.Errorf("allocation %v: state transfer is incomplete: %w", r.allocation, err)
 	}
 	var named []history.Blob
 	isNamed, isSuperseded := map[cluster.UniqueID]bool{}, map[cluster.UniqueID]bool{}

@@ -13,33 +13,33 @@ import (
 // peerMajority peers with one digest end a poll, because the others cannot outnumber them.
 const peerMajority = cluster.MemberCount / 2
 
-// After a snapshot that does not fit, a run pauses for noSpaceRetryDelay, plus noSpacePauseFactor times its duration.
+// After a state transfer that does not fit, a run pauses for noSpaceRetryDelay, plus noSpacePauseFactor times its duration.
 const (
 	noSpaceRetryDelay  = 2 * time.Second
 	noSpacePauseFactor = 4
 )
 
 var (
-	errSnapshotRefused     = errors.New("snapshot is not ahead of the replica")
-	errSnapshotUnconfirmed = errors.New("too few peers have the snapshot's state digest")
-	errPageUnconfirmed     = errors.New("too few peers have the content of the snapshot's page")
+	errStateTransferRefused     = errors.New("state transfer is not ahead of the replica")
+	errStateTransferUnconfirmed = errors.New("too few peers have the state transfer's state digest")
+	errPageUnconfirmed          = errors.New("too few peers have the content of the state transfer's page")
 )
 
-// snapshotRequest merges the requests for a snapshot of one allocation, until a run has ended.
-type snapshotRequest struct {
+// stateTransferRequest merges the requests for a state transfer of one allocation, until a run has ended.
+type stateTransferRequest struct {
 	// peer is asked first, unless it is 0.
 	peer     cluster.NodeID
 	isUrgent bool
 	waiters  []func(isInstalled bool)
 }
 
-// requestSnapshot has one task for each allocation, because the pages of two snapshots must not mix.
-func (r *Repairer) requestSnapshot(allocation cluster.AllocationID, request snapshotRequest) {
+// requestStateTransfer has one task for each allocation, because the pages of two state transfers must not mix.
+func (r *Repairer) requestStateTransfer(allocation cluster.AllocationID, request stateTransferRequest) {
 	r.mutex.Lock()
-	merged, isPending := r.snapshotRequests[allocation]
+	merged, isPending := r.stateTransferRequests[allocation]
 	merged.peer, merged.isUrgent = request.peer, merged.isUrgent || request.isUrgent
 	merged.waiters = append(merged.waiters, request.waiters...)
-	r.snapshotRequests[allocation] = merged
+	r.stateTransferRequests[allocation] = merged
 	r.mutex.Unlock()
 	if request.isUrgent {
 		r.installations.add(allocation, urgent)
@@ -48,14 +48,14 @@ func (r *Repairer) requestSnapshot(allocation cluster.AllocationID, request snap
 	}
 }
 
-func (r *Repairer) getSnapshotRequest(allocation cluster.AllocationID) (request snapshotRequest, isPending bool) {
+func (r *Repairer) getStateTransferRequest(allocation cluster.AllocationID) (request stateTransferRequest, isPending bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	request, isPending = r.snapshotRequests[allocation]
+	request, isPending = r.stateTransferRequests[allocation]
 	return request, isPending
 }
 
-// installation is one run: it asks one peer after another for a snapshot.
+// installation is one run: it asks one peer after another for a state transfer.
 type installation struct {
 	repairer   *Repairer
 	allocation cluster.AllocationID
@@ -63,11 +63,11 @@ type installation struct {
 	// peers[0] is being asked.
 	peers        []cluster.SlotHolder
 	refusedCount int
-	// transfer names the witnesses' snapshots. It stays the same for all peers that the run asks.
+	// transfer names the witnesses' state transfers. It stays the same for all peers that the run asks.
 	transfer cluster.UniqueID
-	// witnesses have confirmed each page of the present snapshot.
+	// witnesses have confirmed each page of the present state transfer.
 	witnesses []cluster.SlotHolder
-	// isMeasured means that a snapshot's changes were found to fit.
+	// isMeasured means that a state transfer's changes were found to fit.
 	isMeasured    bool
 	measuredBytes int64
 	startedAt     time.Duration
@@ -76,10 +76,10 @@ type installation struct {
 
 func (r *Repairer) runInstallation(allocation cluster.AllocationID, done func(outcome)) {
 	s := &installation{repairer: r, allocation: allocation, transfer: r.Environment.IDs.NewID(), done: done}
-	// Only a replica that still answers has anything to lose by a snapshot that turns out not to fit.
+	// Only a replica that still answers has anything to lose by a state transfer that turns out not to fit.
 	s.isMeasured = r.inventory.getEntry(allocation).version == 0 || !replica.IsBudgetLimited(r.Store)
 	s.startedAt = r.Environment.Clock.GetElapsed()
-	request, isPending := r.getSnapshotRequest(allocation)
+	request, isPending := r.getStateTransferRequest(allocation)
 	s.group, _ = r.findMembership(allocation.Group)
 	if s.group != nil && (isPending || r.inventory.getEntry(allocation).isInstalling) {
 		s.peers = r.sortByHealth(r.listPeers(s.group))
@@ -94,16 +94,16 @@ func (s *installation) askNextPeer() {
 	if len(s.peers) == 0 {
 		s.finish(false)
 	} else {
-		s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation})
+		s.fetchPage(&wire.FetchStateTransfer{Allocation: s.allocation})
 	}
 }
 
 // fetchPage installs the page that request names, and then the following ones. After a
 // failure the replica stays incomplete, and the next peer begins again.
 // Restarting is costly, so the calls have the transport's long timeout.
-func (s *installation) fetchPage(request *wire.FetchSnapshot) {
+func (s *installation) fetchPage(request *wire.FetchStateTransfer) {
 	r := s.repairer
-	pending, _ := r.getSnapshotRequest(s.allocation)
+	pending, _ := r.getStateTransferRequest(s.allocation)
 	if delay := r.throttle.getDelay(roleTarget); delay > 0 && !pending.isUrgent {
 		// Polling notices a request that has become urgent.
 		r.Environment.Clock.AfterFunc(min(delay, timerResolution), func() { s.fetchPage(request) })
@@ -111,14 +111,14 @@ func (s *installation) fetchPage(request *wire.FetchSnapshot) {
 	}
 	r.throttle.recordCost(roleTarget, 4*messageCost)
 	request.IsUrgent = pending.isUrgent
-	reply := &wire.FetchSnapshotReply{}
+	reply := &wire.FetchStateTransferReply{}
 	r.Environment.Transport.Call(s.peers[0].Node, wire.ClassRepair, request, reply, func(err error) {
 		switch err = wire.GetReplyError(reply.Status, err); {
 		case err != nil:
 			s.skipPeer(err)
 		case !s.isMeasured && !reply.State.Deleted:
 			s.measurePage(reply, request.After)
-		case request.Snapshot.IsZero():
+		case request.Transfer.IsZero():
 			s.confirmFirstPage(reply)
 		default:
 			s.confirmPage(reply, request.After)
@@ -126,18 +126,18 @@ func (s *installation) fetchPage(request *wire.FetchSnapshot) {
 	})
 }
 
-func (s *installation) fetchNextPage(reply *wire.FetchSnapshotReply) {
-	s.fetchPage(&wire.FetchSnapshot{Allocation: s.allocation, Snapshot: reply.Snapshot, After: reply.Page[len(reply.Page)-1].Key})
+func (s *installation) fetchNextPage(reply *wire.FetchStateTransferReply) {
+	s.fetchPage(&wire.FetchStateTransfer{Allocation: s.allocation, Transfer: reply.Transfer, After: reply.Page[len(reply.Page)-1].Key})
 }
 
 // measurePage is a step of a transfer that stores nothing. If all pages fit, the real one follows.
-func (s *installation) measurePage(reply *wire.FetchSnapshotReply, after []byte) {
+func (s *installation) measurePage(reply *wire.FetchStateTransferReply, after []byte) {
 	r := s.repairer
 	r.throttle.recordCost(roleTarget, getPageCost(reply))
 	if after == nil {
 		s.measuredBytes = 0
 	}
-	page, view := makeSnapshotPage(reply, after), r.Store.NewSnapshot()
+	page, view := makeStateTransferPage(reply, after), r.Store.NewSnapshot()
 	s.measuredBytes += page.CountChangedBytes(view) + page.CountDeletedBytes(view, s.allocation)
 	view.Close()
 	switch {
@@ -151,16 +151,16 @@ func (s *installation) measurePage(reply *wire.FetchSnapshotReply, after []byte)
 	}
 }
 
-func makeSnapshotPage(reply *wire.FetchSnapshotReply, after []byte) *replica.SnapshotPage {
-	return &replica.SnapshotPage{After: after, Entries: reply.Page, IsLast: isLastPage(reply)}
+func makeStateTransferPage(reply *wire.FetchStateTransferReply, after []byte) *replica.StateTransferPage {
+	return &replica.StateTransferPage{After: after, Entries: reply.Page, IsLast: isLastPage(reply)}
 }
 
 // confirmFirstPage keeps the state of a diverged member from spreading.
-func (s *installation) confirmFirstPage(reply *wire.FetchSnapshotReply) {
+func (s *installation) confirmFirstPage(reply *wire.FetchStateTransferReply) {
 	request := &wire.FetchDigest{Allocation: s.allocation, Version: reply.State.Head.Version}
 	s.repairer.pollDigests(s.repairer.listPeers(s.group), request, peerMajority, func(holders digestHolders) {
 		if !holders.isConfirmed(reply.State.Digest) {
-			s.skipPeer(errSnapshotUnconfirmed)
+			s.skipPeer(errStateTransferUnconfirmed)
 			return
 		}
 		s.witnesses = slices.DeleteFunc(s.repairer.listPeers(s.group), func(peer cluster.SlotHolder) bool { return peer == s.peers[0] })
@@ -169,7 +169,7 @@ func (s *installation) confirmFirstPage(reply *wire.FetchSnapshotReply) {
 }
 
 // confirmPage stores the page that follows the key after if the witnesses have the same. The source counts as one holder.
-func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte) {
+func (s *installation) confirmPage(reply *wire.FetchStateTransferReply, after []byte) {
 	request := &wire.FetchPageDigest{Allocation: s.allocation, Transfer: s.transfer, Version: reply.State.Head.Version, After: after}
 	digest := computePageDigest(reply)
 	s.repairer.pollDigests(s.witnesses, request, peerMajority-1, func(holders digestHolders) {
@@ -187,8 +187,8 @@ func (s *installation) confirmPage(reply *wire.FetchSnapshotReply, after []byte)
 	})
 }
 
-func (s *installation) storePage(reply *wire.FetchSnapshotReply, after []byte) {
-	r, err := s.repairer, errSnapshotRefused
+func (s *installation) storePage(reply *wire.FetchStateTransferReply, after []byte) {
+	r, err := s.repairer, errStateTransferRefused
 	r.throttle.recordCost(roleTarget, getPageCost(reply))
 	r.replicas.RewriteReplica(s.allocation, func(replica *replica.Replica) { err = installPage(replica, reply, after) })
 	switch {
@@ -202,36 +202,36 @@ func (s *installation) storePage(reply *wire.FetchSnapshotReply, after []byte) {
 }
 
 func (s *installation) skipPeer(cause error) {
-	s.repairer.Logger.Debug("snapshot transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
+	s.repairer.Logger.Debug("state transfer failed", "allocation", s.allocation, "peer", s.peers[0].Node, "error", cause)
 	if errors.Is(cause, wire.ErrNoSpace) {
-		// Another peer's snapshot would not fit either. The delay bounds the futile transfers, and the snapshots that they leave open.
+		// Another peer's state transfer would not fit either. The delay bounds the futile transfers, and the state transfers that they leave open.
 		clock := s.repairer.Environment.Clock
 		s.repairer.recordLackOfSpace(s.allocation)
 		clock.AfterFunc(noSpaceRetryDelay+min(clock.GetElapsed()-s.startedAt, time.Minute)*noSpacePauseFactor, func() { s.finish(false) })
 		return
 	}
-	if errors.Is(cause, errSnapshotRefused) {
+	if errors.Is(cause, errStateTransferRefused) {
 		s.refusedCount++
 	}
 	s.peers = s.peers[1:]
 	s.askNextPeer()
 }
 
-func getPageCost(reply *wire.FetchSnapshotReply) time.Duration {
+func getPageCost(reply *wire.FetchStateTransferReply) time.Duration {
 	return time.Duration(len(reply.Page)) * readCost / 2
 }
 
-func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, after []byte) error {
-	page := makeSnapshotPage(reply, after)
+func installPage(replica *replica.Replica, reply *wire.FetchStateTransferReply, after []byte) error {
+	page := makeStateTransferPage(reply, after)
 	if err := replica.CheckPageFits(&reply.State, page); err != nil {
 		return err
 	}
-	if after == nil && !replica.BeginSnapshot(reply.State) {
-		return errSnapshotRefused
+	if after == nil && !replica.BeginStateTransfer(reply.State) {
+		return errStateTransferRefused
 	}
-	err := replica.InstallSnapshotPage(page)
+	err := replica.InstallStateTransferPage(page)
 	if err == nil && isLastPage(reply) {
-		return replica.FinishSnapshot()
+		return replica.FinishStateTransfer()
 	}
 	return err
 }
@@ -240,8 +240,8 @@ func installPage(replica *replica.Replica, reply *wire.FetchSnapshotReply, after
 func (s *installation) finish(isInstalled bool) {
 	r := s.repairer
 	r.mutex.Lock()
-	waiters := r.snapshotRequests[s.allocation].waiters
-	delete(r.snapshotRequests, s.allocation)
+	waiters := r.stateTransferRequests[s.allocation].waiters
+	delete(r.stateTransferRequests, s.allocation)
 	r.mutex.Unlock()
 	// The waiters schedule their work first, so that the status never misses it.
 	for _, waiter := range waiters {
@@ -261,11 +261,11 @@ func (s *installation) finish(isInstalled bool) {
 	}
 }
 
-// relayCommit tells the peers that the interrupted snapshot's version is decided. If all that know it
-// are gone, the others have only older snapshots, and may need this member to decide the version again.
+// relayCommit tells the peers that the interrupted state transfer's version is decided. If all that know it
+// are gone, the others have only older state transfers, and may need this member to decide the version again.
 func (s *installation) relayCommit() {
 	r, commit, isDecided := s.repairer, &wire.Commit{Allocation: s.allocation}, false
-	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { commit.Decided, isDecided = replica.GetSnapshotHead() })
+	r.replicas.WithReplica(s.allocation, func(replica *replica.Replica) { commit.Decided, isDecided = replica.GetStateTransferHead() })
 	if !isDecided {
 		return
 	}

@@ -26,7 +26,7 @@ func readReplicatedKeys(c *nodetest.Cluster, id cluster.NodeID) map[string]strin
 	return values
 }
 
-func TestSnapshotWithWrongContentIsRefused(t *testing.T) {
+func TestStateTransferWithWrongContentIsRefused(t *testing.T) {
 	for name, makeKey := range map[string]func(cluster.AllocationID) []byte{
 		"FirstPage": func(id cluster.AllocationID) []byte { return append(kv.MakeKey(kv.SpaceFile, id, 0), "file0"...) },
 		"LastPage":  func(id cluster.AllocationID) []byte { return history.MakeRecordKey(id, 4*history.RetainedRecords) },
@@ -42,7 +42,7 @@ func TestSnapshotWithWrongContentIsRefused(t *testing.T) {
 			require.NotNil(t, c.Nodes[1].Store.Get(key))
 			c.Nodes[1].Store.Write([]kv.Mutation{{Key: key}})
 			c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-				return request.GetKind() == wire.KindFetchSnapshot && to != 1
+				return request.GetKind() == wire.KindFetchStateTransfer && to != 1
 			}
 			c.RestartNodes(10)
 			c.Clock.Advance(10 * time.Minute)
@@ -58,8 +58,8 @@ func TestSnapshotWithWrongContentIsRefused(t *testing.T) {
 	}
 }
 
-// Each snapshot is outdated before the witnesses hear of it.
-func TestSnapshotOfABusyAllocationIsConfirmed(t *testing.T) {
+// Each state transfer is outdated before the witnesses hear of it.
+func TestStateTransferOfABusyAllocationIsConfirmed(t *testing.T) {
 	c, client := startCluster(t)
 	pruneWithoutNode(c, client)
 	firstVersion := c.Inspect(1, client.Allocation).Committed.Version

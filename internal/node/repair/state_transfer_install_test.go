@@ -13,9 +13,9 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-// interruptSnapshotOfTentativeVersion restarts node 10 within a snapshot whose head only node 1 has committed.
+// interruptStateTransferOfTentativeVersion restarts node 10 within a state transfer whose head only node 1 has committed.
 // Nodes 1 to 3 are down, so the other six cannot decide that version.
-func interruptSnapshotOfTentativeVersion(t *testing.T) (c *nodetest.Cluster, client *nodetest.Client, head history.Head) {
+func interruptStateTransferOfTentativeVersion(t *testing.T) (c *nodetest.Cluster, client *nodetest.Client, head history.Head) {
 	c, client = startCluster(t)
 	client.Put("file", "old")
 	c.RequireConverged(time.Second)
@@ -33,24 +33,24 @@ func interruptSnapshotOfTentativeVersion(t *testing.T) (c *nodetest.Cluster, cli
 	c.DropRequest = nil
 
 	c.RestartNodes(10)
-	c.Nodes[10].Node.WithReplica(client.Allocation, func(replica *replica.Replica) { require.True(t, replica.BeginSnapshot(state)) })
+	c.Nodes[10].Node.WithReplica(client.Allocation, func(replica *replica.Replica) { require.True(t, replica.BeginStateTransfer(state)) })
 	c.Nodes[10].Store.Sync()
 	c.RestartNodes(10)
 	clear(c.RequestCounts)
 	return c, client, state.Head
 }
 
-func TestCommitOfInterruptedSnapshotIsRelayed(t *testing.T) {
-	c, client, head := interruptSnapshotOfTentativeVersion(t)
+func TestCommitOfInterruptedStateTransferIsRelayed(t *testing.T) {
+	c, client, head := interruptStateTransferOfTentativeVersion(t)
 	c.RequireConverged(10 * time.Second)
 	require.Equal(t, head, c.Inspect(4, client.Allocation).Committed)
 	require.Equal(t, "new", client.Get("file"))
 }
 
-func TestCommitIsNotRelayedWithoutARefusedSnapshot(t *testing.T) {
-	c, _, _ := interruptSnapshotOfTentativeVersion(t)
-	dropKinds(c, wire.KindFetchSnapshot)
+func TestCommitIsNotRelayedWithoutARefusedStateTransfer(t *testing.T) {
+	c, _, _ := interruptStateTransferOfTentativeVersion(t)
+	dropKinds(c, wire.KindFetchStateTransfer)
 	c.Clock.Advance(10 * time.Minute)
-	require.Greater(t, c.RequestCounts[wire.KindFetchSnapshot], cluster.MemberCount, "the first run has ended")
+	require.Greater(t, c.RequestCounts[wire.KindFetchStateTransfer], cluster.MemberCount, "the first run has ended")
 	require.Zero(t, c.RequestCounts[wire.KindCommit])
 }

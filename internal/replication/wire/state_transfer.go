@@ -7,38 +7,38 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// FetchSnapshot asks for the page of a snapshot that follows the key After. A zero Snapshot opens a new one.
-type FetchSnapshot struct {
+// FetchStateTransfer asks for the page of a state transfer that follows the key After. A zero Transfer opens a new one.
+type FetchStateTransfer struct {
 	Allocation cluster.AllocationID
-	Snapshot   cluster.UniqueID
+	Transfer   cluster.UniqueID
 	After      []byte
 	// IsUrgent bypasses the throttle of the source.
 	IsUrgent bool
 }
 
 // GetKind implements Request.
-func (*FetchSnapshot) GetKind() Kind { return KindFetchSnapshot }
+func (*FetchStateTransfer) GetKind() Kind { return KindFetchStateTransfer }
 
 // Code implements codec.Value.
-func (m *FetchSnapshot) Code(c *codec.Codec) {
+func (m *FetchStateTransfer) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
-	m.Snapshot.Code(c)
+	m.Transfer.Code(c)
 	c.Bytes(&m.After)
 	c.Bool(&m.IsUrgent)
 }
 
-// FetchSnapshotReply is the last of a snapshot if its Page is not full.
-type FetchSnapshotReply struct {
+// FetchStateTransferReply is the last of a state transfer if its Page is not full.
+type FetchStateTransferReply struct {
 	Status   Status
-	Snapshot cluster.UniqueID
+	Transfer cluster.UniqueID
 	State    history.State
 	Page     []kv.Mutation
 }
 
 // Code implements codec.Value.
-func (r *FetchSnapshotReply) Code(c *codec.Codec) {
+func (r *FetchStateTransferReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
-	r.Snapshot.Code(c)
+	r.Transfer.Code(c)
 	r.State.Code(c)
 	codec.Slice(c, &r.Page, func(entry *kv.Mutation, c *codec.Codec) {
 		c.Bytes(&entry.Key)
@@ -48,8 +48,8 @@ func (r *FetchSnapshotReply) Code(c *codec.Codec) {
 
 // FetchPageDigest asks a witness for the digest of the page that follows the key After, at Version. FetchDigestReply answers it.
 //
-// The witness keeps a snapshot for Transfer, which it can advance but not rewind. One that is ahead therefore
-// refuses, and vouches for the next, later snapshot that the receiver obtains, however busy the allocation is.
+// The witness keeps a state transfer for Transfer, which it can advance but not rewind. One that is ahead therefore
+// refuses, and vouches for the next, later state transfer that the receiver obtains, however busy the allocation is.
 type FetchPageDigest struct {
 	Allocation cluster.AllocationID
 	Transfer   cluster.UniqueID
