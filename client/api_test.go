@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,17 +28,6 @@ func runGo(t *testing.T, directory string, arguments ...string) string {
 	output, err := command.Output()
 	require.NoError(t, err, "go %s: %s", strings.Join(arguments, " "), errorOutput.String())
 	return strings.TrimSpace(string(output))
-}
-
-func TestProgramForTheFirstReleaseCompilesAsAnotherModule(t *testing.T) {
-	t.Parallel()
-	repository, err := filepath.Abs("..")
-	require.NoError(t, err)
-	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/release-0.1.0")))
-	runGo(t, directory, "mod", "init", "example.com/application")
-	runGo(t, directory, "work", "init", ".", repository)
-	runGo(t, directory, "build", "-o", os.DevNull, ".")
 }
 
 // Another module cannot import an internal package. Records of the control plane are therefore aliased, and no other type may appear.

@@ -34,9 +34,6 @@ func newControllerCommand() *cobra.Command {
 		"restore the controllers from this one, after all others have lost their data")
 	flags.StringVar(&config.RestoreFrom, "restore-from", "",
 		"`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
-	// Release 0.1.0 documented this flag, so it stays valid.
-	flags.Bool("accept-lost-changes", false, "no effect: the controllers recover lost changes from the nodes")
-	flags.Lookup("accept-lost-changes").Hidden = true
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")

@@ -141,6 +141,9 @@ func (s steppedTransport) Call(node cluster.NodeID, class wire.TrafficClass, req
 		if prepared, isPrepare := reply.(*wire.PrepareReply); err == nil && isPrepare && prepared.WallTime != 0 {
 			prepared.WallTime -= int64(s.step)
 		}
+		if sample, isSample := reply.(*wire.FetchTimeReply); isSample {
+			sample.WallTime -= int64(s.step)
+		}
 		done(err)
 	})
 }

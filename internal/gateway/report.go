@@ -34,7 +34,7 @@ func runReports(ctx context.Context, controlClient reportClient, pool api.NodePo
 		down := listDownNodes(nodes)
 		targets := append(schedule.takeDueNodes(nodes, report.Probes, time.Now()), down...)
 		// The failures of nodes that are down are omitted, because they would outlast the start of such a node as findings.
-		report = &api.GatewayReport{AnswersRequests: true, Probes: slices.DeleteFunc(controlClient.ProbeNodes(pool, targets, reportInterval),
+		report = &api.GatewayReport{Probes: slices.DeleteFunc(controlClient.ProbeNodes(pool, targets, reportInterval),
 			func(probe api.Probe) bool { return probe.Error != "" && slices.Contains(down, probe.Node) })}
 		if certificate != nil {
 			report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--tls-cert", time.Now())

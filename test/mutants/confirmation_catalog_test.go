@@ -3,10 +3,10 @@
 package mutants
 
 const (
-	confirmationFile = "replication/coordinator/confirmation.go"
-	inventoryFile    = "replication/replica/stripes.go"
-	replenisherFile  = "replication/coordinator/replenisher.go"
-	stripeCheckFile  = "replication/coordinator/stripe_check.go"
+	confirmationFile    = "replication/coordinator/confirmation.go"
+	inventoryFile       = "replication/replica/stripes.go"
+	stagingRepairerFile = "replication/coordinator/staging_repairer.go"
+	stripeCheckFile     = "replication/coordinator/stripe_check.go"
 )
 
 // The rules of journal/durability-at-commit.md.
@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 		{stripeCheckFile, "r.holders[item].Count() >= cluster.WriteQuorum", "r.holders[item].Count() >= cluster.DataCount"},
 	}},
 	{"confirmation-skips-lost-stripes", "TestConfirmationFailsBelowSixFragments", []edit{
-		{"replication/coordinator/stripe_rebuild.go", "(k.isReplenishment && isUnreadable)", "isUnreadable"},
+		{"replication/coordinator/stripe_rebuild.go", "(k.isStagingRepair && isUnreadable)", "isUnreadable"},
 	}},
 	{"replies-outlast-a-rebuild", "TestConfirmationChecksAgainAfterARebuild", []edit{{confirmationFile, " || result.hasRebuilt", ""}}},
 	{"pages-of-two-epochs-add-up", "TestConfirmationCountsOneEpoch", []edit{{confirmationFile, " || result.group.Epoch != c.epoch", ""}}},
@@ -36,6 +36,6 @@ var _ = registerMutants([]mutant{
 		{"replication/history/renames.go", "change.Kind == ChangeRename && change.Path == path", "false"},
 	}},
 	{"replaced-member-keeps-stripes", "TestStagedStripesSurviveTheLossOfEveryDiskInTurn", []edit{
-		{replenisherFile, "blob.heldCounts[slot] = 0", "_ = blob"},
+		{stagingRepairerFile, "blob.heldCounts[slot] = 0", "_ = blob"},
 	}},
 })

@@ -14,9 +14,6 @@ type Build struct {
 	MaxVersion codec.Version `json:"max_wire_version"`
 }
 
-// FirstBuild is release 0.1.0, the only one that does not report its build.
-var FirstBuild = Build{Release: "0.1.0", MinVersion: 1, MaxVersion: 1}
-
 // Supports reports whether version is in the build's range.
 func (b Build) Supports(version codec.Version) bool {
 	return b.MinVersion <= version && version <= b.MaxVersion
@@ -28,6 +25,9 @@ func (b Build) HasCommonVersion(other Build) bool {
 }
 
 func (b Build) String() string {
+	if b == (Build{}) {
+		return "unknown"
+	}
 	if b.MinVersion == b.MaxVersion {
 		return fmt.Sprintf("%s (wire version %d)", b.Release, b.MaxVersion)
 	}

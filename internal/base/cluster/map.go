@@ -24,7 +24,7 @@ type Node struct {
 	StateSerial uint64 `json:"state_serial,omitempty"`
 	// Incarnation identifies the process of the last registration. It is 0 if that was with an earlier build.
 	Incarnation uint64 `json:"incarnation,omitempty"`
-	// Build is that of the last registration. It is zero if that was with FirstBuild.
+	// Build is that of the last registration. It is zero if that was with release 0.1.0.
 	Build Build `json:"build,omitzero"`
 }
 

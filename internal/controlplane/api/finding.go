@@ -53,8 +53,6 @@ const KindCurrentFile = "current file"
 type GatewayReport struct {
 	Findings []Finding `json:"findings,omitempty"`
 	Probes   []Probe   `json:"probes,omitempty"`
-	// AnswersRequests means that the gateway answers a ReportRequest with its probes. Those of earlier builds do not.
-	AnswersRequests bool `json:"answers_requests,omitempty"`
 }
 
 // ControllerStatus is one controller, as the leader sees it.

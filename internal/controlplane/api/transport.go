@@ -177,9 +177,6 @@ func (t *transport) post(ctx context.Context, url string, timeout time.Duration,
 		return isConnected.Load(), err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if err := CheckResponder(response); err != nil {
-		return false, err
-	}
 	if response.StatusCode == http.StatusOK {
 		return true, json.NewDecoder(progressReader{response.Body, timer}).Decode(reply)
 	}

@@ -13,7 +13,6 @@ const (
 	// BuildHeader has the sender's cluster.Build in each request and response, as JSON.
 	BuildHeader = "Ostraka-Build"
 	// PathPrefix precedes Endpoint.Path in a URL.
-	// Release 0.1.0 would ignore BuildHeader and execute a request, but does not know these URLs.
 	PathPrefix = "/api"
 )
 
@@ -40,20 +39,11 @@ func SetBuildHeader(header http.Header) { header.Set(BuildHeader, string(encoded
 func ParseBuildHeader(header http.Header) (build cluster.Build, err error) {
 	encoded := header.Get(BuildHeader)
 	if encoded == "" {
-		return cluster.FirstBuild, nil
+		return build, NewError(ErrIncompatible, "the request has no header %s; upgrade its sender to release %s", BuildHeader, wire.GetBuild())
 	}
 	isValid := json.Unmarshal([]byte(encoded), &build) == nil && releasePattern.MatchString(build.Release)
 	if !isValid || build.MinVersion == 0 || build.MinVersion > build.MaxVersion {
 		return build, NewError(ErrInvalidArgument, "header %s is %.200q, expected a release and a range of versions", BuildHeader, encoded)
 	}
 	return build, nil
-}
-
-// CheckResponder returns ErrIncompatible for a response of release 0.1.0. Any later controller checks its caller itself.
-func CheckResponder(response *http.Response) error {
-	if response.Header.Get(BuildHeader) != "" {
-		return nil
-	}
-	return NewError(ErrIncompatible, "the controller at %s is release %s, and this process is release %s",
-		response.Request.URL.Host, cluster.FirstBuild, wire.GetBuild())
 }

@@ -38,12 +38,12 @@ func (t *transaction) listBuilds() builds {
 	listed := builds{}
 	for node := range t.nodes.scan(t.base.nodes) {
 		if node.State != cluster.NodeRemoved {
-			listed[processName{security.RoleNode, node.Name}] = cmp.Or(node.Build, cluster.FirstBuild)
+			listed[processName{security.RoleNode, node.Name}] = node.Build
 		}
 	}
 	for gateway := range t.gateways.scan(t.base.gateways) {
 		if !gateway.IsRemoved {
-			listed[processName{security.RoleGateway, gateway.Name}] = cmp.Or(gateway.Build, cluster.FirstBuild)
+			listed[processName{security.RoleGateway, gateway.Name}] = gateway.Build
 		}
 	}
 	return listed
@@ -84,9 +84,9 @@ func checkClusterVersion(subject string, build cluster.Build, version wire.Versi
 	return api.NewError(api.ErrIncompatible, "%s is release %s, and the cluster version is %d: %s", subject, build, version, advice)
 }
 
-// checkStoredVersion refuses a state that this controller could misread. Version 0 is that of a new cluster, or of release 0.1.0.
+// checkStoredVersion refuses a state that this controller could misread. Its first write raises an earlier version to wire.MinVersion.
 func checkStoredVersion(version wire.Version) error {
-	return checkClusterVersion("this controller", wire.GetBuild(), cmp.Or(version, wire.MinVersion))
+	return checkClusterVersion("this controller", wire.GetBuild(), max(version, wire.MinVersion))
 }
 
 // followClusterVersion records the version in the data directory, and raises it while this controller leads.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/picoleta/ostraka/internal/base/security"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // formatVersion covers the data directory and the records in etcd: docs/formats.md.
@@ -46,5 +45,5 @@ func decodeHeader(value []byte) (decoded header, err error) {
 		err = fmt.Errorf("format_version is %d, expected 1 to %d", decoded.FormatVersion, formatVersion)
 	}
 	// A lower cluster version may be that of a backup. The next write raises it.
-	return decoded, cmp.Or(err, checkStoredVersion(max(decoded.ClusterVersion, wire.MinVersion)))
+	return decoded, cmp.Or(err, checkStoredVersion(decoded.ClusterVersion))
 }

@@ -18,7 +18,7 @@ func (c *controller) collectGatewayProbes(ctx context.Context, inputs *statusInp
 	}
 	requests, probes := map[cluster.NodeID]*api.ReportRequest{}, map[string][]api.Probe{}
 	for _, gateway := range inputs.gateways {
-		if inputs.gatewayReports[gateway.Name].AnswersRequests {
+		if _, hasReported := inputs.gatewayReports[gateway.Name]; hasReported {
 			requests[cluster.NodeID(gateway.ID)] = &api.ReportRequest{ProbeTargets: targets, ProbeTimeout: finalProbeTimeout}
 		}
 	}

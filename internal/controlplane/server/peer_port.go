@@ -178,9 +178,6 @@ func (p *peerPort) callPeer(ctx context.Context, method, name, path string, time
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if err := api.CheckResponder(response); err != nil {
-		return err
-	}
 	var refusal api.Error
 	if response.StatusCode == statusCodes[api.ErrIncompatible] && json.NewDecoder(response.Body).Decode(&refusal) == nil {
 		return &refusal

@@ -106,7 +106,7 @@ func (p *peerPort) requireCompatiblePeer(serve http.Handler) http.Handler {
 			return
 		}
 		// A controller without a state cannot tell that a peer is too new.
-		version := cmp.Or(p.positions.load().ClusterVersion, min(max(build.MinVersion, wire.MinVersion), wire.MaxVersion))
+		version := max(wire.MinVersion, cmp.Or(p.positions.load().ClusterVersion, min(build.MinVersion, wire.MaxVersion)))
 		caller := processName{security.RoleController, r.TLS.PeerCertificates[0].Subject.CommonName}
 		err = cmp.Or(checkCommonVersion(caller.String(), build, wire.GetBuild()), checkClusterVersion(caller.String(), build, version))
 		if err != nil {
@@ -119,7 +119,7 @@ func (p *peerPort) requireCompatiblePeer(serve http.Handler) http.Handler {
 }
 
 // checkPeerBuilds precedes any write to the data directory. It returns api.ErrIncompatible if no controller has accepted
-// this one, and those that have refused it, or are release 0.1.0, leave it no majority.
+// this one, and those that have refused it leave it no majority.
 func checkPeerBuilds(ctx context.Context, config *Config, credentials *security.Credentials) (hasPeerWithState bool, err error) {
 	transport := &http.Transport{TLSClientConfig: credentials.NewControllerClientConfig(), DisableKeepAlives: true}
 	p := &peerPort{config: config, positions: new(positionFile), client: &http.Client{Transport: transport}}

@@ -18,10 +18,13 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// callAsFirstRelease sends a request without api.BuildHeader and api.PathPrefix, and returns the refusal.
-func callAsFirstRelease(t *testing.T, config *tls.Config, method, url string, body any) *api.Error {
+const earlierBuild = `{"release":"0.2.0-old","min_wire_version":2,"max_wire_version":2}`
+
+// callAsEarlierRelease returns the refusal of a request from earlierBuild.
+func callAsEarlierRelease(t *testing.T, config *tls.Config, method, url string, body any) *api.Error {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(encodeRecord(body)))
 	require.NoError(t, err)
+	request.Header.Set(api.BuildHeader, earlierBuild)
 	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -30,7 +33,7 @@ func callAsFirstRelease(t *testing.T, config *tls.Config, method, url string, bo
 	return &refusal
 }
 
-func TestFirstReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
+func TestEarlierReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	controller, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, "controller-9")
@@ -42,14 +45,14 @@ func TestFirstReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 	wrongJoin := api.JoinRequest{Secret: "wrong", Role: security.RoleNode, Name: "without-token"}
 	peerAddress := c.configs[0].Peers["controller-0"]
 	for _, refusal := range []*api.Error{
-		callAsFirstRelease(t, admin, http.MethodPost, "https://"+c.addresses[0]+api.GetMapEndpoint.Path, api.Empty{}),
-		callAsFirstRelease(t, stranger, http.MethodPost, "https://"+c.addresses[0]+api.GetMapEndpoint.Path, api.Empty{}),
-		callAsFirstRelease(t, applicant, http.MethodPost, "https://"+c.addresses[1]+api.JoinEndpoint.Path, join),
-		callAsFirstRelease(t, applicant, http.MethodPost, "https://"+c.addresses[2]+api.JoinEndpoint.Path, wrongJoin),
-		callAsFirstRelease(t, controller.NewControllerClientConfig(), http.MethodGet, "https://"+peerAddress+positionsPath, nil),
+		callAsEarlierRelease(t, admin, http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+api.GetMapEndpoint.Path, api.Empty{}),
+		callAsEarlierRelease(t, stranger, http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+api.GetMapEndpoint.Path, api.Empty{}),
+		callAsEarlierRelease(t, applicant, http.MethodPost, "https://"+c.addresses[1]+api.PathPrefix+api.JoinEndpoint.Path, join),
+		callAsEarlierRelease(t, applicant, http.MethodPost, "https://"+c.addresses[2]+api.PathPrefix+api.JoinEndpoint.Path, wrongJoin),
+		callAsEarlierRelease(t, controller.NewControllerClientConfig(), http.MethodGet, "https://"+peerAddress+positionsPath, nil),
 	} {
 		require.Equal(t, api.ErrIncompatible, refusal.Code)
-		require.Contains(t, refusal.Message, "release 0.1.0 (wire version 1)")
+		require.Contains(t, refusal.Message, "release 0.2.0-old (wire version 2)")
 		require.Contains(t, refusal.Message, wire.Release)
 	}
 
@@ -70,15 +73,14 @@ func TestFirstReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 	require.Empty(t, nodes)
 }
 
-// startFirstRelease returns the address of a stand-in for a controller of release 0.1.0, which answers none of today's URLs.
-func (c *testCluster) startFirstRelease(t *testing.T) string {
+// startEarlierRelease returns the address of a mock of a controller of earlierBuild, which refuses each request.
+func (c *testCluster) startEarlierRelease(t *testing.T) string {
 	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, "first")
 	require.NoError(t, err)
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/v1/") {
-			t.Errorf("release 0.1.0 would execute %s", r.URL.Path)
-		}
-		http.NotFound(w, r)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.BuildHeader, earlierBuild)
+		build, _ := api.ParseBuildHeader(w.Header())
+		writeError(w, checkCommonVersion("this process", wire.GetBuild(), build))
 	}))
 	server.TLS = credentials.NewControllerServerConfig()
 	server.StartTLS()
@@ -86,11 +88,11 @@ func (c *testCluster) startFirstRelease(t *testing.T) string {
 	return server.Listener.Addr().String()
 }
 
-func TestControllerOfTheFirstReleaseIsRecognized(t *testing.T) {
+func TestRefusalByAnEarlierControllerIsReported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	address, directory := c.startFirstRelease(t), t.TempDir()
-	expected := "is release 0.1.0 (wire version 1), and this process is release " + wire.GetBuild().String()
+	address, directory := c.startEarlierRelease(t), t.TempDir()
+	expected := "the controller that it has called is release 0.2.0-old (wire version 2)"
 
 	_, err := api.Connect(t.Context(), c.newKeyConfig(c.secrets.AdminKey, address))
 	require.ErrorIs(t, err, api.ErrIncompatible)

@@ -115,7 +115,7 @@ func TestHomeWithoutAQuorumIsDisplacedForThatAllocation(t *testing.T) {
 	b := newTestbed(t)
 	b.gateways[0].replies = []wire.WriteReply{makeRefusal(wire.ErrUnavailable)}
 	b.requireCommit()
-	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
+	require.True(t, b.getRequest(0, 0).FailsWithoutQuorum)
 	require.Equal(t, b.getHome(0), b.getRequest(1, 0).Displaced)
 	b.requireCommit()
 	b.requireRequestCounts(1, 2, 0)
@@ -128,10 +128,10 @@ func TestOnlyTheLastAttemptWaitsForSilentMembers(t *testing.T) {
 	b.gateways[1].replies = b.gateways[0].replies
 	write, getSubmission := makeObservedWrite()
 	b.requireFailureInTime(write, wire.ErrUnavailable)
-	require.True(t, b.getRequest(0, 0).ReturnsIfCutOff)
-	require.True(t, b.getRequest(1, 0).ReturnsIfCutOff)
+	require.True(t, b.getRequest(0, 0).FailsWithoutQuorum)
+	require.True(t, b.getRequest(1, 0).FailsWithoutQuorum)
 	require.True(t, b.hasLocalAttempt)
-	require.False(t, getSubmission().ReturnsIfCutOff, "the nodes may be down for everyone")
+	require.False(t, getSubmission().FailsWithoutQuorum, "the nodes may be down for everyone")
 }
 
 func TestStarvedHomeIsDisplacedAndRegainsItsWrites(t *testing.T) {

@@ -62,7 +62,7 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 	allocation, submission := request.Allocation, &coordinator.Submission{
 		Operation: request.Operation, Payloads: request.Payloads, ConfirmedEpoch: request.ConfirmedEpoch, KnownVersionFixed: true,
 		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
-		Displaced: request.Displaced, ReturnsIfCutOff: request.ReturnsIfCutOff,
+		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum,
 	}
 	if !request.BaseVersionFixed && request.Operation.MayConflict() {
 		// The origin has read a base version by then.

@@ -45,7 +45,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 	s := &w.Submission
 	request := &wire.WriteRequest{
 		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
-		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, ReturnsIfCutOff: s.ReturnsIfCutOff,
+		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
 	}
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused

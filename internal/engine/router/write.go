@@ -164,7 +164,7 @@ func (w *routedWrite) startAttempt() {
 	}
 	s.KnownVersionFixed = w.hasUnresolvedCopy
 	s.Timeout, s.Displaced = w.getTimeout(now), chosen.displaced
-	s.ReturnsIfCutOff = w.mayTryAnotherCoordinator(chosen.home)
+	s.FailsWithoutQuorum = w.mayTryAnotherCoordinator(chosen.home)
 	if chosen.home == w.router.config.Self {
 		w.submitLocally()
 	} else {

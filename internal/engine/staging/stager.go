@@ -25,10 +25,10 @@ const (
 	MinBacklogLimit = 48
 )
 
-// Stager holds the flow control and the replenisher that the uploads of one process share. It is safe for concurrent use.
+// Stager holds the flow control and the staging repairer that the uploads of one process share. It is safe for concurrent use.
 type Stager struct {
 	env *wire.Environment
-	*coordinator.Replenisher
+	*coordinator.StagingRepairer
 	// uploadCount is the number of unfinished uploads, and stripeCount that of the stripes which wait for their quorum.
 	uploadCount, stripeCount atomic.Int64
 	nodes                    sync.Map // cluster.NodeID to *nodeLoad
@@ -43,7 +43,7 @@ type nodeLoad struct {
 
 // NewStager returns a stager. One whose blobs are all forgotten needs no cleanup.
 func NewStager(env *wire.Environment) *Stager {
-	return &Stager{env: env, Replenisher: coordinator.NewReplenisher(env)}
+	return &Stager{env: env, StagingRepairer: coordinator.NewStagingRepairer(env)}
 }
 
 func (s *Stager) getNodeLoad(node cluster.NodeID) *nodeLoad {

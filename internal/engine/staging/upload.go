@@ -83,7 +83,7 @@ func (u *Upload) awaitWindow(maxLength int, resume func()) {
 	})
 }
 
-// advanceWindow also passes the staged prefix to the replenisher. The caller cannot, because its input may stall.
+// advanceWindow also passes the staged prefix to the staging repairer. The caller cannot, because its input may stall.
 func (u *Upload) advanceWindow() {
 	for ; len(u.window) > 0 && u.window[0].hasEnded; u.window = u.window[1:] {
 		if u.err == nil {

@@ -43,15 +43,11 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 		return false
 	}
 	allocation := request.(wire.AllocationRequest).GetAllocation()
-	access := message.Access
-	if isTimeRequest(request) {
-		access = wire.AccessRead
-	}
-	if sender.HasCachedGrant(allocation, access) {
+	if sender.HasCachedGrant(allocation, message.Access) {
 		isDeferred := n.serveRequest(sender, request, len(payload), responder)
 		return kind == wire.KindStage && !isDeferred // The store has copied the fragment.
 	}
-	sender.Authorize(allocation, access, func(status wire.Status) {
+	sender.Authorize(allocation, message.Access, func(status wire.Status) {
 		if status == wire.StatusOK {
 			n.serveRequest(sender, request, len(payload), responder)
 		} else {
@@ -59,12 +55,6 @@ func (n *Node) Handle(sender Sender, kind wire.Kind, payload []byte, responder R
 		}
 	})
 	return false
-}
-
-// isTimeRequest reports whether request is a Prepare with the zero ballot. That asks only for the node's time, and reaches no replica.
-func isTimeRequest(request wire.Request) bool {
-	prepare, isPrepare := request.(*wire.Prepare)
-	return isPrepare && prepare.Ballot == cluster.Ballot{}
 }
 
 // handleBackground serves the requests of wire.AccessNode, and refuses any other.
@@ -133,11 +123,10 @@ func (n *Node) routeRequest(sender Sender, request wire.Request, responder Respo
 		return n.serveCommit(request, responder, a)
 	case *wire.Certify:
 		return n.serveCertify(request, responder, a)
+	case *wire.FetchTime:
+		responder.Reply(&wire.FetchTimeReply{WallTime: n.env.Clock.GetWallTime().UnixNano()})
+		return wire.StatusOK
 	case *wire.Prepare:
-		if isTimeRequest(request) {
-			responder.Reply(&wire.PrepareReply{Status: wire.StatusPreempted, WallTime: n.env.Clock.GetWallTime().UnixNano()})
-			return wire.StatusOK
-		}
 		return n.servePrepare(request, responder, a)
 	case *wire.Stage:
 		return n.serveStage(request, responder, a)

@@ -83,7 +83,7 @@ func TestCopyVerifiesAtMostFourStripes(t *testing.T) {
 	blob := client.PutStaged("source", make([]byte, 4*erasure.StripeSize+1), 0b1111111)
 	var verifiedCount uint64
 	c.DropRequest = func(_ *nodetest.Process, to cluster.NodeID, request wire.Request) bool {
-		if check, isCheck := request.(*wire.CheckStripes); isCheck && check.IsVerification() && to == 1 {
+		if check, isCheck := request.(*wire.CheckStripes); isCheck && check.VerifiesChecksums && to == 1 {
 			verifiedCount += check.CountItems()
 		}
 		return false

@@ -139,6 +139,11 @@ func (n *Node) serveStage(request *wire.Stage, responder Responder, a attempt) w
 var successReply = &wire.StatusReply{}
 
 func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt) wire.Status {
+	if request.AwaitsSync {
+		return n.serveWrite(request, 0, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+			return &wire.StatusReply{Status: entry.replica.CommitDurably(request.Decided)}, false
+		})
+	}
 	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status

@@ -1,23 +1,19 @@
 package server
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 var (
-	incarnationKey = append([]byte{byte(kv.SpaceNode)}, "incarnation"...)
-	// incarnationCopyKey has the same value, unless an earlier release has run on the store since.
-	incarnationCopyKey = append([]byte{byte(kv.SpaceNode)}, "incarnation-copy"...)
-	fragmentKeyLength  = len(replica.MakeFragmentKey(cluster.AllocationID{}, wire.FragmentAddress{}))
+	incarnationKey    = append([]byte{byte(kv.SpaceNode)}, "incarnation"...)
+	fragmentKeyLength = len(replica.MakeFragmentKey(cluster.AllocationID{}, wire.FragmentAddress{}))
 )
 
 const stallCheckInterval = 100 * time.Millisecond
@@ -87,11 +83,7 @@ func (d *disk) LoadIncarnationRecord() []byte { return d.store.Get(incarnationKe
 
 // StoreIncarnationRecord implements api.Disk.
 func (d *disk) StoreIncarnationRecord(record []byte) error {
-	mutations := []kv.Mutation{{Key: incarnationKey, Value: record}, {Key: incarnationCopyKey, Value: record}}
-	if !bytes.Equal(d.LoadIncarnationRecord(), d.store.Get(incarnationCopyKey)) {
-		mutations = append(mutations, repair.MakeCompletenessReset())
-	}
-	d.store.Write(mutations)
+	d.store.Write([]kv.Mutation{{Key: incarnationKey, Value: record}})
 	d.flush()
 	return nil
 }

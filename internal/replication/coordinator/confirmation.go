@@ -161,9 +161,7 @@ func (c *confirmation) addVerification(holders []cluster.SlotSet) {
 		return
 	}
 	for _, ranges := range splitRanges(c.unverified, wire.MaxVerifiedStripes) {
-		page := wire.CheckStripes{Allocation: c.pages[0].Allocation, Ranges: ranges}
-		page.RequestVerification()
-		c.pages = append(c.pages, page)
+		c.pages = append(c.pages, wire.CheckStripes{Allocation: c.pages[0].Allocation, Ranges: ranges, VerifiesChecksums: true})
 	}
 }
 

@@ -65,25 +65,18 @@ func (c *Coordinator) releaseResults() {
 	})
 }
 
-// flushDecision follows a Commit with a Certify, whose reply waits for the sync of all earlier writes.
 func (c *Coordinator) flushDecision(t *term, slot cluster.Slot, decided history.Head) {
 	m, node := &t.members[slot], t.group.Members[slot].Node
 	if m.flushSent >= decided.Version {
 		return
 	}
 	m.flushSent = decided.Version
-	commitReply, certifyReply := new(wire.StatusReply), new(wire.AcceptReply)
-	c.env.Transport.Call(node, wire.ClassForeground, &wire.Commit{Allocation: c.allocation, Decided: decided}, commitReply, func(err error) {
-		if wire.GetReplyError(commitReply.Status, err) != nil {
-			return
+	request, reply := &wire.Commit{Allocation: c.allocation, Decided: decided, AwaitsSync: true}, new(wire.StatusReply)
+	c.env.Transport.Call(node, wire.ClassForeground, request, reply, func(err error) {
+		c.beginEvent()
+		defer c.endEvent()
+		if wire.GetReplyError(reply.Status, err) == nil {
+			m.flushed = max(m.flushed, decided.Version)
 		}
-		request := &wire.Certify{Allocation: c.allocation, Ballot: t.ballot, Head: decided}
-		c.env.Transport.Call(node, wire.ClassForeground, request, certifyReply, func(err error) {
-			c.beginEvent()
-			defer c.endEvent()
-			if err == nil && (certifyReply.Status == wire.StatusOK || certifyReply.Status == wire.StatusPreempted) {
-				m.flushed = max(m.flushed, decided.Version)
-			}
-		})
 	})
 }

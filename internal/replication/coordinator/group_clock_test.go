@@ -40,8 +40,8 @@ func TestGroupTimeIgnoresThreeWrongClocks(t *testing.T) {
 		client := newScenario(t).newClient()
 		var actual int64
 		client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
-		for index, message := range client.takeMessages(wire.KindPrepare, slots) {
-			reply := message.reply.(*wire.PrepareReply)
+		for index, message := range client.takeMessages(wire.KindFetchTime, slots) {
+			reply := message.reply.(*wire.FetchTimeReply)
 			reply.WallTime = correctTime
 			if index < toleratedCount {
 				reply.WallTime += int64(clockError)
@@ -58,8 +58,8 @@ func TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum(t *testing.T) {
 	client := newScenario(t).newClient()
 	var actual int64
 	client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
-	for index, message := range client.takeMessages(wire.KindPrepare, allMembers) {
-		reply := message.reply.(*wire.PrepareReply)
+	for index, message := range client.takeMessages(wire.KindFetchTime, allMembers) {
+		reply := message.reply.(*wire.FetchTimeReply)
 		reply.WallTime = correctTime
 		if index < slowClockCount {
 			reply.WallTime -= int64(2 * time.Second)

@@ -50,15 +50,14 @@ func (r *timeRead) findProgress(group *cluster.Group) time.Duration {
 	return findTransferProgress(r.env.Transport, group, cluster.DataCount, r.clock.sampled, r.startedAt)
 }
 
-// askMember sends a Prepare with the zero ballot. Every promise is higher, so the member changes nothing, and reports its time.
 func (r *timeRead) askMember(slot cluster.Slot, node cluster.NodeID) {
 	r.pending.Add(slot)
-	sentAt, reply := r.env.Clock.GetElapsed(), new(wire.PrepareReply)
-	r.env.Transport.Call(node, wire.ClassForeground, &wire.Prepare{Allocation: r.allocation}, reply, func(err error) {
+	sentAt, reply := r.env.Clock.GetElapsed(), new(wire.FetchTimeReply)
+	r.env.Transport.Call(node, wire.ClassForeground, &wire.FetchTime{Allocation: r.allocation}, reply, func(err error) {
 		r.events.Run(func() {
 			r.pending.Remove(slot)
 			r.errors[slot] = wire.GetReplyError(reply.Status, err)
-			if err == nil {
+			if r.errors[slot] == nil {
 				r.clock.addSample(slot, reply.WallTime, sentAt, r.env.Clock.GetElapsed())
 			}
 			if r.clock.sampled.Count() >= cluster.WriteQuorum && (r.pending == 0 || !r.hasFasterClock()) {

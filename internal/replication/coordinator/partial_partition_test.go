@@ -37,7 +37,7 @@ func TestMovableWriteReturnsAtOnceFromACoordinatorThatIsCutOff(t *testing.T) {
 		client.health[slot] = wire.HealthSilent
 	}
 	submission := makePut("y", "Y")
-	submission.ReturnsIfCutOff = true
+	submission.FailsWithoutQuorum = true
 	require.ErrorIs(t, client.submit(submission).err, errCutOff)
 	require.False(t, submission.MayBeApplied())
 }
@@ -60,7 +60,7 @@ func TestSubmissionExpiresAtItsOwnTimeout(t *testing.T) {
 func TestMovableWriteReturnsAfterHalfOfItsTimeoutIfPreparesAreLost(t *testing.T) {
 	client := newScenario(t).newClient()
 	submission := makePut("x", "X")
-	submission.ReturnsIfCutOff = true
+	submission.FailsWithoutQuorum = true
 	movable, last := client.submit(submission), client.put("y", "Y")
 	client.deliver(wire.KindPrepare, "012345")
 	client.advanceClock(stallTimeout/2 - time.Millisecond)

@@ -119,7 +119,7 @@ func (c *Coordinator) getPrepareProgress(p *preparation) time.Duration {
 func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if getGroupHealth(c.env.Transport, t.group).getUnresponsive().Count() > toleratedCount {
 		c.failQueued(func(s *Submission) error {
-			if s.ReturnsIfCutOff {
+			if s.FailsWithoutQuorum {
 				return errCutOff
 			}
 			return nil
@@ -130,7 +130,7 @@ func (c *Coordinator) refuseWithoutQuorum(t *term) {
 	if t.prepare.quorumAt == never && c.waitUntil(t.prepare.startedAt+refusalDelay) {
 		progressAt := t.findProgress(c.env.Transport, c.now)
 		c.failQueued(func(s *Submission) error {
-			if s.ReturnsIfCutOff && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
+			if s.FailsWithoutQuorum && c.waitUntil(max(s.submittedAt, progressAt)+s.getTimeout()/2) {
 				return t.describeStall()
 			}
 			return nil

@@ -18,7 +18,7 @@ const (
 
 // renewBlobs tells the members which staged blobs are still in use, so that they
 // abort only abandoned ones, however long a body stalls or a batch stays open.
-func (p *Replenisher) renewBlobs(r *replenishment) {
+func (p *StagingRepairer) renewBlobs(r *stagingRepair) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.allocations[r.allocation] != r {
@@ -37,7 +37,7 @@ func (p *Replenisher) renewBlobs(r *replenishment) {
 	}
 }
 
-func (p *Replenisher) sendRenewal(node cluster.NodeID, request *wire.RenewStaging) {
+func (p *StagingRepairer) sendRenewal(node cluster.NodeID, request *wire.RenewStaging) {
 	reply := new(wire.RenewStagingReply)
 	p.env.Transport.Call(node, wire.ClassForeground, request, reply, func(err error) {
 		p.mutex.Lock()

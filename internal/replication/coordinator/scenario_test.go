@@ -305,7 +305,8 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		if message.done == nil {
 			return
 		}
-		reply = new(wire.StatusReply)
+		reply = &wire.StatusReply{Status: member.replica.CommitDurably(request.Decided)}
+		member.store.Sync()
 	case wire.KindRead:
 		request := decodeRequest[wire.Read](t, message)
 		if request.Decided != nil {

@@ -23,13 +23,13 @@ var errCanceled = errors.New("check of the stripes was canceled")
 // stripeCheck finds the holders of the items of one CheckStripes, and rebuilds the stripes that have too few.
 //
 // It has one of two goals. A confirmation needs WriteQuorum holders for each item, and fails otherwise.
-// A replenishment gives each stripe to every member that answers, and skips what it cannot rebuild or store.
+// A staging repair gives each stripe to every member that answers, and skips what it cannot rebuild or store.
 //
 // Each event updates the state and then runs advance, which derives from the state alone what to send.
 type stripeCheck struct {
 	env             *wire.Environment
 	request         wire.CheckStripes
-	isReplenishment bool
+	isStagingRepair bool
 	done            func(checkResult, error)
 
 	mutex sync.Mutex
@@ -70,7 +70,7 @@ type checkRound struct {
 	rebuilds []*stripeRebuild
 	// stageCounts has the number of pending Stage calls of each member.
 	stageCounts [cluster.MemberCount]int
-	// refused has the members to which a replenishment sends no further fragment.
+	// refused has the members to which a staging repair sends no further fragment.
 	refused cluster.SlotSet
 }
 
@@ -116,7 +116,7 @@ func (k *stripeCheck) advance() bool {
 		return false
 	}
 	isSettled := k.hasAwaitedReplies(r)
-	if k.isReplenishment && !isSettled {
+	if k.isStagingRepair && !isSettled {
 		// The goal depends on who answers.
 		return false
 	}
@@ -133,7 +133,7 @@ func (r *checkRound) isComplete() bool { return r.nextItem == len(r.holders) && 
 func lacksSpareHolder(holders cluster.SlotSet) bool { return holders.Count() <= cluster.WriteQuorum }
 
 func (k *stripeCheck) hasReachedGoal(r *checkRound, item int) bool {
-	if k.isReplenishment {
+	if k.isStagingRepair {
 		return r.answered&^(r.holders[item]|r.refused) == 0
 	}
 	return r.holders[item].Count() >= cluster.WriteQuorum
@@ -168,7 +168,7 @@ func (k *stripeCheck) askMember(r *checkRound, slot cluster.Slot) {
 	r.asked.Add(slot)
 	r.pending.Add(slot)
 	class := wire.ClassForeground
-	if k.isReplenishment || len(r.holders) > maxForegroundItems {
+	if k.isStagingRepair || len(r.holders) > maxForegroundItems {
 		class = wire.ClassBulk
 	}
 	request, reply := k.request, new(wire.CheckStripesReply)

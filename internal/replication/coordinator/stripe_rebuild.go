@@ -28,7 +28,7 @@ type stripeRebuild struct {
 	fragments *erasure.Fragments
 	// sent has the members whose Stage is pending, and those that have answered one since the last timer.
 	sent, pending cluster.SlotSet
-	// isSkipped means that a replenishment could not fetch the stripe.
+	// isSkipped means that a staging repair could not fetch the stripe.
 	isSkipped bool
 }
 
@@ -40,7 +40,7 @@ func (k *stripeCheck) advanceRebuilds(r *checkRound, mayStart bool) {
 	for ; r.nextItem < len(r.holders); r.nextItem++ {
 		// Former members are not asked what they hold, so each of them may add a fragment.
 		isUnreadable := r.holders[r.nextItem].Count()+len(r.group.Former) < cluster.DataCount
-		if k.hasReachedGoal(r, r.nextItem) || (k.isReplenishment && isUnreadable) {
+		if k.hasReachedGoal(r, r.nextItem) || (k.isStagingRepair && isUnreadable) {
 			continue
 		}
 		if !mayStart || len(r.rebuilds) == rebuildWindow {
@@ -76,7 +76,7 @@ func (k *stripeCheck) startRebuild(r *checkRound, item int) {
 		case err == nil:
 			rebuild.fragments = fragments
 			k.recordProgress()
-		case k.isReplenishment && !errors.Is(err, wire.ErrPermission):
+		case k.isStagingRepair && !errors.Is(err, wire.ErrPermission):
 			rebuild.isSkipped = true
 		default:
 			k.err = err
@@ -114,7 +114,7 @@ func (k *stripeCheck) stageFragment(r *checkRound, rebuild *stripeRebuild, slot 
 			k.hasRebuilt = true
 			r.holders[rebuild.item].Add(slot)
 			k.recordProgress()
-		case r.errors[slot] != nil && k.isReplenishment:
+		case r.errors[slot] != nil && k.isStagingRepair:
 			r.refused.Add(slot)
 		}
 	})

@@ -38,8 +38,8 @@ type Submission struct {
 	Timeout time.Duration
 	// Displaced is a home to which the submission does not yield.
 	Displaced wire.Home
-	// ReturnsIfCutOff ends the submission at once if too many members are down or silent, because another process may reach them.
-	ReturnsIfCutOff bool
+	// FailsWithoutQuorum ends the submission at once if too many members are down or silent, because another process may reach them.
+	FailsWithoutQuorum bool
 	// Holder is an output. With wire.ErrContended, it is the home that the members named, if any.
 	Holder wire.Home
 

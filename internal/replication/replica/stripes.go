@@ -50,7 +50,7 @@ func (i *StripeInventory) CheckStripes(request *wire.CheckStripes) *wire.CheckSt
 		reply.MarkHeld(0)
 	}
 	firstItem, markStripes := 0, i.markStoredStripes
-	if request.IsVerification() {
+	if request.VerifiesChecksums {
 		markStripes = i.markIntactStripes
 	}
 	for _, stripes := range request.Ranges {

@@ -213,6 +213,19 @@ func (r *Replica) Commit(decided history.Head) bool {
 	return true
 }
 
+// CommitDurably is Commit, after which GetSyncPosition covers the decision also if the member had it before.
+func (r *Replica) CommitDurably(decided history.Head) wire.Status {
+	if r.header.Installing {
+		return wire.StatusNotReady
+	}
+	t := r.beginTransaction()
+	if decided.Version > r.GetCommitted().Version && !r.commitTail(t, decided) {
+		return wire.StatusBehind
+	}
+	r.writeTransaction(t)
+	return wire.StatusOK
+}
+
 // CopyCommitted appends consecutive batches that a peer has committed. It needs
 // no ballot, and undoes the tail only where it conflicts.
 func (r *Replica) CopyCommitted(encodedBatches [][]byte) error {

@@ -35,7 +35,6 @@ type CheckPruneReply struct {
 }
 
 // LacksSpace reports whether the member is behind request because its next batch does not fit.
-// Earlier releases ignore IsBlocked in the reply of a member that is behind.
 func (r *CheckPruneReply) LacksSpace(request *CheckPrune) bool {
 	return r.IsBlocked && r.Committed < request.Version
 }

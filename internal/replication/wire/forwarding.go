@@ -36,13 +36,13 @@ type WriteRequest struct {
 	// MayRefuseVersion lets the home answer ErrVersionBehind.
 	MayRefuseVersion bool
 
-	Operation        history.Operation
-	Payloads         [][]byte
-	ConfirmedEpoch   cluster.Epoch
-	BaseVersionFixed bool
-	Timeout          time.Duration
-	Displaced        Home
-	ReturnsIfCutOff  bool
+	Operation          history.Operation
+	Payloads           [][]byte
+	ConfirmedEpoch     cluster.Epoch
+	BaseVersionFixed   bool
+	Timeout            time.Duration
+	Displaced          Home
+	FailsWithoutQuorum bool
 }
 
 // GetKind implements Request.
@@ -53,7 +53,7 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	c.Bool(&m.MayRefuseVersion)
 	m.Displaced.Code(c)
-	c.Bool(&m.ReturnsIfCutOff)
+	c.Bool(&m.FailsWithoutQuorum)
 	codec.Int(c, &m.Timeout)
 	c.Bool(&m.BaseVersionFixed)
 	m.Operation.Code(c)

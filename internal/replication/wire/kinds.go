@@ -2,7 +2,7 @@ package wire
 
 import "math"
 
-// Kind identifies the type of a request on the  Values never change.
+// Kind identifies the type of a request on the wire. Values never change.
 type Kind uint8
 
 // The kinds. Each has a row in messages.
@@ -23,6 +23,7 @@ const (
 	KindReportStaging  Kind = 14
 	KindRelayHistory   Kind = 15
 	KindFetchGroup     Kind = 16
+	KindFetchTime      Kind = 17
 
 	KindCompare            Kind = 32
 	KindAnnounce           Kind = 33
@@ -62,6 +63,7 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindReportStaging:  describe[ReportStaging, StatusReply]("report_staging", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindRelayHistory:   describe[RelayHistory, StatusReply]("relay_history", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindFetchGroup:     describe[FetchGroup, FetchGroupReply]("fetch_group", ServiceMap, AccessAny, CategoryUnmeasured),
+	KindFetchTime:      describe[FetchTime, FetchTimeReply]("fetch_time", ServiceReplica, AccessRead, CategoryUnmeasured),
 
 	KindCompare:  describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindAnnounce: describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),

@@ -61,7 +61,7 @@ func fillScalar(path string, value reflect.Value) {
 	case value.Kind() == reflect.Uint8 && strings.HasSuffix(path, ".Kind"):
 		value.SetUint(1)
 	case path == "CheckStripes.Ranges[].Count":
-		value.SetUint(number % wire.MaxCheckedStripes)
+		value.SetUint(number % wire.MaxVerifiedStripes)
 	case value.CanUint():
 		value.SetUint(number)
 	case value.CanInt():

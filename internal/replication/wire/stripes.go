@@ -27,7 +27,7 @@ func (r *StripeRange) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Count)
 }
 
-// CheckStripes asks which fragments a member has on disk. No fragment is sent, and none is read without RequestVerification.
+// CheckStripes asks which fragments a member has on disk. No fragment is sent, and none is read without VerifiesChecksums.
 //
 // Its items are the stripes of Ranges, in order. Without Ranges it has one item:
 // all content that the history names up to Decided, which is also a piggybacked Commit.
@@ -37,6 +37,8 @@ type CheckStripes struct {
 	Epoch   cluster.Epoch
 	Decided history.Head
 	Ranges  []StripeRange
+	// VerifiesChecksums counts only fragments with a correct checksum, of at most MaxVerifiedStripes.
+	VerifiesChecksums bool
 }
 
 // GetKind implements Request.
@@ -51,22 +53,18 @@ func (m *CheckStripes) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	m.Decided.Code(c)
 	codec.LimitedSlice(c, &m.Ranges, MaxCheckedRanges, (*StripeRange).Code)
-	if itemCount := m.CountItems(); itemCount > MaxCheckedStripes {
-		c.Fail("%d stripes exceed the limit of %d", itemCount, MaxCheckedStripes)
+	c.Bool(&m.VerifiesChecksums)
+	limit := uint64(MaxCheckedStripes)
+	if m.VerifiesChecksums {
+		limit = MaxVerifiedStripes
+	}
+	if itemCount := m.CountItems(); itemCount > limit {
+		c.Fail("%d stripes exceed the limit of %d", itemCount, limit)
 	}
 }
 
 // MaxVerifiedStripes bounds the fragments that a member reads for one CheckStripes.
 const MaxVerifiedStripes = 64
-
-// RequestVerification makes the members count only fragments with a correct checksum. It appends
-// an empty range, which is no item, and which a member of an earlier release ignores.
-func (m *CheckStripes) RequestVerification() { m.Ranges = append(m.Ranges, StripeRange{}) }
-
-// IsVerification reports whether RequestVerification was called, for at most MaxVerifiedStripes.
-func (m *CheckStripes) IsVerification() bool {
-	return len(m.Ranges) > 0 && m.Ranges[len(m.Ranges)-1].Count == 0 && m.CountItems() <= MaxVerifiedStripes
-}
 
 // CountItems returns the number of bits that the reply has.
 func (m *CheckStripes) CountItems() (itemCount uint64) {

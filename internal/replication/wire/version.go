@@ -8,10 +8,10 @@ import (
 // Version numbers the encodings of all messages. A Code method asks codec.Codec.HasVersion before it codes a later field.
 type Version = codec.Version
 
-// MinVersion and MaxVersion are the range of versions that this build speaks. Release 0.1.0 has version 1.
+// MinVersion and MaxVersion are the range of versions that this build speaks.
 const (
-	MinVersion Version = 2
-	MaxVersion Version = 2
+	MinVersion Version = 3
+	MaxVersion Version = 3
 )
 
 // Release is that of the first entry of CHANGELOG.md, or ends with "-dev" while that entry is "Unreleased".

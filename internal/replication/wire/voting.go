@@ -186,7 +186,7 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
 }
 
-// Commit announces a decision. It has no reply.
+// Commit announces a decision. Its sender awaits a StatusReply only with AwaitsSync.
 type Commit struct {
 	Allocation cluster.AllocationID
 	Decided    history.Head
@@ -194,6 +194,8 @@ type Commit struct {
 	Missed cluster.SlotSet
 	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
 	Abandoned *Abandonment
+	// AwaitsSync makes StatusOK mean that the member has synced the decision.
+	AwaitsSync bool
 }
 
 // GetKind implements Request.
@@ -208,6 +210,7 @@ func (m *Commit) Code(c *codec.Codec) {
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Missed)
 	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
+	c.Bool(&m.AwaitsSync)
 }
 
 // Recover asks a member to run a recovery, for a reader that has no write grant.

@@ -37,7 +37,7 @@ func (p *peer) dial(ctx context.Context, class wire.TrafficClass) (*stream, erro
 	s.isPooled, s.dialedAddress, s.dialedIncarnation = class == wire.ClassBulk, address, incarnation
 	context.AfterFunc(ctx, s.close)
 	if err := s.tls.Handshake(); err != nil {
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, explainHandshakeError(err, p.pool.build))
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
 	s.version = GetVersion(s.tls.ConnectionState())
 	if !p.pool.build.Supports(s.version) {

@@ -2,9 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -64,14 +62,4 @@ func identifyProtocol(protocol string, build cluster.Build) (wire.Version, wire.
 			build, version, protocol)
 	}
 	return version, wire.TrafficClass(index), nil
-}
-
-// explainHandshakeError recognizes the alert with which only release 0.1.0 refuses a version.
-func explainHandshakeError(err error, build cluster.Build) error {
-	const noApplicationProtocol = tls.AlertError(120)
-	// crypto/tls does not export the type of a received alert.
-	if alert, isAlert := errors.AsType[*net.OpError](err); isAlert && alert.Err.Error() == noApplicationProtocol.Error() {
-		return fmt.Errorf("incompatible version: the server is release %s, and the client is release %s", cluster.FirstBuild, build)
-	}
-	return err
 }

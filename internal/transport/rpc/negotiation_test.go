@@ -75,21 +75,6 @@ func TestRefusalNamesBothVersions(t *testing.T) {
 	}
 }
 
-func TestServerOfTheFirstReleaseIsRecognized(t *testing.T) {
-	f := startFixture(t, serveEcho)
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", adaptTLSConfig(f.tlsConfig, []string{"ostraka/1/foreground"}))
-	require.NoError(t, err)
-	defer listener.Close()
-	go func() {
-		if connection, err := listener.Accept(); err == nil {
-			_ = connection.(*tls.Conn).Handshake() // It fails, and sends the alert.
-			connection.Close()
-		}
-	}()
-	f.address.Store(new(listener.Addr().String()))
-	require.ErrorContains(t, f.callServer(nil), "the server is release 0.1.0 (wire version 1), and the client is release "+wire.Release)
-}
-
 func TestClientWithoutAProtocolIsRefused(t *testing.T) {
 	f := startFixture(t, serveEcho)
 	connection, err := tls.Dial("tcp", *f.address.Load(), f.tlsConfig)

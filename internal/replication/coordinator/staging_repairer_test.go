@@ -15,15 +15,15 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 )
 
-// replenishmentTimeout exceeds the longest backoff.
-const replenishmentTimeout = 15 * time.Second
+// stagingRepairTimeout exceeds the longest backoff.
+const stagingRepairTimeout = 15 * time.Second
 
-func (f *stagingFixture) trackBlobs(blobs ...history.Blob) *coordinator.Replenisher {
-	replenisher := coordinator.NewReplenisher(f.client.Environment)
+func (f *stagingFixture) trackBlobs(blobs ...history.Blob) *coordinator.StagingRepairer {
+	repairer := coordinator.NewStagingRepairer(f.client.Environment)
 	for _, blob := range blobs {
-		replenisher.TrackBlob(f.client.Allocation, blob)
+		repairer.TrackBlob(f.client.Allocation, blob)
 	}
-	return replenisher
+	return repairer
 }
 
 func (f *stagingFixture) getIncompleteStaging() cluster.SlotSet {
@@ -36,18 +36,18 @@ func TestStagedStripesReachMembersThatReturn(t *testing.T) {
 	content := makeContent(2 * erasure.StripeSize)
 	blob := f.client.StageBlob(content, lastSeven)
 	f.trackBlobs(blob)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	require.Equal(t, cluster.AllSlots&^lastSeven, f.getIncompleteStaging())
 
 	f.RestartNodes(1, 2, 3)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	for slot := range cluster.AllSlots.All() {
 		f.client.RequireFragments(slot, blob, content)
 	}
 	require.Zero(t, f.getIncompleteStaging())
 
 	clear(f.RequestCounts)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	require.Zero(t, f.RequestCounts[wire.KindCheckStripes], "checks of a complete blob")
 }
 
@@ -55,12 +55,12 @@ func TestStagedStripesSurviveTheLossOfEveryDiskInTurn(t *testing.T) {
 	f := newStagingFixture(t)
 	blob := f.client.StageBlob([]byte("content"), cluster.AllSlots)
 	f.trackBlobs(blob)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	for slot := range cluster.AllSlots.All() {
 		f.ReplaceMember(slot, f.Group.Members[slot].Node, memstore.New(memstore.SyncManual))
 		peer := f.Nodes[f.Group.Members[(slot+1)%cluster.MemberCount].Node].Node
 		require.True(t, peer.FindIncompleteStaging(f.Group.ID).Has(slot), "before the uploader knows the epoch")
-		f.Clock.Advance(replenishmentTimeout)
+		f.Clock.Advance(stagingRepairTimeout)
 		require.Equal(t, cluster.MemberCount, f.countHolders(blob), "slot %d", slot)
 		require.Zero(t, peer.FindIncompleteStaging(f.Group.ID))
 	}
@@ -71,23 +71,23 @@ func TestLostBlobAndFullMemberDoNotDelayOtherStripes(t *testing.T) {
 	lost, blob := f.client.StageBlob([]byte("lost"), 0b11111), f.client.StageBlob([]byte("content"), lastSeven)
 	f.Nodes[1].Store.SetSpaceLevel(kv.SpaceLow)
 	f.trackBlobs(lost, blob)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	require.Equal(t, cluster.MemberCount-1, f.countHolders(blob))
 
 	clear(f.RequestCounts)
 	f.Clock.Advance(time.Minute)
 	require.Less(t, f.RequestCounts[wire.KindStage], 10, "retries without a backoff")
 	f.Nodes[1].Store.SetSpaceLevel(kv.SpaceAvailable)
-	f.Clock.Advance(replenishmentTimeout)
+	f.Clock.Advance(stagingRepairTimeout)
 	require.Equal(t, cluster.MemberCount, f.countHolders(blob))
 }
 
 func TestShortUploadCausesNoBackgroundRequest(t *testing.T) {
 	f := newStagingFixture(t)
 	blob := f.client.StageBlob([]byte("content"), lastSeven)
-	replenisher := f.trackBlobs(blob)
+	repairer := f.trackBlobs(blob)
 	f.Clock.Advance(900 * time.Millisecond)
-	replenisher.ForgetBlob(f.client.Allocation, blob.ID)
-	f.Clock.Advance(replenishmentTimeout)
+	repairer.ForgetBlob(f.client.Allocation, blob.ID)
+	f.Clock.Advance(stagingRepairTimeout)
 	require.Zero(t, f.RequestCounts[wire.KindCheckStripes]+f.RequestCounts[wire.KindReportStaging])
 }

@@ -12,28 +12,28 @@ import (
 )
 
 const (
-	// replenishInterval is also the least age of a stripe that is checked, so fragments in
+	// stagingRepairInterval is also the least age of a stripe that is checked, so fragments in
 	// transit are rarely rebuilt, and a short upload causes no request.
-	replenishInterval = 500 * time.Millisecond
+	stagingRepairInterval = 500 * time.Millisecond
 	// StagingReportLifetime is how long a member keeps a ReportStaging. It outlasts a few lost ones.
-	StagingReportLifetime = 4 * replenishInterval
-	// maxReplenishBackoff bounds the pause after sweeps that leave a reachable member without its fragments.
-	maxReplenishBackoff = 8 * time.Second
+	StagingReportLifetime = 4 * stagingRepairInterval
+	// maxStagingRepairBackoff bounds the pause after sweeps that leave a reachable member without its fragments.
+	maxStagingRepairBackoff = 8 * time.Second
 )
 
-// Replenisher renews the staged blobs of a process's uploads, and brings their stripes to all members, as repair
+// StagingRepairer renews the staged blobs of a process's uploads, and brings their stripes to all members, as repair
 // does for committed ones. It runs on timers, so it also works while an upload waits for its input.
 // It affects no acknowledgement: ConfirmDurability decides those. It is safe for concurrent use.
-type Replenisher struct {
+type StagingRepairer struct {
 	env *wire.Environment
 
 	mutex           sync.Mutex
-	allocations     map[cluster.AllocationID]*replenishment
+	allocations     map[cluster.AllocationID]*stagingRepair
 	renewalInterval time.Duration
 }
 
-// replenishment is the state of one allocation. A sweep checks, page by page, each stripe that a reachable member may lack.
-type replenishment struct {
+// stagingRepair is the state of one allocation. A sweep checks, page by page, each stripe that a reachable member may lack.
+type stagingRepair struct {
 	allocation cluster.AllocationID
 	// blobs is in the order of TrackBlob, which keeps the simulator deterministic. It may have forgotten ones until the next timer.
 	blobs []*trackedBlob
@@ -57,21 +57,21 @@ type trackedBlob struct {
 	heldCounts [cluster.MemberCount]uint32
 }
 
-// NewReplenisher returns a replenisher. One without blobs needs no cleanup.
-func NewReplenisher(env *wire.Environment) *Replenisher {
-	return &Replenisher{env: env, allocations: map[cluster.AllocationID]*replenishment{}, renewalInterval: initialRenewalInterval}
+// NewStagingRepairer returns a staging repairer. One without blobs needs no cleanup.
+func NewStagingRepairer(env *wire.Environment) *StagingRepairer {
+	return &StagingRepairer{env: env, allocations: map[cluster.AllocationID]*stagingRepair{}, renewalInterval: initialRenewalInterval}
 }
 
 // TrackBlob records that the first blob.Size bytes of a blob are staged. They are none, or end with a full stripe or the blob.
-func (p *Replenisher) TrackBlob(allocation cluster.AllocationID, blob history.Blob) {
+func (p *StagingRepairer) TrackBlob(allocation cluster.AllocationID, blob history.Blob) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	r := p.allocations[allocation]
 	if r == nil {
-		r = &replenishment{allocation: allocation, byID: map[cluster.UniqueID]*trackedBlob{}}
+		r = &stagingRepair{allocation: allocation, byID: map[cluster.UniqueID]*trackedBlob{}}
 		p.allocations[allocation] = r
 		p.env.Clock.AfterFunc(p.renewalInterval, func() { p.renewBlobs(r) })
-		p.env.Clock.AfterFunc(replenishInterval, func() { p.handleTimer(r) })
+		p.env.Clock.AfterFunc(stagingRepairInterval, func() { p.handleTimer(r) })
 	}
 	if r.byID[blob.ID] == nil {
 		r.byID[blob.ID] = new(trackedBlob)
@@ -81,7 +81,7 @@ func (p *Replenisher) TrackBlob(allocation cluster.AllocationID, blob history.Bl
 }
 
 // ForgetBlob ends the work on a blob that is committed or abandoned. Members abort the latter after their timeout.
-func (p *Replenisher) ForgetBlob(allocation cluster.AllocationID, blob cluster.UniqueID) {
+func (p *StagingRepairer) ForgetBlob(allocation cluster.AllocationID, blob cluster.UniqueID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if r := p.allocations[allocation]; r != nil {
@@ -90,7 +90,7 @@ func (p *Replenisher) ForgetBlob(allocation cluster.AllocationID, blob cluster.U
 }
 
 // ForgetAllBlobs is ForgetBlob for each blob.
-func (p *Replenisher) ForgetAllBlobs() {
+func (p *StagingRepairer) ForgetAllBlobs() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, r := range p.allocations {
@@ -98,14 +98,14 @@ func (p *Replenisher) ForgetAllBlobs() {
 	}
 }
 
-func (p *Replenisher) handleTimer(r *replenishment) {
+func (p *StagingRepairer) handleTimer(r *stagingRepair) {
 	p.mutex.Lock()
 	r.blobs = slices.DeleteFunc(r.blobs, func(blob *trackedBlob) bool { return r.byID[blob.staged.ID] != blob })
 	obsolete := r.findObsoleteCheck()
 	if len(r.blobs) == 0 {
 		delete(p.allocations, r.allocation)
 	} else {
-		p.env.Clock.AfterFunc(replenishInterval, func() { p.handleTimer(r) })
+		p.env.Clock.AfterFunc(stagingRepairInterval, func() { p.handleTimer(r) })
 		p.sendReports(r)
 		p.startSweep(r)
 	}
@@ -119,7 +119,7 @@ func (p *Replenisher) handleTimer(r *replenishment) {
 }
 
 // sendReports tells the members which of them lack stripes, so that the controllers count those as they would for a committed file.
-func (p *Replenisher) sendReports(r *replenishment) {
+func (p *StagingRepairer) sendReports(r *stagingRepair) {
 	if !slices.ContainsFunc(r.blobs, func(blob *trackedBlob) bool { return blob.checkedCount > 0 }) {
 		return
 	}
@@ -130,19 +130,19 @@ func (p *Replenisher) sendReports(r *replenishment) {
 }
 
 // findObsoleteCheck returns the running check if all of its blobs are forgotten.
-func (r *replenishment) findObsoleteCheck() *stripeCheck {
+func (r *stagingRepair) findObsoleteCheck() *stripeCheck {
 	if r.check == nil || slices.ContainsFunc(r.pages[0], r.isTracked) {
 		return nil
 	}
 	return r.check
 }
 
-func (r *replenishment) isTracked(stripes wire.StripeRange) bool {
+func (r *stagingRepair) isTracked(stripes wire.StripeRange) bool {
 	return r.byID[stripes.Blob.ID] != nil
 }
 
 // startSweep starts a sweep if one is due.
-func (p *Replenisher) startSweep(r *replenishment) {
+func (p *StagingRepairer) startSweep(r *stagingRepair) {
 	group := p.env.Directory.GetGroup(r.allocation.Group)
 	if group == nil || r.check != nil {
 		return
@@ -171,7 +171,7 @@ func (p *Replenisher) startSweep(r *replenishment) {
 }
 
 // updateMembers forgets what is known of each member that group has replaced, or readmitted after a loss of state.
-func (r *replenishment) updateMembers(group *cluster.Group) {
+func (r *stagingRepair) updateMembers(group *cluster.Group) {
 	if r.group != nil && group.Epoch <= r.group.Epoch {
 		return
 	}
@@ -188,14 +188,14 @@ func (r *replenishment) updateMembers(group *cluster.Group) {
 }
 
 // continueSweep checks the next page that has a tracked blob, or ends the sweep.
-func (p *Replenisher) continueSweep(r *replenishment) {
+func (p *StagingRepairer) continueSweep(r *stagingRepair) {
 	r.check = nil
 	for len(r.pages) > 0 && !slices.ContainsFunc(r.pages[0], r.isTracked) {
 		r.pages = r.pages[1:]
 	}
 	if len(r.pages) > 0 {
 		request := wire.CheckStripes{Allocation: r.allocation, Ranges: r.pages[0]}
-		r.check = &stripeCheck{env: p.env, request: request, isReplenishment: true}
+		r.check = &stripeCheck{env: p.env, request: request, isStagingRepair: true}
 		r.check.done = func(result checkResult, err error) { p.finishPage(r, result, err) }
 		r.check.start(stallTimeout)
 		return
@@ -204,11 +204,11 @@ func (p *Replenisher) continueSweep(r *replenishment) {
 		r.backoff = 0
 		return
 	}
-	r.backoff = min(max(2*r.backoff, replenishInterval), maxReplenishBackoff)
+	r.backoff = min(max(2*r.backoff, stagingRepairInterval), maxStagingRepairBackoff)
 	r.resumeAt = p.env.Clock.GetElapsed() + r.backoff
 }
 
-func (p *Replenisher) finishPage(r *replenishment, result checkResult, err error) {
+func (p *StagingRepairer) finishPage(r *stagingRepair, result checkResult, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
@@ -221,7 +221,7 @@ func (p *Replenisher) finishPage(r *replenishment, result checkResult, err error
 	p.continueSweep(r)
 }
 
-func (r *replenishment) recordHolders(page []wire.StripeRange, holders []cluster.SlotSet) {
+func (r *stagingRepair) recordHolders(page []wire.StripeRange, holders []cluster.SlotSet) {
 	for _, stripes := range page {
 		if blob := r.byID[stripes.Blob.ID]; blob != nil {
 			blob.extendHeldCounts(stripes.First, holders[:stripes.Count])
@@ -242,7 +242,7 @@ func (b *trackedBlob) extendHeldCounts(first uint32, holders []cluster.SlotSet) 
 }
 
 // findIncompleteMembers returns the members that are not known to hold every checked stripe.
-func (r *replenishment) findIncompleteMembers() (incomplete cluster.SlotSet) {
+func (r *stagingRepair) findIncompleteMembers() (incomplete cluster.SlotSet) {
 	for _, blob := range r.byID {
 		for slot, heldCount := range blob.heldCounts {
 			if heldCount < blob.checkedCount {
