@@ -11,7 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/node/gc"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scrub"
 	nodeserver "github.com/picoleta/ostraka/internal/node/server"
 )
 
@@ -27,7 +27,7 @@ func newNodeCommand() *cobra.Command {
 	addSpaceFlags(flags, &config)
 	flags.Var((*repairShare)(&config.Repair.FixedShare),
 		"repair-throttle", "limit on background repair: adaptive, off, or a fixed share of one core, such as 0.25")
-	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", repair.DefaultScrubInterval,
+	flags.DurationVar(&config.Repair.ScrubInterval, "scrub-interval", scrub.DefaultInterval,
 		"time between the starts of two background scrubs")
 	requireFlags(command, "name", "data-dir", "listen")
 	addJoinFlags(command, &config.Controllers, &config.JoinToken)

@@ -5,7 +5,7 @@ package mutants
 const (
 	damageFile               = "replication/replica/damage.go"
 	dataDirectoryFile        = "node/server/data_directory.go"
-	stateTransferInstallFile = "node/repair/state_transfer_install.go"
+	stateTransferInstallFile = "node/catchup/state_transfer_install.go"
 )
 
 var _ = registerMutants([]mutant{
@@ -13,7 +13,7 @@ var _ = registerMutants([]mutant{
 		{damageFile, "r.updateMissing(t, missing,", "t.deleteKey(r.makeFragmentKey(blob.ID, stripe)); r.updateMissing(t, missing,"},
 	}},
 	{"readable-fragment-stays-missing", "internal/node/repair.TestFragmentIsTakenBackOnceItIsReadable", []edit{
-		{"node/repair/rebuild_fetch.go", "stripe.fragments[f.slot] = fragment", "_ = fragment"},
+		{"node/rebuild/rebuild_fetch.go", "stripe.fragments[f.slot] = fragment", "_ = fragment"},
 	}},
 	{"unreadable-member-counts-as-joining", "TestReadErrorsDoNotRollBackAnAcknowledgedWrite", []edit{
 		{recoveryFile, "!v.hasUnreadable", "true"},
@@ -37,7 +37,7 @@ var _ = registerMutants([]mutant{
 		{stateTransferInstallFile, "!holders.isConfirmed(digest)", "false"},
 	}},
 	{"witness-does-not-advance", "internal/node/repair.TestStateTransferOfABusyAllocationIsConfirmed", []edit{
-		{"node/repair/state_transfer_witness.go", "transfer.AdvanceTo(request.Version, r.Store)",
+		{"node/catchup/state_transfer_witness.go", "transfer.AdvanceTo(request.Version, r.Store)",
 			"transfer.State.Head.Version == request.Version"},
 	}},
 })

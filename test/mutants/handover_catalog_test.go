@@ -69,6 +69,6 @@ var _ = registerMutants([]mutant{
 		{"controlplane/server/fences.go", "group.CancelHandover()", ""},
 	}},
 	{"deleted-allocation-needs-voters", "internal/node/handover.TestDeletedAllocationOutlastsAllOfItsMembers", []edit{
-		{"node/repair/digest.go", " || replica.GetHeader().State.Deleted", ""},
+		{"node/catchup/digest.go", " || replica.GetHeader().State.Deleted", ""},
 	}},
 })

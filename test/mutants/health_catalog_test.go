@@ -3,7 +3,7 @@
 package mutants
 
 const (
-	lossProofFile    = "node/repair/loss_proof.go"
+	lossProofFile    = "node/rebuild/loss_proof.go"
 	groupStatusFile  = "controlplane/server/status_groups.go"
 	reachabilityFile = "controlplane/server/reachability.go"
 	healthTest       = "internal/controlplane/server.TestHealthFollowsWhatUsersExperience"
@@ -22,12 +22,12 @@ var _ = registerMutants([]mutant{
 		{lossProofFile, "suspect.possible|p.silent", "suspect.possible"},
 	}},
 	{"loss-ignores-incoming-node", "internal/node/repair.TestFragmentOnAnIncomingNodeIsNotLost", []edit{
-		{"node/repair/rebuild_fetch.go", "group.Incoming.Node != 0 && group.Incoming.Node != r.Node", "false"},
+		{"node/rebuild/rebuild_fetch.go", "group.Incoming.Node != 0 && group.Incoming.Node != r.Node", "false"},
 	}},
 	{"removed-node-may-return", removedTest, []edit{{lossProofFile, "r.Catalog.IsRemoved(holder.Node)", "false"}}},
-	{"too-few-sources-prove-nothing", removedTest, []edit{{"node/repair/rebuild_fetch.go", "reachable != 0 && ", "false && "}}},
+	{"too-few-sources-prove-nothing", removedTest, []edit{{"node/rebuild/rebuild_fetch.go", "reachable != 0 && ", "false && "}}},
 	{"scrub-trusts-earlier-stall", "internal/node/repair.TestScrubEndsOnlyOnceALostFileIsNamed", []edit{
-		{"node/repair/scrub.go", "r.invalidateStalls()", ""},
+		{"node/scrub/scrub.go", "s.rebuilder.InvalidateStalls()", ""},
 	}},
 	{"member-writes-are-not-load", "internal/node/repair.TestWritesThatAMemberCoordinatesThrottleRepair", []edit{
 		{"node/node/write.go", "hasOperations(reply) && ", "false && "},

@@ -4,7 +4,7 @@ package mutants
 
 var _ = registerMutants([]mutant{
 	{"completeness-is-not-checked", "internal/node/repair.TestTruncatedReplicasAreReplacedAfterUpgrade", []edit{
-		{"node/repair/completeness.go", "err := transfer.CheckCompleteness()", "var err error"},
+		{"node/catchup/completeness.go", "err := transfer.CheckCompleteness()", "var err error"},
 	}},
 	{"prune-ignores-later-retention", "internal/node/gc.TestPruneWithOutdatedRetentionIsRefused", []edit{
 		{"node/gc/collector.go", "operation.MarkExpiry(knownVersion)", ""},
@@ -13,6 +13,6 @@ var _ = registerMutants([]mutant{
 		{"node/gc/lost_files.go", "t.lostFile.version != digest", "t.lostFile.version == 0"},
 	}},
 	{"release-ignores-missing-fragments", "internal/node/repair.TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease", []edit{
-		{"node/repair/release.go", "err != nil || reply.IsHeld(0)", "true"},
+		{"node/rebuild/release.go", "err != nil || reply.IsHeld(0)", "true"},
 	}},
 })

@@ -19,7 +19,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -74,8 +76,8 @@ type Collector struct {
 	node     cluster.NodeID
 	env      *wire.Environment
 	store    kv.Store
-	catalog  repair.Catalog
-	replicas repair.Replicas
+	catalog  host.Catalog
+	replicas host.Replicas
 	repairer *repair.Repairer
 	logger   *slog.Logger
 	// uptimeOffset converts the clock's elapsed time to the uptime of all runs on this store.
@@ -84,8 +86,8 @@ type Collector struct {
 	// hasDelegations is false while delegations is empty, which spares each commit the mutex.
 	hasDelegations atomic.Bool
 
-	prunes, uploads, stagings, deletions *repair.Scheduler[cluster.AllocationID]
-	flushes                              *repair.Scheduler[struct{}]
+	prunes, uploads, stagings, deletions *scheduler.Queue[cluster.AllocationID]
+	flushes                              *scheduler.Queue[struct{}]
 
 	// mutex guards the fields below. It is taken after a replica's lock.
 	mutex       sync.Mutex
@@ -98,7 +100,7 @@ type Collector struct {
 }
 
 // New returns a collector that has no work until Start.
-func New(config repair.Config, options Options, replicas repair.Replicas, repairer *repair.Repairer) *Collector {
+func New(config repair.Config, options Options, replicas host.Replicas, repairer *repair.Repairer) *Collector {
 	env, timeouts := config.Environment, &options.Timeouts
 	timeouts.Staging = cmp.Or(timeouts.Staging, DefaultStagingTimeout)
 	timeouts.Upload = cmp.Or(timeouts.Upload, DefaultUploadTimeout)
@@ -115,11 +117,11 @@ func New(config repair.Config, options Options, replicas repair.Replicas, repair
 	if c.Submit == nil {
 		c.Submit = c.coordinateOperation
 	}
-	c.prunes = repair.NewScheduler(env, pruneConcurrency, maxBackoff, c.runPrune)
-	c.uploads = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
-	c.stagings = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
-	c.deletions = repair.NewScheduler(env, cleanupConcurrency, maxBackoff, c.runDeletion)
-	c.flushes = repair.NewScheduler(env, 1, maxBackoff, c.runFlush)
+	c.prunes = scheduler.NewRetryQueue(env, pruneConcurrency, maxBackoff, c.runPrune)
+	c.uploads = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
+	c.stagings = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
+	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
+	c.flushes = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runFlush)
 	return c
 }
 
@@ -217,10 +219,10 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 }
 
 // callPeers sends request to the other members, and calls done with the replies of those that answered.
-func callPeers[Reply any, Pointer repair.ReplyPointer[Reply]](
+func callPeers[Reply any, Pointer host.ReplyPointer[Reply]](
 	c *Collector, group *cluster.Group, request wire.Request, done func([]Pointer),
 ) {
-	repair.CallPeers(c.env.Transport, listMembers(group, c.node), request, func(replies []Pointer) {
+	host.CallPeers(c.env.Transport, listMembers(group, c.node), request, func(replies []Pointer) {
 		done(slices.DeleteFunc(replies, func(reply Pointer) bool { return reply == nil }))
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -75,7 +75,7 @@ func (l *lossCheck) checkRanges(done func(error)) {
 	}
 	request := &wire.CheckStripes{Allocation: l.allocation, Epoch: l.group.Epoch, Ranges: l.ranges[:length]}
 	l.ranges = l.ranges[length:]
-	repair.CallPeers(l.env.Transport, listMembers(l.group, 0), request, func(replies []*wire.CheckStripesReply) {
+	host.CallPeers(l.env.Transport, listMembers(l.group, 0), request, func(replies []*wire.CheckStripesReply) {
 		if slices.ContainsFunc(replies, func(reply *wire.CheckStripesReply) bool { return reply == nil || reply.Status != wire.StatusOK }) {
 			done(errMemberUnavailable)
 			return

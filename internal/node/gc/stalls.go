@@ -2,13 +2,13 @@ package gc
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scheduler"
 )
 
 // ListPruneStalls has an element if expired versions have kept waiting for their prune. It reads only memory.
 // It does not count failed tasks, because a check of the members may succeed between two prunes that fail.
-func (c *Collector) ListPruneStalls() []repair.Stall {
-	stall, now := repair.Stall{Operation: "pruning", Cause: "its last step has not ended"}, c.getUptime()
+func (c *Collector) ListPruneStalls() []scheduler.Stall {
+	stall, now := scheduler.Stall{Operation: "pruning", Cause: "its last step has not ended"}, c.getUptime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for allocation, t := range c.trackers {
@@ -28,8 +28,8 @@ func (c *Collector) recordPruneError(allocation cluster.AllocationID, err error)
 }
 
 // ListCleanupStalls is ListPruneStalls for the collector's other operations.
-func (c *Collector) ListCleanupStalls() []repair.Stall {
-	stalls := c.uploads.AppendStall(nil, "expiry of multipart uploads")
-	stalls = c.stagings.AppendStall(stalls, "expiry of abandoned uploads")
-	return c.deletions.AppendStall(stalls, "deletion")
+func (c *Collector) ListCleanupStalls() []scheduler.Stall {
+	stalls := c.uploads.AppendStall(nil, "expiry of multipart uploads", "")
+	stalls = c.stagings.AppendStall(stalls, "expiry of abandoned uploads", "")
+	return c.deletions.AppendStall(stalls, "deletion", "")
 }

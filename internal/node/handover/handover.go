@@ -14,7 +14,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -27,7 +29,7 @@ const (
 
 // Host is the node that an Agent works for.
 type Host interface {
-	repair.Replicas
+	host.Replicas
 	// Stop makes the node refuse the group's requests until it starts a later epoch than stopEpoch.
 	// It calls done once that is durable. The node's replicas of the group do not change from then on.
 	Stop(group cluster.GroupID, stopEpoch cluster.Epoch, done func())
@@ -44,7 +46,7 @@ type Agent struct {
 	repair.Config
 	host     Host
 	repairer *repair.Repairer
-	passes   *repair.Scheduler[cluster.GroupID]
+	passes   *scheduler.Queue[cluster.GroupID]
 
 	// mutex guards copies and their fields. No other lock is taken while it is held.
 	mutex sync.Mutex
@@ -55,7 +57,7 @@ type Agent struct {
 // New returns an agent that has no work until HandleMapChange.
 func New(config repair.Config, host Host, repairer *repair.Repairer) *Agent {
 	a := &Agent{Config: config, host: host, repairer: repairer, copies: map[cluster.GroupID]*slotCopy{}}
-	a.passes = repair.NewScheduler(config.Environment, passConcurrency, maxBackoff, a.runPass)
+	a.passes = scheduler.NewRetryQueue(config.Environment, passConcurrency, maxBackoff, a.runPass)
 	return a
 }
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/inventory"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
@@ -26,7 +26,7 @@ type cacheEntry struct {
 	// group is the epoch whose membership replica has.
 	group *cluster.Group
 	// summary is the last one that the repairer has observed.
-	summary repair.Summary
+	summary inventory.Summary
 	holder  ballotHolder
 	// parkedReads is in order of deadline.
 	parkedReads    []pendingRead

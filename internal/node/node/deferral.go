@@ -6,7 +6,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -187,7 +187,7 @@ func (n *Node) submitPrefetch(deferred *deferredRequest, retry func()) {
 
 func (n *Node) prefetchReplica(allocation cluster.AllocationID, use func(*replica.Replica)) {
 	if group := n.env.Directory.GetGroup(allocation.Group); group != nil {
-		if membership, isMember := repair.GetMembership(group, n.id); isMember {
+		if membership, isMember := host.GetMembership(group, n.id); isMember {
 			replica.Prefetch(n.store, allocation, membership, use)
 		}
 	}

@@ -89,7 +89,7 @@ func (n *Node) serveBackground(request wire.Request, responder Responder) {
 func (n *Node) serveRequest(sender Sender, request wire.Request, payloadSize int, responder Responder) (isDeferred bool) {
 	kind := request.GetKind()
 	if kind != wire.KindInspect && !sender.IsNode() {
-		n.repairer.ObserveRequest()
+		n.repairer.Throttle.ObserveRequest()
 	}
 	status := wire.StatusNotReady
 	if n.IsReady() || (sender.IsNode() && (kind == wire.KindFetchHistory || kind == wire.KindFetchFragments)) {

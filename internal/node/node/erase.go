@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/inventory"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
@@ -32,7 +32,7 @@ func (n *Node) EraseReplica(allocation cluster.AllocationID, slot cluster.Slot) 
 		}
 		entry.replica.Erase()
 	})
-	entry.group, entry.summary = nil, repair.Summary{}
+	entry.group, entry.summary = nil, inventory.Summary{}
 	n.repairer.ObserveReplica(allocation, &entry.summary)
 	return true
 }

@@ -30,7 +30,7 @@ func (t *stopTable) loadEpochs(reader kv.Reader) {
 	t.epochs.Store(&epochs)
 }
 
-// IsStopped implements repair.Replicas. A stop lasts until an epoch makes the node a member again.
+// IsStopped implements host.Replicas. A stop lasts until an epoch makes the node a member again.
 func (n *Node) IsStopped(group *cluster.Group) bool {
 	stopEpoch, hasStopped := (*n.stops.epochs.Load())[group.ID]
 	if !hasStopped {

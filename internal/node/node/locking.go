@@ -2,22 +2,23 @@ package node
 
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
+	"github.com/picoleta/ostraka/internal/node/inventory"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// WithReplica implements repair.Replicas.
+// WithReplica implements host.Replicas.
 func (n *Node) WithReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
 	return n.withEntry(allocation, func(entry *cacheEntry) { use(entry.replica) })
 }
 
-// RewriteReplica implements repair.Replicas.
+// RewriteReplica implements host.Replicas.
 func (n *Node) RewriteReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
 	return n.withEntry(allocation, func(entry *cacheEntry) { entry.runRewrite(func() { use(entry.replica) }) })
 }
 
-// RetryOnReplica implements repair.Replicas.
+// RetryOnReplica implements host.Replicas.
 func (n *Node) RetryOnReplica(allocation cluster.AllocationID, use func(*replica.Replica)) bool {
 	return n.retryInBackground(allocation, n.isRunning, use)
 }
@@ -109,7 +110,7 @@ func (n *Node) loadOrUnlock(entry *cacheEntry, epoch cluster.Epoch, a attempt) (
 
 // applyMembership loads or updates the replica, if the node is a member of group, or incoming.
 func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attempt) wire.Status {
-	membership, isMember := repair.GetMembership(group, n.id)
+	membership, isMember := host.GetMembership(group, n.id)
 	if !isMember {
 		return wire.StatusNotMember
 	}
@@ -136,7 +137,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)
 	// A change of slot rewrites the replica, also while it loads.
-	entry.group, entry.summary = group, repair.Summarize(entry.replica.GetHeader())
+	entry.group, entry.summary = group, inventory.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
 	n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
 	return wire.StatusOK
@@ -147,7 +148,7 @@ func (n *Node) unlockReplica(entry *cacheEntry) {
 	if len(entry.parkedReads) > 0 && entry.replica.GetCommitted().Version != entry.summary.Committed.Version {
 		n.answerParkedReads(entry)
 	}
-	if summary := repair.Summarize(entry.replica.GetHeader()); summary != entry.summary {
+	if summary := inventory.Summarize(entry.replica.GetHeader()); summary != entry.summary {
 		if summary.Committed.Version != entry.summary.Committed.Version {
 			n.collector.ObserveReplica(entry.allocation, entry.replica.GetHeader())
 		}

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -21,7 +21,7 @@ func (n *Node) copyRelayedBatches(request *wire.RelayHistory, rights history.Rig
 	for _, encoded := range request.Batches {
 		batch, err := history.ParseBatch(encoded)
 		if err == nil {
-			err = repair.ApplyToReplica(n, request.Allocation, wire.ErrUnavailable, func(locked *replica.Replica) error {
+			err = host.ApplyToReplica(n, request.Allocation, wire.ErrUnavailable, func(locked *replica.Replica) error {
 				return locked.CopyRelayed(batch, rights)
 			})
 		}

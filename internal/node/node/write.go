@@ -50,7 +50,7 @@ func (n *Node) serveWrite(
 		if isFromHolder {
 			entry.holder.endAccept(now)
 		}
-		n.repairer.ObserveWrite(start)
+		n.repairer.Throttle.ObserveWrite(start)
 		n.writeLatency.AddDuration(now - start)
 	})
 	return wire.StatusOK
@@ -88,7 +88,7 @@ func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt)
 		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
-			n.repairer.ObserveRequest()
+			n.repairer.Throttle.ObserveRequest()
 		}
 		if reply.Status == wire.StatusBehind && request.Decided.Version > entry.replica.GetCommitted().Version {
 			n.repairer.CatchUpForAccept(request, entry.replica.IsVoting())

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -14,7 +15,7 @@ import (
 
 // commitCountingReplicas records the largest number of versions that are committed during one acquisition of a replica's lock.
 type commitCountingReplicas struct {
-	repair.Replicas
+	host.Replicas
 	maxCommitCount uint64
 }
 
@@ -38,7 +39,9 @@ func TestCatchUpReleasesTheLockAfterEachBatch(t *testing.T) {
 	require.EqualValues(t, 1, c.Inspect(member.ID, client.Allocation).Committed.Version)
 
 	replicas := &commitCountingReplicas{Replicas: member.Node}
-	repair.New(member.Node.GetRepairer().Config, replicas).CatchUp(client.Allocation, 1+batchCount)
+	host := member.Node.GetRepairer().Host
+	config := repair.Config{Node: host.Node, Environment: host.Environment, Store: host.Store, Catalog: host.Catalog, Logger: host.Logger}
+	repair.New(config, replicas).CatchUp(client.Allocation, 1+batchCount)
 	c.Clock.Advance(time.Second)
 	require.GreaterOrEqual(t, c.Inspect(member.ID, client.Allocation).Committed.Version, uint64(batchCount))
 	require.EqualValues(t, 1, replicas.maxCommitCount)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 )
 
 // countExpiringAfterLoss loses fileCount files, overwrites them, and returns the number of fragments that the status leaves out.
@@ -34,7 +34,7 @@ func countExpiringAfterLoss(t *testing.T, fileCount int) int {
 
 // A full list of lost files may omit a current one, so the member cannot tell that only earlier versions are lost.
 func TestKnownBugManyLostEarlierVersionsCountAsPendingRepair(t *testing.T) {
-	require.Equal(t, repair.MaxUnrebuildableFiles-1, countExpiringAfterLoss(t, repair.MaxUnrebuildableFiles-1))
-	require.Zero(t, countExpiringAfterLoss(t, repair.MaxUnrebuildableFiles), "the bug is fixed: expect all fragments, and update the README")
+	require.Equal(t, rebuild.MaxUnrebuildableFiles-1, countExpiringAfterLoss(t, rebuild.MaxUnrebuildableFiles-1))
+	require.Zero(t, countExpiringAfterLoss(t, rebuild.MaxUnrebuildableFiles), "the bug is fixed: expect all fragments, and update the README")
 	t.Skip("known bug: 100 lost earlier versions in one allocation keep the status degraded")
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -51,7 +51,7 @@ func TestLostFileIsNamedOnceItsHoldersAreRemoved(t *testing.T) {
 
 			c.RemovedNodes = example.holders
 			require.True(t, namesFileWithin(c, time.Minute))
-			expected := []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}
+			expected := []rebuild.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}
 			require.Equal(t, expected, getRepairer(c, 1).GetUnrebuildableFiles())
 		})
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -20,7 +20,7 @@ import (
 // checkRelease asks the present members about the data that node 1 has of slot 0.
 func checkRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID, head history.Head) (err error) {
 	node, isDone := c.Nodes[1], false
-	release := repair.Release{
+	release := rebuild.Release{
 		Transport: node.Process, Group: c.Group, Allocation: allocation, Committed: head, Store: node.Store,
 	}
 	release.Check(func(result error) { err, isDone = result, true })
@@ -66,7 +66,7 @@ func TestSuccessorStoresOnlyTheSalvagedFragmentsThatItNeeds(t *testing.T) {
 		fragments[wire.FragmentAddress{Blob: id}] = erasure.Encode(id, 0, content)[0]
 	}
 	offerFragments := func() {
-		release := repair.Release{Transport: c.Nodes[1].Process, Group: c.Group, Allocation: client.Allocation}
+		release := rebuild.Release{Transport: c.Nodes[1].Process, Group: c.Group, Allocation: client.Allocation}
 		var results []error
 		release.OfferSalvaged(fragments, func(err error) { results = append(results, err) })
 		require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return len(results) > 0 }))
@@ -89,13 +89,13 @@ func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	client.Put("file", "content")
 	c.Clock.Advance(time.Second)
 	head := history.Head{Version: 3, Hash: history.Hash{1}}
-	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members are behind")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), rebuild.ErrHistoryUnknown, "the members are behind")
 	for range 3 {
 		client.Put("file", "other")
 	}
-	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members have another batch")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), rebuild.ErrHistoryUnknown, "the members have another batch")
 	pruneWithoutNode(c, client)
-	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), repair.ErrHistoryUnknown, "the members have pruned that batch")
+	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), rebuild.ErrHistoryUnknown, "the members have pruned that batch")
 }
 
 // A member keeps no hash of a pruned version, so nothing distinguishes this history from the node's own.
@@ -156,7 +156,7 @@ func TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
 	c.Clock.Advance(time.Second)
-	release := repair.Release{
+	release := rebuild.Release{
 		Transport: c.Nodes[1].Process, Group: c.Group, Allocation: client.Allocation, Store: c.Nodes[1].Store,
 		Committed: c.Inspect(1, client.Allocation).Committed, HasTail: true,
 	}

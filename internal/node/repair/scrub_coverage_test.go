@@ -10,7 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scrub"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -18,7 +18,7 @@ import (
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
-func scrubNode(c *nodetest.Cluster, id cluster.NodeID) repair.ScrubStatus {
+func scrubNode(c *nodetest.Cluster, id cluster.NodeID) scrub.Status {
 	repairer := c.Nodes[id].Node.GetRepairer()
 	repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
 	c.Clock.Advance(time.Minute)
@@ -161,7 +161,7 @@ func TestScrubCoversFileThatIsRenamedBehindItsCursor(t *testing.T) {
 				c.RestartNodes(1)
 			}
 			require.True(t, c.Clock.AdvanceUntil(time.Hour, func() bool { return !getRepairer(c, 1).GetScrubStatus().IsRunning }))
-			require.Equal(t, repair.ScrubStatus{Serial: 1, CheckedCount: fileCount + 1, DamagedCount: 1}, getRepairer(c, 1).GetScrubStatus())
+			require.Equal(t, scrub.Status{Serial: 1, CheckedCount: fileCount + 1, DamagedCount: 1}, getRepairer(c, 1).GetScrubStatus())
 			client.RequireFragments(0, blob, []byte("content"))
 		})
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scrub"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -23,7 +25,7 @@ func getRepairer(c *nodetest.Cluster, id cluster.NodeID) *repair.Repairer {
 	return c.Nodes[id].Node.GetRepairer()
 }
 
-func waitForScrub(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, serial uint64) repair.ScrubStatus {
+func waitForScrub(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, serial uint64) scrub.Status {
 	t.Helper()
 	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool {
 		status := getRepairer(c, id).GetScrubStatus()
@@ -32,7 +34,7 @@ func waitForScrub(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, serial u
 	return getRepairer(c, id).GetScrubStatus()
 }
 
-func runScrub(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, serial uint64) repair.ScrubStatus {
+func runScrub(t *testing.T, c *nodetest.Cluster, id cluster.NodeID, serial uint64) scrub.Status {
 	t.Helper()
 	getRepairer(c, id).SetMaintenance(cluster.Maintenance{ScrubSerial: serial})
 	return waitForScrub(t, c, id, serial)
@@ -53,11 +55,11 @@ func TestScrubReplacesDamagedAndAbsentFragments(t *testing.T) {
 	require.True(t, store.DamageFragment(replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: earlier.ID})))
 	store.Write([]kv.Mutation{{Key: replica.MakeFragmentKey(client.Allocation, wire.FragmentAddress{Blob: current.ID})}})
 
-	require.Equal(t, repair.ScrubStatus{Serial: 1, CheckedCount: 10, DamagedCount: 3}, runScrub(t, c, 1, 1))
+	require.Equal(t, scrub.Status{Serial: 1, CheckedCount: 10, DamagedCount: 3}, runScrub(t, c, 1, 1))
 	client.RequireFragments(0, large, content)
 	client.RequireFragments(0, earlier, []byte("earlier"))
 	client.RequireFragments(0, current, []byte("current"))
-	require.Equal(t, repair.ScrubStatus{Serial: 2, CheckedCount: 10}, runScrub(t, c, 1, 2))
+	require.Equal(t, scrub.Status{Serial: 2, CheckedCount: 10}, runScrub(t, c, 1, 2))
 }
 
 func TestScrubResumesAfterRestart(t *testing.T) {
@@ -76,7 +78,7 @@ func TestScrubResumesAfterRestart(t *testing.T) {
 
 	c.RestartNodes(1)
 	require.Greater(t, getRepairer(c, 1).GetScrubStatus().CheckedCount, before.CheckedCount/2)
-	require.Equal(t, repair.ScrubStatus{Serial: 1, CheckedCount: fileCount}, waitForScrub(t, c, 1, 1))
+	require.Equal(t, scrub.Status{Serial: 1, CheckedCount: fileCount}, waitForScrub(t, c, 1, 1))
 }
 
 func TestBackgroundScrubRunsAtItsInterval(t *testing.T) {
@@ -115,12 +117,12 @@ func TestOnlyProvablyLostFilesAreNamed(t *testing.T) {
 	corruptFragment(t, c, client.Allocation, wire.FragmentAddress{Blob: blob.ID, Slot: 4})
 	require.True(t, c.Clock.AdvanceUntil(20*time.Second, func() bool { return len(getRepairer(c, 1).GetUnrebuildableFiles()) > 0 }))
 	require.True(t, hasCheckedVersions)
-	require.Equal(t, []repair.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}, getRepairer(c, 1).GetUnrebuildableFiles())
+	require.Equal(t, []rebuild.UnrebuildableFile{{Allocation: client.Allocation, Path: "lost"}}, getRepairer(c, 1).GetUnrebuildableFiles())
 
 	client.Put("lost", "again")
 	c.Clock.Advance(20 * time.Second)
-	expected := repair.UnrebuildableFile{Allocation: client.Allocation, Path: "lost", Kind: history.ReferenceSuperseded}
-	require.Equal(t, []repair.UnrebuildableFile{expected}, getRepairer(c, 1).GetUnrebuildableFiles())
+	expected := rebuild.UnrebuildableFile{Allocation: client.Allocation, Path: "lost", Kind: history.ReferenceSuperseded}
+	require.Equal(t, []rebuild.UnrebuildableFile{expected}, getRepairer(c, 1).GetUnrebuildableFiles())
 }
 
 // divergeReplica removes a file from the state of one member, and changes its digest as a wrong Apply would.

@@ -4,49 +4,41 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // This file has what package handover needs of the incoming node's repair.
 
 // IsPaused reports whether an operator has paused background work.
-func (r *Repairer) IsPaused() bool { return r.isPaused.Load() }
+func (r *Repairer) IsPaused() bool { return r.Throttle.IsPaused() }
 
 // HasFinishedCopy reports whether the node has copied all that it knows to lack in the group,
 // apart from fragments whose rebuild has failed. Those may be lost, and must not hold up a handover.
 func (r *Repairer) HasFinishedCopy(group *cluster.Group) bool {
 	// Work moves from the group queues to the allocation queues and then into the inventory, so this order overlooks none.
-	if !r.isStarted(group) || r.listings.hasTask(group.ID) || r.comparisons.hasTask(group.ID) {
+	if !r.isStarted(group) || r.Listings.HasTask(group.ID) || r.Comparisons.HasTask(group.ID) {
 		return false
 	}
-	for allocation := range r.findLaggingAllocations() {
+	for allocation := range r.FindLaggingAllocations() {
 		if allocation.Group == group.ID {
 			return false
 		}
 	}
-	entries := r.inventory.getGroup(group.ID).copyEntries()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, entry := range entries {
-		state := r.rebuildStates[entry.allocation]
-		hasFailed := state != nil && state.hasFailedPass.Load()
-		if entry.missingFragments > 0 && !hasFailed {
-			return false
-		}
-	}
-	return true
+	return r.HasAttemptedAllRebuilds(group.ID)
 }
 
 // PaceCopy charges the throttle for copied fragments, and calls next when the throttle and any pause allow more.
 func (r *Repairer) PaceCopy(fragments [][]byte, next func()) {
-	r.throttle.recordCost(roleTarget, time.Duration(len(fragments))*fragmentRepairCost+time.Duration(wire.CountBytes(fragments))*byteCost)
+	r.Throttle.RecordCost(scheduler.RoleTarget,
+		time.Duration(len(fragments))*scheduler.FragmentRepairCost+time.Duration(wire.CountBytes(fragments))*scheduler.ByteCost)
 	r.waitForThrottle(next)
 }
 
 func (r *Repairer) waitForThrottle(next func()) {
-	delay := r.throttle.getDelay(roleTarget)
+	delay := r.Throttle.GetDelay(scheduler.RoleTarget)
 	if r.IsPaused() {
-		delay = idleTimeout
+		delay = scheduler.IdleTimeout
 	}
 	if delay == 0 {
 		next()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/node/inventory"
 )
 
 const (
@@ -47,7 +48,7 @@ type Baseline struct {
 	Group                        cluster.GroupID
 	epoch                        cluster.Epoch
 	isUnverified                 bool
-	entries                      []inventoryEntry
+	entries                      []inventory.Entry
 	admissionCount, catchUpCount int
 	// mayLackReplicas means that the node may not vote on some allocation, or that a replica is unchecked, truncated or being installed.
 	mayLackReplicas bool
@@ -69,16 +70,15 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	// Work moves from the group queues to the allocation queues and then into the inventory, so this order overlooks none.
 	getID := func(id cluster.GroupID) cluster.GroupID { return id }
 	getGroup := func(allocation cluster.AllocationID) cluster.GroupID { return allocation.Group }
-	listings, comparisons := r.listings.countTasksByGroup(getID), r.comparisons.countTasksByGroup(getID)
-	admissions, catchUps := r.admissions.countTasksByGroup(getGroup), map[cluster.GroupID]int{}
-	for allocation := range r.findLaggingAllocations() {
+	listings, comparisons := r.Listings.CountTasksByGroup(getID), r.Comparisons.CountTasksByGroup(getID)
+	admissions, catchUps := r.Admissions.CountTasksByGroup(getGroup), map[cluster.GroupID]int{}
+	for allocation := range r.FindLaggingAllocations() {
 		catchUps[allocation.Group]++
 	}
-	checks, repairs := r.completenessChecks.countTasksByGroup(getGroup), r.truncationRepairs.countTasksByGroup(getGroup)
-	installations := r.installations.countTasksByGroup(getGroup)
+	incompleteCounts := r.CountIncompleteReplicas()
 	for _, baseline := range baselines {
 		id := baseline.Group
-		baseline.mayLackReplicas = baseline.mayLackReplicas || listings[id]+admissions[id]+checks[id]+repairs[id]+installations[id] > 0
+		baseline.mayLackReplicas = baseline.mayLackReplicas || listings[id]+admissions[id]+incompleteCounts[id] > 0
 		baseline.isUnverified = baseline.isUnverified || comparisons[baseline.Group]+listings[baseline.Group] > 0
 		baseline.admissionCount, baseline.catchUpCount = admissions[baseline.Group], catchUps[baseline.Group]
 		r.copyInventory(baseline)
@@ -86,27 +86,13 @@ func (r *Repairer) TakeBaselines(isSelected func(cluster.GroupID) bool) []*Basel
 	return baselines
 }
 
-// findLaggingAllocations reads the installations twice, because work moves between them and the catch-ups in both directions.
-func (r *Repairer) findLaggingAllocations() map[cluster.AllocationID]bool {
-	lagging := map[cluster.AllocationID]bool{}
-	queues := []*queue[cluster.AllocationID]{
-		r.completenessChecks, r.truncationRepairs, r.installations, r.catchUps, r.urgentCatchUps, r.installations,
-	}
-	for _, tasks := range queues {
-		for _, allocation := range tasks.listKeys() {
-			lagging[allocation] = true
-		}
-	}
-	return lagging
-}
-
 func (r *Repairer) copyInventory(baseline *Baseline) {
-	baseline.entries = r.inventory.getGroup(baseline.Group).copyEntries()
+	baseline.entries = r.Inventory.GetGroup(baseline.Group).CopyEntries()
 	activeSince := r.Environment.Clock.GetElapsed() - activePeriod
 	for _, entry := range baseline.entries {
-		isActive := entry.hasTail || entry.missingFragments > 0 || entry.progressTime > activeSince
+		isActive := entry.HasTail || entry.MissingFragments > 0 || entry.ProgressTime > activeSince
 		if isActive && len(baseline.active) < maxActiveCount {
-			baseline.active[entry.allocation.Serial] = r.getLastVersion(&entry)
+			baseline.active[entry.Allocation.Serial] = r.getLastVersion(&entry)
 		}
 	}
 }
@@ -124,20 +110,20 @@ func (b *Baseline) Summarize(excluded map[uint64]uint64) GroupStatus {
 		status.LaggingCount = max(b.admissionCount, b.catchUpCount)
 	}
 	for i := range b.entries {
-		if _, isExcluded := excluded[b.entries[i].allocation.Serial]; !isExcluded {
+		if _, isExcluded := excluded[b.entries[i].Allocation.Serial]; !isExcluded {
 			status.addEntry(&b.entries[i])
 		}
 	}
 	return status
 }
 
-func (s *GroupStatus) addEntry(entry *inventoryEntry) {
-	s.Digest ^= entry.fingerprint
-	s.MissingFragmentCount += int(entry.missingFragments)
-	if entry.version > 0 {
+func (s *GroupStatus) addEntry(entry *inventory.Entry) {
+	s.Digest ^= entry.Fingerprint
+	s.MissingFragmentCount += int(entry.MissingFragments)
+	if entry.Version > 0 {
 		s.AllocationCount++
 	}
-	if entry.hasTail {
+	if entry.HasTail {
 		s.TentativeCount++
 	}
 }

@@ -1,6 +1,9 @@
 package repair
 
-import "github.com/picoleta/ostraka/internal/replication/replica"
+import (
+	"github.com/picoleta/ostraka/internal/node/inventory"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+)
 
 // emptyTailDigest is the digest of a member without a tentative write.
 const emptyTailDigest = 1
@@ -16,18 +19,18 @@ func (r *Repairer) ComputeTailDigest(baseline *Baseline) uint64 {
 	}
 	digest := uint64(emptyTailDigest)
 	for _, entry := range baseline.entries {
-		if entry.isInstalling {
+		if entry.IsInstalling {
 			return 0
 		}
-		if !entry.hasTail {
+		if !entry.HasTail {
 			continue
 		}
 		hasAllFragments := false
-		r.replicas.WithReplica(entry.allocation, func(replica *replica.Replica) {
+		r.Replicas.WithReplica(entry.Allocation, func(replica *replica.Replica) {
 			hasAllFragments = replica.HasAllFragments()
 			// A recovery that a new epoch interrupts leaves its empty batch on only some members.
-			if head := replica.GetLastWrite(); head.Version > entry.version {
-				digest ^= computeFingerprint(entry.allocation, &Summary{Committed: head})
+			if head := replica.GetLastWrite(); head.Version > entry.Version {
+				digest ^= inventory.ComputeFingerprint(entry.Allocation, &inventory.Summary{Committed: head})
 			}
 		})
 		if !hasAllFragments {

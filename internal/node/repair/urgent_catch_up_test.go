@@ -25,10 +25,10 @@ func TestKnownBugUrgentCatchUpIsNotThrottled(t *testing.T) {
 		// Node 10 still receives no request, which could start another catch-up.
 		c.IsDisconnected = func(_ *nodetest.Process, to cluster.NodeID) bool { return to == 10 }
 		repairer, startTime, isFinished := getRepairer(c, 10), c.Clock.GetElapsed(), false
-		repairer.ObserveRequest()
+		repairer.Throttle.ObserveRequest()
 		repairer.CatchUpThen(client.Allocation, batchCount, isUrgent, func() { isFinished = true })
 		require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool {
-			repairer.ObserveRequest() // The throttle applies only under foreground load.
+			repairer.Throttle.ObserveRequest() // The throttle applies only under foreground load.
 			return isFinished
 		}))
 		require.GreaterOrEqual(t, c.Inspect(10, client.Allocation).Committed.Version, uint64(batchCount))

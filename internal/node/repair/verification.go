@@ -1,6 +1,9 @@
 package repair
 
-import "github.com/picoleta/ostraka/internal/replication/replica"
+import (
+	"github.com/picoleta/ostraka/internal/node/inventory"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+)
 
 // Verification waits until the node has reached a version of each of some
 // allocations of one group, with every fragment. It is not safe for concurrent use.
@@ -10,15 +13,17 @@ type Verification struct {
 	// The keys of these maps are serials.
 	targets, reached map[uint64]uint64
 	// unreached has the last seen entry of each target that the node has not reached.
-	unreached map[uint64]inventoryEntry
+	unreached map[uint64]inventory.Entry
 }
 
 // NewVerification returns a Verification of targets, which maps serials to versions.
 func (r *Repairer) NewVerification(baseline *Baseline, targets map[uint64]uint64) *Verification {
-	v := &Verification{repairer: r, baseline: baseline, targets: targets, reached: map[uint64]uint64{}, unreached: map[uint64]inventoryEntry{}}
+	v := &Verification{
+		repairer: r, baseline: baseline, targets: targets, reached: map[uint64]uint64{}, unreached: map[uint64]inventory.Entry{},
+	}
 	for serial, version := range targets {
 		if version > 0 {
-			v.unreached[serial] = inventoryEntry{}
+			v.unreached[serial] = inventory.Entry{}
 		}
 	}
 	return v
@@ -26,10 +31,10 @@ func (r *Repairer) NewVerification(baseline *Baseline, targets map[uint64]uint64
 
 // Poll reads the inventory again, and reports whether the node has reached every target.
 func (v *Verification) Poll() bool {
-	group := v.repairer.inventory.getGroup(v.baseline.Group)
+	group := v.repairer.Inventory.GetGroup(v.baseline.Group)
 	for serial := range v.unreached {
-		if entry := group.findSerial(serial); entry.version >= v.targets[serial] && entry.missingFragments == 0 {
-			v.reached[serial] = entry.version
+		if entry := group.FindSerial(serial); entry.Version >= v.targets[serial] && entry.MissingFragments == 0 {
+			v.reached[serial] = entry.Version
 			delete(v.unreached, serial)
 		} else {
 			v.unreached[serial] = entry
@@ -42,10 +47,10 @@ func (v *Verification) Poll() bool {
 func (v *Verification) Summarize() GroupStatus {
 	status := v.baseline.Summarize(v.targets)
 	for serial, entry := range v.unreached {
-		status.MissingFragmentCount += int(entry.missingFragments)
-		if entry.hasTail && entry.version < v.targets[serial] {
+		status.MissingFragmentCount += int(entry.MissingFragments)
+		if entry.HasTail && entry.Version < v.targets[serial] {
 			status.TentativeCount++
-		} else if entry.version < v.targets[serial] {
+		} else if entry.Version < v.targets[serial] {
 			status.LaggingCount++
 		}
 	}
@@ -57,7 +62,7 @@ func (v *Verification) Summarize() GroupStatus {
 func (v *Verification) ListVersions() (atBaseline, reached map[uint64]uint64) {
 	atBaseline = map[uint64]uint64{}
 	for _, entry := range v.baseline.entries {
-		serial := entry.allocation.Serial
+		serial := entry.Allocation.Serial
 		if _, isTarget := v.targets[serial]; !isTarget {
 			continue
 		}
@@ -71,10 +76,10 @@ func (v *Verification) ListVersions() (atBaseline, reached map[uint64]uint64) {
 }
 
 // getLastVersion includes the tail, because a tentative batch may have been acknowledged.
-func (r *Repairer) getLastVersion(entry *inventoryEntry) uint64 {
-	version := entry.version
-	if entry.hasTail {
-		r.replicas.WithReplica(entry.allocation, func(replica *replica.Replica) { version = max(version, replica.GetHead().Version) })
+func (r *Repairer) getLastVersion(entry *inventory.Entry) uint64 {
+	version := entry.Version
+	if entry.HasTail {
+		r.Replicas.WithReplica(entry.Allocation, func(replica *replica.Replica) { version = max(version, replica.GetHead().Version) })
 	}
 	return version
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-// catalog implements repair.Catalog.
+// catalog implements host.Catalog.
 type catalog struct {
 	lifetime context.Context
 	node     cluster.NodeID

@@ -13,7 +13,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
@@ -63,9 +63,9 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 		if verdict.PermitsErasure(s.getID()) {
 			err = s.eraseGroup(ctx, id, verdict)
 		} else if verdict.Group == nil && slices.Contains(stored, id) {
-			err = repair.ErrHistoryUnknown
+			err = rebuild.ErrHistoryUnknown
 		}
-		if errors.Is(err, repair.ErrHistoryUnknown) {
+		if errors.Is(err, rebuild.ErrHistoryUnknown) {
 			unknown = append(unknown, id)
 		}
 		if err != nil {

@@ -8,7 +8,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/inventory"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/transport/rpc"
 )
@@ -42,7 +43,7 @@ func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.Al
 	}
 	store := c.server.disk.store
 	for slot := range (replica.LoadEarlierSlots(store, allocation) | 1<<header.Slot).All() {
-		release := repair.Release{Allocation: allocation, Slot: slot, Committed: repair.Summarize(header).Committed, Store: store}
+		release := rebuild.Release{Allocation: allocation, Slot: slot, Committed: inventory.Summarize(header).Committed, Store: store}
 		release.HasTail = len(header.TailWithoutFragments) > 0
 		if err := c.checkRelease(ctx, release); err != nil {
 			return err
@@ -52,12 +53,12 @@ func (c *releaseChecker) checkReplica(ctx context.Context, allocation cluster.Al
 }
 
 // checkRelease returns nil if the allocation is deleted, an admin has discarded the data, or the group's members have it.
-func (c *releaseChecker) checkRelease(ctx context.Context, release repair.Release) error {
+func (c *releaseChecker) checkRelease(ctx context.Context, release rebuild.Release) error {
 	if c.verdict.IsDiscarded || slices.Contains(c.verdict.DeletedAllocations, release.Allocation) {
 		return ctx.Err()
 	}
 	if c.verdict.Group == nil {
-		return fmt.Errorf("%w: the group of allocation %v is deleted, but the allocation is not", repair.ErrHistoryUnknown, release.Allocation)
+		return fmt.Errorf("%w: the group of allocation %v is deleted, but the allocation is not", rebuild.ErrHistoryUnknown, release.Allocation)
 	}
 	release.Transport, release.Group = gatedTransport{c.members, &c.server.gate}, c.verdict.Group
 	result := make(chan error, 1)

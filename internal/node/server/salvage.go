@@ -11,7 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
+	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/node/storage"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -212,7 +213,7 @@ func (v *salvage) storeFragment(
 		hasSpace = hasSpace && (v.isOwn || s.disk.store.GetSpaceLevel() < kv.SpaceReserved)
 		// Only a current history can tell the blob of a running upload from one that was released.
 		mayBeStaged, isStaged := isKeyVerified && v.caughtUp[allocation.Group], false
-		isSettled = repair.ApplyToReplica(s.node, allocation, false, func(locked *replica.Replica) bool {
+		isSettled = host.ApplyToReplica(s.node, allocation, false, func(locked *replica.Replica) bool {
 			isStaged = mayBeStaged && locked.LacksStagedFragment(address)
 			switch {
 			case !hasSpace && (isStaged || replica.IsBlobMissing(locked.GetReader(), allocation, address.Blob)):
@@ -242,7 +243,7 @@ func (v *salvage) offerToSuccessor(ctx context.Context, owner replicaSlot, fragm
 	if v.silentNodes[successor] || ctx.Err() != nil {
 		return
 	}
-	release := repair.Release{Transport: gatedTransport{s.peers, &s.gate}, Group: group, Allocation: owner.allocation, Slot: owner.slot}
+	release := rebuild.Release{Transport: gatedTransport{s.peers, &s.gate}, Group: group, Allocation: owner.allocation, Slot: owner.slot}
 	result := make(chan error, 1)
 	release.OfferSalvaged(fragments, func(err error) { result <- err })
 	select {
@@ -270,7 +271,7 @@ func (v *salvage) isReleased(ctx context.Context, fragments replicaSlot) bool {
 	}
 	checker := s.newReleaseChecker(verdict)
 	defer checker.close()
-	v.released[fragments] = checker.checkRelease(ctx, repair.Release{Allocation: fragments.allocation, Slot: fragments.slot}) == nil
+	v.released[fragments] = checker.checkRelease(ctx, rebuild.Release{Allocation: fragments.allocation, Slot: fragments.slot}) == nil
 	return v.released[fragments]
 }
 

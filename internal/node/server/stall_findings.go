@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/scheduler"
 )
 
 // These are notices. The redundancy or space that a stall costs has its own findings.
@@ -18,7 +18,7 @@ const (
 
 // listStallFindings says what the node's background operations wait for, in at most one finding for each operation.
 func (s *server) listStallFindings() (findings []api.Finding) {
-	addStalls := func(kind api.FindingKind, stalls []repair.Stall) {
+	addStalls := func(kind api.FindingKind, stalls []scheduler.Stall) {
 		for _, stall := range stalls {
 			findings = append(findings, s.describeStall(kind, stall))
 		}
@@ -36,7 +36,7 @@ func (s *server) listStallFindings() (findings []api.Finding) {
 	return findings
 }
 
-func (s *server) describeStall(kind api.FindingKind, stall repair.Stall) api.Finding {
+func (s *server) describeStall(kind api.FindingKind, stall scheduler.Stall) api.Finding {
 	finding := api.Finding{
 		Kind: kind, Severity: api.HealthHealthy, Allocation: stall.Allocation,
 		Description: fmt.Sprintf("the %s has waited for %v, because %s", stall.Operation, stall.Duration.Round(time.Second), stall.Cause),

@@ -141,7 +141,7 @@ func (p *Process) GetGroup(id cluster.GroupID) *cluster.Group {
 // RequestRefresh implements wire.Directory.
 func (p *Process) RequestRefresh() { p.cluster.RefreshCount++ }
 
-// GetGroups implements repair.Catalog.
+// GetGroups implements host.Catalog.
 func (p *Process) GetGroups() []*cluster.Group {
 	if _, isMember := p.cluster.Group.FindReplicaSlot(p.ID); !isMember {
 		return nil
@@ -149,12 +149,12 @@ func (p *Process) GetGroups() []*cluster.Group {
 	return []*cluster.Group{p.cluster.Group}
 }
 
-// IsRemoved implements repair.Catalog.
+// IsRemoved implements host.Catalog.
 func (p *Process) IsRemoved(id cluster.NodeID) bool {
 	return slices.Contains(p.cluster.RemovedNodes, id)
 }
 
-// ListAllocations implements repair.Catalog.
+// ListAllocations implements host.Catalog.
 func (p *Process) ListAllocations(_ cluster.GroupID, done func([]cluster.AllocationID, error)) {
 	p.AfterFunc(time.Millisecond, func() { done(p.cluster.allocations, nil) })
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
@@ -198,7 +198,7 @@ func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	p, model := d.process, s.getModel(allocation)
 	stripe := model.getStripe(address.Blob, address.Stripe)
 	if mutation.Value != nil {
-		membership, _ := repair.GetMembership(p.group, p.machine.id)
+		membership, _ := host.GetMembership(p.group, p.machine.id)
 		stripe.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
 		// An incoming node may not know yet that it has become the member.
 		if member := s.getGroup().Members[address.Slot]; member.Node == p.machine.id && p.group.Incoming.Node == member.Node {

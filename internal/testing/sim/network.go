@@ -11,7 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/node/repair"
+	"github.com/picoleta/ostraka/internal/node/host"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -180,7 +180,7 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 				c.serveForwardedRequest(payload)
 				return
 			}
-			membership, _ := repair.GetMembership(server.group, c.target.id)
+			membership, _ := host.GetMembership(server.group, c.target.id)
 			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
 			c.isToStopped = c.target.isStopped()
 			c.recordMemberState()

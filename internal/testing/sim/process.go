@@ -14,7 +14,7 @@ import (
 )
 
 // process is one run of a node, a gateway or a client. It implements the interfaces of
-// wire.Environment, node.Sender and repair.Catalog.
+// wire.Environment, node.Sender and host.Catalog.
 type process struct {
 	sim  *simulation
 	name string
@@ -168,7 +168,7 @@ func (p *process) isCurrentMember(slot cluster.Slot) bool {
 	return member.Node == p.machine.id && member == p.sim.getGroup().Members[slot]
 }
 
-// GetGroups implements repair.Catalog.
+// GetGroups implements host.Catalog.
 func (p *process) GetGroups() []*cluster.Group {
 	if _, isMember := p.group.FindReplicaSlot(p.machine.id); !isMember {
 		return nil
@@ -176,10 +176,10 @@ func (p *process) GetGroups() []*cluster.Group {
 	return []*cluster.Group{p.group}
 }
 
-// IsRemoved implements repair.Catalog. A simulated node that was replaced may return.
+// IsRemoved implements host.Catalog. A simulated node that was replaced may return.
 func (p *process) IsRemoved(cluster.NodeID) bool { return false }
 
-// ListAllocations implements repair.Catalog.
+// ListAllocations implements host.Catalog.
 func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.AllocationID, error)) {
 	p.AfterFunc(p.sim.drawDuration(time.Millisecond, p.sim.profile.listingDelay), func() {
 		var ids []cluster.AllocationID
