@@ -89,7 +89,10 @@ func makeCopyResult(result *history.Result) CopyResult {
 	if result.Version == 0 {
 		return CopyResult{}
 	}
-	written := WriteResult{Version: result.GetFileVersion(), Size: result.Size, ETag: result.ETag.String()}
+	written := WriteResult{
+		Version: result.GetFileVersion(), Size: result.Size, ETag: result.ETag.String(),
+		FileID: result.FileID, ContentVersion: result.ContentVersion,
+	}
 	return CopyResult{WriteResult: written, ModTime: time.Unix(0, result.Time).UTC()}
 }
 
@@ -99,7 +102,7 @@ func (a *Allocation) openIf(
 ) (*File, error) {
 	file, err := a.openRange(ctx, call, path, offset, length)
 	isAbsent := errors.Is(err, ErrNotFound) && !errors.Is(err, ErrAllocationNotFound) && !errors.Is(err, ErrVersionPruned)
-	if isAbsent && (condition.IfExists || condition.IfVersion != 0 || condition.IfETag != "") {
+	if isAbsent && (condition.IfExists || condition.IfVersion != 0 || condition.IfETag != "" || condition.namesFile()) {
 		return nil, a.wrapError("open", path, ErrPathAbsent)
 	}
 	if err != nil {
@@ -107,6 +110,7 @@ func (a *Allocation) openIf(
 	}
 	etag, isValid := history.ParseETag(condition.IfETag)
 	if condition.IfAbsent || (condition.IfVersion != 0 && condition.IfVersion != file.info.Version) ||
+		!file.read.Answer.File.HasIdentity(condition.IfFileID, condition.IfContentVersion) ||
 		(condition.IfETag != "" && (!isValid || etag != file.read.Answer.File.ETag)) {
 		return nil, a.wrapError("open", path, ErrConditionFailed)
 	}

@@ -44,6 +44,7 @@ func testCopy(t *testing.T, f *clienttest.Fixture) {
 			require.NoError(t, err)
 			expected := client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: source.ETag, ModTime: result.ModTime, Attributes: attributes,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: result.ModTime,
 			}
 			require.Equal(t, expected, target.RequireFile(path, content))
 			_, err = copyFile(client.CopyOptions{})
@@ -108,7 +109,9 @@ func testMultipart(t *testing.T, f *clienttest.Fixture) {
 	}
 	f.PutFile("inline", content[:500])
 	requireOpenedRange(f, "inline", content[:500], 200)
-	require.Equal(t, client.WriteResult{Version: info.Version, Size: info.Size, ETag: info.ETag}, result)
+	require.Equal(t, client.WriteResult{
+		Version: info.Version, Size: info.Size, ETag: info.ETag, FileID: info.FileID, ContentVersion: info.ContentVersion,
+	}, result)
 	require.Equal(t, map[string]string{"color": "red", "shape": "round"}, info.Attributes)
 	require.ErrorIs(t, upload.Abort(ctx), client.ErrUploadNotFound)
 }

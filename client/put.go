@@ -42,6 +42,9 @@ type WriteResult struct {
 	Version uint64 `json:"version"`
 	Size    int64  `json:"size"`
 	ETag    string `json:"etag"`
+	// FileID and ContentVersion are those of FileInfo.
+	FileID         uint64 `json:"file_id,string"`
+	ContentVersion uint64 `json:"content_version,string"`
 }
 
 // Put stores body, whose size may be unknown, in bounded memory. The file appears atomically.

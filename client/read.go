@@ -24,12 +24,18 @@ type FileInfo struct {
 	// ModTime is when the path last changed.
 	ModTime    time.Time         `json:"mod_time"`
 	Attributes map[string]string `json:"attributes,omitempty"`
+	// FileID is the file's inode number, and ContentVersion identifies the write of its content. A rename keeps both, and
+	// ContentTime, the time of that write. A copy and a restore get new ones. Compare them only for equality.
+	FileID         uint64    `json:"file_id,string"`
+	ContentVersion uint64    `json:"content_version,string"`
+	ContentTime    time.Time `json:"content_time"`
 }
 
 func makeFileInfo(path string, file *history.File) FileInfo {
 	return FileInfo{
 		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(),
 		ModTime: time.Unix(0, file.Time).UTC(), Attributes: decodeAttributes(file.Attributes),
+		FileID: file.ID, ContentVersion: file.ContentVersion, ContentTime: time.Unix(0, file.ContentTime).UTC(),
 	}
 }
 

@@ -36,7 +36,15 @@ func testRoundTrip(t *testing.T, f *clienttest.Fixture) {
 			info := f.RequireFile(path, content)
 			require.Equal(t, client.FileInfo{
 				Path: path, Size: int64(size), Version: result.Version, ETag: result.ETag, ModTime: info.ModTime, Attributes: attributes,
+				FileID: result.FileID, ContentVersion: result.ContentVersion, ContentTime: info.ModTime,
 			}, info)
+
+			inPlace := client.PutOptions{Condition: client.Condition{IfFileID: info.FileID, IfContentVersion: info.ContentVersion}}
+			result, err = f.PutBytes(t.Context(), path, content, inPlace)
+			require.NoError(t, err)
+			require.Equal(t, info.FileID, result.FileID)
+			_, err = f.PutBytes(t.Context(), path, nil, inPlace)
+			require.ErrorIs(t, err, client.ErrConditionFailed)
 		}
 	}
 }

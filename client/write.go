@@ -21,7 +21,13 @@ type Condition struct {
 	IfVersion uint64
 	// IfETag, unless empty, requires a file with this ETag. It may have quotation marks.
 	IfETag string
+	// IfFileID, unless 0, requires a file with this FileInfo.FileID. A put then overwrites that file, and keeps its ID.
+	IfFileID uint64
+	// IfContentVersion, unless 0, requires a file with this FileInfo.ContentVersion.
+	IfContentVersion uint64
 }
+
+func (c Condition) namesFile() bool { return c.IfFileID != 0 || c.IfContentVersion != 0 }
 
 // DeleteOptions are the optional parameters of a delete.
 type DeleteOptions struct {
@@ -78,6 +84,8 @@ func (m *mutation) addCondition(path string, condition Condition) {
 	add(condition.IfAbsent, history.Condition{Kind: history.ConditionAbsent})
 	add(condition.IfExists, history.Condition{Kind: history.ConditionPresent})
 	add(condition.IfVersion != 0, history.Condition{Kind: history.ConditionVersion, Version: condition.IfVersion})
+	add(condition.namesFile(),
+		history.Condition{Kind: history.ConditionFile, FileID: condition.IfFileID, ContentVersion: condition.IfContentVersion})
 	if condition.IfETag != "" {
 		etag, isValid := history.ParseETag(condition.IfETag)
 		if !isValid {
@@ -101,5 +109,5 @@ func (m *mutation) addRename(source, target string, options RenameOptions) {
 
 func (m *mutation) addPut(path string, condition Condition, body *engine.PreparedBody) {
 	m.addCondition(path, condition)
-	m.AddContent(history.Change{Kind: history.ChangePut, Path: path}, body)
+	m.AddContent(history.Change{Kind: history.ChangePut, Path: path, FileID: condition.IfFileID}, body)
 }

@@ -1,8 +1,8 @@
 // Package codec is the binary encoding of wire messages and stored records.
 //
 // A type describes its layout once, in a Code method that both encodes and
-// decodes, so the two directions cannot disagree. Fields have no tags: the
-// enclosing format (connection handshake, data directory) carries the version.
+// decodes, so the two directions cannot disagree. A type's fixed fields have no
+// tags. A stored type grows by TaggedFields, and a message by Codec.HasVersion.
 package codec
 
 import (

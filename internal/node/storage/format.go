@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// Version 2 only adds keys and fields to oldestFormatVersion, so a migration rewrites nothing but the format file.
-	formatVersion       = 2
+	// Later versions only add keys and fields to oldestFormatVersion, so a migration rewrites nothing but the format file.
+	formatVersion       = 3
 	oldestFormatVersion = 1
 
 	// Every version of the format file starts with versionLayout and ends with checksumLayout.

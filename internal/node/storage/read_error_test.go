@@ -190,7 +190,7 @@ func TestMigrationSurvivesACrashAtEachStep(t *testing.T) {
 	require.NoError(t, err)
 	migrated, err := (&directory{fs: original.cutPower(0, 0), path: testPath}).loadFormat()
 	require.NoError(t, err)
-	require.Equal(t, storeFormat{version: 2, salt: format.salt}, migrated, "the version is durable before the first write")
+	require.Equal(t, storeFormat{version: formatVersion, salt: format.salt}, migrated, "the version is durable before the first write")
 	require.NoError(t, store.Close())
 	require.NotEmpty(t, images)
 	for len(images) > 0 {

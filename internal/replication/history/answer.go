@@ -67,7 +67,7 @@ func (q *queryContext) readFile() Status {
 	}
 	state := pathState{path: q.query.Path, current: decode(q.reader.Get(q.keys.makeFileKey(q.query.Path)))}
 	state.resolvePast(q.reader, q.keys, version, decode)
-	q.answer.File = state.past
+	q.answer.File = state.past.deriveIdentity(state.path)
 	if state.past == nil {
 		return StatusNotFound
 	}

@@ -53,6 +53,7 @@ func newApplier(reader kv.Reader, allocation cluster.AllocationID, parent State,
 	a.keys, a.version, a.results = keyBuilder{allocation}, parent.Head.Version+1, make([]Result, len(batch.Operations))
 	a.effects = &Effects{Writes: kv.NewOverlay(reader), keys: a.keys, parentHorizon: parent.Horizon, parentDeleted: parent.Deleted}
 	a.state, a.operations = parent, batch.Operations
+	a.state.Format = max(parent.Format, batch.Format)
 	a.advanceTime(batch)
 	a.named = make([]Blob, 0, len(batch.InlineBlobs))
 	return a
@@ -118,7 +119,7 @@ func (a *applier) applyOperation(index int, operation *Operation, isStale bool) 
 	}
 	a.revertLastWriters(writes)
 	a.revertible = saved
-	result.FileCount, result.ETag, result.Size = 0, ETag{}, 0
+	result.FileCount, result.ETag, result.Size, result.FileID, result.ContentVersion = 0, ETag{}, 0, 0, 0
 }
 
 func (a *applier) checkConditions() Status {
@@ -146,6 +147,9 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	if condition.Kind == ConditionPrefixAbsent {
 		return !a.hasPrefix(condition.Path), false
 	}
+	if condition.Kind == ConditionDirectoryEmpty {
+		return !a.hasPathBelow(condition.Path), false
+	}
 	file := decodeFileHeader(a.getValue(a.keys.makeFileKey(condition.Path)))
 	switch {
 	case condition.Kind == ConditionNotRenamedOnto:
@@ -154,6 +158,8 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 		return condition.Kind == ConditionAbsent, true
 	case condition.Kind == ConditionVersion || condition.Kind == ConditionSourceVersion:
 		return file.Version == condition.Version && condition.Version < a.version, false
+	case condition.Kind == ConditionFile:
+		return file.deriveIdentity(condition.Path).HasIdentity(condition.FileID, condition.ContentVersion), false
 	case condition.Kind == ConditionETag:
 		return file.ETag == condition.ETag, false
 	default:
@@ -199,6 +205,7 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeDeleteAllocation: (*applier).applyDeleteAllocation,
 
 	ChangeCreateCheckedUpload: (*applier).applyCreateUpload,
+	ChangeSetAttributes:       (*applier).applySetAttributes,
 }
 
 func (a *applier) applyChange(change *Change) Status {

@@ -1,6 +1,10 @@
 package history
 
-import "github.com/picoleta/ostraka/internal/base/kv"
+import (
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/kv"
+)
 
 func (a *applier) applyPut(change *Change) Status {
 	extents, status := a.nameContent(&change.Content)
@@ -8,7 +12,29 @@ func (a *applier) applyPut(change *Change) Status {
 		return status
 	}
 	a.result.FileCount++
-	return a.putFile(change.Path, &File{Size: change.Content.Size, ETag: change.Content.ETag, Attributes: change.Attributes, Extents: extents})
+	return a.putFile(change.Path, a.assignIdentity(change.makeFile(extents), change.FileID))
+}
+
+func (h *Change) makeFile(extents []Extent) *File {
+	return &File{Size: h.Content.Size, ETag: h.Content.ETag, Digest: h.Content.Digest, Attributes: h.Attributes, Extents: extents}
+}
+
+func (a *applier) applySetAttributes(change *Change) Status {
+	file := a.getFile(change.Path)
+	if file == nil {
+		return StatusNotFound
+	}
+	isRemoved := make(map[string]bool, len(change.RemovedAttributes))
+	for _, key := range change.RemovedAttributes {
+		isRemoved[key] = true
+	}
+	kept := slices.DeleteFunc(file.Attributes, func(attribute Attribute) bool { return isRemoved[attribute.Key] })
+	if file.Attributes = mergeAttributes(kept, change.Attributes); ValidateAttributes(file.Attributes) != nil {
+		return StatusTooLarge
+	}
+	a.retainExtents(file.Extents)
+	a.result.FileCount++
+	return a.putFile(change.Path, file.deriveIdentity(change.Path))
 }
 
 func (a *applier) applyCopy(change *Change) Status {
@@ -22,7 +48,7 @@ func (a *applier) applyCopy(change *Change) Status {
 	a.retainExtents(file.Extents)
 	a.result.FileCount++
 	a.result.ETag, a.result.Size = file.ETag, file.Size
-	return a.putFile(change.Path, file)
+	return a.putFile(change.Path, a.assignIdentity(file, 0))
 }
 
 // pathState is a path with its current file and the file that it had at some version. Either may be nil.
@@ -64,6 +90,16 @@ func (a *applier) selectPrefix(prefix string) ([]pathState, Status) {
 func (a *applier) hasPrefix(prefix string) bool {
 	a.work += iteratorWork
 	for range kv.ScanPrefix(a.effects.Writes, a.keys.makeFileKey(prefix)) {
+		return true
+	}
+	return false
+}
+
+// hasPathBelow is hasPrefix without the path that equals prefix.
+func (a *applier) hasPathBelow(prefix string) bool {
+	a.work += iteratorWork
+	key := a.keys.makeFileKey(prefix)
+	for range kv.ScanRange(a.effects.Writes, getNextKey(key), kv.GetPrefixEnd(key)) {
 		return true
 	}
 	return false
@@ -122,6 +158,9 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 	mayReplace := len(files) < 2 || a.hasPrefix(destinationPrefix)
 	for i := 0; i < len(files) && status == StatusOK; i++ {
 		path := destinationPrefix + files[i].path[len(sourcePrefix):]
+		if !a.isLegacy() {
+			files[i].current.deriveIdentity(files[i].path)
+		}
 		if mayReplace {
 			status = a.putFile(path, files[i].current)
 		} else {
@@ -159,6 +198,7 @@ func (a *applier) applyRestorePrefix(change *Change) Status {
 func (a *applier) restoreFile(state pathState) Status {
 	if state.past != nil {
 		a.retainExtents(state.past.Extents)
+		state.past = a.assignIdentity(new(*state.past), 0)
 	}
 	a.result.FileCount++
 	return a.replaceFile(state.path, state.current, state.past)

@@ -75,9 +75,7 @@ func (a *applier) applyPutPart(change *Change) Status {
 	if status != StatusOK {
 		return status
 	}
-	return a.replacePart(change, upload, &File{
-		Size: change.Content.Size, ETag: change.Content.ETag, Attributes: change.Attributes, Extents: extents,
-	})
+	return a.replacePart(change, upload, change.makeFile(extents))
 }
 
 func (a *applier) applyCopyPart(change *Change) Status {
@@ -157,7 +155,7 @@ func (a *applier) applyCompleteUpload(change *Change) Status {
 	a.deleteUpload(change)
 	a.result.FileCount++
 	a.result.ETag, a.result.Size = file.ETag, file.Size
-	return a.putFile(change.Path, file)
+	return a.putFile(change.Path, a.assignIdentity(file, 0))
 }
 
 // concatenateParts makes S3's checks of the part list.

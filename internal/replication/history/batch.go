@@ -36,6 +36,8 @@ func (h *Head) Code(c *codec.Codec) {
 
 // Batch is one version of the history.
 type Batch struct {
+	// Format is set by Seal.
+	Format  Format
 	Version uint64
 	Parent  Hash
 	ID      cluster.UniqueID
@@ -52,6 +54,9 @@ type Batch struct {
 
 // Code implements codec.Value.
 func (b *Batch) Code(c *codec.Codec) {
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &b.Format)
+	fields.End()
 	codec.Uint(c, &b.Version)
 	b.Parent.Code(c)
 	b.ID.Code(c)
@@ -70,6 +75,9 @@ func (b *storedBatch) Code(c *codec.Codec) {
 	if c.HasTrailingFields(b.IsTimeVerified) {
 		c.Bool(&b.IsTimeVerified)
 	}
+	if c.IsDecoding() && b.Format == 0 {
+		(*Batch)(b).convertLegacyFields()
+	}
 }
 
 // SealedBatch is an immutable batch with its encoding and hash.
@@ -85,9 +93,12 @@ type SealedBatch struct {
 func (b *SealedBatch) GetHead() Head { return Head{Version: b.Version, Hash: b.Hash} }
 
 // Seal encodes and hashes the batch, whose operations must be valid and have their inline blobs assigned.
-func (b *Batch) Seal() *SealedBatch {
-	const headerSize = 96
+func (b *Batch) Seal() *SealedBatch { return b.sealInFormat(CurrentFormat) }
+
+func (b *Batch) sealInFormat(format Format) *SealedBatch {
+	const headerSize = 112
 	sealed := &SealedBatch{Batch: *b}
+	sealed.Format = format
 	capacity := headerSize + sumSizes(b.Operations, (*Operation).GetEncodedSize)
 	sealed.setEncoding(codec.Append(make([]byte, 0, capacity), (*storedBatch)(&sealed.Batch)))
 	return sealed
@@ -119,6 +130,9 @@ func ParseBatch(encoded []byte) (*SealedBatch, error) {
 func (b *SealedBatch) validate() error {
 	if b.Version == 0 {
 		return errors.New("versions start at 1")
+	}
+	if b.Format != 0 && b.Format != CurrentFormat {
+		return fmt.Errorf("format is %d, and this release reads formats up to %d", b.Format, CurrentFormat)
 	}
 	if err := checkLimit("operation count", len(b.Operations), MaxBatchOperations); err != nil {
 		return err

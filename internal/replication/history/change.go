@@ -51,13 +51,15 @@ const (
 	ChangeDeleteAllocation
 	// ChangeCreateCheckedUpload is ChangeCreateUpload for an upload whose completion has this operation's BaseVersion too.
 	ChangeCreateCheckedUpload
+	// ChangeSetAttributes removes the RemovedAttributes of Path, and then sets Attributes by key. It keeps the content and its version.
+	ChangeSetAttributes
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
 const ToEnd = -1
 
 // fieldSet says which fields of a Change a kind encodes and validates.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	fieldPath fieldSet = 1 << iota
@@ -73,6 +75,7 @@ const (
 	fieldBlob
 	fieldSettings
 	fieldWorkLimit
+	fieldRemovedAttributes
 )
 
 var changeKinds = [...]struct {
@@ -102,6 +105,7 @@ var changeKinds = [...]struct {
 	ChangeDeleteAllocation: {name: "delete-allocation", fields: fieldFlags},
 
 	ChangeCreateCheckedUpload: {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
+	ChangeSetAttributes:       {name: "set-attributes", fields: fieldPath | fieldAttributes | fieldRemovedAttributes, addsData: true},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
@@ -119,8 +123,9 @@ func (k ChangeKind) String() string {
 
 // Content is the data of a put. It is empty if Size is 0, staged if Staged is set, and otherwise one inline blob.
 type Content struct {
-	Size int64
-	ETag ETag
+	Size   int64
+	ETag   ETag
+	Digest ContentDigest
 	// Inline is set by Operation.AssignInlineBlobs.
 	Inline cluster.UniqueID
 	// Staged lists blobs that concatenate to Size bytes.
@@ -132,6 +137,9 @@ func (t *Content) IsInline() bool { return t.Size > 0 && len(t.Staged) == 0 }
 
 // Code implements codec.Value.
 func (t *Content) Code(c *codec.Codec) {
+	fields := c.BeginTagged()
+	fields.CodeField(1, t.Digest.IsSet(), func() { c.Array(t.Digest[:]) })
+	fields.End()
 	codec.Int(c, &t.Size)
 	t.ETag.Code(c)
 	codeBoundedSlice(c, &t.Staged, MaxExtents, (*Blob).Code, func(*Blob) int { return blobEncodedSize })
@@ -190,10 +198,17 @@ type Change struct {
 	Parts          []CompletedPart
 	Blob           cluster.UniqueID
 	Settings       SettingsUpdate
+	// FileID, unless 0, becomes the File.ID of a ChangePut: that of the file which it overwrites, or one with ProposedFileIDBit.
+	FileID uint64
+	// RetentionVersion, unless nil, is the version whose retention gave the horizon of a ChangePrune. See Operation.MarkExpiry.
+	RetentionVersion *uint64
+	// RemovedAttributes lists keys.
+	RemovedAttributes []string
 }
 
 // Code implements codec.Value.
 func (h *Change) Code(c *codec.Codec) {
+	h.codeTaggedFields(c)
 	codec.Uint(c, &h.Kind)
 	if c.IsDecoding() && !h.Kind.isValid() {
 		c.Fail("unknown %s", h.Kind)
@@ -217,6 +232,15 @@ func (h *Change) Code(c *codec.Codec) {
 	}
 }
 
+func (h *Change) codeTaggedFields(c *codec.Codec) {
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &h.FileID)
+	fields.CodeField(2, h.RetentionVersion != nil, func() {
+		codec.Optional(c, &h.RetentionVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
+	})
+	fields.End()
+}
+
 func (h *Change) codeFileFields(c *codec.Codec) {
 	if h.Kind.hasField(fieldPath) {
 		c.String(&h.Path)
@@ -229,6 +253,9 @@ func (h *Change) codeFileFields(c *codec.Codec) {
 	}
 	if h.Kind.hasField(fieldAttributes) {
 		codeBoundedSlice(c, &h.Attributes, MaxAttributes, (*Attribute).Code, (*Attribute).getEncodedSize)
+	}
+	if h.Kind.hasField(fieldRemovedAttributes) {
+		codeBoundedSlice(c, &h.RemovedAttributes, MaxAttributes, func(key *string, c *codec.Codec) { c.String(key) }, getEncodedKeySize)
 	}
 }
 
@@ -254,7 +281,12 @@ const (
 	partEncodedSize   = 26
 	changeEncodedSize = 52
 	uploadEncodedSize = 21
+	digestEncodedSize = 36
+	// taggedEncodedSize covers Change.codeTaggedFields.
+	taggedEncodedSize = 26
 )
+
+func getEncodedKeySize(key *string) int { return 3 + len(*key) }
 
 func (h *Change) getEncodedSize() int {
 	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
@@ -262,7 +294,13 @@ func (h *Change) getEncodedSize() int {
 	if h.Kind.hasField(fieldUpload) {
 		size += uploadEncodedSize
 	}
-	return size
+	if h.Content.Digest.IsSet() {
+		size += digestEncodedSize
+	}
+	if h.FileID != 0 || h.RetentionVersion != nil {
+		size += taggedEncodedSize
+	}
+	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)
 }
 
 func (h *Change) hasInlineBlob() bool { return h.Kind.hasField(fieldContent) && h.Content.IsInline() }

@@ -71,6 +71,7 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 	}
 	for _, query := range queries {
 		answer := runQuery(t, child.reader, &child.state, query)
+		clearIdentities(t, answer)
 		require.Equal(t, child.model.answerQuery(query), answer, "query %+v", query)
 		answer.Version--
 		if !effects.Affects(&query) {
@@ -78,6 +79,25 @@ func compareBatch(t *testing.T, g *generator, parent comparedVersion) comparedVe
 		}
 	}
 	return child
+}
+
+// clearIdentities removes the fields that the model lacks, after checking that each file of one version has its own ID.
+func clearIdentities(t *testing.T, answer *Answer) {
+	isUsed := map[uint64]bool{0: true}
+	clearIdentity := func(file *File) {
+		require.False(t, isUsed[file.ID], "file ID %d", file.ID)
+		require.NotZero(t, file.ContentVersion)
+		isUsed[file.ID] = true
+		file.ID, file.ContentVersion = 0, 0
+	}
+	if answer.File != nil {
+		clearIdentity(answer.File)
+	}
+	for index := range answer.Entries {
+		if entry := &answer.Entries[index]; !entry.IsPrefix {
+			clearIdentity(&entry.File)
+		}
+	}
 }
 
 // compareBlobs checks that a blob is released exactly when it loses its last reference, and again only by an abort.

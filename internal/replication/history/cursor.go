@@ -156,7 +156,7 @@ func (c *fileCursor) readEntry() (entry Entry, path string, size int, found bool
 			return Entry{}, "", 0, false
 		}
 		if state.past != nil {
-			return Entry{Path: state.path, File: *state.past}, state.path, size, true
+			return Entry{Path: state.path, File: *state.past.deriveIdentity(state.path)}, state.path, size, true
 		}
 	}
 }

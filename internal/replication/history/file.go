@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -110,6 +111,12 @@ func (e *ETag) Code(c *codec.Codec) {
 	codec.Uint(c, &e.PartCount)
 }
 
+// ContentDigest is a collision-resistant digest of a file's content. The zero value means that the writer computed none.
+type ContentDigest [sha256.Size]byte
+
+// IsSet reports whether the writer computed the digest.
+func (d *ContentDigest) IsSet() bool { return *d != ContentDigest{} }
+
 // Attribute is a content header, user metadata item, checksum or POSIX property. This package does not interpret it.
 type Attribute struct {
 	Key, Value string
@@ -137,11 +144,17 @@ func mergeAttributes(base, overrides []Attribute) []Attribute {
 type File struct {
 	// Version is that of the batch that last changed the path.
 	Version uint64
-	// Time is the modification time in Unix nanoseconds: State.Time at Version.
-	Time       int64
-	Size       int64
-	ETag       ETag
-	Attributes []Attribute
+	// Time is State.Time at Version, in Unix nanoseconds.
+	Time int64
+	// ID is the file's inode number, and ContentVersion identifies one write of content within the allocation. A rename and a change
+	// of attributes keep both; a copy and a restore get new ones. Neither has an order. In an answer they are 0 only for a part.
+	ID, ContentVersion uint64
+	// ContentTime is the modification time: the Time of the write with ContentVersion.
+	ContentTime int64
+	Size        int64
+	ETag        ETag
+	Digest      ContentDigest
+	Attributes  []Attribute
 	// Extents concatenate to the content. An empty file has none, and listings omit them.
 	Extents []Extent
 }
@@ -160,12 +173,28 @@ func (f *File) codeHeader(c *codec.Codec) {
 func (f *File) codeSummary(c *codec.Codec) {
 	codec.Uint(c, &f.Version)
 	codec.Int(c, &f.Time)
+	// Most files have their first content and path, so the ID and the content time are relative to those defaults.
+	idDifference, timeOffset := f.ID^f.ContentVersion, f.Time-f.ContentTime
+	if c.IsDecoding() {
+		f.ContentVersion, f.ContentTime, f.Digest, idDifference, timeOffset = 0, 0, ContentDigest{}, 0, 0
+	}
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &f.ContentVersion)
+	fields.CodeUint(2, &idDifference)
+	fields.CodeField(3, f.ContentVersion != 0 && timeOffset != 0, func() { codec.Int(c, &timeOffset) })
+	fields.CodeField(4, f.Digest.IsSet(), func() { c.Array(f.Digest[:]) })
+	fields.End()
+	if c.IsDecoding() {
+		if f.ID = f.ContentVersion ^ idDifference; f.ContentVersion != 0 {
+			f.ContentTime = f.Time - timeOffset
+		}
+	}
 	codec.Int(c, &f.Size)
 	f.ETag.Code(c)
 }
 
 func (f *File) getEncodedSize() int {
-	return 56 + sumSizes(f.Attributes, (*Attribute).getEncodedSize) + 40*len(f.Extents)
+	return 128 + sumSizes(f.Attributes, (*Attribute).getEncodedSize) + 40*len(f.Extents)
 }
 
 // hasSameContent reports whether a reader could tell the files apart only by version and time.

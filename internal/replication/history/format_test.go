@@ -122,7 +122,7 @@ func TestFormatOfEachChangeKind(t *testing.T) {
 				Author: "author", Conditions: step.conditions, Changes: step.changes,
 			}},
 		}
-		parsed, err := ParseBatch(batch.Seal().Encoded)
+		parsed, err := ParseBatch(batch.sealInFormat(0).Encoded)
 		require.NoError(t, err, kind)
 		effects := r.machine.Apply(r.store, r.state, parsed)
 		require.Equal(t, StatusOK, effects.Outcome.Results[0].Status, kind)

@@ -126,7 +126,9 @@ func TestUndoneBatchIsNoDuplicate(t *testing.T) {
 	r.evaluateBatch(undone)
 	r.commitEffects(keptEffects)
 	results := r.commitBatch(undone, kept).Outcome.Results
-	require.Equal(t, []Result{{Version: 2, FileCount: 1}, {Version: 1, FileCount: 1, Duplicate: true}}, results)
+	require.Equal(t, []Result{
+		{Version: 2, FileCount: 1, FileID: 2, ContentVersion: 2}, {Version: 1, FileCount: 1, Duplicate: true, FileID: 1, ContentVersion: 1},
+	}, results)
 }
 
 func TestDuplicateBeyondTheCacheCapacity(t *testing.T) {
@@ -142,7 +144,7 @@ func TestDuplicateBeyondTheCacheCapacity(t *testing.T) {
 		r.commitBatch(operations...)
 	}
 	require.LessOrEqual(t, len(r.machine.operations.entries), maxCachedOperations)
-	require.Equal(t, Result{Version: 1, FileCount: 1, Duplicate: true}, r.commitOperation(first))
+	require.Equal(t, Result{Version: 1, FileCount: 1, Duplicate: true, FileID: 1, ContentVersion: 1}, r.commitOperation(first))
 }
 
 func TestStaleOperation(t *testing.T) {

@@ -33,18 +33,29 @@ const (
 	// ConditionNotRenamedOnto requires that the file at Path, if any, did not arrive there by a rename above Version.
 	// Like ConditionSourceVersion, it leaves the check of BaseVersion in effect.
 	ConditionNotRenamedOnto
+	// ConditionFile requires that Path has a file with FileID and ContentVersion. 0 matches any value.
+	ConditionFile
+	// ConditionDirectoryEmpty requires that no path but Path itself starts with Path.
+	ConditionDirectoryEmpty
+
+	conditionKindEnd
 )
 
 // Condition is a precondition, evaluated before any change of its operation.
 type Condition struct {
-	Kind    ConditionKind
-	Path    string
-	Version uint64
-	ETag    ETag
+	Kind                   ConditionKind
+	Path                   string
+	Version                uint64
+	ETag                   ETag
+	FileID, ContentVersion uint64
 }
 
 // Code implements codec.Value.
 func (n *Condition) Code(c *codec.Codec) {
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &n.FileID)
+	fields.CodeUint(2, &n.ContentVersion)
+	fields.End()
 	codec.Uint(c, &n.Kind)
 	c.String(&n.Path)
 	codec.Uint(c, &n.Version)
@@ -53,7 +64,13 @@ func (n *Condition) Code(c *codec.Codec) {
 	}
 }
 
-func (n *Condition) getEncodedSize() int { return 34 + len(n.Path) }
+func (n *Condition) getEncodedSize() int {
+	const fixedSize, taggedSize = 34, 25
+	if n.FileID != 0 || n.ContentVersion != 0 {
+		return fixedSize + taggedSize + len(n.Path)
+	}
+	return fixedSize + len(n.Path)
+}
 
 // NoBaseVersion is the Operation.BaseVersion that disables the conflict check.
 const NoBaseVersion = math.MaxUint64

@@ -96,7 +96,7 @@ func (a *applier) applyDeleteAllocation(change *Change) Status {
 		return StatusNotEmpty
 	}
 	*state = State{
-		Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
+		Format: state.Format, Head: state.Head, Digest: state.Digest, Time: state.Time, Deleted: true,
 		Horizon: a.version, HorizonTime: state.Time, PrunedVersion: getPrunableVersion(a.version),
 	}
 	return StatusOK

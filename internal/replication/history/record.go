@@ -35,7 +35,7 @@ func (r *Record) Code(c *codec.Codec) {
 func (r *Record) GetHash() Hash { return sha256.Sum256(r.Encoded) }
 
 func (r *Record) encode() []byte {
-	const typicalResultSize, fixedSize = 20, 32
+	const typicalResultSize, fixedSize = 36, 32
 	capacity := fixedSize + len(r.Encoded) + len(r.firstChunk) + typicalResultSize*len(r.Outcome.Results)
 	return codec.Append(make([]byte, 0, capacity), r)
 }

@@ -106,6 +106,8 @@ type Result struct {
 	// ETag and Size describe the result of the last ChangeCopy, ChangeCopyPart or ChangeCompleteUpload.
 	ETag ETag
 	Size int64
+	// FileID and ContentVersion are those of the last file that got new content.
+	FileID, ContentVersion uint64
 }
 
 // GetFileVersion returns the version to give the writer for a later ConditionVersion.
@@ -121,6 +123,10 @@ func (r *Result) GetFileVersion() uint64 {
 // Code implements codec.Value.
 func (r *Result) Code(c *codec.Codec) {
 	hasContent := r.ETag != ETag{} || r.Size != 0
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &r.FileID)
+	fields.CodeUint(2, &r.ContentVersion)
+	fields.End()
 	codec.Uint(c, &r.Status)
 	codeFlags(c, &r.Duplicate, &r.Superseded, &r.PathAbsent, &hasContent)
 	codec.Uint(c, &r.Index)

@@ -1,19 +1,16 @@
 package history
 
 // MarkExpiry says that the horizon of the operation's only change, a prune, follows from the retention at version.
-// Members refuse it if the retention was set since. The condition that carries version always holds, so every release applies it alike.
-func (o *Operation) MarkExpiry(version uint64) {
-	o.Conditions = []Condition{{Kind: ConditionOtherPathsUnchanged, Version: version}}
-}
+// Members refuse it if the retention was set since.
+func (o *Operation) MarkExpiry(version uint64) { o.Changes[0].RetentionVersion = &version }
 
 // IsExpiry reports whether MarkExpiry was called.
 func (o *Operation) IsExpiry() bool {
-	return len(o.Changes) == 1 && o.Changes[0].Kind == ChangePrune &&
-		len(o.Conditions) == 1 && o.Conditions[0].Kind == ConditionOtherPathsUnchanged
+	return len(o.Changes) == 1 && o.Changes[0].Kind == ChangePrune && o.Changes[0].RetentionVersion != nil
 }
 
 // GetExpiryVersion returns the argument of MarkExpiry.
-func (o *Operation) GetExpiryVersion() uint64 { return o.Conditions[0].Version }
+func (o *Operation) GetExpiryVersion() uint64 { return *o.Changes[0].RetentionVersion }
 
 // MayUseWholeReserve reports whether the operation frees space or changes settings, so that a full member must accept it.
 // A deletion of files does neither: it retains each as an earlier version.

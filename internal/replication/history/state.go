@@ -40,7 +40,9 @@ func (s *Settings) Code(c *codec.Codec) {
 
 // State is the part of an allocation's replicated state that is not in keys. The zero value is the empty allocation.
 type State struct {
-	Head Head
+	// Format is the highest Batch.Format so far.
+	Format Format
+	Head   Head
 	// Digest is a rolling hash of all writes and results. Equal heads with different digests mean a diverged member.
 	Digest uint64
 	// Time is the highest Batch.Time so far, except that it follows a step back of more than maxClockSkew or maxVerifiedClockSkew.
@@ -63,6 +65,8 @@ type State struct {
 	LastSupersedeVersion uint64
 	// LastDeleteVersion is the last version that deleted a file.
 	LastDeleteVersion uint64
+	// LastContentVersion is the last File.ContentVersion that was assigned.
+	LastContentVersion uint64
 
 	// FileCount and FileBytes cover current files; UploadCount and UploadBytes cover incomplete uploads.
 	FileCount, FileBytes     int64
@@ -73,6 +77,10 @@ type State struct {
 func (s *State) Code(c *codec.Codec) {
 	s.Head.Code(c)
 	c.Fixed64(&s.Digest)
+	fields := c.BeginTagged()
+	fields.CodeUint(1, &s.Format)
+	fields.CodeUint(2, &s.LastContentVersion)
+	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)
 	s.Settings.Code(c)

@@ -35,7 +35,8 @@ func TestCompleteUpload(t *testing.T) {
 	r.time = 5
 	effects := r.commitChanges(makeCompletion(1, 3))
 	etag := ETag{MD5: md5.Sum(slices.Concat(testParts[1].ETag.MD5[:], testParts[3].ETag.MD5[:])), PartCount: 2}
-	require.Equal(t, Result{Version: 5, Time: 5, FileCount: 1, ETag: etag, Size: MinPartSize + 4}, effects.Outcome.Results[0])
+	expected := Result{Version: 5, Time: 5, FileCount: 1, ETag: etag, Size: MinPartSize + 4, FileID: 1, ContentVersion: 1}
+	require.Equal(t, expected, effects.Outcome.Results[0])
 	require.Len(t, effects.Released, 1)
 	require.Equal(t, []Attribute{{"type", "1"}, {"sum", "2"}}, r.getFile("a").Attributes)
 	require.Zero(t, r.countKeys(kv.SpaceUpload))

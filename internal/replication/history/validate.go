@@ -69,7 +69,7 @@ func (o *Operation) Validate() error {
 }
 
 func (n *Condition) validate() error {
-	if n.Kind < ConditionAbsent || n.Kind > ConditionNotRenamedOnto {
+	if n.Kind < ConditionAbsent || n.Kind >= conditionKindEnd {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
 	mayBeEmpty := n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent || n.Kind == ConditionOtherPathsUnchanged
@@ -98,6 +98,8 @@ func (h *Change) validateField(field fieldSet) error {
 		return h.Content.validate()
 	case fieldAttributes:
 		return ValidateAttributes(h.Attributes)
+	case fieldRemovedAttributes:
+		return checkLimit("removed attribute count", len(h.RemovedAttributes), MaxAttributes)
 	case fieldUpload:
 		return validateID("upload", h.Upload)
 	case fieldPartNumber:

@@ -11,7 +11,7 @@ var SharingKinds = []ChangeKind{
 func (k ChangeKind) IsPrefix() bool { return k.isValid() && changeKinds[k].isPrefix }
 
 func (k ChangeKind) writesFiles() bool {
-	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload
+	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload || k == ChangeSetAttributes
 }
 
 // ListWrittenPaths iterates over the paths and prefixes at which the operation may store or remove a file.
