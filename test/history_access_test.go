@@ -43,6 +43,10 @@ func TestGrantReachesOnlyTheVersionsSinceItWasGiven(t *testing.T) {
 	require.Contains(t, log, "put script")
 	require.NotContains(t, log, "contract")
 
+	refusal := c.Run("stat", "film/contract", fmt.Sprint("--at-version=", earlier.Version), "--config", u.configPath)
+	require.Contains(t, refusal.Stderr, "--history")
+	require.NotContains(t, refusal.Stderr, "retention")
+
 	requireTimeForReadKey(t, c)
 
 	past := u.allocation.AtVersion(earlier.Version)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,12 @@ func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client
 	if err == nil && (s.version < summary.OldestVersion || s.version > summary.Version) {
 		class := client.ErrNotFound
 		if s.version < summary.OldestVersion {
-			class = client.ErrVersionPruned
+			// Only the members know whether the retention or the key's grant excludes the version.
+			_, class = allocation.AtVersion(s.version).ListPage(ctx, client.ListOptions{PageSize: 1})
+			if class == nil {
+				return s.version, nil
+			}
+			class = cmp.Or(errors.Unwrap(class), class)
 		}
 		err = fmt.Errorf("--%s %d: %w; %s has versions %d to %d",
 			s.versionFlag.Name, s.version, class, allocation.GetName(), summary.OldestVersion, summary.Version)

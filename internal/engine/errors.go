@@ -93,6 +93,9 @@ func MakeInvalidError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }
 
+var errVersionNotGranted = fmt.Errorf("%w: %s (an admin gives it with 'ostraka key grant ACCESS_KEY --history')",
+	ErrPermission, history.StatusVersionNotGranted)
+
 // statusErrors has the error for each status of a query or an operation that is not simply ErrInvalid.
 var statusErrors = map[history.Status]error{
 	history.StatusNotFound:          ErrNotFound,
@@ -103,7 +106,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusQuotaExceeded:     ErrQuotaExceeded,
 	history.StatusBlobAborted:       fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted),
 	history.StatusVersionPruned:     ErrVersionPruned,
-	history.StatusVersionNotGranted: fmt.Errorf("%w: %s", ErrPermission, history.StatusVersionNotGranted),
+	history.StatusVersionNotGranted: errVersionNotGranted,
 	history.StatusTooManyFiles:      ErrTooManyFiles,
 	history.StatusNoSuchUpload:      ErrUploadNotFound,
 	history.StatusInvalidPart:       ErrInvalidPart,

@@ -1,55 +1,36 @@
 package gateway
 
 import (
-	"context"
 	"net/netip"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-const (
-	// hostLookupInterval is how long a part of a host name counts as no bucket's name, unless the cache learns otherwise.
-	hostLookupInterval = 10 * time.Second
-	// hostLookupTimeout bounds the delay of an admin's request while the controllers are down.
-	hostLookupTimeout = 500 * time.Millisecond
-)
-
-// refuseAmbiguousHost refuses a request to a host outside the domains that starts with the name of another of the key's buckets.
-// Its sender may mean virtual-host style, and the first part of its key would then select the wrong bucket.
+// refuseAmbiguousHost refuses a host name that is not known to be the gateway's own. Its sender may mean
+// virtual-host style, and the first part of the object's key would then be read as a bucket.
 func (h *handler) refuseAmbiguousHost(r *request) error {
-	host := strings.ToLower(getHostName(r.Host))
-	if _, err := netip.ParseAddr(host); err == nil || r.bucket == "" || findHostBucket(host, h.domains) != "" ||
-		slices.ContainsFunc(h.domains, func(domain string) bool { return strings.EqualFold(domain, host) }) {
+	host := getHostName(r.Host)
+	_, parent, hasParent := strings.Cut(host, ".")
+	if !hasParent || findHostBucket(host, h.domains) != "" || h.isOwnHost(host) {
 		return nil
 	}
-	for index, character := range host {
-		if name := host[:index]; character == '.' && name != r.bucket && h.isBucketOfKey(r, name) {
-			return newBadRequest("InvalidRequest", "host %q may name bucket %q, but the path names bucket %q: "+
-				"start the gateway with --domain %s for virtual-host style, or with --domain %s for path style",
-				host, name, r.bucket, host[index+1:], host)
-		}
-	}
-	return nil
+	return newBadRequest("InvalidRequest", "the gateway does not know the host name %.255q, which may include a bucket: "+
+		"start it with --domain %.255s for path style, or with --domain %.255s for virtual-host style", host, host, parent)
 }
 
-func (h *handler) isBucketOfKey(r *request, name string) bool {
-	if !r.accessKey.Admin {
-		return api.HasGrantOnName(r.accessKey, name)
-	}
-	if h.control.HasCachedAllocation(name) {
+// isOwnHost ignores the certificate's wildcards, which cover the names of buckets too.
+func (h *handler) isOwnHost(host string) bool {
+	isHost := func(name string) bool { return strings.EqualFold(name, host) }
+	if slices.ContainsFunc(h.ownHosts, isHost) {
 		return true
 	}
-	if lookupTime, isFound := h.absentHostBuckets.Load(name); isFound && r.startTime.Sub(lookupTime.(time.Time)) < hostLookupInterval {
-		return false
+	if certificate := h.metrics.certificate; certificate != nil && slices.ContainsFunc(certificate.LoadLeaf().DNSNames, isHost) {
+		return true
 	}
-	ctx, cancel := context.WithDeadline(r.ctx, r.startTime.Add(hostLookupTimeout))
-	defer cancel()
-	_, err := h.control.ResolveAllocation(ctx, name)
-	if err != nil {
-		h.absentHostBuckets.Store(name, r.startTime)
-	}
+	_, err := netip.ParseAddr(host)
 	return err == nil
+}
+
+func listOwnHosts(config *Config) []string {
+	return append(slices.Clone(config.Domains), getHostName(config.ListenAddress), getHostName(config.ForwardAdvertiseAddress))
 }

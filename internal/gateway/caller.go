@@ -54,14 +54,20 @@ func (r *request) refineDenial(failure *apiError) *apiError {
 	return failure
 }
 
-// checkCaller precedes each commit. A client that has closed the connection may have
-// repeated the write at another gateway and saved again since, and this write would undo that.
+// checkCaller precedes each commit. A closed connection does not cancel a write to an object, because ffmpeg closes it after its last byte.
+// If the client has given up instead, the conflict check from the request's arrival protects its later saves. Buckets have no such check.
 func (r *request) checkCaller() error {
-	if err := r.checkGrants(); err != nil {
-		return err
+	if r.key == "" && !r.hasParameter("delete") {
+		return r.checkWaitingCaller()
 	}
-	if r.HasPeerClosed() {
+	return r.checkGrants()
+}
+
+// checkWaitingCaller also requires that the client has not closed the connection.
+func (r *request) checkWaitingCaller() error {
+	err := r.checkGrants()
+	if err == nil && r.HasPeerClosed() {
 		return errAbandoned
 	}
-	return nil
+	return err
 }

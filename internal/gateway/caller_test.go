@@ -112,19 +112,52 @@ func (f *fixture) pauseProcesses(names ...string) {
 	}
 }
 
-func testAbandonedWrites(f *fixture) {
-	f.mustPut("file", makeData(1))
-	// The client closes only its output, so that it sees the response.
-	abandoning := f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
+// withPausedGateway sends each request to a paused gateway, and calls meanwhile before the gateway resumes.
+func (f *fixture) withPausedGateway(meanwhile func(*net.TCPConn) error) *fixture {
+	return f.withRawRequests(func(request *http.Request, socket *net.TCPConn) error {
 		f.pauseProcesses("gateway-0")
 		defer f.cluster.Resume("gateway-0")
-		return errors.Join(request.Write(socket), socket.CloseWrite())
+		return errors.Join(request.Write(socket), meanwhile(socket))
+	})
+}
+
+func (f *fixture) deleteKey(key string) error {
+	_, err := f.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &key})
+	return err
+}
+
+// overlapMargin puts a save far outside the window in which two overlapping writes may both succeed.
+const overlapMargin = 300 * time.Millisecond
+
+func testWritesWithoutAWaitingClient(f *fixture) {
+	// The client closes only its output, so that it sees the response.
+	closing := f.withPausedGateway((*net.TCPConn).CloseWrite)
+	for size := range 3 {
+		closing.mustPut("file", makeData(size))
+		f.requireContent("file", makeData(size))
+	}
+	require.NoError(f, closing.deleteKey("file"))
+	f.requireAbsent("file")
+}
+
+func testAbandonedWrites(f *fixture) {
+	f.mustPut("file", makeData(1))
+	// A proxy can keep its connection open after its client has given up.
+	requireLaterSaveSurvives(f, func(*net.TCPConn) error { return nil })
+	requireLaterSaveSurvives(f, (*net.TCPConn).CloseWrite)
+	f.waitForLogLine("request failed.* method=PUT bucket=" + *f.bucket)
+}
+
+func requireLaterSaveSurvives(f *fixture, abandon func(*net.TCPConn) error) {
+	abandoning := f.withPausedGateway(func(socket *net.TCPConn) error {
+		time.Sleep(overlapMargin)
+		defer f.withSecondGateway().mustPut("file", makeData(3))
+		return abandon(socket)
 	})
 	_, err := abandoning.put("file", makeData(2), s3.PutObjectInput{})
-	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
-	_, err = abandoning.s3.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: aws.String("file")})
-	f.requireError(err, http.StatusBadRequest, "RequestTimeout")
-	f.requireContent("file", makeData(1))
+	f.requireError(err, http.StatusConflict, "OperationAborted")
+	f.requireError(abandoning.deleteKey("file"), http.StatusConflict, "OperationAborted")
+	f.requireContent("file", makeData(3))
 }
 
 // testWriteAbandonedDuringLookup sends DeleteBucket, the only write that no cache spares its lookup.
@@ -153,8 +186,7 @@ func testWriteCountsFromItsArrival(f *fixture) {
 		require.NoError(f, err)
 		_, err = io.ReadFull(socket, make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n")))
 		require.NoError(f, err)
-		// The request has arrived. The delay puts the save far outside the window in which both may succeed.
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(overlapMargin)
 		f.mustPut("file", makeData(2))
 		_, err = io.WriteString(socket, body)
 		return err
@@ -172,7 +204,11 @@ func testBucketActionsAreLogged(f *fixture) {
 	_, err := f.s3.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: f.bucket})
 	f.requireError(err, http.StatusConflict, "BucketNotEmpty")
 	caller := ` address=127\S+ caller=` + f.cluster.GetManifest().AccessKey + ` .*allocation=` + *f.bucket
-	expected := regexp.MustCompile("action=CreateBucket" + caller + "(?s:.*)action=DeleteBucket" + caller + " error=")
+	f.waitForLogLine("action=CreateBucket" + caller + "(?s:.*)action=DeleteBucket" + caller + " error=")
+}
+
+func (f *fixture) waitForLogLine(pattern string) {
+	expected := regexp.MustCompile(pattern)
 	require.Eventually(f, func() bool {
 		log, err := os.ReadFile(f.cluster.GetProcess("gateway-0").LogFile)
 		return err == nil && expected.Match(log)

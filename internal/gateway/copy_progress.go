@@ -49,7 +49,7 @@ func (r *request) runWithKeepAlive(action func() error) error {
 	k := &keepAlive{request: r, lastInterimTime: r.startTime}
 	r.ctx = transfer.WithDownloadObserver(r.ctx, func() error {
 		k.runLocked(func() { k.hasMovedData = true })
-		return r.checkCaller()
+		return r.checkWaitingCaller()
 	})
 	if r.AcceptsChunks() {
 		k.runLocked(func() { k.timer = time.AfterFunc(whitespaceInterval, func() { k.runLocked(k.sendIfDue) }) })
@@ -105,5 +105,5 @@ func (r *request) sendKeepAlive() {
 		r.response.WriteChunkedHeader(http.StatusOK)
 		text = xmlDeclaration
 	}
-	_, _ = r.response.Write([]byte(text)) // the next checkCaller sees that the peer is gone
+	_, _ = r.response.Write([]byte(text)) // the next checkWaitingCaller sees that the peer is gone
 }

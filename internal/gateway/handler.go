@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"sync"
-	"time"
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/limiter"
@@ -28,11 +26,11 @@ type handler struct {
 	signingKeys signingKeyCache
 	// domains are those of Config.
 	domains []string
-	// absentHostBuckets maps a part of a host name in admins' requests to the time of the lookup that did not find it.
-	absentHostBuckets sync.Map
-	logger            *slog.Logger
-	failures          *failureLog
-	metrics           *metrics
+	// ownHosts are the configured host names that include no bucket.
+	ownHosts []string
+	logger   *slog.Logger
+	failures *failureLog
+	metrics  *metrics
 	// requestLimiter and deletionLimiter are keyed by bucket name.
 	requestLimiter, deletionLimiter *limiter.Limiter[string]
 }
@@ -40,7 +38,7 @@ type handler struct {
 func newHandler(e *engine.Engine, config *Config, measured *metrics) *handler {
 	return &handler{
 		control: e.GetControl(), engine: e, store: (*client.Client)(e),
-		domains: config.Domains, logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
+		domains: config.Domains, ownHosts: listOwnHosts(config), logger: config.Logger, failures: newFailureLog(config.Logger), metrics: measured,
 		requestLimiter:  limiter.NewLimiter[string](int64(cmp.Or(config.MaxRequests, DefaultMaxRequests))),
 		deletionLimiter: limiter.NewLimiter[string](maxConcurrentDeletions),
 	}
@@ -55,12 +53,14 @@ func addCommonHeaders(response *http1.Response) (id [16]byte) {
 }
 
 func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, response *http1.Response) {
-	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: time.Now(), control: h.control}
+	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: httpRequest.ArrivalTime, control: h.control}
 	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
 	if err := h.serveRequest(r); err != nil {
 		failure := r.refineDenial(convertError(err))
-		if failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented {
+		isServerError := failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented
+		// Only the log shows the failure of a write whose client does not wait for the response.
+		if isServerError || (r.isWrite() && r.HasPeerClosed()) {
 			h.logFailure(r, err)
 		}
 		h.metrics.errorCounts[failure.status].Add(1)
@@ -92,7 +92,7 @@ func (h *handler) serveRequest(r *request) error {
 			err = errAdminRequired
 		}
 	}
-	if err == nil && r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if err == nil && r.isWrite() {
 		r.ctx = engine.WithCommitCheck(r.ctx, r.checkCaller)
 		err = r.checkCaller()
 		r.backdateWrites()

@@ -50,7 +50,7 @@ func TestS3(t *testing.T) {
 		{"abandoned-lookup", testWriteAbandonedDuringLookup}, {"dropped-key", testBodyIsReadWithoutACachedKey},
 		{"defective-s3fs", testDefectiveS3fsMayOnlyRead}, {"stopping-gateway", testStoppingGatewayIsNotCounted},
 		{"equal-uploads", testEqualUploadsDoNotConflict}, {"colliding-writes", testEqualMD5HidesNoConflict},
-		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts},
+		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts}, {"closed-connection", testWritesWithoutAWaitingClient},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -11,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/gateway/sigv4"
 )
 
@@ -53,16 +52,15 @@ func testMisreadRequests(f *fixture) {
 }
 
 func testAmbiguousHosts(f *fixture) {
-	other := f.withSecondGateway().withNewBucket(".other")
-	grants := map[string]api.Access{*f.bucket: api.AccessWrite, *other.bucket: api.AccessWrite}
-	key, err := f.cluster.NewClient().CreateKey(f.ctx, api.KeyOptions{Grants: grants})
-	require.NoError(f, err)
-	for _, sender := range []*fixture{f, f.withKey(key.ID, key.Secret.Reveal())} {
-		for host, expected := range map[string]int{
-			*other.bucket + ".s3.invalid": http.StatusBadRequest, *f.bucket + ".invalid": http.StatusOK, "s3.invalid": http.StatusOK,
-		} {
-			require.Equal(f, expected, sender.sendSigned(http.MethodPut, "a", func(r *http.Request) { r.Host = host }), host)
-		}
+	sendTo := func(host string) int {
+		return f.sendSigned(http.MethodPut, "a", func(r *http.Request) { r.Host = host })
+	}
+	for _, host := range []string{"absent.s3.invalid", *f.bucket + ".s3.invalid:9000", "s3.invalid", *f.bucket + ".127.0.0.1"} {
+		require.Equal(f, http.StatusBadRequest, sendTo(host), host)
+	}
+	f.requireAbsent("file")
+	for _, host := range []string{"gateway", "LocalHost.:9000", "192.0.2.1:9000", "[::1]:9000", "[::ffff:192.0.2.1]"} {
+		require.Equal(f, http.StatusOK, sendTo(host), host)
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -45,6 +46,8 @@ type request struct {
 	grants  []requiredGrant
 	control *api.Client
 }
+
+func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
 
 // beginWrite is engine.Call.BeginWrite on r.allocation.
 func (r *request) beginWrite(key string) (*client.Allocation, error) {

@@ -78,7 +78,10 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 		server.TLS = certificate.NewServerConfig()
 	}
 	netio.ReserveDescriptors(maxConnections)
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listenConfig := net.ListenConfig{Control: netio.EnableTimestamps}
+	// TCP_INFO describes only the first subflow of a multipath connection.
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for S3: %w", err)
 	}

@@ -75,6 +75,8 @@ func (c *connection) completeHandshake() bool {
 		return true
 	}
 	c.extendDeadline()
+	c.socket.isHandshaking = true
+	defer func() { c.socket.isHandshaking = false }()
 	var err error
 	if !c.runIdle(func() { err = secured.Handshake() }) || errors.Is(err, io.EOF) {
 		return false
@@ -116,6 +118,7 @@ func (c *connection) closeIfIdle() {
 // waitForRequest reports whether the first byte of a request has arrived.
 func (c *connection) waitForRequest() bool {
 	err := os.ErrDeadlineExceeded
+	c.socket.TimeNextRead()
 	return c.runIdle(func() {
 		for waited := time.Duration(0); err != nil && errors.Is(err, os.ErrDeadlineExceeded) &&
 			waited < c.server.IdleTimeout; waited += c.server.StallTimeout {
@@ -128,12 +131,17 @@ func (c *connection) waitForRequest() bool {
 // serveRequest reports whether the connection can carry another request.
 func (c *connection) serveRequest(ctx context.Context) bool {
 	c.extendDeadline()
+	if first, _ := c.reader.Peek(1); first[0] == '\r' {
+		// This empty line ends the previous request.
+		c.socket.TimeNextRead()
+	}
 	if err := c.parser.readRequest(c.reader, &c.request); err != nil {
 		if refusal, found := errors.AsType[*requestError](err); found {
 			c.refuseRequest(refusal)
 		}
 		return false
 	}
+	c.request.ArrivalTime = c.socket.TakeArrivalTime()
 	c.response.reset()
 	c.body = newBody(c)
 	c.request.Body, c.request.IsTLS, c.request.socket = &c.body, c.server.TLS != nil, &c.socket
@@ -162,17 +170,24 @@ func (c *connection) refuseRequest(refusal *requestError) {
 	}
 }
 
-// lingerBeforeClose ends the output, and discards the input until the peer closes or is silent for lingerTimeout.
+// lingerBeforeClose ends the output, and discards the input until the peer closes, stalls, or is silent for lingerTimeout.
 // Many clients read a response only after they have sent the whole body.
 func (c *connection) lingerBeforeClose() {
 	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
 		_ = secured.CloseWrite()
 	}
-	if tcp, isTCP := c.socket.Conn.Conn.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
-		for isSending := true; isSending; {
-			_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
-			count, err := io.Copy(io.Discard, tcp)
-			isSending = count > 0 && errors.Is(err, os.ErrDeadlineExceeded) && !c.server.isClosing.Load()
+	tcp, isTCP := c.socket.Conn.Conn.(*net.TCPConn)
+	if !isTCP || tcp.CloseWrite() != nil {
+		return
+	}
+	for stepStart, stepSize := time.Now(), int64(0); time.Since(stepStart) < c.server.StallTimeout; {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+		count, err := io.Copy(io.Discard, tcp)
+		if count == 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.server.isClosing.Load() {
+			return
+		}
+		if stepSize += count; stepSize >= maxStepSize {
+			stepStart, stepSize = time.Now(), 0
 		}
 	}
 }

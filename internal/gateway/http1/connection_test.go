@@ -82,3 +82,15 @@ func TestSlowReceiverIsNotAStall(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedRequestEndsIfItsBodyStalls(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(config *Config) { config.StallTimeout = lingerTimeout })
+	c := server.sendOnNewConnection(formatPut("ignore", "Content-Length: 900000000", ""))
+	require.True(t, c.requireStatus(http.StatusOK))
+	require.NoError(t, c.socket.SetDeadline(time.Time{}))
+	require.Eventually(t, func() bool {
+		_, err := io.WriteString(c.socket, "x")
+		return err != nil
+	}, 30*time.Second, 10*time.Millisecond)
+}

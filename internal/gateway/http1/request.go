@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -35,6 +36,8 @@ type Request struct {
 	IsTLS bool
 	// Trailer is set at the end of a chunked body.
 	Trailer Header
+	// ArrivalTime is when the kernel received the start of the request. A pipelined request can arrive later, when its turn comes.
+	ArrivalTime time.Time
 
 	socket                            *socket
 	isLast, isLegacy, expectsContinue bool

@@ -22,6 +22,15 @@ type socket struct {
 	// records is set during sendEncrypted.
 	records      *[]byte
 	stallTimeout time.Duration
+	// isHandshaking times each read, because the last one of a handshake can include the first request.
+	isHandshaking bool
+}
+
+func (s *socket) Read(output []byte) (int, error) {
+	if s.isHandshaking {
+		s.TimeNextRead()
+	}
+	return s.Conn.Read(output)
 }
 
 // sendStep writes prefix and data, or fails at the deadline.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Conn is a net.Conn with the same blocking, deadlines and concurrency as the one that it wraps.
@@ -33,6 +34,11 @@ type transfer struct {
 	mayWait bool
 	// attempt is the method value of attemptRead or attemptWrite.
 	attempt func(descriptor uintptr) (isDone bool)
+
+	// Only the reader uses the remaining fields. totalCount covers all of its calls.
+	totalCount  uint64
+	isTimed     bool
+	arrivalTime time.Time
 }
 
 // Wrap takes over the reading and writing of connection.
@@ -115,6 +121,12 @@ func (c *Conn) endTransfer(t *transfer, operation string, waitErr error) (int, e
 }
 
 func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
+	if t.isTimed {
+		var isEmpty bool
+		if t.arrivalTime, isEmpty = measureArrival(descriptor, t.totalCount); isEmpty {
+			return false
+		}
+	}
 	for {
 		switch count, errno := readDescriptor(descriptor, t.buffer); errno {
 		case syscall.EINTR:
@@ -122,6 +134,7 @@ func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
 			return false
 		default:
 			t.count, t.errno = max(count, 0), errno
+			t.totalCount, t.isTimed = t.totalCount+uint64(t.count), false
 			return true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func connectPair(t *testing.T) (*Conn, *net.TCPConn) {
+func connectPair(t testing.TB) (*Conn, *net.TCPConn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()

@@ -1,0 +1,68 @@
+package netio
+
+import (
+	"encoding/binary"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxTickError bounds the error of an age from TCP_INFO, which counts timer ticks of up to 10 ms that can be late.
+	maxTickError = 50 * time.Millisecond
+	// maxMeasurementDuration reveals a pause of the process between the kernel's reading of its clock and ours.
+	maxMeasurementDuration = time.Millisecond
+)
+
+// EnableTimestamps is the net.ListenConfig.Control that makes the arrival times of accepted connections precise.
+func EnableTimestamps(_, _ string, listener syscall.RawConn) (err error) {
+	if controlErr := listener.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	}); controlErr != nil {
+		return controlErr
+	}
+	return os.NewSyscallError("setsockopt", err)
+}
+
+// measureArrival returns when the kernel received the data that follows the first readCount bytes. isEmpty means that a read would wait.
+func measureArrival(descriptor uintptr, readCount uint64) (arrivalTime time.Time, isEmpty bool) {
+	for {
+		now := time.Now()
+		var info unix.TCPInfo
+		readTCPInfo(descriptor, &info)
+		if info.Bytes_received <= readCount {
+			// A kernel without the counter reports 0.
+			return time.Time{}, readCount > 0 && info.Bytes_received == readCount && info.State == unix.BPF_TCP_ESTABLISHED
+		}
+		age := time.Duration(info.Last_data_recv) * time.Millisecond
+		if age > 0 {
+			// The timestamp is precise, but follows the steps of the wall clock. So the monotonic age bounds it.
+			age = max(min(peekTimestampAge(descriptor, now), age+maxTickError), age-maxTickError, 0)
+		}
+		if time.Since(now) < maxMeasurementDuration {
+			return now.Add(-age), false
+		}
+	}
+}
+
+// readTCPInfo leaves info zero for a socket of another protocol. Unlike unix.GetsockoptTCPInfo, it does not notify the scheduler.
+func readTCPInfo(descriptor uintptr, info *unix.TCPInfo) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+}
+
+// peekTimestampAge returns 0 if the first unread byte has no timestamp.
+func peekTimestampAge(descriptor uintptr, now time.Time) time.Duration {
+	var timestamp unix.Timespec
+	control := make([]byte, unix.CmsgSpace(binary.Size(timestamp)))
+	_, controlSize, _, _, err := unix.Recvmsg(int(descriptor), make([]byte, 1), control, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	if err != nil || controlSize != len(control) {
+		return 0
+	}
+	_, _ = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &timestamp) // the size is checked
+	return now.Sub(time.Unix(timestamp.Unix()))
+}

@@ -1,0 +1,57 @@
+package netio
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestArrivalTimeIncludesTheTimeBeforeAcceptAndRead(t *testing.T) {
+	listener, err := (&net.ListenConfig{Control: EnableTimestamps}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	var receiver *Conn
+	for range 2 {
+		earliest := time.Now()
+		_, err = sender.Write([]byte("request"))
+		require.NoError(t, err)
+		latest := time.Now()
+		time.Sleep(8 * maxTickError)
+		if receiver == nil {
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			t.Cleanup(func() { accepted.Close() })
+			receiver = Wrap(accepted)
+		}
+		receiver.TimeNextRead()
+		_, err = receiver.Read(make([]byte, 100))
+		require.NoError(t, err)
+		require.WithinRange(t, receiver.TakeArrivalTime(), earliest.Add(-maxMeasurementDuration), latest.Add(4*maxTickError))
+		now := time.Now()
+		require.False(t, receiver.TakeArrivalTime().Before(now))
+	}
+	time.AfterFunc(10*time.Millisecond, func() { sender.Close() })
+	receiver.TimeNextRead()
+	_, err = receiver.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	for _, mode := range []string{"untimed", "timed"} {
+		b.Run(mode, func(b *testing.B) {
+			local, remote := connectPair(b)
+			buffer := make([]byte, 1)
+			for b.Loop() {
+				_, _ = remote.Write(buffer)
+				local.reader.isTimed = mode == "timed"
+				_, _ = local.Read(buffer)
+			}
+		})
+	}
+}
