@@ -184,7 +184,7 @@ func (m *allocationModel) countFewestHolders(checks []stripeCheck, epoch cluster
 		for stripe := erasure.GetStripeIndex(extent.Offset); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
 			var holders cluster.SlotSet
 			for _, check := range checks {
-				slot, isMember := m.sim.epochs[epoch].FindSlot(check.member)
+				slot, isMember := m.group.epochs[epoch].FindSlot(check.member)
 				if isMember && check.request.Epoch == epoch && m.isStripeConfirmed(&check, extent.Blob.ID, stripe) {
 					holders.Add(slot)
 				}

@@ -41,7 +41,7 @@ type witnessedCall struct {
 
 func (c *client) beginAttempt(o *operation) *attempt {
 	a := &attempt{
-		model: c.model, operation: o, epoch: c.group.Epoch,
+		model: c.model, operation: o, epoch: c.GetGroup(c.model.id.Group).Epoch,
 		ballot: c.ballots[c.model.id.Serial], knownVersion: c.coordinator.GetKnownVersion(),
 	}
 	c.attempts = append(c.attempts, a)
@@ -88,9 +88,9 @@ func (c *call) recordMemberState() {
 // recordWitness runs when the reply reaches the coordinator.
 func (c *call) recordWitness() {
 	for _, a := range c.witness.attempts {
-		slot, isMember := c.sender.sim.epochs[a.epoch].FindSlot(c.target.id)
+		slot, isMember := c.group.epochs[a.epoch].FindSlot(c.target.id)
 		// A node that lacks the map which gave it the slot may answer for an earlier membership.
-		if read, isRead := c.reply.(*wire.ReadReply); isRead && read.Promised.Epoch < c.sender.sim.epochs[a.epoch].Members[slot].GetStartEpoch() {
+		if read, isRead := c.reply.(*wire.ReadReply); isRead && read.Promised.Epoch < c.group.epochs[a.epoch].Members[slot].GetStartEpoch() {
 			continue
 		}
 		if isMember && !a.isEnded && !a.witnesses.Has(slot) && isVotingReply(c.reply) {
@@ -136,7 +136,7 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 		for _, a := range p.attempts {
 			if a.operation == o {
 				violations = append(violations, a.findLostUpdate(batch, copied.BaseVersion))
-				isMapUnchanged := a.epoch == m.sim.getGroup().Epoch
+				isMapUnchanged := a.epoch == m.group.getGroup().Epoch
 				m.sim.markIf(isMapUnchanged && copied.BaseVersion < decided.Version && batch.Ballot != a.ballot, markBaseBelowRecovery)
 			}
 		}
@@ -154,7 +154,7 @@ func (a *attempt) findLostUpdate(batch *history.SealedBatch, base uint64) error 
 		return errors.New("which its coordinator had not decided when it arrived")
 	}
 	hasProof := func(other *attempt) bool {
-		return other.epoch == a.model.sim.getGroup().Epoch && other.isProvenUnacknowledged(base)
+		return other.epoch == a.model.group.getGroup().Epoch && other.isProvenUnacknowledged(base)
 	}
 	switch {
 	case hasProof(a):

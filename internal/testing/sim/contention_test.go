@@ -40,10 +40,10 @@ type loadOutcome struct {
 
 func (l loadScenario) runLoad(s *simulation) (outcome loadOutcome) {
 	s.isRouted, s.cacheCapacity = true, 4*l.allocationCount
-	s.startCluster()
+	s.startCluster(1)
 	s.startGateways(l.gatewayCount)
-	for len(s.models) < l.allocationCount {
-		s.createAllocation()
+	for len(s.allocations) < l.allocationCount {
+		s.groups[0].createAllocation()
 	}
 	// A put and its ten copies occupy a link for about 0.2 ms, as 12 KB do at 100 MB/s.
 	s.profile.extraLatency, s.profile.byteTime, s.profile.jitter = l.latency, 100*time.Nanosecond, l.latency/4
@@ -53,7 +53,7 @@ func (l loadScenario) runLoad(s *simulation) (outcome loadOutcome) {
 	change.Content.ETag.MD5 = md5.Sum(content)
 	for index := range int(l.duration / writeInterval) {
 		// Low serials are far busier than the rest.
-		model := s.models[s.random.IntN(1+s.random.IntN(len(s.models)))]
+		model := s.allocations[s.random.IntN(1+s.random.IntN(len(s.allocations)))]
 		c, startedAt := s.gateways[index%len(s.gateways)].process.newRoutedClient(model), s.clock.GetElapsed()
 		change.Path = fmt.Sprint(index)
 		o := c.newOperation(change)
@@ -73,7 +73,7 @@ func (l loadScenario) runLoad(s *simulation) (outcome loadOutcome) {
 	if !s.clock.AdvanceUntil(availabilityTimeout, func() bool { return pendingCount == 0 }) {
 		s.failf("%d writes have not returned", pendingCount)
 	}
-	for _, model := range s.models {
+	for _, model := range s.allocations {
 		coordinators := map[uint64]bool{}
 		for ballot := range model.ballots {
 			coordinators[ballot.Coordinator] = true
@@ -101,7 +101,7 @@ func makeDuel(scheduleFault func(*simulation, *process)) loadScenario {
 	return loadScenario{
 		gatewayCount: 3, allocationCount: 1, latency: 2 * time.Millisecond, duration: 2500 * time.Millisecond,
 		scheduleFaults: func(s *simulation) {
-			s.getMember(0).process.crashProcess()
+			s.groups[0].getMember(0).process.crashProcess()
 			for _, m := range s.gateways {
 				scheduleFault(s, m.process)
 			}
@@ -145,11 +145,11 @@ func (p preemptingTransport) Call(_ cluster.NodeID, _ wire.TrafficClass, request
 
 func TestWriteOfAnEndlesslyPreemptedHomeEndsInTime(t *testing.T) {
 	require.NoError(t, runSimulation(1, new(Coverage), nil, func(s *simulation) {
-		s.startCluster()
+		s.startCluster(1)
 		s.startGateways(1)
 		home := s.gateways[0].process
 		home.env.Transport = preemptingTransport{home}
-		require.ErrorIs(t, s.runWrite(home.newRoutedClient(s.models[0]), refusalTimeout), wire.ErrUnavailable)
+		require.ErrorIs(t, s.runWrite(home.newRoutedClient(s.allocations[0]), refusalTimeout), wire.ErrUnavailable)
 	}))
 }
 

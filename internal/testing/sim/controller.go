@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	groupID            = 1
+	// maxAllocationCount applies to each group.
 	maxAllocationCount = 2
 	// maxEpoch keeps a set of epochs within 64 bits.
 	maxEpoch = 40
@@ -28,31 +28,28 @@ const (
 type machine struct {
 	id      cluster.NodeID
 	gateway cluster.GatewayID
-	// slot is the last one that the controller has given it.
-	slot    cluster.Slot
 	process *process
 	disk    *disk
 	// images holds earlier states of the disk, oldest first.
 	images []*memstore.Store
 	// isIsolated fails every connection to and from the machine.
 	isIsolated bool
-	// stopEpoch is that of the last handover for which the machine has sent its stopped state.
-	stopEpoch cluster.Epoch
 }
 
-func (s *simulation) getGroup() *cluster.Group { return s.epochs[len(s.epochs)-1] }
+func (g *placementGroup) getGroup() *cluster.Group { return g.epochs[len(g.epochs)-1] }
 
-func (s *simulation) getMember(slot cluster.Slot) *machine {
-	return s.machines[s.getGroup().Members[slot].Node]
+func (g *placementGroup) getMember(slot cluster.Slot) *machine {
+	return g.machines[g.getGroup().Members[slot].Node]
 }
 
-func (s *simulation) isMember(m *machine) bool { return s.getMember(m.slot) == m }
+func (g *placementGroup) isMember(m *machine) bool { return g.getMember(g.slots[m]) == m }
 
-func (s *simulation) startCluster() {
-	group := &cluster.Group{ID: groupID, Epoch: 1}
-	s.profile, s.epochs, s.machines = healthyProfile, []*cluster.Group{nil, group}, []*machine{nil}
-	for slot := range cluster.AllSlots.All() {
-		group.Members[slot] = cluster.Member{Node: s.addMachine(slot).id, JoinEpoch: 1}
+// startCluster starts groupCount groups, which share from none to all of their machines.
+func (s *simulation) startCluster(groupCount int) {
+	s.profile, s.machines = healthyProfile, []*machine{nil}
+	s.addGroup(0)
+	for range groupCount - 1 {
+		s.addGroup(drawElement(s, 0, 2, 5, 9, cluster.MemberCount))
 	}
 	// The shorter timeouts expire while the client is still at work.
 	s.timeouts = gc.Timeouts{
@@ -61,15 +58,14 @@ func (s *simulation) startCluster() {
 		Upload:       drawElement(s, 100*time.Millisecond, 4*time.Second),
 	}
 	s.scrubInterval = drawElement(s, 5*time.Second, time.Minute, time.Minute, time.Minute)
-	s.createAllocation()
 	for _, m := range s.machines[1:] {
 		s.startNode(m, memstore.New(memstore.SyncManual))
 	}
 	s.clock.Advance(10 * time.Millisecond)
 }
 
-func (s *simulation) addMachine(slot cluster.Slot) *machine {
-	m := &machine{id: cluster.NodeID(len(s.machines)), slot: slot, images: []*memstore.Store{memstore.New(memstore.SyncManual)}}
+func (s *simulation) addMachine() *machine {
+	m := &machine{id: cluster.NodeID(len(s.machines)), images: []*memstore.Store{memstore.New(memstore.SyncManual)}}
 	s.machines = append(s.machines, m)
 	return m
 }
@@ -103,70 +99,65 @@ func (s *simulation) restartNode(m *machine) {
 }
 
 // publishGroup makes group the controller's map. Each process learns of it after its own delay.
-func (s *simulation) publishGroup(group *cluster.Group) {
-	s.logf("map: %+v", group)
-	s.epochs = append(s.epochs[:group.Epoch], group)
-	for _, p := range s.listProcesses() {
-		p.AfterFunc(s.drawDuration(time.Millisecond, s.profile.mapDelay), p.refreshMap)
+func (g *placementGroup) publishGroup(group *cluster.Group) {
+	g.logf("map: %+v", group)
+	g.epochs = append(g.epochs[:group.Epoch], group)
+	for _, p := range g.listProcesses() {
+		p.AfterFunc(g.drawDuration(time.Millisecond, g.profile.mapDelay), p.refreshMap)
 	}
 }
 
 // admitMember makes m the joining member of its slot under a new epoch.
-func (s *simulation) admitMember(m *machine) {
-	s.lossSlots.Add(m.slot)
-	s.changeGroup(func(group *cluster.Group) { group.AdmitMember(cluster.SlotHolder{Node: m.id, Slot: m.slot}) })
+func (g *placementGroup) admitMember(m *machine) {
+	g.lossSlots.Add(g.slots[m])
+	g.changeGroup(func(group *cluster.Group) { group.AdmitMember(cluster.SlotHolder{Node: m.id, Slot: g.slots[m]}) })
 }
 
-// restartWithLostState is the start of a member whose disk the controller finds to be empty or old.
-func (s *simulation) restartWithLostState(m *machine, store *memstore.Store) {
-	s.admitMember(m)
-	s.startNode(m, store)
-	s.recordStoredFragments(m, s.getGroup().Epoch)
-}
-
-// drawSpareMachine returns a running machine for slot: a new one, or one that has left
-// the group. That one may not know of it, and may still have the data of another slot.
-func (s *simulation) drawSpareMachine(slot cluster.Slot) *machine {
-	for _, m := range s.machines[1:] {
-		if !m.process.isDead && !slices.Contains(s.getGroup().GetNodes(), m.id) {
-			s.markIf(m.slot != slot, markReturnInAnotherSlot)
-			m.slot, m.isIsolated = slot, false
+// drawSpareMachine returns a running machine for slot: a new one, one of another group, or one that has
+// left this group. The last may not know of it, and may still have the data of another slot.
+func (g *placementGroup) drawSpareMachine(slot cluster.Slot) *machine {
+	for _, m := range g.machines[1:] {
+		if !m.process.isDead && !slices.Contains(g.getGroup().GetNodes(), m.id) {
+			g.markIf(g.hasHadSlot(m) && g.slots[m] != slot, markReturnInAnotherSlot)
+			g.markIf(!g.hasHadSlot(m), markNodeOfAnotherGroupJoined)
+			g.slots[m], m.isIsolated = slot, false
 			m.images = m.images[:1]
-			s.freezeMap(m.process)
+			g.freezeMap(m.process)
 			return m
 		}
 	}
-	m := s.addMachine(slot)
-	s.startNode(m, memstore.New(memstore.SyncManual))
+	m := g.addMachine()
+	g.slots[m] = slot
+	g.startNode(m, memstore.New(memstore.SyncManual))
 	return m
 }
 
 // advanceMembership lets the former members go, starts to copy a slot, or replaces its member by the incoming node.
-func (s *simulation) advanceMembership() {
-	if len(s.getGroup().Former) > 0 && s.drawChance(2) {
-		s.runWithHealthyNetwork(func() { s.clock.Advance(4 * time.Second) })
+func (g *placementGroup) advanceMembership() {
+	if len(g.getGroup().Former) > 0 && g.drawChance(2) {
+		g.runWithHealthyNetwork(func() { g.clock.Advance(4 * time.Second) })
 	}
-	switch group := *s.getGroup(); {
-	case len(group.Former) > 0 && s.isGroupComplete():
+	switch group := *g.getGroup(); {
+	case len(group.Former) > 0 && g.isGroupComplete():
 		for _, former := range group.Former {
-			s.machines[former.Node].process.isMapFrozen = s.drawChance(3)
+			g.machines[former.Node].process.isMapFrozen = g.drawChance(3)
 		}
 		group.Former = nil
-		s.publishGroup(&group)
+		g.publishGroup(&group)
 	case group.Incoming.Node == 0:
-		s.startCopy()
-	case s.isLossTolerated(group.Incoming.Slot):
+		g.startCopy()
+	case g.isLossTolerated(group.Incoming.Slot):
 		// The copy need not be complete: an incoming node takes over at once from a member that fails.
-		s.mark(markIncomingNodeJoined)
-		s.admitMember(s.machines[group.Incoming.Node])
+		g.mark(markIncomingNodeJoined)
+		g.admitMember(g.machines[group.Incoming.Node])
 	}
 }
 
 // isGroupComplete reports whether every member has all that is decided, as far as it knows.
-func (s *simulation) isGroupComplete() bool {
-	for _, model := range s.models {
+func (g *placementGroup) isGroupComplete() bool {
+	for _, model := range g.models {
 		for slot := range cluster.AllSlots.All() {
-			if m := s.getMember(slot); s.compareReplica(model, m) != nil || m.disk.getHeader(model).MissingFragments > 0 {
+			if m := g.getMember(slot); g.compareReplica(model, m) != nil || m.disk.getHeader(model).MissingFragments > 0 {
 				return false
 			}
 		}
@@ -174,21 +165,24 @@ func (s *simulation) isGroupComplete() bool {
 	return true
 }
 
-func (s *simulation) createAllocation() {
-	id := cluster.AllocationID{Group: groupID, CreationEpoch: s.getGroup().Epoch, Serial: uint64(len(s.models) + 1)}
-	s.models = append(s.models, newAllocationModel(s, id))
+func (g *placementGroup) createAllocation() {
+	id := cluster.AllocationID{Group: g.id, CreationEpoch: g.getGroup().Epoch, Serial: uint64(len(g.allocations) + 1)}
+	model := newAllocationModel(g, id)
+	g.models, g.allocations = append(g.models, model), append(g.allocations, model)
 }
 
-func (s *simulation) getModel(id cluster.AllocationID) *allocationModel { return s.models[id.Serial-1] }
+func (s *simulation) getModel(id cluster.AllocationID) *allocationModel {
+	return s.allocations[id.Serial-1]
+}
 
 // getJoiningSlots returns the members whose synced state does not vote on some allocation.
-func (s *simulation) getJoiningSlots() (joining cluster.SlotSet) {
-	for slot, member := range s.getGroup().Members {
+func (g *placementGroup) getJoiningSlots() (joining cluster.SlotSet) {
+	for slot, member := range g.getGroup().Members {
 		if member.JoinEpoch == 1 {
 			continue
 		}
-		image := s.machines[member.Node].disk.makeImage()
-		for _, model := range s.models {
+		image := g.machines[member.Node].disk.makeImage()
+		for _, model := range g.models {
 			if !loadHeader(image, model.id).IsVoting(model.id, member.JoinEpoch) {
 				joining.Add(cluster.Slot(slot))
 			}
@@ -198,8 +192,8 @@ func (s *simulation) getJoiningSlots() (joining cluster.SlotSet) {
 }
 
 // isLossTolerated reports whether the protocol promises to survive if slot loses data too.
-func (s *simulation) isLossTolerated(slot cluster.Slot) bool {
-	faulty := s.getJoiningSlots() | s.corruptSlots | s.amnesiac
+func (g *placementGroup) isLossTolerated(slot cluster.Slot) bool {
+	faulty := g.getJoiningSlots() | g.corruptSlots | g.amnesiac
 	faulty.Add(slot)
-	return faulty.Count() <= toleratedLossCount && s.getGroup().Epoch < maxEpoch
+	return faulty.Count() <= toleratedLossCount && g.getGroup().Epoch < maxEpoch
 }

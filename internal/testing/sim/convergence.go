@@ -25,45 +25,45 @@ const (
 )
 
 // waitUntilConverged requires that all members reach the decided state, with exactly its fragments.
-func (s *simulation) waitUntilConverged() {
-	s.clock.Advance(lateMessageDelay)
-	startedAt := s.clock.GetElapsed()
-	for err := s.findDivergence(); err != nil; err = s.findDivergence() {
-		elapsed := s.clock.GetElapsed() - startedAt
+func (g *placementGroup) waitUntilConverged() {
+	g.clock.Advance(lateMessageDelay)
+	startedAt := g.clock.GetElapsed()
+	for err := g.findDivergence(); err != nil; err = g.findDivergence() {
+		elapsed := g.clock.GetElapsed() - startedAt
 		if elapsed > convergenceTimeout {
-			s.failf("convergence: %v", err)
+			g.failf("convergence: %v", err)
 		}
-		s.clock.Advance(minPollInterval + elapsed/4)
+		g.clock.Advance(minPollInterval + elapsed/4)
 	}
-	s.logf("converged")
+	g.logf("converged")
 }
 
-func (s *simulation) findDivergence() error {
-	for _, c := range slices.Concat(s.clients, s.collectors) {
+func (g *placementGroup) findDivergence() error {
+	for _, c := range slices.Concat(g.clients, g.collectors) {
 		if !c.isDead && c.pendingCount > 0 {
 			return fmt.Errorf("%s has %d requests that have not returned", c.name, c.pendingCount)
 		}
 	}
-	for _, model := range s.models {
+	for _, model := range g.models {
 		for slot := range cluster.AllSlots.All() {
-			if err := s.compareReplica(model, s.getMember(slot)); err != nil {
-				return fmt.Errorf("%s, allocation %v: %w", s.getMember(slot).process.name, model.id, err)
+			if err := g.compareReplica(model, g.getMember(slot)); err != nil {
+				return fmt.Errorf("%s, allocation %v: %w", g.getMember(slot).process.name, model.id, err)
 			}
 		}
-		if err := s.compareFragments(model); err != nil {
+		if err := g.compareFragments(model); err != nil {
 			return fmt.Errorf("allocation %v: %w", model.id, err)
 		}
 	}
 	return nil
 }
 
-func (s *simulation) compareReplica(model *allocationModel, m *machine) error {
+func (g *placementGroup) compareReplica(model *allocationModel, m *machine) error {
 	header, expected := m.disk.getHeader(model), model.getLatest().state
 	switch {
 	case !m.process.node.IsReady() || header.Installing || m.disk.CountUnsyncedWrites() > 0:
 		return fmt.Errorf("ready %t, installing %t, %d unsynced writes",
 			m.process.node.IsReady(), header.Installing, m.disk.CountUnsyncedWrites())
-	case !header.IsVoting(model.id, s.getGroup().Members[m.slot].JoinEpoch):
+	case !header.IsVoting(model.id, g.getGroup().Members[g.slots[m]].JoinEpoch):
 		return fmt.Errorf("member was admitted at epoch %d, and is joining", header.AdmittedEpoch)
 	case header.State != expected || len(header.TailWithoutFragments) > 0:
 		return fmt.Errorf("version %d with %d tentative batches, expected version %d",
@@ -75,18 +75,18 @@ func (s *simulation) compareReplica(model *allocationModel, m *machine) error {
 }
 
 // compareFragments requires each live blob on all members, unless faults have destroyed it, and no other fragment.
-func (s *simulation) compareFragments(model *allocationModel) error {
+func (g *placementGroup) compareFragments(model *allocationModel) error {
 	isLive := map[cluster.UniqueID]bool{}
 	var divergence error
 	for _, blob := range model.listLiveBlobs() {
 		isLive[blob.ID] = true
 		for stripe := range erasure.CountStripes(blob.Size) {
-			divergence = cmp.Or(s.compareStripe(model, blob.ID, stripe), divergence)
+			divergence = cmp.Or(g.compareStripe(model, blob.ID, stripe), divergence)
 		}
-		divergence = cmp.Or(s.findNeedlessRepair(model, blob), divergence)
+		divergence = cmp.Or(g.findNeedlessRepair(model, blob), divergence)
 	}
 	for slot := range cluster.AllSlots.All() {
-		for key := range kv.ScanPrefix(s.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
+		for key := range kv.ScanPrefix(g.getMember(slot).disk, kv.MakeKey(kv.SpaceFragment, model.id, 0)) {
 			if _, address := replica.ParseFragmentKey(key); !isLive[address.Blob] {
 				return fmt.Errorf("slot %d has a fragment of blob %v, which nothing names", slot, address.Blob)
 			}
@@ -96,9 +96,9 @@ func (s *simulation) compareFragments(model *allocationModel) error {
 }
 
 // findNeedlessRepair requires that a blob whose fragments are all intact does not count as missing.
-func (s *simulation) findNeedlessRepair(model *allocationModel, blob history.Blob) error {
+func (g *placementGroup) findNeedlessRepair(model *allocationModel, blob history.Blob) error {
 	for slot := range cluster.AllSlots.All() {
-		store := s.getMember(slot).disk
+		store := g.getMember(slot).disk
 		isNeedless := replica.IsBlobMissing(store, model.id, blob.ID)
 		for stripe := range erasure.CountStripes(blob.Size) {
 			isNeedless = isNeedless && store.hasFragment(model.id, wire.FragmentAddress{Blob: blob.ID, Stripe: stripe, Slot: slot})
@@ -110,16 +110,16 @@ func (s *simulation) findNeedlessRepair(model *allocationModel, blob history.Blo
 	return nil
 }
 
-func (s *simulation) compareStripe(model *allocationModel, id cluster.UniqueID, index uint32) (divergence error) {
+func (g *placementGroup) compareStripe(model *allocationModel, id cluster.UniqueID, index uint32) (divergence error) {
 	stripe := model.getStripe(id, index)
 	for slot := range cluster.AllSlots.All() {
-		if stripe.isLost || s.getMember(slot).disk.hasFragment(model.id, wire.FragmentAddress{Blob: id, Stripe: index, Slot: slot}) {
+		if stripe.isLost || g.getMember(slot).disk.hasFragment(model.id, wire.FragmentAddress{Blob: id, Stripe: index, Slot: slot}) {
 			continue
 		}
-		stripe.isLost = s.getFragmentSlots(model, id, index).Count() < cluster.DataCount
+		stripe.isLost = g.getFragmentSlots(model, id, index).Count() < cluster.DataCount
 		// An acknowledged write survives the loss of any one member.
-		if stripe.isLost && s.lossSlots.Count() < 2 {
-			s.failf("durability: stripe %d of blob %v is lost, although only slots %010b lost data", index, id, s.lossSlots)
+		if stripe.isLost && g.lossSlots.Count() < 2 {
+			g.failf("durability: stripe %d of blob %v is lost, although only slots %010b lost data", index, id, g.lossSlots)
 		}
 		if !stripe.isLost {
 			divergence = fmt.Errorf("slot %d lacks an intact fragment of stripe %d of blob %v", slot, index, id)
@@ -129,12 +129,12 @@ func (s *simulation) compareStripe(model *allocationModel, id cluster.UniqueID, 
 }
 
 // getFragmentSlots returns the slots of which a running node has an intact fragment of the stripe.
-func (s *simulation) getFragmentSlots(model *allocationModel, blob cluster.UniqueID, stripe uint32) (slots cluster.SlotSet) {
-	for _, id := range s.getGroup().GetNodes() {
-		m := s.machines[id]
-		address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: m.slot}
-		if id != s.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, address) {
-			slots.Add(m.slot)
+func (g *placementGroup) getFragmentSlots(model *allocationModel, blob cluster.UniqueID, stripe uint32) (slots cluster.SlotSet) {
+	for _, id := range g.getGroup().GetNodes() {
+		m := g.machines[id]
+		address := wire.FragmentAddress{Blob: blob, Stripe: stripe, Slot: g.slots[m]}
+		if id != g.getGroup().Incoming.Node && !m.process.isDead && m.disk.hasFragment(model.id, address) {
+			slots.Add(g.slots[m])
 		}
 	}
 	return slots

@@ -124,6 +124,9 @@ const (
 	markStaleAfterApplied
 	markWriteAmongFaultyHomes
 	markRoutedRefusal
+	// The marks from here on need several groups.
+	markDiskOfSeveralGroupsLost
+	markNodeOfAnotherGroupJoined
 	markCount
 )
 
@@ -238,6 +241,8 @@ var markNames = [markCount]string{
 	markStaleAfterApplied:         "applied routed write has only a stale result",
 	markWriteAmongFaultyHomes:     "routed write succeeds after a long detour",
 	markRoutedRefusal:             "routed write refused in time with four members down",
+	markDiskOfSeveralGroupsLost:   "member of several groups loses its disk",
+	markNodeOfAnotherGroupJoined:  "node of another group gets a slot",
 }
 
 // Coverage counts how often schedules reached each branch of interest.
@@ -250,10 +255,10 @@ func (c *Coverage) AddCounts(other *Coverage) {
 	}
 }
 
-// ListUnreached names the branches whose count is 0.
-func (c *Coverage) ListUnreached() (names []string) {
+// ListUnreached names the branches whose count is 0: with one group those that it can reach, and otherwise those that need several.
+func (c *Coverage) ListUnreached(groupCount int) (names []string) {
 	for i, count := range c {
-		if count == 0 {
+		if count == 0 && (mark(i) >= markDiskOfSeveralGroupsLost) == (groupCount > 1) {
 			names = append(names, markNames[i])
 		}
 	}

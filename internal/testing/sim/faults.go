@@ -2,11 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
 )
 
@@ -31,20 +33,20 @@ func (s *simulation) crashClient() {
 	}
 }
 
-func (s *simulation) crashNodes() {
-	slots := s.drawSlots(1, 1, 1, 2, 3, 3, 4, 4, 7, cluster.MemberCount)
-	s.markIf(slots == cluster.AllSlots, markClusterRestart)
+func (g *placementGroup) crashNodes() {
+	slots := g.drawSlots(1, 1, 1, 2, 3, 3, 4, 4, 7, cluster.MemberCount)
+	g.markIf(slots == cluster.AllSlots, markClusterRestart)
 	for slot := range slots.All() {
-		m := s.getMember(slot)
+		m := g.getMember(slot)
 		p := m.process
-		if s.drawChance(8) {
-			p.sendsUntilCrash = 1 + s.random.IntN(2*cluster.MemberCount)
+		if g.drawChance(8) {
+			p.sendsUntilCrash = 1 + g.random.IntN(2*cluster.MemberCount)
 		} else {
 			p.crashProcess()
 		}
-		s.scheduleFaultEnd(func() {
+		g.scheduleFaultEnd(func() {
 			if m.process == p {
-				s.restartNode(m)
+				g.restartNode(m)
 			}
 		})
 	}
@@ -62,26 +64,26 @@ func (s *simulation) pauseUntilFaultEnd(p *process) {
 }
 
 // partitionNetwork isolates some members, or drops what about half of the processes send to them.
-func (s *simulation) partitionNetwork() {
-	slots := s.drawSlots(1, 2, 3, 3, 4, 5)
-	if s.drawChance(2) {
-		s.setIsolation(slots, true)
-		s.scheduleFaultEnd(func() { s.setIsolation(slots, false) })
+func (g *placementGroup) partitionNetwork() {
+	slots := g.drawSlots(1, 2, 3, 3, 4, 5)
+	if g.drawChance(2) {
+		g.setIsolation(slots, true)
+		g.scheduleFaultEnd(func() { g.setIsolation(slots, false) })
 		return
 	}
-	for _, p := range s.listProcesses() {
-		if s.drawChance(2) {
-			s.logf("%s cannot reach slots %010b", p.name, slots)
-			p.unreachable = slots
-			s.scheduleFaultEnd(func() { p.unreachable = 0 })
+	for _, p := range g.listProcesses() {
+		if g.drawChance(2) {
+			g.logf("%s cannot reach slots %010b", p.name, slots)
+			p.unreachable = groupSlots{g, slots}
+			g.scheduleFaultEnd(func() { p.unreachable = groupSlots{} })
 		}
 	}
 }
 
-func (s *simulation) setIsolation(slots cluster.SlotSet, isIsolated bool) {
-	s.logf("isolation of slots %010b: %t", slots, isIsolated)
+func (g *placementGroup) setIsolation(slots cluster.SlotSet, isIsolated bool) {
+	g.logf("isolation of slots %010b: %t", slots, isIsolated)
 	for slot := range slots.All() {
-		s.getMember(slot).isIsolated = isIsolated
+		g.getMember(slot).isIsolated = isIsolated
 	}
 }
 
@@ -94,9 +96,9 @@ func (s *simulation) freezeMap(p *process) {
 }
 
 // getAmnesiac returns nil if the schedule has none.
-func (s *simulation) getAmnesiac() *machine {
-	for slot := range s.amnesiac.All() {
-		return s.getMember(slot)
+func (g *placementGroup) getAmnesiac() *machine {
+	for slot := range g.amnesiac.All() {
+		return g.getMember(slot)
 	}
 	return nil
 }
@@ -108,66 +110,73 @@ func (s *simulation) drawImage(m *machine) *memstore.Store {
 }
 
 // revertAmnesiac restarts one member on an old or empty disk, without a new epoch.
-func (s *simulation) revertAmnesiac() {
-	if m := s.getAmnesiac(); m != nil {
-		s.logf("slot %d reverts undetected", m.slot)
-		s.mark(markUndetectedOldDisk)
-		s.lossSlots.Add(m.slot)
-		s.startNode(m, s.drawImage(m))
-		s.recordStoredFragments(m, s.getGroup().Members[m.slot].JoinEpoch)
+func (g *placementGroup) revertAmnesiac() {
+	m := g.getAmnesiac()
+	if m == nil || !g.claimAmnesiac(m) {
+		return
+	}
+	g.logf("%s reverts undetected", m.process.name)
+	g.mark(markUndetectedOldDisk)
+	g.startNode(m, g.drawImage(m))
+	for _, other := range g.groups {
+		if slot := other.slots[m]; other.isMember(m) {
+			other.lossSlots.Add(slot)
+			other.recordStoredFragments(m, other.getGroup().Members[slot].JoinEpoch)
+		}
 	}
 }
 
 // replaceMembers gives slots a new node, an empty disk or a disk that is known to be old.
 // A replaced node keeps running, often without learning of it.
-func (s *simulation) replaceMembers() {
-	for slot := range s.drawSlots(1, 1, 1, 2, 3, 4, 4).All() {
-		if !s.isLossTolerated(slot) {
+func (g *placementGroup) replaceMembers() {
+	for slot := range g.drawSlots(1, 1, 1, 2, 3, 4, 4).All() {
+		if !g.isLossTolerated(slot) {
 			continue
 		}
-		switch m := s.getMember(slot); s.random.IntN(4) {
-		case 0:
-			s.restartWithLostState(m, memstore.New(memstore.SyncManual))
-		case 1:
-			s.mark(markDetectedOldDisk)
-			s.restartWithLostState(m, s.drawImage(m))
+		switch m, kind := g.getMember(slot), g.random.IntN(4); {
+		case kind == 0 && g.isDiskLossTolerated(m):
+			g.restartWithLostState(m, memstore.New(memstore.SyncManual))
+		case kind == 1 && g.isDiskLossTolerated(m):
+			g.mark(markDetectedOldDisk)
+			g.restartWithLostState(m, g.drawImage(m))
 		default:
-			m.process.isMapFrozen = s.drawChance(2)
-			s.admitMember(s.drawSpareMachine(slot))
+			m.process.isMapFrozen = g.drawChance(2)
+			g.admitMember(g.drawSpareMachine(slot))
 		}
 	}
 }
 
 // corruptFragments damages about half of one member's fragments.
-func (s *simulation) corruptFragments() {
-	for slot := range s.drawSlots(1).All() {
-		if !s.isLossTolerated(slot) {
+func (g *placementGroup) corruptFragments() {
+	for slot := range g.drawSlots(1).All() {
+		if !g.isLossTolerated(slot) {
 			continue
 		}
-		store := s.getMember(slot).disk
+		store := g.getMember(slot).disk
 		for _, key := range listKeys(store, kv.SpaceFragment) {
-			if s.drawChance(2) {
-				s.logf("fragment %x of slot %d is corrupted", key, slot)
-				s.lossSlots.Add(slot)
-				s.corruptSlots.Add(slot)
-				drawElement(s, store.CorruptFragment, store.DamageFragment)(key)
+			if allocation, _ := replica.ParseFragmentKey(key); allocation.Group == g.id && g.drawChance(2) {
+				g.logf("fragment %x of slot %d is corrupted", key, slot)
+				g.lossSlots.Add(slot)
+				g.corruptSlots.Add(slot)
+				drawElement(g.simulation, store.CorruptFragment, store.DamageFragment)(key)
 			}
 		}
 	}
 }
 
 // failReads changes no stored byte, so any number of members may have it, and no data may be lost.
-func (s *simulation) failReads() {
-	slots := s.drawSlots(1, 2, 4, 5, 7, cluster.MemberCount)
-	err, rate := drawElement[error](s, kv.ErrFragmentUnreadable, kv.ErrFragmentUnreadable, syscall.EMFILE), drawElement(s, 1, 1, 2)
-	s.logf("one in %d reads of slots %010b fails: %v", rate, slots, err)
-	s.markIf(slots.Count() > toleratedLossCount, markReadErrorsOnFiveMembers)
+func (g *placementGroup) failReads() {
+	slots := g.drawSlots(1, 2, 4, 5, 7, cluster.MemberCount)
+	err := drawElement[error](g.simulation, kv.ErrFragmentUnreadable, kv.ErrFragmentUnreadable, syscall.EMFILE)
+	rate := drawElement(g.simulation, 1, 1, 2)
+	g.logf("one in %d reads of slots %010b fails: %v", rate, slots, err)
+	g.markIf(slots.Count() > toleratedLossCount, markReadErrorsOnFiveMembers)
 	for slot := range slots.All() {
-		s.getMember(slot).disk.readError, s.getMember(slot).disk.readErrorRate = err, rate
+		g.getMember(slot).disk.readError, g.getMember(slot).disk.readErrorRate = err, rate
 	}
-	s.scheduleFaultEnd(func() {
+	g.scheduleFaultEnd(func() {
 		for slot := range slots.All() {
-			s.getMember(slot).disk.readError = nil
+			g.getMember(slot).disk.readError = nil
 		}
 	})
 }
@@ -179,12 +188,12 @@ func listKeys(reader kv.Reader, space kv.Space) (keys [][]byte) {
 	return keys
 }
 
-func (s *simulation) fillDisks() {
-	for slot := range s.drawSlots(1, 3, 4, 4, cluster.MemberCount).All() {
-		m, level := s.getMember(slot), drawElement(s, kv.SpaceLow, kv.SpaceReserved)
-		s.logf("disk of slot %d is at space level %d", slot, level)
+func (g *placementGroup) fillDisks() {
+	for slot := range g.drawSlots(1, 3, 4, 4, cluster.MemberCount).All() {
+		m, level := g.getMember(slot), drawElement(g.simulation, kv.SpaceLow, kv.SpaceReserved)
+		g.logf("disk of slot %d is at space level %d", slot, level)
 		m.disk.SetSpaceLevel(level)
-		s.scheduleFaultEnd(func() { m.disk.SetSpaceLevel(kv.SpaceAvailable) })
+		g.scheduleFaultEnd(func() { m.disk.SetSpaceLevel(kv.SpaceAvailable) })
 	}
 }
 
@@ -203,7 +212,7 @@ func (s *simulation) stopFaults() {
 	s.areFaultsStopped = true
 	s.profile = healthyProfile
 	for _, p := range s.listProcesses() {
-		p.unreachable, p.sendsUntilCrash, p.isMapFrozen = 0, 0, false
+		p.unreachable, p.sendsUntilCrash, p.isMapFrozen = groupSlots{}, 0, false
 		p.unreachableGateways, p.unlistedGateways = nil, nil
 		p.RequestRefresh()
 		p.resumeProcess()
@@ -216,7 +225,8 @@ func (s *simulation) stopFaults() {
 	for _, m := range s.machines[1:] {
 		m.isIsolated, m.disk.readError = false, nil
 		m.disk.SetSpaceLevel(kv.SpaceAvailable)
-		if _, hasSlot := s.getGroup().FindReplicaSlot(m.id); hasSlot && m.process.isDead {
+		hasSlot := func(g *placementGroup) bool { return g.isMember(m) || g.getSuccessor() == m }
+		if slices.ContainsFunc(s.groups, hasSlot) && m.process.isDead {
 			s.restartNode(m)
 		}
 	}

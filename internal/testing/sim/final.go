@@ -17,40 +17,42 @@ const (
 	availabilityTimeout = 30 * time.Second
 )
 
-// runFinalPhase checks the promises that hold once the faults stop.
-func (s *simulation) runFinalPhase() {
-	s.stopFaults()
-	if s.drawChance(2) {
-		s.checkWriteWithSevenMembers()
+// runFinalPhase checks the promises that hold once the faults stop. Every group converges, and then g loses members.
+func (g *placementGroup) runFinalPhase() {
+	g.stopFaults()
+	if g.drawChance(2) {
+		g.checkWriteWithSevenMembers()
 	}
-	s.waitUntilConverged()
-	if s.isRouted && !s.getGroup().IsHandingOver() {
-		s.checkRoutedAvailability()
-		s.stopFaults()
-		s.waitUntilConverged()
+	for _, other := range g.groups {
+		other.waitUntilConverged()
 	}
-	s.stopPredecessor()
-	if s.getGroup().IsHandingOver() && s.drawChance(2) {
-		s.finishHandover()
-		s.waitUntilConverged()
+	if g.isRouted && !g.getGroup().IsHandingOver() {
+		g.checkRoutedAvailability()
+		g.stopFaults()
+		g.waitUntilConverged()
 	}
-	lost := s.drawSlots(toleratedLossCount)
+	g.stopPredecessor()
+	if g.getGroup().IsHandingOver() && g.drawChance(2) {
+		g.finishHandover()
+		g.waitUntilConverged()
+	}
+	lost := g.drawSlots(toleratedLossCount)
 	for slot := range lost.All() {
-		s.getMember(slot).process.crashProcess()
+		g.getMember(slot).process.crashProcess()
 	}
-	s.markIf(s.getGroup().IsHandingOver() && !lost.Has(s.getGroup().Incoming.Slot), markFourLostDuringHandover)
-	s.finishHandover()
-	s.checkReads()
-	switch s.random.IntN(16) {
+	g.markIf(g.getGroup().IsHandingOver() && !lost.Has(g.getGroup().Incoming.Slot), markFourLostDuringHandover)
+	g.finishHandover()
+	g.checkReads()
+	switch g.random.IntN(16) {
 	case 0:
-		s.checkRefusal()
+		g.checkRefusal()
 	case 1:
-		s.checkReplacement(lost)
+		g.checkReplacement(lost)
 	case 2:
-		s.checkFifthLoss(lost)
+		g.checkFifthLoss(lost)
 	case 3, 4:
-		if s.isRouted {
-			s.checkRoutedRefusal()
+		if g.isRouted {
+			g.checkRoutedRefusal()
 		}
 	}
 }
@@ -65,93 +67,93 @@ func (s *simulation) runWrite(c *client, timeout time.Duration) (err error) {
 }
 
 // checkWriteWithSevenMembers cuts off three members, among them all that are joining or have corrupt fragments.
-func (s *simulation) checkWriteWithSevenMembers() {
+func (g *placementGroup) checkWriteWithSevenMembers() {
 	const absentCount = cluster.MemberCount - cluster.WriteQuorum
-	absent := s.getJoiningSlots() | s.corruptSlots
+	absent := g.getJoiningSlots() | g.corruptSlots
 	if absent.Count() > absentCount {
 		return
 	}
-	for slot := range (cluster.AllSlots &^ s.drawSlots(cluster.WriteQuorum)).All() {
+	for slot := range (cluster.AllSlots &^ g.drawSlots(cluster.WriteQuorum)).All() {
 		if absent.Count() < absentCount {
 			absent.Add(slot)
 		}
 	}
-	s.setIsolation(absent, true)
-	c, deadline := s.newClient(s.models[0]), s.clock.GetElapsed()+availabilityTimeout
-	for err := s.runWrite(c, availabilityTimeout); err != nil; err = s.runWrite(c, availabilityTimeout) {
-		if s.clock.GetElapsed() > deadline {
-			s.failf("liveness: no write succeeds with slots %010b absent: %v", absent, err)
+	g.setIsolation(absent, true)
+	c, deadline := g.newClient(g.models[0]), g.clock.GetElapsed()+availabilityTimeout
+	for err := g.runWrite(c, availabilityTimeout); err != nil; err = g.runWrite(c, availabilityTimeout) {
+		if g.clock.GetElapsed() > deadline {
+			g.failf("liveness: no write succeeds with slots %010b absent: %v", absent, err)
 		}
-		s.clock.Advance(100 * time.Millisecond)
+		g.clock.Advance(100 * time.Millisecond)
 	}
-	s.mark(markWriteWithSevenMembers)
-	s.setIsolation(absent, false)
+	g.mark(markWriteWithSevenMembers)
+	g.setIsolation(absent, false)
 }
 
 // checkReads reads every path. Only a file that has lost too many fragments may be unavailable.
-func (s *simulation) checkReads() {
-	for _, model := range s.models {
-		c := s.newClient(model)
+func (g *placementGroup) checkReads() {
+	for _, model := range g.models {
+		c := g.newClient(model)
 		for _, path := range paths {
 			query, latest := history.Query{Kind: history.QueryFile, Path: path}, model.getLatest()
 			blob, hasBlob := history.AnswerQuery(latest.view, model.id, &latest.state, &query).GetInlineBlob()
-			isLost := hasBlob && s.getFragmentSlots(model, blob.ID, 0).Count() < cluster.DataCount
-			s.markIf(isLost, markLostFileUnavailable)
+			isLost := hasBlob && g.getFragmentSlots(model, blob.ID, 0).Count() < cluster.DataCount
+			g.markIf(isLost, markLostFileUnavailable)
 			c.startRead(query, func(_ *coordinator.ReadResult, err error) {
 				if err != nil && (!isLost || !model.getStripe(blob.ID, 0).isLost) {
-					s.failf("read of %q from %d repaired members fails: %v", path, cluster.DataCount, err)
+					g.failf("read of %q from %d repaired members fails: %v", path, cluster.DataCount, err)
 				}
 			})
 		}
-		if !s.clock.AdvanceUntil(availabilityTimeout, func() bool { return c.pendingCount == 0 }) {
-			s.failf("liveness: a read has not returned within %v", availabilityTimeout)
+		if !g.clock.AdvanceUntil(availabilityTimeout, func() bool { return c.pendingCount == 0 }) {
+			g.failf("liveness: a read has not returned within %v", availabilityTimeout)
 		}
 	}
 }
 
 // checkRefusal writes while four members are down, which the client may not know. Other writers may preempt it.
-func (s *simulation) checkRefusal() {
-	s.profile.detectsFailures = s.drawChance(2)
-	for range s.random.IntN(4) {
-		c := s.newClient(s.models[0])
-		c.AfterFunc(s.drawLongDelay(), func() { c.submitWrite(c.newInlinePut(s.drawPath()), nil) })
+func (g *placementGroup) checkRefusal() {
+	g.profile.detectsFailures = g.drawChance(2)
+	for range g.random.IntN(4) {
+		c := g.newClient(g.models[0])
+		c.AfterFunc(g.drawLongDelay(), func() { c.submitWrite(c.newInlinePut(g.drawPath()), nil) })
 	}
-	if err := s.runWrite(s.newClient(s.models[0]), refusalTimeout); !errors.Is(err, wire.ErrUnavailable) {
-		s.failf("a write with %d members down returns %v", toleratedLossCount, err)
+	if err := g.runWrite(g.newClient(g.models[0]), refusalTimeout); !errors.Is(err, wire.ErrUnavailable) {
+		g.failf("a write with %d members down returns %v", toleratedLossCount, err)
 	}
-	s.mark(markRefusalWithoutQuorum)
+	g.mark(markRefusalWithoutQuorum)
 }
 
 // checkReplacement requires that the group returns to ten complete members after four are lost for good.
-func (s *simulation) checkReplacement(lost cluster.SlotSet) {
+func (g *placementGroup) checkReplacement(lost cluster.SlotSet) {
 	for slot := range lost.All() {
-		s.admitMember(s.drawSpareMachine(slot))
+		g.admitMember(g.drawSpareMachine(slot))
 	}
-	s.lossSlots = 0
-	s.waitUntilConverged()
-	s.mark(markFourMembersReplaced)
+	g.lossSlots = 0
+	g.waitUntilConverged()
+	g.mark(markFourMembersReplaced)
 }
 
 // checkFifthLoss returns five members with disks that are known to be old. None of them may vote, so nothing is answered.
-func (s *simulation) checkFifthLoss(lost cluster.SlotSet) {
+func (g *placementGroup) checkFifthLoss(lost cluster.SlotSet) {
 	for lost.Count() == toleratedLossCount {
-		lost |= s.drawSlots(1)
+		lost |= g.drawSlots(1)
 	}
 	for slot := range lost.All() {
-		s.restartWithLostState(s.getMember(slot), s.drawImage(s.getMember(slot)))
+		g.restartWithLostState(g.getMember(slot), g.drawImage(g.getMember(slot)))
 	}
-	c := s.newClient(s.models[0])
+	c := g.newClient(g.models[0])
 	c.startRead(c.drawQuery(), func(_ *coordinator.ReadResult, err error) {
 		if err == nil {
-			s.failf("a read succeeds with %d joining members", lost.Count())
+			g.failf("a read succeeds with %d joining members", lost.Count())
 		}
 	})
 	// Waiting for the refusal would cost seconds of futile recoveries, so only an early result is checked.
-	c.submitWrite(c.newInlinePut(s.drawPath()), func(_ history.Result, err error) {
+	c.submitWrite(c.newInlinePut(g.drawPath()), func(_ history.Result, err error) {
 		if err == nil {
-			s.failf("a write succeeds with %d joining members", lost.Count())
+			g.failf("a write succeeds with %d joining members", lost.Count())
 		}
 	})
-	s.clock.Advance(300 * time.Millisecond)
-	s.mark(markFifthOldDisk)
+	g.clock.Advance(300 * time.Millisecond)
+	g.mark(markFifthOldDisk)
 }

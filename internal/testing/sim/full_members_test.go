@@ -22,19 +22,19 @@ var fullMemberScheduleCount = flag.Uint64("full-member-schedules", 40, "number o
 // It reports whether a prune has passed one of them.
 func (s *simulation) runFullMemberSchedule() (hasPassed bool) {
 	s.cacheCapacity = 1
-	s.startCluster()
+	s.startCluster(1)
 	s.profile = healthyProfile
-	c := s.newClient(s.models[0])
+	c := s.newClient(s.allocations[0])
 	submitAndWait := func(o *operation, delay time.Duration) {
 		c.submitWrite(o, nil)
 		s.clock.Advance(delay)
 	}
 	submitAndWait(c.newInlinePut(paths...), time.Second)
 	submitAndWait(c.newOperation(makeRetentionChange(0)), time.Second)
-	fullSlots := s.drawSlots(1, 2, 3, 3)
+	fullSlots := s.groups[0].drawSlots(1, 2, 3, 3)
 	for slot := range fullSlots.All() {
-		s.getMember(slot).disk.SetSpaceLevel(kv.SpaceExhausted)
-		s.getMember(slot).disk.SetExhaustedBudget(drawElement[int64](s, 1, 1, 300, 1000))
+		s.groups[0].getMember(slot).disk.SetSpaceLevel(kv.SpaceExhausted)
+		s.groups[0].getMember(slot).disk.SetExhaustedBudget(drawElement[int64](s, 1, 1, 300, 1000))
 	}
 	for range 2 + s.random.IntN(6) {
 		delay := s.drawDuration(10*time.Millisecond, time.Second, 8*time.Second)
@@ -46,7 +46,7 @@ func (s *simulation) runFullMemberSchedule() (hasPassed bool) {
 		}
 		passedCount := 0
 		for slot := range cluster.AllSlots.All() {
-			passedCount += countTrue(s.getMember(slot).disk.getHeader(c.model).State.Head.Version < c.model.getLatest().state.Horizon)
+			passedCount += countTrue(s.groups[0].getMember(slot).disk.getHeader(c.model).State.Head.Version < c.model.getLatest().state.Horizon)
 		}
 		if passedCount > fullSlots.Count() {
 			s.failf("collection: a prune has passed %d members, of which %d are full", passedCount, fullSlots.Count())
@@ -54,7 +54,7 @@ func (s *simulation) runFullMemberSchedule() (hasPassed bool) {
 		hasPassed = hasPassed || passedCount > 0
 	}
 	s.runFaultPhase()
-	s.runFinalPhase()
+	s.groups[0].runFinalPhase()
 	return hasPassed
 }
 

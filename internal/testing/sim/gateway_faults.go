@@ -12,16 +12,16 @@ const silenceDelay = 250 * time.Millisecond
 
 var (
 	// gatewayVisibilityFaults hide a gateway from other processes. Its own writes are not affected.
-	gatewayVisibilityFaults = []func(*simulation, *machine){(*simulation).cutGatewayFromOrigins, (*simulation).unlistGateway}
+	gatewayVisibilityFaults = []func(*placementGroup, *machine){(*placementGroup).cutGatewayFromOrigins, (*placementGroup).unlistGateway}
 	// gatewayFaults each make one gateway a bad home for a while.
-	gatewayFaults = append([]func(*simulation, *machine){
-		(*simulation).killGateway, (*simulation).pauseGateway, (*simulation).starveGateway, (*simulation).cutHomeFromMembers,
+	gatewayFaults = append([]func(*placementGroup, *machine){
+		(*placementGroup).killGateway, (*placementGroup).pauseGateway, (*placementGroup).starveGateway, (*placementGroup).cutHomeFromMembers,
 	}, gatewayVisibilityFaults...)
 )
 
-func (s *simulation) injectGatewayFault() {
-	if len(s.gateways) > 0 {
-		drawElement(s, gatewayFaults...)(s, drawElement(s, s.gateways...))
+func (g *placementGroup) injectGatewayFault() {
+	if len(g.gateways) > 0 {
+		drawElement(g.simulation, gatewayFaults...)(g, drawElement(g.simulation, g.gateways...))
 	}
 }
 
@@ -58,11 +58,11 @@ func (s *simulation) starveGateway(m *machine) {
 	runSlice()
 }
 
-func (s *simulation) cutHomeFromMembers(m *machine) {
+func (g *placementGroup) cutHomeFromMembers(m *machine) {
 	p := m.process
-	p.unreachable, p.silentAt = s.drawSlots(1, 3, 4, 4, 6, cluster.MemberCount), s.clock.GetElapsed()+silenceDelay
-	s.logf("%s cannot reach slots %010b", p.name, p.unreachable)
-	s.scheduleFaultEnd(func() { p.unreachable, p.silentAt = 0, 0 })
+	p.unreachable, p.silentAt = groupSlots{g, g.drawSlots(1, 3, 4, 4, 6, cluster.MemberCount)}, g.clock.GetElapsed()+silenceDelay
+	g.logf("%s cannot reach slots %010b", p.name, p.unreachable.slots)
+	g.scheduleFaultEnd(func() { p.unreachable, p.silentAt = groupSlots{}, 0 })
 }
 
 func (s *simulation) cutGatewayFromOrigins(m *machine) {
@@ -92,19 +92,19 @@ func (s *simulation) hideGateway(m *machine, description string, getList func(*p
 }
 
 // pauseOriginDuringLongHistory makes the members forget the result of a write before its origin can learn it.
-func (s *simulation) pauseOriginDuringLongHistory() {
-	c := s.newOrigin(s.models[0])
-	s.runWithHealthyNetwork(func() {
-		o := c.newInlinePut(s.drawPath())
+func (g *placementGroup) pauseOriginDuringLongHistory() {
+	c := g.newOrigin(g.models[0])
+	g.runWithHealthyNetwork(func() {
+		o := c.newInlinePut(g.drawPath())
 		c.submitWrite(o, nil)
 		// Before the decision, the coordinator must repeat the write under a new ballot. After it, only the reply is late.
-		batchCount, awaitsDecision := len(c.model.batches), s.drawChance(3)
-		s.clock.AdvanceUntil(20*time.Millisecond, func() bool {
+		batchCount, awaitsDecision := len(c.model.batches), g.drawChance(3)
+		g.clock.AdvanceUntil(20*time.Millisecond, func() bool {
 			isSent := len(c.model.batches) > batchCount
 			return o.result != nil || (isSent && !awaitsDecision)
 		})
 	})
 	c.suspendProcess()
-	s.writeLongHistory()
-	s.scheduleFaultEnd(c.resumeProcess)
+	g.writeLongHistory()
+	g.scheduleFaultEnd(c.resumeProcess)
 }

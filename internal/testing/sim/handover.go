@@ -15,123 +15,124 @@ import (
 )
 
 // changeGroup publishes a changed copy of the controller's map.
-func (s *simulation) changeGroup(change func(*cluster.Group)) {
-	group := *s.getGroup()
+func (g *placementGroup) changeGroup(change func(*cluster.Group)) {
+	group := *g.getGroup()
 	change(&group)
 	for slot, member := range group.Members {
-		if member.Node != s.getGroup().Members[slot].Node {
-			s.recordStoredFragments(s.machines[member.Node], member.JoinEpoch)
+		if member.Node != g.getGroup().Members[slot].Node {
+			g.recordStoredFragments(g.machines[member.Node], member.JoinEpoch)
 		}
 	}
-	s.publishGroup(&group)
+	g.publishGroup(&group)
 }
 
 // recordStoredFragments counts the fragments with which m begins a membership, because it may confirm them.
 // They are from an old disk, an earlier membership, or a handover that did not complete.
-func (s *simulation) recordStoredFragments(m *machine, joinEpoch cluster.Epoch) {
+func (g *placementGroup) recordStoredFragments(m *machine, joinEpoch cluster.Epoch) {
 	for _, key := range listKeys(m.disk, kv.SpaceFragment) {
-		if allocation, address := replica.ParseFragmentKey(key); address.Slot == m.slot {
-			s.getModel(allocation).getStripe(address.Blob, address.Stripe).joinEpochs[m.slot] |= 1 << joinEpoch
+		if allocation, address := replica.ParseFragmentKey(key); allocation.Group == g.id && address.Slot == g.slots[m] {
+			g.getModel(allocation).getStripe(address.Blob, address.Stripe).joinEpochs[g.slots[m]] |= 1 << joinEpoch
 		}
 	}
 }
 
 // getSuccessor returns the incoming node's machine, or nil.
-func (s *simulation) getSuccessor() *machine { return s.machines[s.getGroup().Incoming.Node] }
+func (g *placementGroup) getSuccessor() *machine { return g.machines[g.getGroup().Incoming.Node] }
 
-func (s *simulation) startCopy() {
-	for slot := range s.drawSlots(1).All() {
-		incoming := cluster.SlotHolder{Node: s.drawSpareMachine(slot).id, Slot: slot}
-		s.changeGroup(func(group *cluster.Group) { group.Incoming = incoming })
+func (g *placementGroup) startCopy() {
+	for slot := range g.drawSlots(1).All() {
+		incoming := cluster.SlotHolder{Node: g.drawSpareMachine(slot).id, Slot: slot}
+		g.changeGroup(func(group *cluster.Group) { group.Incoming = incoming })
 	}
 }
 
 // advanceHandover begins a handover, or disrupts the one that has begun. Unlike the
 // production controller, it does not wait for the background copy, which safety must not depend on.
-func (s *simulation) advanceHandover() {
-	switch group := s.getGroup(); {
+func (g *placementGroup) advanceHandover() {
+	switch group := g.getGroup(); {
 	case group.IsHandingOver():
-		s.disruptHandover()
+		g.disruptHandover()
 	case group.Epoch < maxEpoch:
 		if group.Incoming.Node == 0 {
-			s.startCopy()
+			g.startCopy()
 		}
-		s.beginHandover(s.drawDuration(50*time.Millisecond, time.Second, 5*time.Second, 5*time.Second))
+		g.beginHandover(g.drawDuration(50*time.Millisecond, time.Second, 5*time.Second, 5*time.Second))
 	}
 }
 
-func (s *simulation) disruptHandover() {
-	successor, predecessor := s.getSuccessor(), s.getMember(s.getGroup().Incoming.Slot)
-	switch s.random.IntN(12) {
+func (g *placementGroup) disruptHandover() {
+	successor, predecessor := g.getSuccessor(), g.getMember(g.getGroup().Incoming.Slot)
+	switch g.random.IntN(12) {
 	case 0:
-		s.mark(markSuccessorLost)
-		s.changeGroup((*cluster.Group).CancelHandover)
-		s.startNode(successor, memstore.New(memstore.SyncManual))
+		if g.isDiskLossTolerated(successor) {
+			g.mark(markSuccessorLost)
+			g.restartWithLostState(successor, memstore.New(memstore.SyncManual))
+		}
 	case 1:
-		s.changeGroup((*cluster.Group).CancelCopy)
+		g.changeGroup((*cluster.Group).CancelCopy)
 	case 2, 3:
-		s.markIf(predecessor.isStopped(), markSuccessorRestarted)
-		s.restartNode(successor)
+		g.markIf(g.isStopped(predecessor), markSuccessorRestarted)
+		g.restartNode(successor)
 	case 4, 5:
-		s.markIf(predecessor.isStopped(), markPredecessorRestarted)
-		s.restartNode(predecessor)
+		g.markIf(g.isStopped(predecessor), markPredecessorRestarted)
+		g.restartNode(predecessor)
 	case 6:
-		if s.isLossTolerated(predecessor.slot) {
-			s.markIf(predecessor.isStopped(), markPredecessorLost)
-			s.admitMember(s.drawSpareMachine(predecessor.slot))
+		if g.isLossTolerated(g.slots[predecessor]) {
+			g.markIf(g.isStopped(predecessor), markPredecessorLost)
+			g.admitMember(g.drawSpareMachine(g.slots[predecessor]))
 		}
 	default:
 	}
 }
 
 // beginHandover plays the controller until the handover has ended. It cancels it after timeout.
-func (s *simulation) beginHandover(timeout time.Duration) {
-	s.changeGroup((*cluster.Group).BeginHandover)
-	stopEpoch, predecessor, successor := s.getGroup().StopEpoch, s.getMember(s.getGroup().Incoming.Slot), s.getSuccessor()
-	deadline, interval := s.clock.GetElapsed()+timeout, s.drawDuration(time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
+func (g *placementGroup) beginHandover(timeout time.Duration) {
+	g.changeGroup((*cluster.Group).BeginHandover)
+	stopEpoch, predecessor, successor := g.getGroup().StopEpoch, g.getMember(g.getGroup().Incoming.Slot), g.getSuccessor()
+	deadline, interval := g.clock.GetElapsed()+timeout, g.drawDuration(time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
 	// A report takes effect one interval after it is taken, so the successor may have restarted since.
 	isReported := false
 	var poll func()
 	poll = func() {
 		switch {
-		case s.getGroup().StopEpoch != stopEpoch:
+		case g.getGroup().StopEpoch != stopEpoch:
 		case isReported:
-			s.completeHandover(predecessor, successor)
-		case s.clock.GetElapsed() >= deadline:
-			s.markIf(predecessor.isStopped(), markHandoverCanceled)
-			s.changeGroup((*cluster.Group).CancelHandover)
+			g.completeHandover(predecessor, successor)
+		case g.clock.GetElapsed() >= deadline:
+			g.markIf(g.isStopped(predecessor), markHandoverCanceled)
+			g.changeGroup((*cluster.Group).CancelHandover)
 		default:
-			isReported = !successor.process.isDead && successor.process.node.GetCopyProgress(groupID).SyncedStopEpoch == stopEpoch
-			s.clock.AfterFunc(interval, poll)
+			isReported = !successor.process.isDead && successor.process.node.GetCopyProgress(g.id).SyncedStopEpoch == stopEpoch
+			g.clock.AfterFunc(interval, poll)
 			interval = min(interval+interval/8, 200*time.Millisecond)
 		}
 	}
 	poll()
 }
 
-func (s *simulation) completeHandover(predecessor, successor *machine) {
-	slot := s.getGroup().Incoming.Slot
-	if s.getMember(slot) != predecessor {
-		s.failf("handover: %s takes slot %d from %s, which has lost it", successor.process.name, slot, predecessor.process.name)
+func (g *placementGroup) completeHandover(predecessor, successor *machine) {
+	slot := g.getGroup().Incoming.Slot
+	if g.getMember(slot) != predecessor {
+		g.failf("handover: %s takes slot %d from %s, which has lost it", successor.process.name, slot, predecessor.process.name)
 	}
-	joinEpoch := s.getGroup().Members[slot].JoinEpoch
-	s.changeGroup((*cluster.Group).CompleteHandover)
-	s.markIf(!s.areFaultsStopped, markSlotHandedOver)
+	joinEpoch := g.getGroup().Members[slot].JoinEpoch
+	g.changeGroup((*cluster.Group).CompleteHandover)
+	g.markIf(!g.areFaultsStopped, markSlotHandedOver)
 	// An undetected old disk loses the stop, like any other write.
-	if s.amnesiac.Has(slot) {
+	if g.amnesiac.Has(slot) {
 		return
 	}
 	image := successor.disk.makeImage()
-	for _, model := range s.models {
+	for _, model := range g.models {
 		stopped, copied := predecessor.disk.getHeader(model), loadHeader(image, model.id)
 		if stopped.Slot != slot {
 			stopped = new(replica.Header)
 		}
 		wasVoting := stopped.IsVoting(model.id, joinEpoch)
-		if isVoting := copied.IsVoting(model.id, s.getGroup().Members[slot].JoinEpoch); isVoting != wasVoting {
-			s.failf("handover: voting of slot %d on %v changes from %t to %t", slot, model.id, wasVoting, isVoting)
+		if isVoting := copied.IsVoting(model.id, g.getGroup().Members[slot].JoinEpoch); isVoting != wasVoting {
+			g.failf("handover: voting of slot %d on %v changes from %t to %t", slot, model.id, wasVoting, isVoting)
 		}
-		s.markIf(!wasVoting, markJoiningHandedOver)
+		g.markIf(!wasVoting, markJoiningHandedOver)
 		model.checkCopiedHistory(predecessor.disk, image, stopped, copied)
 		model.checkCopiedFragments(predecessor, image, stopped.State.Head == copied.State.Head && !copied.Installing)
 	}
@@ -170,7 +171,7 @@ func (m *allocationModel) checkCopiedFragments(predecessor *machine, successor *
 	for key := range kv.ScanPrefix(predecessor.disk, kv.MakeKey(kv.SpaceFragment, m.id, 0)) {
 		_, address := replica.ParseFragmentKey(key)
 		isNeeded := isAtSameVersion || m.isLive(address.Blob)
-		if address.Slot != predecessor.slot || !isNeeded || !predecessor.disk.hasFragment(m.id, address) {
+		if address.Slot != m.group.slots[predecessor] || !isNeeded || !predecessor.disk.hasFragment(m.id, address) {
 			continue
 		}
 		if _, err := replica.ReadFragment(successor, m.id, address); err != nil {
@@ -180,10 +181,11 @@ func (m *allocationModel) checkCopiedFragments(predecessor *machine, successor *
 	}
 }
 
-// isStopped reports whether the machine has sent its stopped state, and its map has not made it a member since.
-func (m *machine) isStopped() bool {
-	slot, isMember := m.process.group.FindSlot(m.id)
-	return isMember && m.process.group.Members[slot].GetStartEpoch() <= m.stopEpoch && !m.process.sim.amnesiac.Has(slot)
+// isStopped reports whether m has sent its stopped state, and its map has not made it a member since.
+func (g *placementGroup) isStopped(m *machine) bool {
+	cached := m.process.GetGroup(g.id)
+	slot, isMember := cached.FindSlot(m.id)
+	return isMember && cached.Members[slot].GetStartEpoch() <= g.stopEpochs[m] && !g.amnesiac.Has(slot)
 }
 
 // observeStop records a stop, and checks that no request that arrives after it succeeds.
@@ -192,7 +194,7 @@ func (s *simulation) observeStop(c *call, reply codec.Value) {
 	switch m := reply.(type) {
 	case *wire.ListReplicasReply:
 		if m.Status == wire.StatusOK {
-			c.target.stopEpoch = max(c.target.stopEpoch, c.vote.stopEpoch)
+			c.group.stopEpochs[c.target] = max(c.group.stopEpochs[c.target], c.vote.stopEpoch)
 		}
 	case *wire.PrepareReply:
 		isAnswer = m.Status == wire.StatusOK || m.Status == wire.StatusJoining
@@ -210,35 +212,35 @@ func (s *simulation) observeStop(c *call, reply codec.Value) {
 }
 
 // stopPredecessor requires that any incoming node becomes ready, and then stops the member of its slot.
-func (s *simulation) stopPredecessor() {
-	successor := s.getSuccessor()
+func (g *placementGroup) stopPredecessor() {
+	successor := g.getSuccessor()
 	if successor == nil {
 		return
 	}
-	s.waitForHandover("the copy does not become ready", func() bool {
-		return !s.getGroup().IsHandingOver() && (s.getSuccessor() == nil || successor.process.node.GetCopyProgress(groupID).IsReady)
+	g.waitForHandover("the copy does not become ready", func() bool {
+		return !g.getGroup().IsHandingOver() && (g.getSuccessor() == nil || successor.process.node.GetCopyProgress(g.id).IsReady)
 	})
-	if s.getSuccessor() == nil {
+	if g.getSuccessor() == nil {
 		return
 	}
-	s.beginHandover(2 * convergenceTimeout)
-	predecessor := s.getMember(successor.slot)
-	s.waitForHandover("the predecessor does not stop", func() bool { return predecessor.stopEpoch == s.getGroup().StopEpoch })
+	g.beginHandover(2 * convergenceTimeout)
+	predecessor := g.getMember(g.slots[successor])
+	g.waitForHandover("the predecessor does not stop", func() bool { return g.stopEpochs[predecessor] == g.getGroup().StopEpoch })
 }
 
 // finishHandover requires that a handover completes without further members, unless its predecessor is down.
-func (s *simulation) finishHandover() {
-	if group := s.getGroup(); group.IsHandingOver() && s.getMember(group.Incoming.Slot).process.isDead {
-		s.changeGroup((*cluster.Group).CancelCopy)
+func (g *placementGroup) finishHandover() {
+	if group := g.getGroup(); group.IsHandingOver() && g.getMember(group.Incoming.Slot).process.isDead {
+		g.changeGroup((*cluster.Group).CancelCopy)
 	}
-	s.waitForHandover("the handover does not complete", func() bool {
-		isStale := func(p *process) bool { return p.IsNode() && p.group != s.getGroup() }
-		return !s.getGroup().IsHandingOver() && !slices.ContainsFunc(s.listProcesses(), isStale)
+	g.waitForHandover("the handover does not complete", func() bool {
+		isStale := func(p *process) bool { return p.IsNode() && p.GetGroup(g.id) != g.getGroup() }
+		return !g.getGroup().IsHandingOver() && !slices.ContainsFunc(g.listProcesses(), isStale)
 	})
 }
 
-func (s *simulation) waitForHandover(failure string, isDone func() bool) {
-	if !s.clock.AdvanceUntil(convergenceTimeout, isDone) {
-		s.failf("liveness: %s: %+v", failure, s.getSuccessor().process.node.GetCopyProgress(groupID))
+func (g *placementGroup) waitForHandover(failure string, isDone func() bool) {
+	if !g.clock.AdvanceUntil(convergenceTimeout, isDone) {
+		g.failf("liveness: %s: %+v", failure, g.getSuccessor().process.node.GetCopyProgress(g.id))
 	}
 }

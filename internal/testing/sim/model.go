@@ -17,6 +17,7 @@ const maxTailLength = 8
 // fault-free copy of the state machine that applies the decided batches in order.
 type allocationModel struct {
 	sim     *simulation
+	group   *placementGroup
 	id      cluster.AllocationID
 	store   *memstore.Store
 	machine *history.Machine
@@ -66,10 +67,10 @@ type stripeModel struct {
 	isLost bool
 }
 
-func newAllocationModel(s *simulation, id cluster.AllocationID) *allocationModel {
+func newAllocationModel(g *placementGroup, id cluster.AllocationID) *allocationModel {
 	store := memstore.New(memstore.SyncAutomatic)
 	return &allocationModel{
-		sim: s, id: id, store: store, machine: history.NewMachine(id),
+		sim: g.simulation, group: g, id: id, store: store, machine: history.NewMachine(id),
 		versions:     []modelVersion{{view: store.NewSnapshot()}},
 		batches:      map[history.Hash]*history.SealedBatch{},
 		parsed:       map[*byte]*history.SealedBatch{},
@@ -178,7 +179,7 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 	blob.namedVersion = batch.Version
 	for stripe := range erasure.CountStripes(named.Size) {
 		storedCount := 0
-		for slot, member := range s.epochs[batch.Ballot.Epoch].Members {
+		for slot, member := range m.group.epochs[batch.Ballot.Epoch].Members {
 			epochs := m.getStripe(named.ID, stripe).joinEpochs[slot]
 			storedCount += countTrue(epochs>>member.JoinEpoch&1 != 0 || (!blob.isStaged && epochs != 0))
 		}
@@ -196,19 +197,19 @@ func (m *allocationModel) checkNamedBlob(named history.Blob, batch *history.Seal
 func (s *simulation) observeFragmentWrite(d *disk, mutation kv.Mutation) {
 	allocation, address := replica.ParseFragmentKey(mutation.Key)
 	p, model := d.process, s.getModel(allocation)
-	stripe := model.getStripe(address.Blob, address.Stripe)
+	stripe, cached := model.getStripe(address.Blob, address.Stripe), p.GetGroup(allocation.Group)
 	if mutation.Value != nil {
-		membership, _ := host.GetMembership(p.group, p.machine.id)
+		membership, _ := host.GetMembership(cached, p.machine.id)
 		stripe.joinEpochs[address.Slot] |= 1 << membership.JoinEpoch
 		// An incoming node may not know yet that it has become the member.
-		if member := s.getGroup().Members[address.Slot]; member.Node == p.machine.id && p.group.Incoming.Node == member.Node {
+		if member := model.group.getGroup().Members[address.Slot]; member.Node == p.machine.id && cached.Incoming.Node == member.Node {
 			stripe.joinEpochs[address.Slot] |= 1 << member.JoinEpoch
 		}
-		s.markIf(p.group.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
+		s.markIf(cached.Incoming.Node == p.machine.id, markFragmentCopiedAhead)
 		s.markIf(d.Get(mutation.Key) != nil && !d.hasFragment(allocation, address), markCorruptFragmentFound)
 		return
 	}
-	if !p.isCurrentMember(address.Slot) {
+	if !p.isCurrentMember(model.group, address.Slot) {
 		return
 	}
 	// A fragment that fails its reads counts too: the node cannot know that the fault is permanent.
@@ -234,7 +235,7 @@ func (m *allocationModel) checkHeader(p *process, previous, header *replica.Head
 	if len(header.TailWithoutFragments) > maxTailLength {
 		s.failf("%s has %d tentative batches", p.name, len(header.TailWithoutFragments))
 	}
-	if !p.isCurrentMember(header.Slot) || (header.Slot != previous.Slot && previous.Promised.Epoch > 0) {
+	if !p.isCurrentMember(m.group, header.Slot) || (header.Slot != previous.Slot && previous.Promised.Epoch > 0) {
 		return
 	}
 	if header.Promised.IsBelow(previous.Promised) || head.Version < previous.State.Head.Version {
@@ -242,7 +243,7 @@ func (m *allocationModel) checkHeader(p *process, previous, header *replica.Head
 			p.name, previous.Promised, previous.State.Head.Version, header.Promised, head.Version)
 	}
 	s.markIf(header.AdmittedEpoch == 0 && header.Promised.Counter > 0 && m.id.CreationEpoch > 1 &&
-		p.group.Members[p.machine.slot].JoinEpoch == m.id.CreationEpoch, markLateAllocation)
+		p.GetGroup(m.id.Group).Members[m.group.slots[p.machine]].JoinEpoch == m.id.CreationEpoch, markLateAllocation)
 	s.markIf(previous.Installing && !header.Installing, markStateTransferInstalled)
 	s.markIf(header.AdmittedEpoch > max(previous.AdmittedEpoch, m.id.CreationEpoch), markMemberAdmitted)
 	s.markIf(header.MissingFragments < previous.MissingFragments && head == previous.State.Head, markFragmentRebuilt)

@@ -30,6 +30,7 @@ var (
 type call struct {
 	sender, server *process
 	target         *machine
+	group          *placementGroup
 	kind           wire.Kind
 	// reply and done are nil for a request without a reply, and for a duplicate.
 	reply      codec.Value
@@ -50,7 +51,7 @@ func (p *process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Requ
 }
 
 func (p *process) callMachine(target *machine, request wire.Request, reply codec.Value, done func(error)) {
-	c := &call{sender: p, target: target, kind: request.GetKind(), reply: reply, done: done}
+	c := &call{sender: p, target: target, group: p.findRequestGroup(request, target), kind: request.GetKind(), reply: reply, done: done}
 	c.vote, c.witness.attempts = p.sim.observeRequest(p, target.id, request), p.listInformedAttempts(request)
 	if write, isWrite := request.(*wire.WriteRequest); isWrite {
 		c.forwarded = p.observeForwarding(write, target)
@@ -121,7 +122,7 @@ func (p *process) isCutOff(target *machine) bool {
 	if target.gateway != 0 {
 		return isIsolated || slices.Contains(p.unreachableGateways, target)
 	}
-	return p.machine != target && (p.unreachable.Has(target.slot) || isIsolated)
+	return p.machine != target && (p.unreachable.hasMachine(target) || isIsolated)
 }
 
 func (c *call) sendRequest(request wire.Request) {
@@ -138,7 +139,7 @@ func (c *call) sendRequest(request wire.Request) {
 	}
 	// A home's refusal is final, because no connection delivers a request twice.
 	if !isForwardedKind(c.kind) && s.drawChance(s.profile.duplicationRate) {
-		duplicate := &call{sender: c.sender, target: c.target, kind: c.kind, vote: c.vote}
+		duplicate := &call{sender: c.sender, target: c.target, group: c.group, kind: c.kind, vote: c.vote}
 		duplicate.deliverAfter(delay+s.drawLongDelay(), bytes.Clone(payload), summary)
 	}
 	c.deliverAfter(delay+c.sender.occupyLink(len(payload)), payload, summary)
@@ -148,7 +149,7 @@ func (c *call) isOnRoute(request wire.Request) bool {
 	if s := c.sender.sim; isForwardedKind(c.kind) {
 		return !s.drawChance(s.profile.forwardingDisruptionRate)
 	}
-	return c.sender.isRouted(request, c.target.slot)
+	return c.sender.isRouted(request, c.group, c.group.slots[c.target])
 }
 
 // occupyLink returns the time until a request of byteCount has left the process.
@@ -180,9 +181,9 @@ func (c *call) deliverAfter(delay time.Duration, payload []byte, summary string)
 				c.serveForwardedRequest(payload)
 				return
 			}
-			membership, _ := host.GetMembership(server.group, c.target.id)
+			membership, _ := host.GetMembership(server.GetGroup(c.group.id), c.target.id)
 			c.vote.joinEpoch = max(membership.JoinEpoch, membership.HandoverEpoch)
-			c.isToStopped = c.target.isStopped()
+			c.isToStopped = c.group.isStopped(c.target)
 			c.recordMemberState()
 			server.node.Handle(c.sender, c.kind, payload, c)
 		})

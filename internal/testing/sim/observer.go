@@ -35,7 +35,7 @@ type pendingVote struct {
 func (s *simulation) observeRequest(p *process, to cluster.NodeID, request wire.Request) pendingVote {
 	switch m := request.(type) {
 	case *wire.Prepare:
-		if _, isMember := s.epochs[m.Ballot.Epoch].FindSlot(to); !isMember {
+		if _, isMember := s.getModel(m.Allocation).group.epochs[m.Ballot.Epoch].FindSlot(to); !isMember {
 			s.failf("%s sends ballot %v to node%d, which is not a member of that epoch", p.name, m.Ballot, to)
 		}
 		p.ballots[m.Allocation.Serial] = m.Ballot
@@ -89,7 +89,7 @@ func (m *allocationModel) observeAccept(p *process, accept *wire.Accept) pending
 		s.failf("agreement: ballot %v rolls back version %d, which ballot %v has decided", accept.Ballot, decided.Version, m.decidingBallot)
 	}
 	downCount := 0
-	for _, member := range s.epochs[accept.Ballot.Epoch].Members {
+	for _, member := range m.group.epochs[accept.Ballot.Epoch].Members {
 		downCount += countTrue(p.GetHealth(member.Node) == wire.HealthDown)
 	}
 	if cluster.MemberCount-downCount < cluster.WriteQuorum && !p.isDead {
@@ -133,9 +133,9 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 		if m.Status == wire.StatusOK && c.sender.isReadOnly {
 			s.failf("%s, which has no write grant, raised the promise of %s", c.sender.name, c.server.name)
 		}
-		s.markIf(m.Status == wire.StatusOK && !s.isMember(c.target), markReplacedMemberReply)
-		s.markIf(m.Status == wire.StatusNotReady && c.server.node.IsReady() && c.server.group.Epoch < c.sender.group.Epoch,
-			markUnknownEpochRefused)
+		s.markIf(m.Status == wire.StatusOK && !c.group.isMember(c.target), markReplacedMemberReply)
+		s.markIf(m.Status == wire.StatusNotReady && c.server.node.IsReady() &&
+			c.server.GetGroup(c.group.id).Epoch < c.sender.GetGroup(c.group.id).Epoch, markUnknownEpochRefused)
 		s.markIf(m.Status == wire.StatusJoining, markJoiningReply)
 		s.markIf(m.Status == wire.StatusPreempted, markPreemption)
 	case *wire.AcceptReply:
@@ -164,14 +164,14 @@ func (s *simulation) observeReply(c *call, reply codec.Value) {
 			s.observeReply(c, &m.Fragments[i])
 		}
 	case *wire.FetchFragmentsReply:
-		s.markIf(!s.isMember(c.target) && len(m.Fragments) > 0 && m.Fragments[0] != nil, markFormerMemberFragment)
+		s.markIf(!c.group.isMember(c.target) && len(m.Fragments) > 0 && m.Fragments[0] != nil, markFormerMemberFragment)
 	}
 }
 
 // recordVote decides what all N members have accepted, or W have certified.
 func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	s := b.model.sim
-	slot, _ := s.epochs[b.ballot.Epoch].FindSlot(voter.machine.id)
+	slot, _ := b.model.group.epochs[b.ballot.Epoch].FindSlot(voter.machine.id)
 	if vote.joinEpoch > b.ballot.Epoch {
 		s.failf("%s, which joined at epoch %d, accepts ballot %v", voter.name, vote.joinEpoch, b.ballot)
 	}

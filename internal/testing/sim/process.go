@@ -29,8 +29,8 @@ type process struct {
 	// stripeChecks has each CheckStripes that the process has sent.
 	stripeChecks []*stripeCheck
 
-	// group is the cached map. While isMapFrozen, the process cannot reach the controllers.
-	group                         *cluster.Group
+	// groups[id-1] is the cached record of group id. While isMapFrozen, the process cannot reach the controllers.
+	groups                        []*cluster.Group
 	isMapFrozen, isRefreshPending bool
 	isReadOnly                    bool
 	wallOffset                    time.Duration
@@ -46,7 +46,7 @@ type process struct {
 	sendsUntilCrash int
 
 	// unreachable has the slots that receive nothing from this process. It is one direction of a partition.
-	unreachable cluster.SlotSet
+	unreachable groupSlots
 	// silentAt, unless 0, is the time from which GetHealth reports those slots.
 	silentAt time.Duration
 	// unlistedGateways are down in the process's map.
@@ -63,7 +63,7 @@ type process struct {
 }
 
 func (s *simulation) newProcess(name string) *process {
-	p := &process{sim: s, name: name, group: s.getGroup(), ballots: map[uint64]cluster.Ballot{}}
+	p := &process{sim: s, name: name, groups: s.getMap(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	p.silentConnections = map[*machine]silentConnection{}
 	p.stager = staging.NewStager(p.env)
@@ -125,15 +125,25 @@ func (p *process) GetWallTime() time.Time { return p.sim.clock.GetWallTime().Add
 
 // GetGroup implements wire.Directory.
 func (p *process) GetGroup(id cluster.GroupID) *cluster.Group {
-	if id != groupID {
+	if id == 0 || int(id) > len(p.groups) {
 		return nil
 	}
-	return p.group
+	return p.groups[id-1]
 }
+
+// getMap returns the controller's present record of each group.
+func (s *simulation) getMap() (groups []*cluster.Group) {
+	for _, g := range s.groups {
+		groups = append(groups, g.getGroup())
+	}
+	return groups
+}
+
+func (p *process) isMapStale() bool { return !slices.Equal(p.groups, p.sim.getMap()) }
 
 // RequestRefresh implements wire.Directory.
 func (p *process) RequestRefresh() {
-	if !p.isRefreshPending && !p.isMapFrozen && p.group != p.sim.getGroup() {
+	if !p.isRefreshPending && !p.isMapFrozen && p.isMapStale() {
 		p.isRefreshPending = true
 		p.AfterFunc(p.sim.drawDuration(time.Millisecond, 30*time.Millisecond), func() {
 			p.isRefreshPending = false
@@ -143,10 +153,10 @@ func (p *process) RequestRefresh() {
 }
 
 func (p *process) refreshMap() {
-	if p.isMapFrozen || p.group == p.sim.getGroup() {
+	if p.isMapFrozen || !p.isMapStale() {
 		return
 	}
-	p.group = p.sim.getGroup()
+	p.groups = p.sim.getMap()
 	if p.node != nil {
 		p.node.HandleMapChange()
 		p.eraseIfLeft()
@@ -155,35 +165,38 @@ func (p *process) refreshMap() {
 
 // eraseIfLeft does what the node's server does when a group leaves its map.
 func (p *process) eraseIfLeft() {
-	if p.node.HasLeft(groupID) {
-		for allocation, header := range replica.ScanReplicas(p.machine.disk.NewSnapshot(), groupID) {
+	for _, group := range p.groups {
+		if !p.node.HasLeft(group.ID) {
+			continue
+		}
+		for allocation, header := range replica.ScanReplicas(p.machine.disk.NewSnapshot(), group.ID) {
 			p.sim.markIf(p.node.EraseReplica(allocation, header.Slot), markReplicaErased)
 		}
 	}
 }
 
 // isCurrentMember reports whether the process's own map and the controller's agree that it is the member of slot.
-func (p *process) isCurrentMember(slot cluster.Slot) bool {
-	member := p.group.Members[slot]
-	return member.Node == p.machine.id && member == p.sim.getGroup().Members[slot]
+func (p *process) isCurrentMember(g *placementGroup, slot cluster.Slot) bool {
+	member := p.GetGroup(g.id).Members[slot]
+	return member.Node == p.machine.id && member == g.getGroup().Members[slot]
 }
 
 // GetGroups implements host.Catalog.
 func (p *process) GetGroups() []*cluster.Group {
-	if _, isMember := p.group.FindReplicaSlot(p.machine.id); !isMember {
-		return nil
-	}
-	return []*cluster.Group{p.group}
+	return slices.DeleteFunc(slices.Clone(p.groups), func(group *cluster.Group) bool {
+		_, hasSlot := group.FindReplicaSlot(p.machine.id)
+		return !hasSlot
+	})
 }
 
 // IsRemoved implements host.Catalog. A simulated node that was replaced may return.
 func (p *process) IsRemoved(cluster.NodeID) bool { return false }
 
 // ListAllocations implements host.Catalog.
-func (p *process) ListAllocations(_ cluster.GroupID, done func([]cluster.AllocationID, error)) {
+func (p *process) ListAllocations(group cluster.GroupID, done func([]cluster.AllocationID, error)) {
 	p.AfterFunc(p.sim.drawDuration(time.Millisecond, p.sim.profile.listingDelay), func() {
 		var ids []cluster.AllocationID
-		for _, model := range p.sim.models {
+		for _, model := range p.sim.groups[group-1].models {
 			ids = append(ids, model.id)
 		}
 		done(ids, nil)

@@ -38,24 +38,25 @@ var routeSizes = [routeCount][]int{
 }
 
 type route struct {
-	slots cluster.SlotSet
+	groupSlots
 	// broadcast identifies the messages that share slots, until expiresAt.
 	broadcast uint64
 	expiresAt time.Duration
 }
 
 // isRouted reports whether slot is on the route of request.
-func (p *process) isRouted(request wire.Request, slot cluster.Slot) bool {
+func (p *process) isRouted(request wire.Request, g *placementGroup, slot cluster.Slot) bool {
 	s := p.sim
 	kind, broadcast := classifyRequest(request)
 	// Focused schedules lose most repair traffic, and would complete no handover.
-	isToPredecessor := p.IsNode() && p.group.Incoming == cluster.SlotHolder{Node: p.machine.id, Slot: slot}
+	isToPredecessor := p.IsNode() && p.GetGroup(g.id).Incoming == cluster.SlotHolder{Node: p.machine.id, Slot: slot}
 	if s.profile.partialRates[kind] == 0 || (s.profile.isFocused && isToPredecessor) {
 		return true
 	}
 	r, now := &p.routes[kind], s.clock.GetElapsed()
-	if r.broadcast != broadcast || now >= r.expiresAt {
-		*r = route{slots: cluster.AllSlots, broadcast: broadcast, expiresAt: now + s.drawDuration(50*time.Millisecond, 2*time.Second)}
+	if r.group != g || r.broadcast != broadcast || now >= r.expiresAt {
+		r.groupSlots, r.broadcast = groupSlots{g, cluster.AllSlots}, broadcast
+		r.expiresAt = now + s.drawDuration(50*time.Millisecond, 2*time.Second)
 		switch {
 		case !s.drawChance(s.profile.partialRates[kind]):
 		case s.profile.isFocused && (kind == routeCommit || kind == routeRepair) && !s.drawChance(6):
@@ -63,7 +64,7 @@ func (p *process) isRouted(request wire.Request, slot cluster.Slot) bool {
 		case kind == routeCertify && s.drawChance(2), kind == routeAccept && s.drawChance(3):
 			r.slots = p.routes[kind-1].slots
 		default:
-			r.slots = s.drawSlots(routeSizes[kind]...)
+			r.slots = g.drawSlots(routeSizes[kind]...)
 		}
 	}
 	return r.slots.Has(slot)
@@ -91,26 +92,26 @@ func classifyRequest(request wire.Request) (kind routeKind, broadcast uint64) {
 }
 
 // drawSlots sorts the members by a randomly chosen property, and returns as many of the first as one of sizes says.
-func (s *simulation) drawSlots(sizes ...int) cluster.SlotSet {
-	size, property, noise := drawElement(s, sizes...), s.random.IntN(11), s.random.Uint64()
+func (g *placementGroup) drawSlots(sizes ...int) cluster.SlotSet {
+	size, property, noise := drawElement(g.simulation, sizes...), g.random.IntN(11), g.random.Uint64()
 	sign := 1
-	if s.drawChance(4) || (size <= cluster.MemberCount-cluster.DataCount && s.drawChance(4)) {
+	if g.drawChance(4) || (size <= cluster.MemberCount-cluster.DataCount && g.drawChance(4)) {
 		sign = -1
 	}
 	var keys [cluster.MemberCount]int
 	for slot := range cluster.AllSlots.All() {
-		keys[slot] = sign*s.rankMember(slot, property)<<10 | int(noise>>(6*slot)&63)<<4 | int(slot)
+		keys[slot] = sign*g.rankMember(slot, property)<<10 | int(noise>>(6*slot)&63)<<4 | int(slot)
 	}
 	slices.Sort(keys[:])
-	s.previousSlots = 0
+	g.previousSlots = 0
 	for _, key := range keys[:size] {
-		s.previousSlots.Add(cluster.Slot(key & 15))
+		g.previousSlots.Add(cluster.Slot(key & 15))
 	}
-	return s.previousSlots
+	return g.previousSlots
 }
 
-func (s *simulation) rankMember(slot cluster.Slot, property int) int {
-	model, m := s.models[0], s.getMember(slot)
+func (g *placementGroup) rankMember(slot cluster.Slot, property int) int {
+	model, m := g.models[0], g.getMember(slot)
 	header := m.disk.getHeader(model)
 	switch property {
 	case 0, 1, 2, 3: // knowledge of the last decided batch
@@ -125,11 +126,11 @@ func (s *simulation) rankMember(slot cluster.Slot, property int) int {
 	case 5:
 		return int(header.Certificate.Ballot.Counter%(1<<40) + header.Certificate.Version)
 	case 6:
-		return countTrue(s.previousSlots.Has(slot))
+		return countTrue(g.previousSlots.Has(slot))
 	case 7:
-		return countTrue(!s.previousSlots.Has(slot))
+		return countTrue(!g.previousSlots.Has(slot))
 	case 8:
-		return -int(s.getGroup().Members[slot].JoinEpoch)
+		return -int(g.getGroup().Members[slot].JoinEpoch)
 	default:
 		return 0
 	}

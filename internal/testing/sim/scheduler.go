@@ -72,43 +72,46 @@ type step struct {
 	// focusedWeight replaces weight in a focused schedule.
 	weight, focusedWeight    int
 	isRequired, needsRouters bool
-	run                      func(*simulation)
+	run                      func(*placementGroup)
 }
 
 var steps = []step{
-	{weight: 60, focusedWeight: 60, isRequired: true, run: (*simulation).startWrite},
-	{weight: 30, focusedWeight: 15, run: (*simulation).startRead},
-	{weight: 10, run: (*simulation).startForwardedWrite},
-	{weight: 10, focusedWeight: 5, run: (*simulation).startRecovery},
-	{weight: 4, run: (*simulation).startSharingScenario},
-	{weight: 30, isRequired: true, run: (*simulation).shareDegradedContent},
-	{weight: 6, run: (*simulation).replaceConfirmedHolders},
-	{weight: 3, run: (*simulation).readAbandonedWrite},
-	{weight: 1, run: (*simulation).writeLongHistory},
-	{weight: 2, run: (*simulation).addAllocation},
-	{weight: 20, focusedWeight: 10, isRequired: true, run: (*simulation).crashClient},
-	{weight: 8, focusedWeight: 2, run: (*simulation).crashNodes},
-	{weight: 4, run: (*simulation).pauseProcess},
-	{weight: 4, run: (*simulation).partitionNetwork},
-	{weight: 12, focusedWeight: 40, run: (*simulation).revertAmnesiac},
-	{weight: 6, focusedWeight: 12, run: (*simulation).replaceMembers},
-	{weight: 12, run: (*simulation).advanceMembership},
-	{weight: 12, focusedWeight: 12, run: (*simulation).advanceHandover},
-	{weight: 4, focusedWeight: 2, run: (*simulation).corruptFragments},
-	{weight: 6, focusedWeight: 4, run: (*simulation).failReads},
-	{weight: 3, focusedWeight: 2, run: (*simulation).fillDisks},
-	{weight: 3, run: (*simulation).jumpClock},
-	{weight: 25, focusedWeight: 15, needsRouters: true, run: (*simulation).injectGatewayFault},
-	{weight: 6, focusedWeight: 3, needsRouters: true, run: (*simulation).pauseOriginDuringLongHistory},
+	{weight: 60, focusedWeight: 60, isRequired: true, run: (*placementGroup).startWrite},
+	{weight: 30, focusedWeight: 15, run: (*placementGroup).startRead},
+	{weight: 10, run: (*placementGroup).startForwardedWrite},
+	{weight: 10, focusedWeight: 5, run: (*placementGroup).startRecovery},
+	{weight: 4, run: (*placementGroup).startSharingScenario},
+	{weight: 30, isRequired: true, run: (*placementGroup).shareDegradedContent},
+	{weight: 6, run: (*placementGroup).replaceConfirmedHolders},
+	{weight: 3, run: (*placementGroup).readAbandonedWrite},
+	{weight: 1, run: (*placementGroup).writeLongHistory},
+	{weight: 2, run: (*placementGroup).addAllocation},
+	{weight: 20, focusedWeight: 10, isRequired: true, run: (*placementGroup).crashClient},
+	{weight: 8, focusedWeight: 2, run: (*placementGroup).crashNodes},
+	{weight: 4, run: (*placementGroup).pauseProcess},
+	{weight: 4, run: (*placementGroup).partitionNetwork},
+	{weight: 12, focusedWeight: 40, run: (*placementGroup).revertAmnesiac},
+	{weight: 6, focusedWeight: 12, run: (*placementGroup).replaceMembers},
+	{weight: 12, run: (*placementGroup).advanceMembership},
+	{weight: 12, focusedWeight: 12, run: (*placementGroup).advanceHandover},
+	{weight: 4, focusedWeight: 2, run: (*placementGroup).corruptFragments},
+	{weight: 6, focusedWeight: 4, run: (*placementGroup).failReads},
+	{weight: 3, focusedWeight: 2, run: (*placementGroup).fillDisks},
+	{weight: 3, run: (*placementGroup).jumpClock},
+	{weight: 25, focusedWeight: 15, needsRouters: true, run: (*placementGroup).injectGatewayFault},
+	{weight: 6, focusedWeight: 3, needsRouters: true, run: (*placementGroup).pauseOriginDuringLongHistory},
 }
 
 // runFaultPhase runs random steps. The time between two ranges from less than a message delay to more than a timeout.
 func (s *simulation) runFaultPhase() {
 	s.profile = s.drawProfile()
-	if s.drawChance(2) {
-		s.amnesiac = s.drawSlots(1)
+	s.logf("profile: %+v", s.profile)
+	for _, g := range s.groups {
+		if s.drawChance(2) {
+			g.amnesiac = g.drawSlots(1)
+			s.logf("amnesiac of group %d: %010b", g.id, g.amnesiac)
+		}
 	}
-	s.logf("profile: %+v, amnesiac %010b", s.profile, s.amnesiac)
 	cumulativeWeights, totalWeight := make([]int, len(steps)), 0
 	for i, step := range steps {
 		if s.profile.isFocused {
@@ -120,19 +123,20 @@ func (s *simulation) runFaultPhase() {
 		cumulativeWeights[i] = totalWeight
 	}
 	if !s.profile.isFocused && s.drawChance(3) {
-		c := s.newClient(s.models[0])
+		c := s.newClient(s.drawGroup().models[0])
 		c.submitWrite(c.newOperation(makeRetentionChange(0)), nil)
 	}
 	longGapRate := drawElement(s, 0, 30, 8)
-	for range 4 + s.random.IntN(10+s.random.IntN(50)) {
-		for _, m := range []*machine{s.drawMachine(), s.getAmnesiac()} {
+	for range len(s.groups) * (4 + s.random.IntN(10+s.random.IntN(50))) {
+		g := s.drawGroup()
+		for _, m := range []*machine{s.drawMachine(), g.getAmnesiac()} {
 			if m != nil {
 				m.images = append(m.images, m.disk.makeImage())
 			}
 		}
 		index, _ := slices.BinarySearch(cumulativeWeights, 1+s.random.IntN(totalWeight))
 		s.eventCount++
-		steps[index].run(s)
+		steps[index].run(g)
 		switch {
 		case s.profile.isFocused:
 			s.clock.Advance(s.drawDuration(3*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond))
@@ -148,38 +152,38 @@ func (s *simulation) runFaultPhase() {
 func (s *simulation) drawMachine() *machine { return drawElement(s, s.machines[1:]...) }
 
 // drawClient returns a new client, which competes for the ballot, or one of the latest that can write.
-func (s *simulation) drawClient() *client {
-	if len(s.clients) > 0 && !s.drawChance(s.profile.newClientRate) {
-		c := s.clients[max(0, len(s.clients)-1-drawElement(s, 0, 0, 0, 1, 2, 4))]
+func (g *placementGroup) drawClient() *client {
+	if len(g.clients) > 0 && !g.drawChance(g.profile.newClientRate) {
+		c := g.clients[max(0, len(g.clients)-1-drawElement(g.simulation, 0, 0, 0, 1, 2, 4))]
 		if !c.isDead && !c.isPaused && !c.isReadOnly {
 			return c
 		}
 	}
-	newClient := s.newClient
-	if s.isRouted && !s.drawChance(8) {
-		newClient = s.newOrigin
+	newClient := g.newClient
+	if g.isRouted && !g.drawChance(8) {
+		newClient = g.newOrigin
 	}
-	c := newClient(drawElement(s, s.models...))
-	if c.home.IsZero() && len(s.epochs) > 2 && s.drawChance(3) {
-		c.group = drawElement(s, s.epochs[1:]...)
-		s.freezeMap(c.process)
+	c := newClient(drawElement(g.simulation, g.models...))
+	if c.home.IsZero() && len(g.epochs) > 2 && g.drawChance(3) {
+		c.groups[g.id-1] = drawElement(g.simulation, g.epochs[1:]...)
+		g.freezeMap(c.process)
 	}
 	return c
 }
 
-func (s *simulation) startWrite() {
-	c := s.drawClient()
-	for range drawElement(s, 1, 1, 1, 1, 2, 4) {
+func (g *placementGroup) startWrite() {
+	c := g.drawClient()
+	for range drawElement(g.simulation, 1, 1, 1, 1, 2, 4) {
 		o := c.drawOperation()
 		if o == nil {
-			c.startStagedWrite(history.Change{Kind: history.ChangePut, Path: s.drawPath()}, s.drawStagedContent(), nil)
+			c.startStagedWrite(history.Change{Kind: history.ChangePut, Path: g.drawPath()}, g.drawStagedContent(), nil)
 			continue
 		}
 		if slices.Contains(sharingKinds, o.submission.Operation.Changes[0].Kind) {
 			c.commitContent(o, nil)
 			continue
 		}
-		if s.drawChance(8) {
+		if g.drawChance(8) {
 			o.submission.PreemptionLimit = 2
 		}
 		c.scheduleCancellation(c.submitWrite(o, nil))
@@ -187,46 +191,46 @@ func (s *simulation) startWrite() {
 }
 
 // startForwardedWrite gives one operation to two coordinators, as an origin does whose gateway seems dead.
-func (s *simulation) startForwardedWrite() {
-	first := s.drawClient()
+func (g *placementGroup) startForwardedWrite() {
+	first := g.drawClient()
 	if first.router != nil {
-		first = s.newClient(first.model)
+		first = g.newClient(first.model)
 	}
-	o := first.newInlinePut(s.drawPath())
+	o := first.newInlinePut(g.drawPath())
 	o.submission.Operation.KnownVersion, o.submission.KnownVersionFixed = first.coordinator.GetKnownVersion(), true
 	first.submitWrite(o, nil)
 	// The origin counts its forwarded copy as unresolved.
 	o.unresolvedCount++
-	second := s.newClient(first.model)
-	second.AfterFunc(s.drawLongDelay(), func() { second.submitWrite(o, nil) })
+	second := g.newClient(first.model)
+	second.AfterFunc(g.drawLongDelay(), func() { second.submitWrite(o, nil) })
 }
 
-func (s *simulation) startRead() {
-	c := s.drawClient()
-	if s.drawChance(6) {
-		c = s.newClient(c.model)
+func (g *placementGroup) startRead() {
+	c := g.drawClient()
+	if g.drawChance(6) {
+		c = g.newClient(c.model)
 		c.isReadOnly = true
 	}
 	c.startRead(c.drawQuery(), nil)
 }
 
 // readAbandonedWrite leaves a tentative batch on the members, for a reader that may not recover it itself.
-func (s *simulation) readAbandonedWrite() {
-	writer, reader, path := s.newClient(s.models[0]), s.newClient(s.models[0]), s.drawPath()
-	s.runWithHealthyNetwork(func() {
+func (g *placementGroup) readAbandonedWrite() {
+	writer, reader, path := g.newClient(g.models[0]), g.newClient(g.models[0]), g.drawPath()
+	g.runWithHealthyNetwork(func() {
 		writer.submitThen(writer.newInlinePut(path), func(history.Result) {
 			writer.submitWrite(writer.newInlinePut(path), nil)
 			writer.AfterFunc(baseLatency, writer.crashProcess)
 		})
-		s.clock.AdvanceUntil(20*time.Millisecond, func() bool { return writer.isDead })
+		g.clock.AdvanceUntil(20*time.Millisecond, func() bool { return writer.isDead })
 	})
 	reader.isReadOnly = true
 	reader.startRead(history.Query{Kind: history.QueryFile, Path: path}, nil)
 }
 
-func (s *simulation) startRecovery() {
-	for range drawElement(s, 1, 1, 2, 3) {
-		s.drawClient().coordinator.Recover(func(error) {})
+func (g *placementGroup) startRecovery() {
+	for range drawElement(g.simulation, 1, 1, 2, 3) {
+		g.drawClient().coordinator.Recover(func(error) {})
 	}
 }
 
@@ -239,13 +243,13 @@ func (s *simulation) runWithHealthyNetwork(run func()) {
 
 // writeLongHistory decides more batches than are retained while some members are
 // cut off, and prunes them, so that those members need a state transfer.
-func (s *simulation) writeLongHistory() {
-	if s.models[0].declared > history.RetainedRecords {
+func (g *placementGroup) writeLongHistory() {
+	if g.models[0].declared > history.RetainedRecords {
 		return
 	}
-	isolated := s.drawSlots(1, 2, 3)
-	s.setIsolation(isolated, true)
-	c, remainingCount := s.newClient(s.models[0]), history.RetainedRecords+3
+	isolated := g.drawSlots(1, 2, 3)
+	g.setIsolation(isolated, true)
+	c, remainingCount := g.newClient(g.models[0]), history.RetainedRecords+3
 	var submitNext func(history.Result, error)
 	submitNext = func(_ history.Result, err error) {
 		remainingCount--
@@ -253,13 +257,13 @@ func (s *simulation) writeLongHistory() {
 			c.submitWrite(c.newOperation(history.Change{Kind: history.ChangePrune, Version: c.model.declared}), submitNext)
 		}
 	}
-	s.runWithHealthyNetwork(func() {
-		c.submitWrite(c.newInlinePut(s.drawPath()), submitNext)
-		s.clock.AdvanceUntil(time.Second, func() bool { return c.pendingCount == 0 })
+	g.runWithHealthyNetwork(func() {
+		c.submitWrite(c.newInlinePut(g.drawPath()), submitNext)
+		g.clock.AdvanceUntil(time.Second, func() bool { return c.pendingCount == 0 })
 	})
-	s.setIsolation(isolated, false)
+	g.setIsolation(isolated, false)
 	// An operation from before the pruning, whose copies may no longer be recognized.
-	o := c.newInlinePut(s.drawPath())
+	o := c.newInlinePut(g.drawPath())
 	if len(c.model.applied) > 0 && c.model.applied[0].submission.KnownVersionFixed {
 		o = c.model.applied[0]
 	}
@@ -267,8 +271,8 @@ func (s *simulation) writeLongHistory() {
 	c.submitWrite(o, nil)
 }
 
-func (s *simulation) addAllocation() {
-	if len(s.models) < maxAllocationCount {
-		s.createAllocation()
+func (g *placementGroup) addAllocation() {
+	if len(g.models) < maxAllocationCount {
+		g.createAllocation()
 	}
 }

@@ -18,36 +18,36 @@ var sharingScenarios = []func(c *client, proceed func(share func())){
 }
 
 // startSharingScenario runs all steps under the schedule's faults.
-func (s *simulation) startSharingScenario() {
-	drawElement(s, sharingScenarios...)(s.drawClient(), func(share func()) { share() })
+func (g *placementGroup) startSharingScenario() {
+	drawElement(g.simulation, sharingScenarios...)(g.drawClient(), func(share func()) { share() })
 }
 
 // shareDegradedContent stores content while some members are cut off, and shares it after others have been lost.
 // Random faults rarely let a scenario reach its last step, and then leave fewer than W members complete.
-func (s *simulation) shareDegradedContent() {
-	c, absent := s.drawClient(), s.drawSlots(0, 1, 2, 3, 3, 3)
+func (g *placementGroup) shareDegradedContent() {
+	c, absent := g.drawClient(), g.drawSlots(0, 1, 2, 3, 3, 3)
 	var share func()
-	s.setIsolation(absent, true)
-	s.runWithHealthyNetwork(func() {
-		drawElement(s, sharingScenarios...)(c, func(prepared func()) { share = prepared })
-		s.clock.AdvanceUntil(100*time.Millisecond, func() bool { return share != nil })
+	g.setIsolation(absent, true)
+	g.runWithHealthyNetwork(func() {
+		drawElement(g.simulation, sharingScenarios...)(c, func(prepared func()) { share = prepared })
+		g.clock.AdvanceUntil(100*time.Millisecond, func() bool { return share != nil })
 	})
-	s.setIsolation(absent, false)
+	g.setIsolation(absent, false)
 	if share == nil {
 		return
 	}
-	loseMembers := drawElement(s, s.replaceMembers, s.isolateFewMembers, s.isolateFewMembers)
+	loseMembers := drawElement(g.simulation, g.replaceMembers, g.isolateFewMembers, g.isolateFewMembers)
 	// A later loss falls between two attempts.
-	s.clock.AfterFunc(s.drawDuration(0, 0, 0, 2*time.Millisecond), loseMembers)
+	g.clock.AfterFunc(g.drawDuration(0, 0, 0, 2*time.Millisecond), loseMembers)
 	c.AfterFunc(0, share)
-	s.clock.Advance(s.drawDuration(2*time.Millisecond, 50*time.Millisecond) + 2*time.Millisecond)
+	g.clock.Advance(g.drawDuration(2*time.Millisecond, 50*time.Millisecond) + 2*time.Millisecond)
 }
 
 // isolateFewMembers leaves a write quorum.
-func (s *simulation) isolateFewMembers() {
-	slots := s.drawSlots(1, 1, 2, 3)
-	s.setIsolation(slots, true)
-	s.scheduleFaultEnd(func() { s.setIsolation(slots, false) })
+func (g *placementGroup) isolateFewMembers() {
+	slots := g.drawSlots(1, 1, 2, 3)
+	g.setIsolation(slots, true)
+	g.scheduleFaultEnd(func() { g.setIsolation(slots, false) })
 }
 
 // submitThen calls proceed if o succeeds.

@@ -21,6 +21,8 @@ import (
 const (
 	// quickScheduleCount is the subset that every test run executes. It reaches every mark.
 	quickScheduleCount = 2000
+	// groupScheduleDivisor reduces the number of schedules with several groups, which take longer.
+	groupScheduleDivisor = 10
 	// heapBytesPerWorker replaces the proportional GC target, under which the small live heap would be collected constantly.
 	heapBytesPerWorker = 96 << 20
 )
@@ -35,7 +37,7 @@ var (
 )
 
 // runSchedules runs the schedules on all cores.
-func runSchedules() (coverage Coverage, failures []error) {
+func runSchedules(scheduleCount uint64, groupCount int) (coverage Coverage, failures []error) {
 	workerCount := runtime.GOMAXPROCS(0)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(workerCount) * heapBytesPerWorker))
@@ -46,15 +48,15 @@ func runSchedules() (coverage Coverage, failures []error) {
 	)
 	for range workerCount {
 		workers.Go(func() {
-			for index := startedCount.Add(1) - 1; index < *scheduleCount; index = startedCount.Add(1) - 1 {
+			for index := startedCount.Add(1) - 1; index < scheduleCount; index = startedCount.Add(1) - 1 {
 				var reached Coverage
-				err := Run(*firstSeed+index, &reached, nil)
+				err := Run(*firstSeed+index, groupCount, &reached, nil)
 				mutex.Lock()
 				coverage.AddCounts(&reached)
 				if err != nil {
 					failures = append(failures, err)
 					if len(failures) >= *failureLimit {
-						startedCount.Store(*scheduleCount)
+						startedCount.Store(scheduleCount)
 					}
 				}
 				mutex.Unlock()
@@ -65,20 +67,25 @@ func runSchedules() (coverage Coverage, failures []error) {
 	return coverage, failures
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { checkSchedules(t, *scheduleCount, 1) }
+
+func TestSeveralGroups(t *testing.T) { checkSchedules(t, *scheduleCount/groupScheduleDivisor, 3) }
+
+func checkSchedules(t *testing.T, count uint64, groupCount int) {
+	t.Helper()
 	if *isTracing {
-		require.NoError(t, Run(*firstSeed, new(Coverage), os.Stdout))
+		require.NoError(t, Run(*firstSeed, groupCount, new(Coverage), os.Stdout))
 		return
 	}
 	startedAt := time.Now()
-	coverage, failures := runSchedules()
+	coverage, failures := runSchedules(count, groupCount)
 	if len(failures) > 0 {
-		t.Fatalf("%v\nreplay: go test ./internal/testing/sim -run TestSchedules -trace-schedule -first-seed SEED", errors.Join(failures...))
+		t.Fatalf("%v\nreplay: go test ./internal/testing/sim -run %s -trace-schedule -first-seed SEED", errors.Join(failures...), t.Name())
 	}
 	t.Logf("%d schedules from seed %d passed in %v on %d cores:\n%v",
-		*scheduleCount, *firstSeed, time.Since(startedAt), runtime.GOMAXPROCS(0), &coverage)
+		count, *firstSeed, time.Since(startedAt), runtime.GOMAXPROCS(0), &coverage)
 	if *requiresCoverage && *scheduleCount >= quickScheduleCount {
-		require.Empty(t, coverage.ListUnreached())
+		require.Empty(t, coverage.ListUnreached(groupCount))
 	}
 }
 
@@ -86,9 +93,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(30) {
 		var first, second bytes.Buffer
 		var traced, untraced Coverage
-		require.NoError(t, Run(seed, &traced, &first))
-		require.NoError(t, Run(seed, new(Coverage), &second))
-		require.NoError(t, Run(seed, &untraced, nil))
+		groupCount := 1 + countTrue(seed%5 == 0)
+		require.NoError(t, Run(seed, groupCount, &traced, &first))
+		require.NoError(t, Run(seed, groupCount, new(Coverage), &second))
+		require.NoError(t, Run(seed, groupCount, &untraced, nil))
 		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), "two runs of seed %d have different traces", seed)
 		require.Equal(t, untraced, traced, "tracing changes the schedule of seed %d", seed)
 	}

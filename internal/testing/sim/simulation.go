@@ -1,4 +1,4 @@
-// Package sim is a deterministic simulator of one placement group. It runs the
+// Package sim is a deterministic simulator of placement groups. It runs the
 // production router, coordinator, node and repair code on a virtual network, clock and
 // disk, under faults that one seed decides. It checks safety at each message,
 // store write and client result, and convergence once the faults stop.
@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
@@ -35,12 +34,13 @@ type simulation struct {
 	timeouts      gc.Timeouts
 	scrubInterval time.Duration
 
-	// epochs[e] is the group at epoch e. The last element is the controller's present map.
-	epochs []*cluster.Group
+	// groups[id-1] is group id.
+	groups []*placementGroup
 	// machines[id] is the machine of node id. Element 0 is nil.
 	machines []*machine
 	clients  []*client
-	models   []*allocationModel
+	// allocations[serial-1] is the model of the allocation with that serial, in any group.
+	allocations []*allocationModel
 
 	// isRouted means that most clients, and the collectors, commit through routers.
 	isRouted bool
@@ -51,12 +51,6 @@ type simulation struct {
 	// cacheCapacity is that of each node.
 	cacheCapacity int
 
-	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
-	amnesiac cluster.SlotSet
-	// previousSlots is the last result of drawSlots.
-	previousSlots cluster.SlotSet
-	// lossSlots have lost durable data to a fault. corruptSlots are those of them that had a fragment corrupted.
-	lossSlots, corruptSlots cluster.SlotSet
 	// areFaultsStopped is set when the final phase begins.
 	areFaultsStopped bool
 }
@@ -64,17 +58,17 @@ type simulation struct {
 // violation is the panic value that ends a schedule.
 type violation string
 
-// Run executes the schedule of seed and adds the branches that it reaches to coverage. It returns the
-// first violation or panic. Unless trace is nil, it receives a line for each step, message and result.
-func Run(seed uint64, coverage *Coverage, trace io.Writer) error {
+// Run executes the schedule of seed with groupCount groups, and adds the branches that it reaches to coverage. It returns
+// the first violation or panic. Unless trace is nil, it receives a line for each step, message and result.
+func Run(seed uint64, groupCount int, coverage *Coverage, trace io.Writer) error {
 	return runSimulation(seed, coverage, trace, func(s *simulation) {
 		s.isRouted, s.cacheCapacity = seed%routedSeedInterval == 0, 1
-		s.startCluster()
+		s.startCluster(groupCount)
 		if s.isRouted {
 			s.startGateways(drawElement(s, 0, 1, 2, 3, 3, 5))
 		}
 		s.runFaultPhase()
-		s.runFinalPhase()
+		s.drawGroup().runFinalPhase()
 	})
 }
 

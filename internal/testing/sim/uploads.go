@@ -40,26 +40,26 @@ func (c *client) startStagedWrite(change history.Change, content []byte, proceed
 }
 
 // replaceConfirmedHolders commits a blob that only W members hold, and replaces members between its confirmation and its submission.
-func (s *simulation) replaceConfirmedHolders() {
-	c, absent := s.drawClient(), s.drawSlots(cluster.MemberCount-cluster.WriteQuorum)
+func (g *placementGroup) replaceConfirmedHolders() {
+	c, absent := g.drawClient(), g.drawSlots(cluster.MemberCount-cluster.WriteQuorum)
 	isStepEnded := false
 	replaceHolders := func() {
 		if !isStepEnded {
 			isStepEnded = true
-			s.setIsolation(absent, false)
-			s.replaceMembers()
+			g.setIsolation(absent, false)
+			g.replaceMembers()
 			c.refreshMap()
 		}
 	}
-	s.setIsolation(absent, true)
-	s.runWithHealthyNetwork(func() {
-		c.stageContent(history.Change{Kind: history.ChangePut, Path: s.drawPath()}, s.drawStagedContent(), func(o *operation) {
+	g.setIsolation(absent, true)
+	g.runWithHealthyNetwork(func() {
+		c.stageContent(history.Change{Kind: history.ChangePut, Path: g.drawPath()}, g.drawStagedContent(), func(o *operation) {
 			c.commitContent(o, nil).afterConfirmation = replaceHolders
 		})
-		s.clock.AdvanceUntil(100*time.Millisecond, func() bool { return isStepEnded })
+		g.clock.AdvanceUntil(100*time.Millisecond, func() bool { return isStepEnded })
 	})
 	isStepEnded = true
-	s.setIsolation(absent, false)
+	g.setIsolation(absent, false)
 }
 
 // stageContent uploads content for change. If that succeeds, it passes commit the operation.
