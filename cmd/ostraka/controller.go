@@ -11,11 +11,12 @@ import (
 	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/dashboard"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	controller "github.com/picoleta/ostraka/internal/controlplane/server"
 )
 
 func newControllerCommand() *cobra.Command {
-	config := controller.Config{DatabaseQuota: controller.DefaultDatabaseQuota}
+	config := controller.Config{Config: etcdmember.Config{DatabaseQuota: etcdmember.DefaultDatabaseQuota}}
 	command := &cobra.Command{Use: "controller", Short: "Run a controller"}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of this controller in --peers")

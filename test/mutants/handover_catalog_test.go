@@ -38,8 +38,8 @@ var _ = registerMutants([]mutant{
 	{"handover-joining-predecessor", simulatorTest, []edit{
 		{installFile, "AdmittedEpoch = state.AdmittedEpoch", "AdmittedEpoch = 1 << 20"},
 	}},
-	{"handover-votes-before-install", "internal/controlplane/server.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
-		{"controlplane/server/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
+	{"handover-votes-before-install", "internal/controlplane/membership.TestHandoverCompletesOnlyWithItsOwnSyncedState", []edit{
+		{"controlplane/membership/handover.go", "SyncedStopEpoch == group.StopEpoch", "SyncedStopEpoch != 0"},
 	}},
 	{"handover-ignores-replacement", simulatorTest, []edit{
 		{groupChangeFile, "if g.Incoming.Slot == holder.Slot {", "if g.Incoming == holder {"},
@@ -65,8 +65,8 @@ var _ = registerMutants([]mutant{
 	{"handover-stops-a-needed-member", "internal/node/handover.TestMemberDoesNotStopWhileTheWriteQuorumNeedsIt", []edit{
 		{"node/handover/predecessor.go", "a.countReachablePeers(group) < cluster.WriteQuorum", "false"},
 	}},
-	{"handover-trusts-a-lost-successor", "internal/controlplane/server.TestLostDiskEndsAHandover", []edit{
-		{"controlplane/server/fences.go", "group.CancelHandover()", ""},
+	{"handover-trusts-a-lost-successor", "internal/controlplane/membership.TestLostDiskEndsAHandover", []edit{
+		{"controlplane/membership/fences.go", "group.CancelHandover()", ""},
 	}},
 	{"deleted-allocation-needs-voters", "internal/node/handover.TestDeletedAllocationOutlastsAllOfItsMembers", []edit{
 		{"node/catchup/digest.go", " || replica.GetHeader().State.Deleted", ""},

@@ -4,9 +4,9 @@ package mutants
 
 const (
 	lossProofFile    = "node/rebuild/loss_proof.go"
-	groupStatusFile  = "controlplane/server/status_groups.go"
-	reachabilityFile = "controlplane/server/reachability.go"
-	healthTest       = "internal/controlplane/server.TestHealthFollowsWhatUsersExperience"
+	groupStatusFile  = "controlplane/health/status_groups.go"
+	reachabilityFile = "controlplane/health/reachability.go"
+	healthTest       = "internal/controlplane/health.TestHealthFollowsWhatUsersExperience"
 	removedTest      = "internal/node/repair.TestLostFileIsNamedOnceItsHoldersAreRemoved"
 )
 
@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 		{lossProofFile, " || header.State.Head.Version < p.requiredVersion", ""},
 	}},
 	{"exit-between-polls-unnoticed", "internal/controlplane/server.TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout", []edit{
-		{"controlplane/server/liveness.go", "state == http.StateClosed", "false"},
+		{"controlplane/health/liveness.go", "connectionState == http.StateClosed", "false"},
 	}},
 	{"loss-proven-by-non-members", "internal/node/repair.TestNodesThatLeftTheGroupProveNoLoss", []edit{
 		{lossProofFile, "suspect.possible|p.silent", "suspect.possible"},
@@ -32,16 +32,16 @@ var _ = registerMutants([]mutant{
 	{"member-writes-are-not-load", "internal/node/repair.TestWritesThatAMemberCoordinatesThrottleRepair", []edit{
 		{"node/node/write.go", "hasOperations(reply) && ", "false && "},
 	}},
-	{"unreachable-node-takes-over", "internal/controlplane/server.TestUnreachableNodeDoesNotTakeOver", []edit{
-		{"controlplane/server/handover.go", " && !s.unreachable[group.Incoming.Node]", ""},
+	{"unreachable-node-takes-over", "internal/controlplane/membership.TestUnreachableNodeDoesNotTakeOver", []edit{
+		{"controlplane/membership/handover.go", " && !s.Unreachable[group.Incoming.Node]", ""},
 	}},
-	{"restore-revives-a-grant", "internal/controlplane/server.TestOnlyALaterReductionWithdrawsGrants", []edit{
-		{"controlplane/server/recovery_merge.go", "t.mergeReductionCount(id, count)", "t.mergeReductionCount(id, min(count, 0))"},
+	{"restore-revives-a-grant", "internal/controlplane/recovery.TestOnlyALaterReductionWithdrawsGrants", []edit{
+		{mergeFile, "mergeReductionCount(t, id, count)", "mergeReductionCount(t, id, min(count, 0))"},
 	}},
-	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.voting&^b.findFullMembers(group)", "summary.voting"}}},
+	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.Voting&^b.findFullMembers(group)", "summary.Voting"}}},
 	{"dead-address-is-reachable", healthTest, []edit{{reachabilityFile, "len(r.failures[id]) > 0 && !r.isReached[id]", "false"}}},
 	{"one-failed-probe-isolates", healthTest, []edit{{reachabilityFile, "> 0 && !r.isReached[id]", "> 0"}}},
-	{"mass-outage-counts-nodes", "internal/controlplane/server.TestMassOutageCountsOneFailureDomainAsOneFailure", []edit{
-		{"controlplane/server/topology.go", "len(nodeCounts) > 1 && ", "false && "},
+	{"mass-outage-counts-nodes", "internal/controlplane/health.TestMassOutageCountsOneFailureDomainAsOneFailure", []edit{
+		{"controlplane/state/topology.go", "len(nodeCounts) > 1 && ", "false && "},
 	}},
 })

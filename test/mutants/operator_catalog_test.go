@@ -3,7 +3,7 @@
 package mutants
 
 const (
-	rejoinFile = "controlplane/server/rejoin.go"
+	rejoinFile = "controlplane/etcdmember/rejoin.go"
 
 	earlierGenerationTest = "internal/controlplane/server.TestDiskOfAnEarlierGenerationRejoinsTheRunningControllers"
 	forgottenGroupTest    = "internal/controlplane/server.TestMembersWithoutARecordOfAGroupDoNotConfirmIt"
@@ -12,12 +12,12 @@ const (
 var _ = registerMutants([]mutant{
 	{"generation-keeps-position", earlierGenerationTest, []edit{{rejoinFile, "= generation, 0, map", "= generation, own.Position, map"}}},
 	{"removal-on-an-old-state", "internal/controlplane/server.TestNodeIsNotRemovedOnAStateThatOnlyStaleNodesVerified", []edit{
-		{"controlplane/server/nodes.go", "readState(c.mirror, (*state).checkCurrent)", "error(nil)"},
+		{"controlplane/server/nodes.go", "etcdmember.ReadState(c.mirror, (*state.State).CheckCurrent)", "error(nil)"},
 	}},
 	{"unlisted-certificate-confirmed", "internal/controlplane/server.TestDiskWithAnUnlistedEarlierCertificateObtainsANewOne", []edit{
 		{"controlplane/server/join.go", "if isReplaced {", "if isReplaced && false {"},
 	}},
-	{"forgetful-members-confirm", forgottenGroupTest, []edit{{controllerRecoveryFile, "group.Serial >= witness.UnseenSerial", "true"}}},
+	{"forgetful-members-confirm", forgottenGroupTest, []edit{{controllerRecoveryFile, "group.Serial >= submitted.UnseenSerial", "true"}}},
 	{"forgotten-group-is-taught", forgottenGroupTest, []edit{
 		{"controlplane/server/group_records.go", "slices.DeleteFunc(delta.Groups, isWithheld)", "slices.Clone(delta.Groups)"},
 	}},
@@ -25,19 +25,19 @@ var _ = registerMutants([]mutant{
 		{verificationFile, "maxEmptyVerifiers = 2", "maxEmptyVerifiers = 6"},
 	}},
 	{"foreign-controller-directory", "internal/controlplane/server.TestControllerRefusesTheDirectoryOfAnother", []edit{
-		{"controlplane/server/positions.go", "hasOtherOwner && stored.hasGeneration()", "hasOtherOwner && false"},
+		{"controlplane/etcdmember/positions.go", "hasOtherOwner && stored.hasGeneration()", "hasOtherOwner && false"},
 	}},
 	{"forced-record-prevails", "internal/controlplane/server.TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord", []edit{
-		{controllerRecoveryFile, "t.base.hasHeardQuorum(group)", "true"},
+		{controllerRecoveryFile, "HasHeardQuorum(t.Base, group)", "true"},
 	}},
 	{"forced-record-erases", "internal/controlplane/server.TestForcedRecoveryLeavesAGroupToItsLaterMembers", []edit{
-		{controllerRecoveryFile, "t.base.hasHeardQuorum(group)", "len(t.base.listUnheardMembers(group)) < cluster.MemberCount"},
+		{controllerRecoveryFile, "HasHeardQuorum(t.Base, group)", "len(listUnreportedMembers(t.Base, group)) < cluster.MemberCount"},
 	}},
 	{"forced-record-reassigns-slot", "internal/controlplane/server.TestConflictingNodeGetsNoOtherSlot", []edit{
 		{"controlplane/server/group_records.go", " || slices.Contains(group.ConflictingNodes, from.Name)", ""},
 	}},
-	{"unheard-node-is-removed", "internal/controlplane/server.TestNodeThatIsUnheardSinceARecoveryIsReportedAndNotRemoved", []edit{
-		{"controlplane/server/nodes.go", "if isUnheard {", "if isUnheard && false {"},
+	{"unheard-node-is-removed", "internal/controlplane/server.TestNodeThatIsUnreportedSinceARecoveryIsReportedAndNotRemoved", []edit{
+		{"controlplane/server/nodes.go", "if isUnreported {", "if isUnreported && false {"},
 	}},
 	{"lone-controller-recovers", "internal/controlplane/server.TestLoneEmptyControllerDoesNotBecomeASecondCluster", []edit{
 		{"controlplane/server/recovery_origin.go", "controllerCount == 1 &&", "false &&"},

@@ -25,14 +25,15 @@ const (
 
 // These violate the rules of the versions.
 var _ = registerMutants([]mutant{
-	{"version-ignores-down-node", raiseTest, []edit{{clusterVersionFile, "if node.State != cluster.NodeRemoved {", "if node.Up {"}}},
-	{"version-rises-on-outdated-state", raiseTest, []edit{{clusterVersionFile, "t.base.mayBeOutdated() || ", ""}}},
+	{"version-ignores-down-node", raiseTest,
+		[]edit{{"controlplane/state/versions.go", "if node.State != cluster.NodeRemoved {", "if node.Up {"}}},
+	{"version-rises-on-outdated-state", raiseTest, []edit{{clusterVersionFile, "mayBeOutdated(t.Base) || ", ""}}},
 	{"version-ignores-old-controller", raiseTest, []edit{{clusterVersionFile, "slices.Min(versions)", "slices.Max(versions)"}}},
 	{"version-unchecked-at-registration", "internal/controlplane/server.TestRaiseAndRegistrationInOneBatchExcludeEachOther", []edit{
-		{"controlplane/server/registry.go", "node.Build, t.header.ClusterVersion)", "node.Build, t.base.header.ClusterVersion)"},
+		{"controlplane/membership/registration.go", "node.Build, t.Header.ClusterVersion)", "node.Build, t.Base.Header.ClusterVersion)"},
 	}},
-	{"version-lost-in-recovery", "internal/controlplane/server.TestRecoveryTakesTheHighestWitnessedVersion", []edit{
-		{"controlplane/server/recovery_merge.go", "t.raiseClusterVersion(progress.ClusterVersion)", ""},
+	{"version-lost-in-recovery", "internal/controlplane/recovery.TestRecoveryTakesTheHighestWitnessedVersion", []edit{
+		{"controlplane/recovery/merge.go", "t.RaiseClusterVersion(progress.ClusterVersion)", ""},
 	}},
 	{"version-of-early-request-not-negotiated", "internal/transport/rpc.TestConnectionUsesTheHighestCommonVersion", []edit{
 		{"transport/rpc/queue.go", "*q = alternative", "q.version = version"},

@@ -24,8 +24,9 @@ const (
 	ErrTooFewNodes ErrorCode = "too few nodes"
 	// ErrSuperseded means that the node or gateway was removed, or that another process has registered as this node.
 	ErrSuperseded ErrorCode = "superseded"
-	// ErrWitnessRequired means that the controllers may lack changes that this node has seen, and that it must submit its Witness first.
-	ErrWitnessRequired ErrorCode = "witness required"
+	// ErrRecordsRequired means that the controllers may lack changes that this node has seen, and that it must submit its
+	// RecoveryRecord first.
+	ErrRecordsRequired ErrorCode = "witness required"
 	// ErrCertificateReplaced means that the caller's name has since obtained another certificate.
 	ErrCertificateReplaced ErrorCode = "certificate replaced"
 )

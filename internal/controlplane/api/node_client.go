@@ -25,10 +25,10 @@ type Disk interface {
 	LoadIncarnationRecord() []byte
 	// StoreIncarnationRecord returns once record is durable.
 	StoreIncarnationRecord(record []byte) error
-	// LoadWitnessRecord returns the stored record of that name, or nil.
-	LoadWitnessRecord(name string) []byte
-	// WriteWitnessRecords writes records atomically, by name, and returns the position of the disk's last write. It waits for no sync.
-	WriteWitnessRecords(records map[string][]byte) uint64
+	// LoadRecoveryRecord returns the stored record of that name, or nil.
+	LoadRecoveryRecord(name string) []byte
+	// WriteRecoveryRecords writes records atomically, by name, and returns the position of the disk's last write. It waits for no sync.
+	WriteRecoveryRecords(records map[string][]byte) uint64
 }
 
 // NodeConfig describes a starting node.
@@ -51,10 +51,10 @@ type NodeClient struct {
 	// the JoinEpoch of the node's slots in the map is what keeps it from voting.
 	LostState bool
 
-	isEmptyDisk    bool
-	witness        *witnessKeeper
-	witnessChanged chan struct{}
-	listCatalog    func() []CatalogEntry
+	isEmptyDisk   bool
+	keeper        *recordKeeper
+	recordChanged chan struct{}
+	listCatalog   func() []CatalogEntry
 	// catalogDigests is that of the last delta.
 	catalogDigests        atomic.Pointer[map[cluster.GroupID]uint64]
 	catalogDigestsChanged chan struct{}
@@ -70,7 +70,7 @@ type incarnationRecord struct {
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
 	Pending *DiskPosition `json:"pending,omitempty"`
-	// ChangeSerial was written by release 0.1.0, in place of a Witness.
+	// ChangeSerial was written by release 0.1.0, in place of a RecoveryRecord.
 	ChangeSerial uint64 `json:"change_serial,omitempty"`
 }
 
@@ -84,15 +84,15 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 		return nil, err
 	}
 	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1)}
-	n.listCatalog, n.witnessChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
+	n.listCatalog, n.recordChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
 		return nil, fmt.Errorf("register %s: %w", config.Credentials.Self, err)
 	}
 	n.NotifyPosition(node.Disk.GetSyncedPosition())
-	n.startWatching(func() error { return n.callWithWitness(n.lifetime, n.sendHeartbeat) })
+	n.startWatching(func() error { return n.callWithRecords(n.lifetime, n.sendHeartbeat) })
 	n.workers.Go(n.runPositionReports)
-	n.workers.Go(n.storeWitness)
+	n.workers.Go(n.storeRecords)
 	return n, nil
 }
 
@@ -115,15 +115,15 @@ func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner Store
 	return n.registerDisk(ctx, node, record)
 }
 
-// registerDisk follows the storing of record.Pending, because the witness writes to the disk.
+// registerDisk follows the storing of record.Pending, because the recovery record writes to the disk.
 func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record incarnationRecord) (err error) {
-	n.witness, err = loadWitness(node.Disk, record.ChangeSerial)
+	n.keeper, err = loadRecordKeeper(node.Disk, record.ChangeSerial)
 	if err != nil {
 		return err
 	}
-	n.historyPosition, n.observeDelta, n.isEmptyDisk = n.witness.copyWitness().Progress.Position, n.witnessDelta, record.Confirmed == 0
+	n.historyPosition, n.observeDelta, n.isEmptyDisk = n.keeper.copyRecord().Progress.Position, n.recordDelta, record.Confirmed == 0
 	var reply *RegistrationReply
-	err = n.callWithWitness(ctx, func() (err error) {
+	err = n.callWithRecords(ctx, func() (err error) {
 		reply, err = register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
 			Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes, Position: n.getPosition(),
 			Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending},
@@ -133,8 +133,8 @@ func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record i
 	if err != nil {
 		return err
 	}
-	// The witness now has this incarnation. Controllers that lose it learn it from there, and so do not take this disk for an old one.
-	n.witness.store()
+	// The recovery record now has this incarnation. Controllers that lose it learn it from there, and so do not take this disk for an old one.
+	n.keeper.store()
 	n.LostState, n.incarnation, n.isEmptyDisk = reply.LostState, record.Pending.Incarnation, false
 	record.Confirmed, record.Pending, record.ChangeSerial = n.incarnation, nil, 0
 	return storeRecord(node.Disk, record)
@@ -162,8 +162,8 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 // the state at the time of its call. Until then, status counts the node as down.
 func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
 	n.AnswerReportRequests(func(request *ReportRequest) NodeReport {
-		if request.StoresWitness {
-			n.witness.store()
+		if request.SyncsRecords {
+			n.keeper.store()
 		}
 		return collectReport(request)
 	})

@@ -15,47 +15,48 @@ import (
 // catalogPageSize keeps one submission well below the size of the controllers' largest transaction.
 const catalogPageSize = 2000
 
-// witnessDelta runs before the delta's map is published, so a node never votes or erases on a map that a crash makes it forget.
-func (n *NodeClient) witnessDelta(delta *MapDelta) {
-	if n.witness.recordDelta(delta) {
-		n.witness.store()
+// recordDelta runs before the delta's map is published, so a node never votes or erases on a map that a crash makes it forget.
+func (n *NodeClient) recordDelta(delta *MapDelta) {
+	if n.keeper.recordDelta(delta) {
+		n.keeper.store()
 	} else {
-		wait.SendSignal(n.witnessChanged)
+		wait.SendSignal(n.recordChanged)
 	}
 	n.catalogDigests.Store(&delta.ForNode.CatalogDigests)
 	wait.SendSignal(n.catalogDigestsChanged)
 }
 
-// storeWitness runs beside the heartbeat, which a slow disk must not delay.
-func (n *NodeClient) storeWitness() {
-	for wait.ReceiveSignal(n.lifetime, n.witnessChanged) {
-		n.witness.store()
+// storeRecords runs beside the heartbeat, which a slow disk must not delay.
+func (n *NodeClient) storeRecords() {
+	for wait.ReceiveSignal(n.lifetime, n.recordChanged) {
+		n.keeper.store()
 	}
 	// Close may overtake the last signal.
-	n.witness.store()
+	n.keeper.store()
 }
 
-// callWithWitness repeats send after it has submitted the node's records, for as long as the controllers ask for them.
-func (n *NodeClient) callWithWitness(ctx context.Context, send func() error) error {
+// callWithRecords repeats send after it has submitted the node's records, for as long as the controllers ask for them.
+func (n *NodeClient) callWithRecords(ctx context.Context, send func() error) error {
 	for {
 		err := send()
-		if !errors.Is(err, ErrWitnessRequired) {
+		if !errors.Is(err, ErrRecordsRequired) {
 			return err
 		}
 		n.logger.Info("the controllers are verifying or recovering their state; sending them this node's records")
-		if err := n.submitWitness(ctx); err != nil {
+		if err := n.submitRecords(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// submitWitness sends the groups first, because the controllers accept the catalog entries only of a group that they know.
-func (n *NodeClient) submitWitness(ctx context.Context) error {
-	submission := WitnessSubmission{Witness: n.witness.copyWitness(), IsEmptyDisk: n.isEmptyDisk, ControllerCount: len(n.transport.addresses)}
+// submitRecords sends the groups first, because the controllers accept the catalog entries only of a group that they know.
+func (n *NodeClient) submitRecords(ctx context.Context) error {
+	submission := RecordSubmission{RecoveryRecord: n.keeper.copyRecord(), IsEmptyDisk: n.isEmptyDisk,
+		ControllerCount: len(n.transport.addresses)}
 	if n.incarnation != 0 {
 		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
 	}
-	reply, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission)
+	reply, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitRecordsEndpoint, &submission)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (n *NodeClient) submitWitness(ctx context.Context) error {
 		}
 	}
 	submission.IsComplete = true
-	delta, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitWitnessEndpoint, &submission)
+	delta, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitRecordsEndpoint, &submission)
 	if err != nil {
 		return err
 	}
@@ -103,9 +104,9 @@ func (n *NodeClient) WatchCatalogDigests() (map[cluster.GroupID]uint64, <-chan s
 	return *n.catalogDigests.Load(), n.catalogDigestsChanged
 }
 
-// ListWitnessedGroups returns the groups that the node is in by their latest records, which it keeps after they have left its map.
-func (n *NodeClient) ListWitnessedGroups() []cluster.GroupID {
-	return n.witness.listGroupsWith(cluster.NodeID(n.credentials.Self.ID))
+// ListRecordedGroups returns the groups that the node is in by their latest records, which it keeps after they have left its map.
+func (n *NodeClient) ListRecordedGroups() []cluster.GroupID {
+	return n.keeper.listGroupsWith(cluster.NodeID(n.credentials.Self.ID))
 }
 
 // LookUpGroup asks about a group that is not in the node's map, and stores the answer.
@@ -114,10 +115,10 @@ func (n *NodeClient) LookUpGroup(ctx context.Context, id cluster.GroupID) (*Grou
 	if err != nil {
 		return nil, err
 	}
-	// The witness must have a position that covers the verdict.
+	// The recovery record must have a position that covers the verdict.
 	if err := n.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	n.witness.recordVerdict(id, verdict)
+	n.keeper.recordVerdict(id, verdict)
 	return verdict, nil
 }

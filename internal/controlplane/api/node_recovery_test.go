@@ -19,7 +19,7 @@ func TestNodeSubmitsOnlyTheCatalogsWhoseDigestsDiffer(t *testing.T) {
 	submissions := make(chan []CatalogEntry, 1)
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		SetBuildHeader(w.Header())
-		if r.URL.Path == PathPrefix+SubmitWitnessEndpoint.Path {
+		if r.URL.Path == PathPrefix+SubmitRecordsEndpoint.Path {
 			digests := map[cluster.GroupID]uint64{1: known.GetFingerprint(), 2: 0}
 			assert.NoError(t, json.NewEncoder(w).Encode(MapDelta{ForNode: &NodeDelta{CatalogDigests: digests}}))
 			return
@@ -35,9 +35,9 @@ func TestNodeSubmitsOnlyTheCatalogsWhoseDigestsDiffer(t *testing.T) {
 	controller, err := newTransport([]string{server.Listener.Addr().String()}, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	require.NoError(t, err)
 	node := &NodeClient{
-		Client: &Client{transport: controller, logger: slog.Default()}, witness: new(witnessKeeper),
+		Client: &Client{transport: controller, logger: slog.Default()}, keeper: new(recordKeeper),
 		listCatalog: func() []CatalogEntry { return []CatalogEntry{known, lost} },
 	}
-	require.ErrorIs(t, node.submitWitness(t.Context()), ErrPermission)
+	require.ErrorIs(t, node.submitRecords(t.Context()), ErrPermission)
 	require.Equal(t, []CatalogEntry{lost}, <-submissions)
 }

@@ -13,7 +13,7 @@ var OverviewEndpoint = Endpoint[Empty, Overview]{Path: "/v1/overview", Wait: Sta
 // NodeWriteLatency names the one histogram in a node's heartbeat.
 const NodeWriteLatency = "write"
 
-// Overview is a Status with its details, from one survey.
+// Overview is a Status with its details, from one health check.
 type Overview struct {
 	Status *Status       `json:"status"`
 	Repair *RepairStatus `json:"repair"`
@@ -36,7 +36,7 @@ type NodeOverview struct {
 	HasFinding bool `json:"has_finding,omitempty"`
 }
 
-// GetOverview may share a survey that began up to a few seconds earlier. It needs an admin key.
+// GetOverview may share a health check that began up to a few seconds earlier. It needs an admin key.
 func (c *Client) GetOverview(ctx context.Context) (*Overview, error) {
 	return call(ctx, c.transport, OverviewEndpoint, &Empty{})
 }

@@ -14,7 +14,7 @@ import (
 // The calls that back up the controllers, and that recover their state from the nodes.
 var (
 	BackupEndpoint          = Endpoint[Empty, []byte]{Path: "/v1/cluster/backup", Wait: 30 * time.Second}
-	SubmitWitnessEndpoint   = Endpoint[WitnessSubmission, MapDelta]{Path: "/v1/recovery/witness", IsWrite: true, Wait: 3 * time.Second}
+	SubmitRecordsEndpoint   = Endpoint[RecordSubmission, MapDelta]{Path: "/v1/recovery/witness", IsWrite: true, Wait: 3 * time.Second}
 	SubmitCatalogEndpoint   = Endpoint[[]CatalogEntry, Empty]{Path: "/v1/recovery/catalog", IsWrite: true, Wait: 3 * time.Second}
 	ListCatalogEndpoint     = Endpoint[CatalogQuery, Page[CatalogEntry]]{Path: "/v1/groups/catalog"}
 	LookUpGroupEndpoint     = Endpoint[GroupQuery, GroupVerdict]{Path: "/v1/groups/get"}
@@ -46,7 +46,7 @@ type Counters struct {
 	NodeCount int `json:"node_count,omitempty"`
 }
 
-// NodeDelta is the part of a MapDelta that only a node gets, for its Witness.
+// NodeDelta is the part of a MapDelta that only a node gets, for its RecoveryRecord.
 type NodeDelta struct {
 	// Origin is drawn at random when controllers start without any state. It is 0 if those were of release 0.1.0.
 	Origin   uint64   `json:"origin,omitempty"`
@@ -61,9 +61,9 @@ type NodeDelta struct {
 	ReductionCounts map[string]uint64 `json:"reduction_counts,omitempty"`
 }
 
-// WitnessSubmission gives the controllers what a node has seen of their state.
-type WitnessSubmission struct {
-	Witness
+// RecordSubmission gives the controllers what a node has seen of their state.
+type RecordSubmission struct {
+	RecoveryRecord
 	// Running is set by a node that has registered, and whose disk is therefore current.
 	Running *DiskPosition `json:"running,omitempty"`
 	// ControllerCount is the number of addresses that the node is configured with.

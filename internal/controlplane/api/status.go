@@ -11,7 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// ReportRequest is one round of a survey. The first takes a baseline of the
+// ReportRequest is one round of a health check. The first takes a baseline of the
 // node's groups. A second follows for the groups that were being written.
 type ReportRequest struct {
 	Round uint64 `json:"round"`
@@ -21,8 +21,8 @@ type ReportRequest struct {
 	IsRepairOnly bool `json:"is_repair_only,omitempty"`
 	// IncludesTails asks a first round for GroupReport.TailDigest.
 	IncludesTails bool `json:"includes_tails,omitempty"`
-	// StoresWitness makes the node write its Witness before the sync of the report.
-	StoresWitness bool `json:"stores_witness,omitempty"`
+	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
+	SyncsRecords bool `json:"stores_witness,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.
@@ -176,7 +176,8 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return call(ctx, c.transport, StatusEndpoint, &Empty{})
 }
 
-// waitForRepair postpones a survey that could not be healthy yet. It leaves half of the time until the deadline of ctx for that survey.
+// waitForRepair postpones a health check that could not be healthy yet.
+// It leaves half of the time until the deadline of ctx for that health check.
 func (c *Client) waitForRepair(ctx context.Context) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc

@@ -31,10 +31,11 @@ func (o StoreOwner) String() string {
 	return fmt.Sprintf("node %d of cluster %.12s", o.Node, o.ClusterID)
 }
 
-// PrecedesFirstGroup reports whether the Witness in a store proves that its controllers had formed no group, so that it has no replica.
-func PrecedesFirstGroup(loadWitnessRecord func(name string) ([]byte, error)) bool {
+// PrecedesFirstGroup reports whether the RecoveryRecord in a store proves that its controllers had formed no group, so that
+// it has no replica.
+func PrecedesFirstGroup(loadRecoveryRecord func(name string) ([]byte, error)) bool {
 	var progress Progress
-	stored, err := loadWitnessRecord(progressRecord)
+	stored, err := loadRecoveryRecord(progressRecord)
 	return err == nil && json.Unmarshal(stored, &progress) == nil &&
 		progress.Origin != 0 && progress.UpgradeSerial == 0 && progress.Counters.Group == 0
 }

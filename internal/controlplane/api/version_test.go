@@ -27,11 +27,11 @@ func TestBuildHeader(t *testing.T) {
 }
 
 func TestClusterVersionIsWitnessedAndNeverFalls(t *testing.T) {
-	keeper, clusterMap := &witnessKeeper{isDirty: map[string]bool{}}, &cluster.Map{}
+	keeper, clusterMap := &recordKeeper{isDirty: map[string]bool{}}, &cluster.Map{}
 	for _, delta := range []*MapDelta{{ClusterVersion: 3}, {}, {ClusterVersion: 2, IsFull: true}} {
 		delta.ForNode = &NodeDelta{}
 		require.Equal(t, delta.ClusterVersion == 3, keeper.recordDelta(delta), "only a raise is stored before the map is used")
-		require.EqualValues(t, 3, keeper.witness.Progress.ClusterVersion)
+		require.EqualValues(t, 3, keeper.record.Progress.ClusterVersion)
 		clusterMap = mergeDelta(clusterMap, delta)
 		require.EqualValues(t, 3, clusterMap.ClusterVersion)
 	}

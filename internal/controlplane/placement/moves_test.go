@@ -106,7 +106,7 @@ func TestNewDomainImprovesTheSpread(t *testing.T) {
 	}
 }
 
-func TestReplacementKeepsDomainsDistinctAndSkipsUnfitNodes(t *testing.T) {
+func TestReplacementKeepsDomainsDistinctAndSkipsIneligibleNodes(t *testing.T) {
 	c := newMovingCluster(t, 60, 12, 8000)
 	c.nodes[0].State, c.nodes[1].State, c.nodes[2].Up = cluster.NodeRemoved, cluster.NodeDraining, false
 	planner := c.newPlanner()

@@ -5,6 +5,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/membership"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // A registration with lost state makes the node's previous disk old. After a forced recovery, that disk may merely be unmounted,
@@ -26,25 +29,26 @@ func (a *abandonedDisks) hasNode(id cluster.NodeID, recoverySerial uint64) bool 
 }
 
 // checkDiskMayBeAbandoned is checkGroupsAreKnown for the time after a force.
-func (t *transaction) checkDiskMayBeAbandoned(node cluster.Node, proof api.StartupProof, abandoned *abandonedDisks) error {
-	mayBeUnmounted := t.header.Recovery.IsForced && t.base.isUnheardSinceRecovery(node.ID) && hasLostState(t.disks.get(node.ID), proof)
-	if !mayBeUnmounted || abandoned.hasNode(node.ID, t.header.getRecoverySerial()) ||
-		t.base.countUnheardDisks() <= t.base.countToleratedUnheardNodes() {
+func checkDiskMayBeAbandoned(t *state.Transaction, node cluster.Node, proof api.StartupProof, abandoned *abandonedDisks) error {
+	mayBeUnmounted := t.Header.Recovery.IsForced && recovery.IsUnreportedSinceRecovery(t.Base, node.ID) &&
+		recovery.HasLostState(t.Disks.Get(node.ID), proof)
+	if !mayBeUnmounted || abandoned.hasNode(node.ID, t.Header.GetRecoverySerial()) ||
+		countUnreportedDisks(t.Base) <= recovery.CountToleratedUnreportedNodes(t.Base) {
 		return nil
 	}
-	return newUnknownGroupError(node.Name)
+	return membership.NewUnknownGroupError(node.Name)
 }
 
-// countUnheardDisks counts the nodes whose disks the last recovery has not seen, with those that were given up or removed since.
-func (s *state) countUnheardDisks() int {
-	recoverySerial, unheardCount := s.header.getRecoverySerial(), max(s.header.Recovery.NodeCount-len(s.nodes), 0)
-	for id, node := range s.nodes {
+// countUnreportedDisks counts the nodes whose disks the last recovery has not seen, with those that were given up or removed since.
+func countUnreportedDisks(s *state.State) int {
+	recoverySerial, unreportedCount := s.Header.GetRecoverySerial(), max(s.Header.Recovery.NodeCount-len(s.Nodes), 0)
+	for id, node := range s.Nodes {
 		wasRemovedEarlier := node.State == cluster.NodeRemoved && node.StateSerial < recoverySerial
-		disk := s.disks[id]
+		disk := s.Disks[id]
 		hasRegisteredIntact := disk != nil && disk.Serial >= recoverySerial && disk.LostStateSerial < recoverySerial
-		if !wasRemovedEarlier && !hasRegisteredIntact && !s.isHeard(id) {
-			unheardCount++
+		if !wasRemovedEarlier && !hasRegisteredIntact && !recovery.IsHeard(s, id) {
+			unreportedCount++
 		}
 	}
-	return unheardCount
+	return unreportedCount
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // forceBeforeFirstGroup restores a backup that lacks the only group, and forces the recovery while all members are down.
@@ -48,7 +50,7 @@ func TestDiskThatIsUnmountedAfterAForceStaysValid(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	film, members := c.forceBeforeFirstGroup()
-	for _, member := range members[:maxReplacedCount+1] {
+	for _, member := range members[:state.MaxReplacedCount+1] {
 		ctx, cancel := context.WithCancel(t.Context())
 		result := c.startWaitingNode(ctx, &testNode{name: member.name, directory: t.TempDir()})
 		cancel()
@@ -74,22 +76,22 @@ func TestAbandonedAndRemovedDisksAdmitNoFurtherEmptyDisk(t *testing.T) {
 	for _, member := range members[:2] {
 		require.True(t, c.admitEmptyNodeByForce(member.name).LostState)
 	}
-	for _, member := range members[2:maxReplacedCount] {
+	for _, member := range members[2:state.MaxReplacedCount] {
 		require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: member.name, Force: true}))
 	}
-	c.admitEmptyNodeByForce(members[maxReplacedCount].name)
+	c.admitEmptyNodeByForce(members[state.MaxReplacedCount].name)
 }
 
-func TestEmptyDiskNeedsNoSecondForceWhileFewNodesAreUnheard(t *testing.T) {
+func TestEmptyDiskNeedsNoSecondForceWhileFewNodesAreUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(cluster.MemberCount)
 	c.configs[0].RestoreFrom = c.writeBackup()
 	c.wipeControllersWithout(nodes)
-	waitForHeard := c.restartNodes(nodes[maxUnheardNodes:]...)
+	waitForHeard := c.restartNodes(nodes[recovery.MaxUnreportedNodes:]...)
 	// A node's records may begin another recovery.
 	waitUntil(t, func() bool {
-		return c.admin.ForceRecovery(t.Context()) == nil && c.countNodesUp() == len(nodes)-maxUnheardNodes
+		return c.admin.ForceRecovery(t.Context()) == nil && c.countNodesUp() == len(nodes)-recovery.MaxUnreportedNodes
 	})
 	waitForHeard()
 	empty := &testNode{name: nodes[0].name, directory: t.TempDir()}

@@ -3,11 +3,13 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 const (
@@ -60,21 +62,21 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.GetKeyEndpoint, authenticated, linearizable, c.getKey)
 	addRoute(c, mux, api.GetKeyNameEndpoint, admins|users, linearizable, c.getKeyName)
 	addRoute(c, mux, api.ListKeysEndpoint, admins|gateways, linearizable, c.listKeys)
-	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, c.updateWitnessedGrants)
-	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, addWitnessRound(c, c.revokeKey))
+	addRoute(c, mux, api.UpdateGrantsEndpoint, admins, leaderOnly, c.updateAndSyncGrants)
+	addRoute(c, mux, api.RevokeKeyEndpoint, admins, leaderOnly, addSyncRound(c, c.revokeKey))
 	addRoute(c, mux, api.ListNodesEndpoint, admins, linearizable, c.listNodes)
-	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addWitnessRound(c, c.drainNode))
-	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, addWitnessRound(c, c.removeNode))
+	addRoute(c, mux, api.DrainNodeEndpoint, admins, leaderOnly, addSyncRound(c, c.drainNode))
+	addRoute(c, mux, api.RemoveNodeEndpoint, admins, leaderOnly, addSyncRound(c, c.removeNode))
 	addRoute(c, mux, api.ListGatewaysEndpoint, admins, linearizable, c.listGateways)
-	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, addWitnessRound(c, c.removeGateway))
-	addRoute(c, mux, api.RepairStatusEndpoint, admins, leaderOnly, c.getRepairStatus)
+	addRoute(c, mux, api.RemoveGatewayEndpoint, admins, leaderOnly, addSyncRound(c, c.removeGateway))
+	addRoute(c, mux, api.RepairStatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetRepairStatus))
 	addRoute(c, mux, api.PauseRepairEndpoint, admins, leaderOnly, c.setRepairPaused)
 	addRoute(c, mux, api.StartScrubEndpoint, admins, leaderOnly, c.startScrub)
-	addRoute(c, mux, api.StatusEndpoint, admins, leaderOnly, c.getStatus)
-	addRoute(c, mux, api.WaitForRepairEndpoint, admins, leaderOnly, c.waitForRepair)
-	addRoute(c, mux, api.OverviewEndpoint, admins, leaderOnly, c.getOverview)
+	addRoute(c, mux, api.StatusEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetStatus))
+	addRoute(c, mux, api.WaitForRepairEndpoint, admins, leaderOnly, newQueryHandler(c.health.WaitForRepair))
+	addRoute(c, mux, api.OverviewEndpoint, admins, leaderOnly, newQueryHandler(c.health.GetOverview))
 	addRoute(c, mux, api.BackupEndpoint, admins, linearizable, c.encodeBackup)
-	addRoute(c, mux, api.SubmitWitnessEndpoint, nodes, leaderOnly, c.mergeWitness)
+	addRoute(c, mux, api.SubmitRecordsEndpoint, nodes, leaderOnly, c.mergeRecords)
 	addRoute(c, mux, api.SubmitCatalogEndpoint, nodes, leaderOnly, c.mergeCatalog)
 	addRoute(c, mux, api.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
 	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, leaderOnly, c.lookUpGroup)
@@ -96,12 +98,12 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 	mux.HandleFunc("POST "+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
 		from, err := c.admitRequest(r, allowed, level)
 		if err != nil {
-			writeError(w, err)
+			api.WriteError(w, err)
 			return
 		}
 		var request Request
 		if err := decodeRequest(w, r, from, bodyLimit, &request); err != nil {
-			writeError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
+			api.WriteError(w, api.NewError(api.ErrInvalidArgument, "decode request: %v", err))
 			return
 		}
 		if isAudited(endpoint, allowed) {
@@ -117,7 +119,7 @@ func addRoute[Request, Reply any](c *controller, mux *http.ServeMux, endpoint ap
 			err = limitErr
 		}
 		if err != nil {
-			writeError(w, err)
+			api.WriteError(w, err)
 			return
 		}
 		writeReply(w, from, body)
@@ -149,13 +151,13 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	}
 	// An access key is checked against the latest state, so that its creation and revocation take effect at once.
 	if level != leaderOnly || peer.Role == security.RoleAccessKey {
-		if err := c.mirror.synchronize(r.Context()); err != nil {
+		if err := c.mirror.Synchronize(r.Context()); err != nil {
 			return caller{}, err
 		}
 	}
-	if peer.Role == security.RoleAccessKey && !c.writer.isInitialized() {
+	if peer.Role == security.RoleAccessKey && !c.writer.IsInitialized() {
 		// The first write of a new cluster stores the first admin key.
-		if err := c.writer.write(r.Context(), func(*transaction) error { return nil }); err != nil {
+		if err := c.writer.Write(r.Context(), func(*state.Transaction) error { return nil }); err != nil {
 			return caller{}, err
 		}
 	}
@@ -168,8 +170,8 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	from, err := c.authenticatePeer(peer)
 	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
 	mayBeRevoked := from.kind&(gateways|users) != 0 || (from.kind == admins && !diagnosticPaths[r.URL.Path])
-	if mayBeRevoked && !readState(c.mirror, (*state).hasHeardRevocations) {
-		return caller{}, errRecovering
+	if mayBeRevoked && !etcdmember.ReadState(c.mirror, recovery.HasHeardRevocations) {
+		return caller{}, state.ErrRecovering
 	}
 	if err == nil && from.kind&allowed == 0 {
 		err = api.NewError(api.ErrPermission, "%s may not call %s", peer, r.URL.Path)
@@ -178,47 +180,25 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 }
 
 func (c *controller) checkReadiness(level consistency) error {
-	if c.mirror.getRevision() == 0 {
-		return api.NewError(api.ErrUnavailable, "controller is starting, and needs a majority of the controllers")
+	if level == leaderOnly {
+		return c.peers.CheckLeading()
 	}
-	if c.peers.isDisputed.Load() {
-		return api.NewError(api.ErrUnavailable, "controller's history conflicts with another controller's")
-	}
-	if err := c.member.checkQuorum(); err != nil || level != leaderOnly {
-		return err
-	}
-	return c.member.checkLeader()
+	return c.peers.CheckServing()
 }
 
-var statusCodes = map[api.ErrorCode]int{
-	api.ErrNotFound:            http.StatusNotFound,
-	api.ErrAlreadyExists:       http.StatusConflict,
-	api.ErrPermission:          http.StatusForbidden,
-	api.ErrInvalidArgument:     http.StatusBadRequest,
-	api.ErrUnavailable:         http.StatusServiceUnavailable,
-	api.ErrOutcomeUnknown:      http.StatusInternalServerError,
-	api.ErrTooFewNodes:         http.StatusServiceUnavailable,
-	api.ErrCertificateReplaced: http.StatusForbidden,
-	api.ErrWitnessRequired:     http.StatusConflict,
-	api.ErrIncompatible:        http.StatusPreconditionFailed,
-	api.ErrSuperseded:          http.StatusConflict,
+// newQueryHandler serves a query that needs neither the caller nor a request.
+func newQueryHandler[Reply any](query func(context.Context) (*Reply, error)) func(context.Context, caller, *api.Empty) (*Reply, error) {
+	return func(ctx context.Context, _ caller, _ *api.Empty) (*Reply, error) { return query(ctx) }
 }
 
-func writeError(w http.ResponseWriter, err error) {
-	var refusal *api.Error
-	if !errors.As(err, &refusal) {
-		refusal = api.NewError(api.ErrOutcomeUnknown, "%v", err)
+func (c *controller) checkClientPosition(r *http.Request) error {
+	encoded := r.Header.Get(api.PositionHeader)
+	if encoded == "" {
+		return nil
 	}
-	writeJSON(w, statusCodes[refusal.Code], refusal)
-}
-
-func writeJSON(w http.ResponseWriter, statusCode int, value any) {
-	body, _ := json.Marshal(value) // The callers' values have only strings, integers and booleans.
-	writeBody(w, statusCode, body)
-}
-
-func writeBody(w http.ResponseWriter, statusCode int, body []byte) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(statusCode)
-	_, _ = w.Write(body) // The client retries after a broken response.
+	var position api.HistoryPosition
+	if err := json.Unmarshal([]byte(encoded), &position); err != nil {
+		return api.NewError(api.ErrInvalidArgument, "decode header %s: %v", api.PositionHeader, err)
+	}
+	return c.mirror.Verify(r.Context(), func(s *state.State) error { return checkClientPosition(s, position) })
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // isAudited selects every change that a person can cause, so that a new endpoint is logged without further code.
@@ -47,7 +49,7 @@ func (c *controller) describeRequest(request any) []any {
 	case *api.AllocationCreation:
 		return []any{"allocation", request.Name}
 	case *cluster.AllocationID:
-		record := readState(c.mirror, func(s *state) *allocationRecord { return s.getAllocationByID(*request) })
+		record := etcdmember.ReadState(c.mirror, func(s *state.State) *state.AllocationRecord { return s.GetAllocationByID(*request) })
 		if record == nil {
 			return []any{"allocation_id", request.String()}
 		}

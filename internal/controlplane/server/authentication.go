@@ -9,6 +9,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // caller is an authenticated peer.
@@ -27,20 +29,20 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 		if err := c.checkNotReplaced(peer); err != nil {
 			return caller{}, err
 		}
-		if readState(c.mirror, func(s *state) bool { return s.removedNodes[cluster.NodeID(peer.ID)] != nil }) {
-			return caller{}, newRemovedError(peer.Role, peer.Name)
+		if etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.RemovedNodes[cluster.NodeID(peer.ID)] != nil }) {
+			return caller{}, state.NewRemovedError(peer.Role, peer.Name)
 		}
 		return caller{Peer: peer, kind: nodes}, nil
 	case security.RoleGateway:
 		if err := c.checkNotReplaced(peer); err != nil {
 			return caller{}, err
 		}
-		if readState(c.mirror, func(s *state) bool { return isGatewayRemoved(s.gateways[cluster.GatewayID(peer.ID)]) }) {
-			return caller{}, newRemovedError(peer.Role, peer.Name)
+		if etcdmember.ReadState(c.mirror, func(s *state.State) bool { return state.IsGatewayRemoved(s.Gateways[cluster.GatewayID(peer.ID)]) }) {
+			return caller{}, state.NewRemovedError(peer.Role, peer.Name)
 		}
 		return caller{Peer: peer, kind: gateways}, nil
 	case security.RoleAccessKey:
-		key := readState(c.mirror, func(s *state) *api.Key { return s.getKey(peer.Name) })
+		key := etcdmember.ReadState(c.mirror, func(s *state.State) *api.Key { return s.GetKey(peer.Name) })
 		if key == nil || !api.IsKeyHolder(key, peer) {
 			return caller{}, api.NewError(api.ErrPermission, "access key %.40q is unknown or revoked, or its secret is wrong", peer.Name)
 		}
@@ -54,8 +56,8 @@ func (c *controller) authenticatePeer(peer security.Peer) (caller, error) {
 }
 
 func (c *controller) checkNotReplaced(peer security.Peer) error {
-	if readState(c.mirror, func(s *state) bool { return s.replacedKeys[string(peer.PublicKey[:])] }) {
-		return newReplacedError(peer.Role, peer.Name)
+	if etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.ReplacedKeys[string(peer.PublicKey[:])] }) {
+		return state.NewReplacedError(peer.Role, peer.Name)
 	}
 	return nil
 }

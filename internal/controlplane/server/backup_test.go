@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 func (c *testCluster) writeBackup() (path string) {
@@ -49,7 +50,7 @@ func TestUnusableBackupIsRefusedAndChangesNothing(t *testing.T) {
 		truncated: "is damaged", text: "is not a file of", foreign.writeBackup(): "is a backup of cluster", text + "-absent": "no such file",
 	} {
 		require.ErrorContains(t, runWithBackup(path), expected)
-		require.False(t, hasEtcdLog(&c.configs[0]))
+		require.False(t, etcdmember.HasEtcdLog(&c.configs[0].Config))
 	}
 }
 
@@ -63,7 +64,7 @@ func TestControllersDoNotMixTwoBackups(t *testing.T) {
 	c.configs[0].RestoreFrom, c.configs[1].RestoreFrom, c.configs[0].Logger = first, second, log.newLogger()
 	c.startAllControllers()
 	waitUntil(t, func() bool { return len(log.findLines("restores another backup")) > 0 })
-	require.False(t, hasEtcdLog(&c.configs[0]) || hasEtcdLog(&c.configs[1]))
+	require.False(t, etcdmember.HasEtcdLog(&c.configs[0].Config) || etcdmember.HasEtcdLog(&c.configs[1].Config))
 }
 
 // The backup needs several transactions.

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // capacityChangeDivisor ignores changes of up to 1%, because the size of a filesystem in a shared pool varies constantly.
@@ -17,14 +19,14 @@ func (c *controller) updateCapacity(ctx context.Context, id cluster.NodeID, capa
 		}
 		return max(capacityBytes-node.CapacityBytes, node.CapacityBytes-capacityBytes) > node.CapacityBytes/capacityChangeDivisor
 	}
-	if !readState(c.mirror, func(s *state) bool { return isChanged(s.nodes[id]) }) {
+	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool { return isChanged(s.Nodes[id]) }) {
 		return nil
 	}
-	return c.writer.write(ctx, func(t *transaction) error {
-		if stored := t.nodes.get(id); isChanged(stored) {
+	return c.writer.Write(ctx, func(t *state.Transaction) error {
+		if stored := t.Nodes.Get(id); isChanged(stored) {
 			updated := *stored
 			updated.CapacityBytes = capacityBytes
-			t.nodes.put(id, updated)
+			t.Nodes.Put(id, updated)
 		}
 		return nil
 	})

@@ -7,12 +7,14 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // The nodes may have empty disks, and the controllers may have lost a catalog.
 func TestControllersWithoutAGroupDenyNamesFromTheTenthNode(t *testing.T) {
-	s := newState()
-	c := &controller{mirror: &mirror{state: s}}
+	s := state.NewState()
+	c := &controller{mirror: &etcdmember.Mirror{State: s}}
 	resolveName := func() error { return getError(c.resolveAllocation(t.Context(), caller{kind: admins}, new("film"))) }
 	listNames := func() error {
 		return getError(c.listAllocations(t.Context(), caller{kind: admins}, &api.AllocationQuery{}))
@@ -20,7 +22,7 @@ func TestControllersWithoutAGroupDenyNamesFromTheTenthNode(t *testing.T) {
 	for id := range cluster.NodeID(cluster.MemberCount) {
 		require.ErrorIs(t, resolveName(), api.ErrUnavailable, "%d nodes", id)
 		require.ErrorIs(t, listNames(), api.ErrUnavailable, "%d nodes", id)
-		s.nodes[id+1] = &cluster.Node{ID: id + 1}
+		s.Nodes[id+1] = &cluster.Node{ID: id + 1}
 	}
 	require.ErrorIs(t, resolveName(), api.ErrNotFound)
 	require.NoError(t, listNames())

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 func TestSecondControllerDoesNotModifyADirectoryInUse(t *testing.T) {
@@ -19,7 +21,7 @@ func TestSecondControllerDoesNotModifyADirectoryInUse(t *testing.T) {
 	defer cancel()
 
 	require.ErrorContains(t, Run(ctx, second), "in use by another controller")
-	content, err := os.ReadFile(filepath.Join(second.DataDirectory, positionsFileName))
+	content, err := os.ReadFile(filepath.Join(second.DataDirectory, etcdmember.PositionsFileName))
 	require.NoError(t, err)
 	require.Contains(t, string(content), c.configs[0].Name)
 	require.NoDirExists(t, filepath.Join(second.DataDirectory, "etcd.unusable"))
@@ -27,9 +29,9 @@ func TestSecondControllerDoesNotModifyADirectoryInUse(t *testing.T) {
 
 func TestMalformedPeersAreRefused(t *testing.T) {
 	for address, name := range map[string]string{"127.0.0.1:2": " b", "127.0.0.1": "b"} {
-		config := Config{
+		config := etcdmember.Config{
 			Name: "a", DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Peers: map[string]string{"a": "127.0.0.1:1", name: address},
 		}
-		require.ErrorContains(t, Run(t.Context(), config), "peers: ")
+		require.ErrorContains(t, Run(t.Context(), Config{Config: config}), "peers: ")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 func (c *testCluster) restartWithDatabaseQuota(quota int64, log *logBuffer) {
@@ -35,7 +36,7 @@ func (c *testCluster) createLargeGrantSet() map[string]api.Access {
 func TestDatabaseThatEarlierRevisionsFillRecoversByItself(t *testing.T) {
 	t.Parallel()
 	c, log := startCluster(t, 3), new(logBuffer)
-	c.restartWithDatabaseQuota(minDatabaseQuota, log)
+	c.restartWithDatabaseQuota(etcdmember.MinDatabaseQuota, log)
 	c.startNodes(10)
 	grants := c.createLargeGrantSet()
 	key := c.createKey(api.KeyOptions{Grants: grants})
@@ -48,12 +49,12 @@ func TestDatabaseThatEarlierRevisionsFillRecoversByItself(t *testing.T) {
 func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
 	t.Parallel()
 	c, log := startCluster(t, 1), new(logBuffer)
-	c.restartWithDatabaseQuota(minDatabaseQuota, log)
+	c.restartWithDatabaseQuota(etcdmember.MinDatabaseQuota, log)
 	c.startNodes(10)
 	grants := c.createLargeGrantSet()
 	isReported := func() bool {
 		return slices.ContainsFunc(c.getStatus().Findings, func(finding api.Finding) bool {
-			return finding.Kind == findingDatabaseFull && finding.Severity == api.HealthDegraded
+			return finding.Kind == etcdmember.FindingDatabaseFull && finding.Severity == api.HealthDegraded
 		})
 	}
 	require.False(t, isReported())
@@ -62,7 +63,7 @@ func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
 	}
 	waitUntil(t, isReported)
 
-	c.restartWithDatabaseQuota(8*minDatabaseQuota, log)
+	c.restartWithDatabaseQuota(8*etcdmember.MinDatabaseQuota, log)
 	c.waitUntilAllocationIsCreated("after-the-alarm")
 	require.False(t, isReported())
 }
@@ -70,16 +71,16 @@ func TestFullDatabaseIsReportedUntilItsQuotaIsRaised(t *testing.T) {
 func TestLeaderClearsTheSpaceAlarmOfAControllerThatIsDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.createWitnessedKeys(0, 0, 1, 2)
+	c.createObservedKeys(0, 0, 1, 2)
 	c.stops[2]()
 	port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
-	member, err := port.startMember(t.Context(), etcdConfig)
+	member, err := port.StartMember(t.Context(), etcdConfig)
 	require.NoError(t, err)
 	alarm := &etcdserverpb.AlarmRequest{
-		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(member.etcd.Server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE,
+		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(member.Etcd.Server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE,
 	}
-	waitUntil(t, func() bool { return getError(member.etcd.Server.Alarm(newShortContext(t), alarm)) == nil })
-	member.close()
-	port.close()
+	waitUntil(t, func() bool { return getError(member.Etcd.Server.Alarm(newShortContext(t), alarm)) == nil })
+	member.Close()
+	port.Close()
 	waitUntil(t, func() bool { return getError(c.admin.CreateKey(t.Context(), api.KeyOptions{}, nil)) == nil })
 }

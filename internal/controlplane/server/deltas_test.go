@@ -6,17 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 func TestClientBehindTheChangeLogClearsItsCaches(t *testing.T) {
-	s := newState()
-	record := []byte(encodeRecord(keyRecord{Key: api.Key{ID: "key"}}))
-	for revision := range int64(maxChangeCount + 10) {
-		require.NoError(t, s.applyRecord(keyTable+"/key", record, revision+1))
+	s := state.NewState()
+	record := []byte(state.EncodeRecord(state.KeyRecord{Key: api.Key{ID: "key"}}))
+	for revision := range int64(state.MaxChangeCount + 10) {
+		require.NoError(t, s.ApplyRecord(state.KeyTable+"/key", record, revision+1))
 	}
 	gateway := caller{kind: gateways}
-	require.Equal(t, &api.MapDelta{Revision: s.revision, IsFull: true, ClearCaches: true}, s.buildDelta(gateway, &api.MapRequest{Revision: 5}))
-	require.Equal(t, &api.MapDelta{Revision: s.revision, ChangedKeys: []string{"key"}},
-		s.buildDelta(gateway, &api.MapRequest{Revision: s.revision - 1}))
-	require.True(t, s.buildDelta(caller{kind: users, key: &api.Key{}}, &api.MapRequest{Revision: s.revision - 1}).IsEmpty())
+	require.Equal(t, &api.MapDelta{Revision: s.Revision, IsFull: true, ClearCaches: true},
+		buildDelta(s, gateway, &api.MapRequest{Revision: 5}))
+	require.Equal(t, &api.MapDelta{Revision: s.Revision, ChangedKeys: []string{"key"}},
+		buildDelta(s, gateway, &api.MapRequest{Revision: s.Revision - 1}))
+	require.True(t, buildDelta(s, caller{kind: users, key: &api.Key{}}, &api.MapRequest{Revision: s.Revision - 1}).IsEmpty())
 }

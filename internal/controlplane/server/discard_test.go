@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 )
 
 // The group stays unconfirmed for recoveryQuietPeriod after its sixth member has been heard.
@@ -18,7 +19,7 @@ func TestGroupThatHasRegainedItsQuorumIsNotDiscarded(t *testing.T) {
 	c.createKey(api.KeyOptions{})
 	rollBack(nodes...)
 	waitForFive := c.restartNodes(nodes[:5]...)
-	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
+	waitUntil(t, func() bool { return c.hasFinding(recovery.FindingUnconfirmedGroup) })
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForFive()
 

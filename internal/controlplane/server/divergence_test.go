@@ -16,14 +16,16 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
 )
 
-// createWitnessedKeys returns the last key once the controllers at indexes have stored a position that includes it.
-func (c *testCluster) createWitnessedKeys(count int, indexes ...int) (last security.AccessKey) {
+// createObservedKeys returns the last key once the controllers at indexes have stored a position that includes it.
+func (c *testCluster) createObservedKeys(count int, indexes ...int) (last security.AccessKey) {
 	for index := range count {
 		last = c.createKey(api.KeyOptions{Name: fmt.Sprint("editor-", index)})
 	}
-	backup, err := loadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID)
+	backup, err := etcdmember.LoadBackup(c.writeBackup(), c.secrets.JoinToken.ClusterID)
 	require.NoError(c.t, err)
 	for _, index := range indexes {
 		waitUntil(c.t, func() bool { return c.readPositions(index).History.Revision >= backup.Revision })
@@ -32,7 +34,7 @@ func (c *testCluster) createWitnessedKeys(count int, indexes ...int) (last secur
 }
 
 func (c *testCluster) getEtcdPath(index int, pattern string) string {
-	paths, err := filepath.Glob(filepath.Join(getEtcdDirectory(&c.configs[index]), "member", pattern))
+	paths, err := filepath.Glob(filepath.Join(etcdmember.GetEtcdDirectory(&c.configs[index].Config), "member", pattern))
 	require.NoError(c.t, err)
 	require.Len(c.t, paths, 1)
 	return paths[0]
@@ -46,7 +48,7 @@ func rewriteFile(t *testing.T, path string, change func([]byte) []byte) {
 
 func (c *testCluster) requireThirdRejoined(key security.AccessKey) {
 	c.connectKey(key, c.addresses[2])
-	require.DirExists(c.t, getEtcdDirectory(&c.configs[2])+".unusable")
+	require.DirExists(c.t, etcdmember.GetEtcdDirectory(&c.configs[2].Config)+".unusable")
 }
 
 func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
@@ -55,7 +57,7 @@ func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3)
-			c.createWitnessedKeys(1, 0, 1, 2)
+			c.createObservedKeys(1, 0, 1, 2)
 			c.stopAllControllers()
 			images := []string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
 			for index, image := range images {
@@ -63,18 +65,18 @@ func TestThirdControllerRejoinsAMajorityThatStartedOnOldDisks(t *testing.T) {
 			}
 			c.restartControllersWithout(nil)
 			t.Cleanup(c.stopAllControllers)
-			c.createWitnessedKeys(keyCounts[0], 0, 1, 2)
+			c.createObservedKeys(keyCounts[0], 0, 1, 2)
 			c.stopAllControllers()
 			for index, image := range images {
 				c.configs[index].DataDirectory = image
 				c.startController(index)
 			}
 			c.admin = c.connectKey(c.secrets.AdminKey, c.addresses[:2]...)
-			later := c.createWitnessedKeys(keyCounts[1], 0, 1)
+			later := c.createObservedKeys(keyCounts[1], 0, 1)
 
 			c.startController(2)
 			c.requireThirdRejoined(later)
-			waitUntil(t, func() bool { return !c.hasFinding(findingControllerDown) })
+			waitUntil(t, func() bool { return !c.hasFinding(health.FindingControllerDown) })
 			c.restartControllersWithout(nil)
 		})
 	}
@@ -86,7 +88,7 @@ func TestControllerWithADamagedRecordRejoins(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3)
-			key := c.createWitnessedKeys(1, 2)
+			key := c.createObservedKeys(1, 2)
 			c.stops[2]()
 			rewriteFile(t, c.getEtcdPath(2, "snap/db"), func(content []byte) []byte {
 				return bytes.ReplaceAll(content, []byte(`"editor-0"`), []byte(damaged))
@@ -112,10 +114,10 @@ func damageRecordOfKey(log []byte, keyName string) []byte {
 func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 	t.Parallel()
 	c, log := startCluster(t, 3), new(logBuffer)
-	c.createWitnessedKeys(0, 1)
+	c.createObservedKeys(0, 1)
 	c.stops[1]()
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
-	key := c.createWitnessedKeys(10, 0, 2)
+	key := c.createObservedKeys(10, 0, 2)
 	c.stopAllControllers()
 	rewriteFile(t, c.getEtcdPath(2, "wal/*.wal"), func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })
 	c.configs[2].Logger = log.newLogger()
@@ -129,7 +131,7 @@ func TestControllerWithATruncatedRaftLogElectsNobody(t *testing.T) {
 func TestProcessWithACopiedNameEvictsNoController(t *testing.T) {
 	t.Parallel()
 	c, log := startCluster(t, 3), new(logBuffer)
-	waitUntil(t, func() bool { return c.readPositions(1).Witnessed[c.configs[0].Name] > 0 })
+	waitUntil(t, func() bool { return c.readPositions(1).Observed[c.configs[0].Name] > 0 })
 	c.stops[2]()
 	copied := c.configs[2]
 	copied.PeerListenAddress, copied.Name = copied.Peers[copied.Name], c.configs[0].Name
@@ -146,11 +148,11 @@ func TestProcessWithACopiedNameEvictsNoController(t *testing.T) {
 func TestControllerWhoseRejoinWasInterruptedRejoinsAgain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	key := c.createWitnessedKeys(1, 2)
+	key := c.createObservedKeys(1, 2)
 	c.stops[2]()
 	port, _ := c.openStoppedPeerPort(c.configs[2])
-	waitUntil(t, func() bool { return getError(port.requestRejoin(t.Context())) == nil })
-	port.close()
+	waitUntil(t, func() bool { return getError(port.RequestRejoin(t.Context())) == nil })
+	port.Close()
 	c.startController(2)
 	c.requireThirdRejoined(key)
 }
@@ -158,13 +160,13 @@ func TestControllerWhoseRejoinWasInterruptedRejoinsAgain(t *testing.T) {
 func TestSecondRejoinKeepsTheDirectoryFromBeforeTheFirst(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	key := c.createWitnessedKeys(1, 2)
+	key := c.createObservedKeys(1, 2)
 	c.stops[2]()
 	port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
 	require.NoError(t, os.WriteFile(filepath.Join(etcdConfig.Dir, "marker"), nil, 0o600))
-	own := port.positions.load()
-	require.NoError(t, port.discardState(etcdConfig.Dir, own.Generation, own.Position))
-	port.close()
+	own := port.Positions.Load()
+	require.NoError(t, port.DiscardState(etcdConfig.Dir, own.Generation, own.Position))
+	port.Close()
 	c.startController(2)
 	c.requireThirdRejoined(key)
 	require.FileExists(t, filepath.Join(etcdConfig.Dir+".unusable", "marker"))
@@ -173,13 +175,13 @@ func TestSecondRejoinKeepsTheDirectoryFromBeforeTheFirst(t *testing.T) {
 func TestControllerRejoinsAfterTwoUnfinishedStarts(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	key := c.createWitnessedKeys(1, 2)
+	key := c.createObservedKeys(1, 2)
 	// A controller that the others do not admit at once starts on its directory instead.
 	waitUntil(t, func() bool {
 		c.stops[2]()
 		port, etcdConfig := c.openStoppedPeerPort(c.configs[2])
-		require.NoError(t, port.positions.update(func(own *positions) { own.UnfinishedStarts = 2 }))
-		port.close()
+		require.NoError(t, port.Positions.Update(func(own *etcdmember.Positions) { own.UnfinishedStarts = 2 }))
+		port.Close()
 		c.startController(2)
 		c.connectKey(key, c.addresses[2])
 		return getError(os.Stat(etcdConfig.Dir+".unusable")) == nil
@@ -190,14 +192,14 @@ func TestControllerRejoinsAfterTwoUnfinishedStarts(t *testing.T) {
 func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	key := c.createWitnessedKeys(1, 0, 1, 2)
-	waitUntil(t, func() bool { return c.readPositions(0).Witnessed[c.configs[2].Name] > 0 })
+	key := c.createObservedKeys(1, 0, 1, 2)
+	waitUntil(t, func() bool { return c.readPositions(0).Observed[c.configs[2].Name] > 0 })
 	c.stops[2]()
 	require.NoError(t, os.RemoveAll(c.configs[2].DataDirectory))
 	c.configs[2].RestoreFrom = filepath.Join(t.TempDir(), "deleted")
 	c.startController(2)
 	// The status must not count the controller before it votes, or the two below would have no quorum.
-	waitUntil(t, func() bool { return !c.hasFinding(findingControllerDown) })
+	waitUntil(t, func() bool { return !c.hasFinding(health.FindingControllerDown) })
 
 	c.stopAllControllers()
 	c.configs[1].IsSoleSurvivor = true
@@ -209,7 +211,7 @@ func TestLeftoverOptionsDoNotBlockAStart(t *testing.T) {
 func TestDamagedLeaderSendsNoSnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	key := c.createWitnessedKeys(1, 0, 1, 2)
+	key := c.createObservedKeys(1, 0, 1, 2)
 	leader := slices.IndexFunc(c.getStatus().Controllers, func(status api.ControllerStatus) bool { return status.IsLeader })
 	follower := (leader + 1) % len(c.configs)
 	c.stops[follower]()
@@ -223,7 +225,7 @@ func TestDamagedLeaderSendsNoSnapshot(t *testing.T) {
 	var content []byte
 	waitUntil(t, func() bool {
 		previous := content
-		time.Sleep(witnessInterval)
+		time.Sleep(etcdmember.ExchangeInterval)
 		content, err = os.ReadFile(database.Name())
 		return err == nil && bytes.Equal(previous, content)
 	})
@@ -234,13 +236,13 @@ func TestDamagedLeaderSendsNoSnapshot(t *testing.T) {
 
 	c.startController(follower)
 	c.connectKey(key, c.addresses[follower])
-	require.NoDirExists(t, getEtcdDirectory(&c.configs[follower])+".unusable")
+	require.NoDirExists(t, etcdmember.GetEtcdDirectory(&c.configs[follower].Config)+".unusable")
 }
 
 func TestControllerThatStartsBesideAMajorityNeedsNoVerification(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.createWitnessedKeys(0, 0, 1, 2)
+	c.createObservedKeys(0, 0, 1, 2)
 	c.startNodes(1)[0].Close()
 	leader := slices.IndexFunc(c.getStatus().Controllers, func(status api.ControllerStatus) bool { return status.IsLeader })
 	// No node runs that could verify the state. A peer that answers too late causes another attempt.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
 )
 
 func TestClusterServesWithAnyOneControllerDown(t *testing.T) {
@@ -22,7 +23,7 @@ func TestClusterServesWithAnyOneControllerDown(t *testing.T) {
 	c.startNodes(10)
 	for index := range c.configs {
 		c.stops[index]()
-		expected := []api.FindingCount{{Kind: findingControllerDown, Severity: api.HealthDegraded, Count: 1}}
+		expected := []api.FindingCount{{Kind: health.FindingControllerDown, Severity: api.HealthDegraded, Count: 1}}
 		waitUntil(t, func() bool {
 			status, err := c.admin.GetStatus(t.Context())
 			return err == nil && slices.Equal(expected, status.FindingCounts)

@@ -48,16 +48,3 @@ func TestRecoveryFencesANodeThatWasRemovedWithoutItsGroup(t *testing.T) {
 	c.restartNodes(nodes[1:]...)()
 	require.Equal(t, 1, c.fetchGroup(id).Joining.Count())
 }
-
-func TestCanceledDrainRaisesNoEpochOfAnUnheardGroup(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	group := s.groups[1]
-	s.applyNode(&cluster.Node{ID: 11})
-	group.Incoming = cluster.SlotHolder{Node: 11}
-	group.BeginHandover()
-	s.header.IsIncomplete, s.header.UnheardGroups = true, []cluster.GroupID{1}
-	applyTransaction(t, s, func(pending *transaction) {
-		pending.cancelDrainCopies(&cluster.Node{ID: 1, State: cluster.NodeDraining})
-	})
-	require.Equal(t, group.Epoch, s.groups[1].Epoch)
-}

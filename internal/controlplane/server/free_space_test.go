@@ -4,13 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 func TestControllerOnAFullFilesystemWaitsWithItsState(t *testing.T) {
@@ -20,30 +19,15 @@ func TestControllerOnAFullFilesystemWaitsWithItsState(t *testing.T) {
 	c.stopAllControllers()
 	var freeBytes atomic.Int64
 	c.configs[0].Logger = log.newLogger()
-	c.configs[0].readFreeBytes = func(string) (int64, bool) { return freeBytes.Load(), true }
+	c.configs[0].ReadFreeBytes = func(string) (int64, bool) { return freeBytes.Load(), true }
 	c.startAllControllers()
 	waitUntil(t, func() bool {
 		return len(log.findLines("waits for free space"))+len(log.findLines("controller started")) > 0
 	})
 	require.Empty(t, log.findLines("controller started"))
 
-	freeBytes.Store(minFreeBytes)
+	freeBytes.Store(etcdmember.MinFreeBytes)
 	c.connectKey(key, c.addresses...)
-}
-
-func TestControllerOnAFullFilesystemDoesNotRequestARejoin(t *testing.T) {
-	peers := &peerPort{config: &Config{
-		DataDirectory: t.TempDir(), Peers: map[string]string{"first": "", "second": ""},
-		readFreeBytes: func(string) (int64, bool) { return 0, true },
-	}}
-	require.ErrorIs(t, getError(peers.rejoin(t.Context(), embed.Config{}, nil, errDamaged)), errFilesystemFull)
-}
-
-func TestFilesystemWithoutFreeInodesCountsAsFull(t *testing.T) {
-	status := syscall.Statfs_t{Bsize: 1, Bavail: minFreeBytes}
-	require.EqualValues(t, minFreeBytes, countUsableBytes(&status))
-	status.Files, status.Ffree = 1000, 1
-	require.Zero(t, countUsableBytes(&status))
 }
 
 func TestDirectoryIsNotOpenedAgainAfterAFailedStart(t *testing.T) {
@@ -51,13 +35,13 @@ func TestDirectoryIsNotOpenedAgainAfterAFailedStart(t *testing.T) {
 	c := startCluster(t, 1)
 	c.stopAllControllers()
 	// etcd tests its directory by writing a file of this name.
-	probePath := filepath.Join(getEtcdDirectory(&c.configs[0]), "member", ".touch")
+	probePath := filepath.Join(etcdmember.GetEtcdDirectory(&c.configs[0].Config), "member", ".touch")
 	require.NoError(t, os.Mkdir(probePath, 0o700))
 	port, etcdConfig := c.openStoppedPeerPort(c.configs[0])
-	defer port.close()
-	_, startErr := port.tryStartMember(t.Context(), *etcdConfig)
+	defer port.Close()
+	_, startErr := port.TryStartMember(t.Context(), *etcdConfig)
 	require.Error(t, startErr)
 
 	require.NoError(t, os.Remove(probePath))
-	require.ErrorIs(t, getError(port.tryStartMember(t.Context(), *etcdConfig)), startErr)
+	require.ErrorIs(t, getError(port.TryStartMember(t.Context(), *etcdConfig)), startErr)
 }

@@ -3,27 +3,20 @@ package server
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// isGatewayRemoved takes nil for a gateway that has not registered.
-func isGatewayRemoved(gateway *cluster.Gateway) bool { return gateway != nil && gateway.IsRemoved }
-
-// listGateways returns those that have registered, and are not removed.
-func (s *state) listGateways() []*cluster.Gateway {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.gateways)), isGatewayRemoved)
-}
-
 func (c *controller) listGateways(context.Context, caller, *api.Empty) (*[]cluster.Gateway, error) {
-	return readState(c.mirror, func(s *state) *[]cluster.Gateway {
+	return etcdmember.ReadState(c.mirror, func(s *state.State) *[]cluster.Gateway {
 		gateways := []cluster.Gateway{}
-		for name, id := range s.scanJoined(security.RoleGateway) {
-			if gateway := cmp.Or(s.gateways[cluster.GatewayID(id)], &cluster.Gateway{ID: cluster.GatewayID(id), Name: name}); !gateway.IsRemoved {
+		for name, id := range s.ScanJoined(security.RoleGateway) {
+			if gateway := cmp.Or(s.Gateways[cluster.GatewayID(id)], &cluster.Gateway{ID: cluster.GatewayID(id), Name: name}); !gateway.IsRemoved {
 				gateways = append(gateways, *gateway)
 			}
 		}
@@ -33,33 +26,33 @@ func (c *controller) listGateways(context.Context, caller, *api.Empty) (*[]clust
 }
 
 func (c *controller) removeGateway(ctx context.Context, _ caller, name *string) (*api.Empty, error) {
-	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		record := t.names.get(formatNameKey(security.RoleGateway, *name))
+	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
+		record := t.Names.Get(state.FormatNameKey(security.RoleGateway, *name))
 		if record == nil {
 			return api.NewError(api.ErrNotFound, "gateway %.80q", *name)
 		}
-		t.gateways.put(cluster.GatewayID(record.ID), cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: *name, IsRemoved: true})
+		t.Gateways.Put(cluster.GatewayID(record.ID), cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: *name, IsRemoved: true})
 		return nil
 	})
 }
 
 func (c *controller) registerGateway(ctx context.Context, from caller, request *api.GatewayRegistration) (*api.Empty, error) {
-	if err := validateAddress(request.Address); err != nil {
+	if err := state.ValidateAddress(request.Address); err != nil {
 		return nil, err
 	}
-	c.liveness.recordHeartbeat(ctx, getProcess(from))
+	c.health.Liveness.RecordHeartbeat(getProcess(from), getConnection(ctx).remoteAddress)
 	gateway := cluster.Gateway{ID: cluster.GatewayID(from.ID), Name: from.Name, Address: request.Address, Up: true, Build: from.build}
-	return &api.Empty{}, c.writer.write(ctx, func(t *transaction) error {
-		if err := t.checkJoined(from.Peer); err != nil {
+	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
+		if err := checkJoined(t, from.Peer); err != nil {
 			return err
 		}
-		if t.isRevoked(from.Role, from.ID) {
-			return newRemovedError(from.Role, from.Name)
+		if t.IsRevoked(from.Role, from.ID) {
+			return state.NewRemovedError(from.Role, from.Name)
 		}
-		if err := checkClusterVersion("gateway "+from.Name, from.build, t.header.ClusterVersion); err != nil {
+		if err := state.CheckClusterVersion("gateway "+from.Name, from.build, t.Header.ClusterVersion); err != nil {
 			return err
 		}
-		t.gateways.put(gateway.ID, gateway)
+		t.Gateways.Put(gateway.ID, gateway)
 		return nil
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 // startLongLivedCluster returns stopped controllers whose Raft log is longer than that of any that the test founds later.
@@ -31,9 +32,9 @@ func (c *testCluster) waitUntilPositionsReach(minimum uint64) {
 	}
 }
 
-func (c *testCluster) readPositions(index int) positions {
-	content, _ := os.ReadFile(filepath.Join(c.configs[index].DataDirectory, positionsFileName)) // An error counts as position 0.
-	return (&positionFile{durable: content}).load()
+func (c *testCluster) readPositions(index int) etcdmember.Positions {
+	content, _ := os.ReadFile(filepath.Join(c.configs[index].DataDirectory, etcdmember.PositionsFileName)) // An error counts as position 0.
+	return (&etcdmember.PositionFile{Durable: content}).Load()
 }
 
 // unmountController leaves a stopped controller with an empty directory. remount restarts it on the earlier one.

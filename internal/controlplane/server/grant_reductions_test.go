@@ -22,15 +22,3 @@ func TestEachLossOfAccessIsAReduction(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALaterReductionWithdrawsGrants(t *testing.T) {
-	s := newState()
-	for _, id := range []string{"current", "outdated"} {
-		s.applyKey(&keyRecord{Key: api.Key{ID: id, Grants: []api.Grant{{Access: api.AccessRead}}}, ReductionCount: 1})
-	}
-	change := newTransaction(s, nil)
-	change.mergeRevocations(&api.Revocations{ReductionCounts: map[string]uint64{"current": 1, "outdated": 2, "unknown": 1}}, "")
-	require.Len(t, change.keys.get("current").Grants, 1)
-	require.Empty(t, change.keys.get("outdated").Grants)
-	require.Nil(t, change.keys.get("unknown"))
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -49,8 +50,10 @@ func startCluster(t testing.TB, controllerCount int) *testCluster {
 		name, address := fmt.Sprint("controller-", index), fmt.Sprint("127.0.0.1:", portBase+2*index)
 		peers[name], c.addresses = fmt.Sprint("127.0.0.1:", portBase+2*index+1), append(c.addresses, address)
 		c.configs = append(c.configs, Config{
-			Name: name, DataDirectory: filepath.Join(directory, name), SecretsPath: filepath.Join(directory, security.ControllerSecretsFileName),
-			ListenAddress: address, Peers: peers, Logger: discardLogger,
+			SecretsPath: filepath.Join(directory, security.ControllerSecretsFileName),
+			Config: etcdmember.Config{
+				Name: name, DataDirectory: filepath.Join(directory, name), ListenAddress: address, Peers: peers, Logger: discardLogger,
+			},
 		})
 	}
 	var err error
@@ -153,8 +156,8 @@ func (c *testCluster) waitUntilHealthy() *api.Status {
 type memoryDisk struct {
 	position uint64
 	record   []byte
-	// witnessRecords is replaced at each write, so that images do not share later ones.
-	witnessRecords map[string][]byte
+	// recoveryRecords is replaced at each write, so that images do not share later ones.
+	recoveryRecords map[string][]byte
 }
 
 // diskMutex guards every memoryDisk, which a running node writes in the background.
@@ -166,7 +169,8 @@ func (d *memoryDisk) copyImage() memoryDisk {
 	return *d
 }
 
-func (d *memoryDisk) GetSyncedPosition() uint64     { return d.copyImage().position }
+func (d *memoryDisk) GetSyncedPosition() uint64 { return d.copyImage().position }
+
 func (d *memoryDisk) LoadIncarnationRecord() []byte { return d.copyImage().record }
 
 func (d *memoryDisk) StoreIncarnationRecord(record []byte) error {
@@ -177,15 +181,17 @@ func (d *memoryDisk) StoreIncarnationRecord(record []byte) error {
 	return nil
 }
 
-func (d *memoryDisk) LoadWitnessRecord(name string) []byte { return d.copyImage().witnessRecords[name] }
+func (d *memoryDisk) LoadRecoveryRecord(name string) []byte {
+	return d.copyImage().recoveryRecords[name]
+}
 
-func (d *memoryDisk) WriteWitnessRecords(records map[string][]byte) uint64 {
+func (d *memoryDisk) WriteRecoveryRecords(records map[string][]byte) uint64 {
 	diskMutex.Lock()
 	defer diskMutex.Unlock()
 	updated := map[string][]byte{}
-	maps.Copy(updated, d.witnessRecords)
+	maps.Copy(updated, d.recoveryRecords)
 	maps.Copy(updated, records)
-	d.witnessRecords = updated
+	d.recoveryRecords = updated
 	return d.position
 }
 

@@ -4,21 +4,22 @@ import (
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // checkStoreOwner refuses a node whose data directory belongs to another. It precedes the certificate,
 // which would replace both the directory's identity and the valid certificate of the requested name.
-func (t *transaction) checkStoreOwner(request *api.JoinRequest) error {
+func checkStoreOwner(t *state.Transaction, request *api.JoinRequest) error {
 	if len(request.StoreOwnerIDs) == 0 {
 		return nil
 	}
-	stored := t.names.get(formatNameKey(request.Role, request.Name))
-	if stored != nil && slices.Contains(request.StoreOwnerIDs, stored.ID) && !t.isRevoked(request.Role, stored.ID) {
+	stored := t.Names.Get(state.FormatNameKey(request.Role, request.Name))
+	if stored != nil && slices.Contains(request.StoreOwnerIDs, stored.ID) && !t.IsRevoked(request.Role, stored.ID) {
 		return nil
 	}
 	ownerID := request.StoreOwnerIDs[0]
-	for name, id := range t.base.scanJoined(request.Role) {
-		if id == ownerID && !t.isRevoked(request.Role, id) {
+	for name, id := range t.Base.ScanJoined(request.Role) {
+		if id == ownerID && !t.IsRevoked(request.Role, id) {
 			return api.NewError(api.ErrInvalidArgument,
 				"data directory has the store of node %q, and is unchanged; correct --name %q or --data-dir", name, request.Name)
 		}

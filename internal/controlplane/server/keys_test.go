@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 func TestUserKeySeesOnlyItsAllocations(t *testing.T) {
@@ -107,16 +108,16 @@ func TestFirstAdminKeyStaysRevokedAfterRestart(t *testing.T) {
 }
 
 func TestGrantUpdateFollowsDeletedAndRenamedAllocations(t *testing.T) {
-	s := newState()
+	s := state.NewState()
 	adopted := api.Allocation{Name: "adopted", ID: cluster.AllocationID{Group: 1}}
-	s.allocationsByGroup[1] = map[cluster.AllocationID]*allocationRecord{adopted.ID: {Allocation: adopted}}
-	s.applyKey(&keyRecord{Key: api.Key{ID: "editor", Grants: []api.Grant{
+	s.AllocationsByGroup[1] = map[cluster.AllocationID]*state.AllocationRecord{adopted.ID: {Allocation: adopted}}
+	s.ApplyKey(&state.KeyRecord{Key: api.Key{ID: "editor", Grants: []api.Grant{
 		{Name: api.MakeProvisionalName(adopted.ID), Allocation: adopted.ID, Access: api.AccessRead},
 		{Name: "deleted", Allocation: cluster.AllocationID{Group: 2}, Access: api.AccessWrite},
 	}}})
-	change := newTransaction(s, nil)
-	key, err := change.updateGrants(&api.GrantUpdate{KeyID: "editor"})
+	change := state.NewTransaction(s, nil)
+	key, err := updateGrants(change, &api.GrantUpdate{KeyID: "editor"})
 	require.NoError(t, err)
 	require.Equal(t, []api.Grant{{Name: adopted.Name, Allocation: adopted.ID, Access: api.AccessRead}}, key.Grants)
-	require.Zero(t, change.keys.get("editor").ReductionCount)
+	require.Zero(t, change.Keys.Get("editor").ReductionCount)
 }

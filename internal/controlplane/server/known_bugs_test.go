@@ -8,6 +8,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 func TestKnownBugForceDeniesAnAllocationOfDownNodes(t *testing.T) {
@@ -47,7 +49,7 @@ func TestKnownBugNewNodeWaitsWhileMostNodesAreDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.startNodes(1)[0].Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*maxRoundTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*health.MaxRoundTimeout)
 	defer cancel()
 	require.Error(t, c.startNode(ctx, &testNode{name: "later", directory: t.TempDir()}), "the bug no longer shows")
 	t.Skip("known bug: a new node cannot join while the down nodes could verify a state without it")
@@ -105,16 +107,8 @@ func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	c.configs[0].RestoreFrom = c.writeBackup()
 	c.wipeControllersWithout(nodes)
 	revocations := api.Revocations{Keys: map[string]bool{key.ID: true}}
-	nodes[0].disk.WriteWitnessRecords(map[string][]byte{"revocations": []byte(encodeRecord(revocations))})
+	nodes[0].disk.WriteRecoveryRecords(map[string][]byte{"revocations": []byte(state.EncodeRecord(revocations))})
 	c.restartNodes(nodes...)()
 	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
 	t.Skip("known bug: a recovery accepts one node's unsigned record of a revocation")
-}
-
-func TestKnownBugHandoverCountsFullMembers(t *testing.T) {
-	step, evidence := newStep()
-	evidence.group.Incoming, evidence.lowOnSpace = cluster.SlotHolder{Node: 11, Slot: 9}, 0b111
-	evidence.incoming = &api.GroupReport{Epoch: 1, Copy: api.CopyReport{IsReady: true}}
-	require.True(t, new(step.planGroup()).IsHandingOver(), "the bug no longer shows")
-	t.Skip("known bug: beside 3 full members, a handover stops the seventh member with free space")
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 )
 
 func TestKnownBugOldDiskVotesInAGroupThatAForceDidNotKnow(t *testing.T) {
@@ -30,19 +30,6 @@ func TestKnownBugOldDiskVotesInAGroupThatAForceDidNotKnow(t *testing.T) {
 	slot, _ := group.FindSlot(old.getID())
 	require.Equal(t, film.ID.CreationEpoch, group.Members[slot].JoinEpoch, "the bug no longer shows")
 	t.Skip("known bug: an old disk that registers after a force is not judged again by the members of a group that the force did not know")
-}
-
-func TestKnownBugTwoForcesCanSkipToTheSameID(t *testing.T) {
-	isDrawn := map[cluster.GroupID]bool{}
-	for range maxForcedIDLeap + 1 {
-		var forced header
-		forced.skipRandomIDs()
-		if isDrawn[forced.LastGroupID] {
-			t.Skip("known bug: only chance separates the IDs of two forced recoveries from one backup")
-		}
-		isDrawn[forced.LastGroupID] = true
-	}
-	t.Fatal("the bug no longer shows")
 }
 
 func TestKnownBugClocksOrderANameThatAForceGaveAgain(t *testing.T) {
@@ -91,55 +78,15 @@ func TestKnownBugDiscardIsAcceptedAfterAnyQueryOfTheGroup(t *testing.T) {
 func TestKnownBugDamageAfterTheStoredRaftIndexIsATornWrite(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.createWitnessedKeys(1)
+	c.createObservedKeys(1)
 	c.stopAllControllers()
-	directory := datadir.ToWALDir(getEtcdDirectory(&c.configs[0]))
-	intactIndex, _ := readLastRaftIndex(directory)
+	directory := datadir.ToWALDir(etcdmember.GetEtcdDirectory(&c.configs[0].Config))
+	intactIndex, _ := etcdmember.ReadLastRaftIndex(directory)
 	rewriteFile(t, c.getEtcdPath(0, "wal/*.wal"), func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })
-	damagedIndex, isKnown := readLastRaftIndex(directory)
+	damagedIndex, isKnown := etcdmember.ReadLastRaftIndex(directory)
 	require.True(t, isKnown)
 	require.Less(t, damagedIndex, intactIndex)
 	// After a crash, the stored index can be that of a quarter second earlier.
-	require.NoError(t, checkRaftLog(&c.configs[0], damagedIndex), "the bug no longer shows")
+	require.NoError(t, etcdmember.CheckRaftLog(&c.configs[0].Config, damagedIndex), "the bug no longer shows")
 	t.Skip("known bug: damage in the last entries of a controller's log before a crash is not detected")
-}
-
-func TestKnownBugStoredConflictFreezesItsGroup(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	conflicting, repaired := *s.groups[1], *s.groups[1]
-	conflicting.ConflictingNodes = []string{"spare"}
-	applyTransaction(t, s, func(pending *transaction) { pending.putGroup(conflicting) })
-	repaired.AdmitMember(cluster.SlotHolder{Node: 1, Slot: 0})
-	s.header.VerifiedTerm = s.startTerm
-	step := membershipStep{view: s.copyTopology(), updated: map[cluster.GroupID]*cluster.Group{1: &repaired}}
-	require.NoError(t, step.storeConfirmed(newTransaction(s, nil)))
-	require.Empty(t, step.updated, "the bug no longer shows")
-	t.Skip("known bug: no member of a group changes while it has a conflict that the format 2 release stored")
-}
-
-func TestKnownBugNodeInACrashLoopIsNeverReplaced(t *testing.T) {
-	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
-	r, now := &reconciler{controller: &controller{replaceAfter: time.Hour}, periods: map[cluster.NodeID]livenessPeriod{}}, time.Now()
-	for range 10 {
-		s.view.nodes[1].Up = true
-		r.updatePeriods(s.view, now)
-		s.view.nodes[1].Up = false
-		r.updatePeriods(s.view, now.Add(time.Second))
-		now = now.Add(r.replaceAfter / 2)
-		require.Less(t, now.Sub(r.periods[1].start), r.replaceAfter, "the bug no longer shows")
-	}
-	t.Skip("known bug: each start of a node ends its downtime, however soon it exits again")
-}
-
-func TestKnownBugNoNodeProbesANodeWithoutASlot(t *testing.T) {
-	step, _ := newStep()
-	requests := map[cluster.NodeID]*api.ReportRequest{}
-	for id := range step.view.nodes {
-		requests[id] = &api.ReportRequest{}
-	}
-	assignProbes(step.view, requests)
-	for _, request := range requests {
-		require.False(t, slices.Contains(request.ProbeTargets, cluster.MemberCount+1), "the bug no longer shows")
-	}
-	t.Skip("known bug: without a gateway, an unreachable node is found only after it has got a slot")
 }

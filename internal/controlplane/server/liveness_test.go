@@ -11,6 +11,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
 )
 
 // While the map changes often, a process spends much of its time between two heartbeats, with no request to cancel.
@@ -44,7 +45,7 @@ func TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout(t *testing.T)
 	waitForUpCount(1)
 	client.CloseIdleConnections()
 	waitForUpCount(0)
-	require.Less(t, time.Since(sentAt), heartbeatTimeout)
+	require.Less(t, time.Since(sentAt), health.HeartbeatTimeout)
 }
 
 func TestGatewayServesOnlyFromItsFirstReport(t *testing.T) {
@@ -58,7 +59,7 @@ func TestGatewayServesOnlyFromItsFirstReport(t *testing.T) {
 	// Only a heartbeat brings the gateway this node.
 	c.startNodes(1)
 	waitUntil(t, func() bool { return len(gateway.GetMap().Nodes) == 1 })
-	require.Equal(t, 1, countFindings(c.getStatus())[findingNoGateway])
+	require.Equal(t, 1, countFindings(c.getStatus())[health.FindingNoGateway])
 	gateway.SetGatewayReport(&api.GatewayReport{})
 	waitUntil(t, func() bool { return c.getStatus().GatewaysUp == 1 })
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -30,16 +29,4 @@ func TestNodeWithHeartbeatsAndWithoutReportsIsNotRemoved(t *testing.T) {
 	slow.mutex.Lock() // This blocks its reports.
 	defer slow.mutex.Unlock()
 	require.ErrorContains(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: slow.name}), "is running")
-}
-
-func TestRefusalOfARemovalIsRetryableWhileRunningMembersAreUnverified(t *testing.T) {
-	step, evidence := newStep()
-	for slot := range cluster.Slot(4) {
-		step.stopMember(slot, false)
-	}
-	require.NoError(t, checkGroupSurvivesRemoval(step.view, evidence, "node-0"))
-	evidence.members[9].MissingFragments = 1
-	require.ErrorIs(t, checkGroupSurvivesRemoval(step.view, evidence, "node-0"), api.ErrInvalidArgument)
-	evidence.members[9] = nil
-	require.ErrorIs(t, checkGroupSurvivesRemoval(step.view, evidence, "node-0"), api.ErrUnavailable)
 }

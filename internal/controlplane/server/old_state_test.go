@@ -14,6 +14,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // The old state has no group, so by that state the node stores nothing.
@@ -113,18 +114,18 @@ func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
 	forgetful := nodes[:cluster.DataCount]
 	for _, node := range forgetful {
 		var progress api.Progress
-		require.NoError(t, json.Unmarshal(node.disk.LoadWitnessRecord("progress"), &progress))
+		require.NoError(t, json.Unmarshal(node.disk.LoadRecoveryRecord("progress"), &progress))
 		replaced := progress.Disks[node.getID()]
 		replaced.IsFirstDisk = false
 		progress.Disks[node.getID()] = replaced
-		node.disk.WriteWitnessRecords(map[string][]byte{"topology": []byte("{}"), "progress": []byte(encodeRecord(progress))})
+		node.disk.WriteRecoveryRecords(map[string][]byte{"topology": []byte("{}"), "progress": []byte(state.EncodeRecord(progress))})
 	}
 	waitForForgetful := c.restartNodes(forgetful...)
 	// The lookup is repeated for longer than the recovery's quiet period.
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrUnavailable)
 	for _, node := range forgetful {
 		var topology api.Topology
-		require.NoError(t, json.Unmarshal(node.disk.LoadWitnessRecord("topology"), &topology))
+		require.NoError(t, json.Unmarshal(node.disk.LoadRecoveryRecord("topology"), &topology))
 		require.Nil(t, topology.Groups[film.ID.Group], node.name)
 	}
 
@@ -178,15 +179,6 @@ func TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord(t *testin
 	require.Equal(t, expected, nodes[1].GetGroup(film.ID.Group).Members)
 }
 
-// The creation of an allocation raises only the revision.
-func TestPositionWithOnlyALaterRevisionIsNotIncluded(t *testing.T) {
-	s := newState()
-	position := s.getPosition()
-	require.True(t, s.includesPosition(position))
-	position.Revision++
-	require.False(t, s.includesPosition(position))
-}
-
 // The first recovery never learns the public key that the backup has, and so does not list it as replaced.
 func TestLatestDiskKeepsItsNameAfterALaterRestore(t *testing.T) {
 	t.Parallel()
@@ -217,7 +209,7 @@ func TestRecoveryKnowsAGatewayThatIsDown(t *testing.T) {
 }
 
 // The absent members may have a later record, over which a raised epoch would prevail.
-func TestIncompleteStateRaisesNoEpochOfAnUnheardGroup(t *testing.T) {
+func TestIncompleteStateRaisesNoEpochOfAnUnreportedGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(cluster.MemberCount + cluster.DataCount)
@@ -246,18 +238,4 @@ func TestTwoForcedRecoveriesOfOneBackupIssueDifferentGroupIDs(t *testing.T) {
 		return c.createAllocation("film").ID.Group
 	}
 	require.NotEqual(t, forceAndCreate(nodes), forceAndCreate(nil))
-}
-
-func TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty(t *testing.T) {
-	s, group := newState(), &cluster.Group{ID: 1}
-	for slot := range group.Members {
-		group.Members[slot].Node = cluster.NodeID(slot + 1)
-	}
-	s.applyGroup(group)
-	checkVote := func() error {
-		return newTransaction(s, nil).checkVoteIsDispensable(cluster.Node{ID: 1}, func(cluster.NodeID) bool { return false })
-	}
-	require.NoError(t, checkVote())
-	s.header.IsIncomplete = true
-	require.ErrorIs(t, checkVote(), api.ErrUnavailable)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 )
 
 func TestOldDiskThatRegistersInAForcedRecoveryDoesNotVote(t *testing.T) {
@@ -48,7 +49,7 @@ func TestForceOnAVerifiedStateConfirmsNoGroupWithoutItsMembers(t *testing.T) {
 	c.restartControllersWithout(nodes)
 	c.restartNodes(others...)()
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	require.True(t, c.hasFinding(findingUnconfirmedGroup))
+	require.True(t, c.hasFinding(recovery.FindingUnconfirmedGroup))
 
 	c.restartNodes(members...)()
 	waitUntil(t, func() bool { return getError(c.admin.ResolveAllocation(t.Context(), "film")) == nil })
@@ -87,8 +88,8 @@ func TestIncompleteStateKeepsAnUnmountedDiskValid(t *testing.T) {
 	require.False(t, members[0].LostState)
 }
 
-// A heard node has witnessed each group, so the rule of 6 voters covers them all.
-func TestLargeClusterAdmitsAnEmptyDiskBesideAnUnheardGroup(t *testing.T) {
+// A heard node has recorded each group, so the rule of 6 voters covers them all.
+func TestLargeClusterAdmitsAnEmptyDiskBesideAnUnreportedGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(smallestLargeClusterSize)
@@ -115,11 +116,4 @@ func TestEmptyDiskThatRegistersOnAnIncompleteStateDoesNotVoteInALostGroup(t *tes
 	group := c.fetchGroup(film.ID.Group)
 	slot, _ := group.FindSlot(empty.getID())
 	require.Greater(t, group.Members[slot].JoinEpoch, film.ID.CreationEpoch)
-}
-
-func TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	s.header.Recovery.IsActive = true
-	require.NoError(t, s.checkVerified())
-	require.ErrorIs(t, newTransaction(s, nil).checkDiskCanBeJudged(cluster.MemberCount+1), errRecovering)
 }

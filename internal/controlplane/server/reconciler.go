@@ -6,7 +6,16 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
+	"github.com/picoleta/ostraka/internal/controlplane/membership"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
+
+// firstFollowDelay doubles with each poll of the successors, until the next regular step is due.
+const firstFollowDelay = 10 * time.Millisecond
 
 // DefaultReplaceAfter outlasts a reboot, so that a flap moves nothing.
 const DefaultReplaceAfter = 30 * time.Minute
@@ -15,43 +24,21 @@ const (
 	// While nothing changes, the interval between passes doubles from the first value to the second.
 	minReconcileInterval = 200 * time.Millisecond
 	maxReconcileInterval = 2 * time.Second
-	// settlePeriod is how long a node must be up before it takes slots, so that nodes that join together are planned together.
-	settlePeriod = 10 * time.Second
-	// replanInterval applies while nothing changes but the catalog.
-	replanInterval = 10 * time.Second
-	// More failures than both of these allow are a mass outage, such as a lost switch. A rebuild would
-	// load the remaining nodes with data that will probably return, and make its holders non-voting.
-	maxReplacedCount    = cluster.MemberCount - cluster.DataCount
-	maxReplacedFraction = 0.05
 )
 
-// reconciler is the leader's loop that moves slots. Its timers are soft state. A new leader keeps only the downtimes.
+// reconciler is the leader's loop that moves slots.
 type reconciler struct {
 	*controller
-	periods map[cluster.NodeID]livenessPeriod
-	// unobserved is the sum of that argument over the calls of followPeriods since the state was last current.
-	unobserved time.Duration
-	// handovers has the handovers that have begun.
-	handovers map[cluster.GroupID]handoverPeriod
+	timers *membership.Timers
 	// unreachable is that of the last step.
 	unreachable map[cluster.NodeID]bool
-	// planAt is the earliest time of the next rebalancing plan.
-	planAt time.Time
-}
-
-// livenessPeriod is the time since which a node has been up, or down.
-type livenessPeriod struct {
-	isUp  bool
-	start time.Time
-	// overfilledAt is the last time at which the node was low on space while it copied a slot.
-	overfilledAt time.Time
 }
 
 func (c *controller) runReconciler(ctx context.Context) error {
-	r := &reconciler{controller: c, periods: map[cluster.NodeID]livenessPeriod{}}
+	r := &reconciler{controller: c, timers: membership.NewTimers(c.replaceAfter)}
 	for interval := minReconcileInterval; ; {
 		start := time.Now()
-		changed, due := c.mirror.changed.getChannel(), start.Add(interval)
+		changed, due := c.mirror.Changed.GetChannel(), start.Add(interval)
 		time.Sleep(minReconcileInterval)
 		select {
 		case <-changed:
@@ -62,10 +49,10 @@ func (c *controller) runReconciler(ctx context.Context) error {
 			return ctx.Err()
 		}
 		// A controller that was paused has not watched the nodes meanwhile.
-		if now := time.Now(); c.checkReadiness(linearizable) != nil || now.Sub(due) > maxMonitorGap {
-			r.followPeriods(readState(c.mirror, (*state).copyTopology), now, now.Sub(start))
-		} else if c.member.checkLeader() != nil {
-			r.followPeriods(readState(c.mirror, (*state).copyTopology), now, 0)
+		if now := time.Now(); c.peers.CheckServing() != nil || now.Sub(due) > health.MaxMonitorGap {
+			r.timers.FollowPeriods(etcdmember.ReadState(c.mirror, (*state.State).CopyTopology), now, now.Sub(start))
+		} else if c.member.CheckLeader() != nil {
+			r.timers.FollowPeriods(etcdmember.ReadState(c.mirror, (*state.State).CopyTopology), now, 0)
 		} else if err := r.reconcile(ctx); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot update the placement groups", "error", err)
 		}
@@ -74,76 +61,108 @@ func (c *controller) runReconciler(ctx context.Context) error {
 
 // reconcile takes one step for each group that needs one.
 func (r *reconciler) reconcile(ctx context.Context) error {
-	view, now := readState(r.mirror, (*state).copyTopology), time.Now()
-	r.unobserved = 0
-	r.updatePeriods(view, now)
-	step := &membershipStep{view: view, failed: map[cluster.NodeID]bool{}, settled: map[cluster.NodeID]bool{}}
-	for id, node := range view.nodes {
-		duration := now.Sub(r.periods[id].start)
-		step.failed[id] = node.State == cluster.NodeRemoved || (!node.Up && duration >= r.replaceAfter)
-		step.settled[id] = node.Up && duration >= min(settlePeriod, r.replaceAfter)
+	view, now := etcdmember.ReadState(r.mirror, (*state.State).CopyTopology), time.Now()
+	step := r.timers.BeginStep(view, now)
+	r.failedNodes.Store(&step.Failed)
+	if step.ShouldRebalance {
+		step.Full = r.health.Overview.ListFullNodes()
 	}
-	r.failedNodes.Store(&step.failed)
-	step.timedOut = r.updateHandoverPeriods(view, now)
-	step.shouldRebalance = !now.Before(r.planAt)
-	if step.shouldRebalance {
-		r.planAt, step.full = now.Add(min(replanInterval, r.replaceAfter)), r.overview.listFullNodes()
-	}
-	groups := step.listUnsettledGroups()
-	if len(groups) == 0 && !step.shouldRebalance {
+	groups := step.ListUnsettledGroups()
+	if len(groups) == 0 && !step.ShouldRebalance {
 		return nil
 	}
 	var err error
-	if step.evidence, err = r.surveySubset(ctx, view, groups); err != nil {
+	if step.Evidence, err = r.health.CheckSubset(ctx, view, groups); err != nil {
 		return err
 	}
-	step.unreachable = r.findUnreachableSuccessors(ctx, view, step.evidence)
+	step.Unreachable = r.health.FindUnreachableSuccessors(ctx, view, step.Evidence)
 	r.logUnreachableSuccessors(step)
-	overfilled := r.updateOverfilledNodes(step.evidence, now)
+	overfilled := r.timers.UpdateOverfilledNodes(step.Evidence, now)
 	r.overfilledNodes.Store(&overfilled)
-	step.plan()
-	if step.hasChosenNode() {
-		step.unfit = r.findUnfitNodes(ctx, view)
-		maps.Copy(step.unfit.lowOnSpace, overfilled)
+	step.Plan()
+	if step.HasChosenNode() {
+		step.Ineligible = r.health.FindIneligibleNodes(ctx, view)
+		maps.Copy(step.Ineligible.LowOnSpace, overfilled)
 		// Like a full node, an unreachable one gets only a vacant slot that no other can take.
-		maps.Copy(step.unfit.lowOnSpace, r.listUnreachableNodes())
-		step.plan()
+		maps.Copy(step.Ineligible.LowOnSpace, r.health.ListUnreachableNodes())
+		step.Plan()
 	}
-	if len(step.updated) == 0 {
+	if len(step.Updated) == 0 {
 		return nil
 	}
-	r.planAt = now
+	r.timers.RequestPlan()
 	if err := r.applyStep(ctx, step); err != nil {
 		return err
 	}
 	return r.followHandovers(ctx, step)
 }
 
-func (r *reconciler) logUnreachableSuccessors(step *membershipStep) {
-	for id := range step.unreachable {
+func (r *reconciler) logUnreachableSuccessors(step *membership.Step) {
+	for id := range step.Unreachable {
 		if !r.unreachable[id] {
-			r.logger.Warn("the handover waits, because the incoming node is unreachable", "node", step.view.nodes[id].Name)
+			r.logger.Warn("the handover waits, because the incoming node is unreachable", "node", step.View.Nodes[id].Name)
 		}
 	}
-	r.unreachable = step.unreachable
+	r.unreachable = step.Unreachable
 }
 
-func (r *reconciler) applyStep(ctx context.Context, step *membershipStep) error {
-	if err := r.writer.write(ctx, step.storeConfirmed); err != nil {
+func (r *reconciler) applyStep(ctx context.Context, step *membership.Step) error {
+	if err := r.writer.Write(ctx, step.StoreConfirmed); err != nil {
 		return err
 	}
-	for _, event := range step.events {
-		r.logger.Info(event.message, "group", event.group, "slot", event.holder.Slot, "node", step.view.nodes[event.holder.Node].Name)
+	for _, event := range step.Events {
+		r.logger.Info(event.Message, "group", event.Group, "slot", event.Holder.Slot, "node", step.View.Nodes[event.Holder.Node].Name)
 	}
 	return nil
 }
 
-// updatePeriods restarts the timers of all down nodes during a mass outage, so the last ones to return get a full timeout.
-func (r *reconciler) updatePeriods(view *topology, now time.Time) {
-	isMassOutage := view.isMassOutage()
-	for id, node := range view.nodes {
-		if period, isKnown := r.periods[id]; !isKnown || period.isUp != node.Up || (isMassOutage && !node.Up) {
-			r.periods[id] = livenessPeriod{isUp: node.Up, start: now}
+func (c *controller) listFindings(inputs *health.StatusInputs) []api.Finding {
+	return append(c.listMembershipFindings(inputs), etcdmember.ReadState(c.mirror, recovery.ListFindings)...)
+}
+
+// followHandovers completes the handovers that begun has started, as soon as their successors are done.
+// It asks only those, so that members are stopped neither for the interval of the regular steps nor for a slow node's report.
+func (r *reconciler) followHandovers(ctx context.Context, begun *membership.Step) error {
+	start := time.Now()
+	for delay := firstFollowDelay; time.Since(start) < minReconcileInterval; delay *= 2 {
+		step := &membership.Step{View: etcdmember.ReadState(r.mirror, (*state.State).CopyTopology), Failed: begun.Failed}
+		var groups []*cluster.Group
+		requests := map[cluster.NodeID]*api.ReportRequest{}
+		for id := range begun.Updated {
+			if group := step.View.Groups[id]; group != nil && group.IsHandingOver() {
+				groups = append(groups, group)
+				health.RequestGroupReport(requests, group.Incoming.Node, id)
+			}
+		}
+		if len(groups) == 0 {
+			return nil
+		}
+		time.Sleep(delay)
+		evidence, err := r.health.CheckGroups(ctx, step.View, groups, requests)
+		if err != nil {
+			return err
+		}
+		step.PlanHandoverEnds(evidence)
+		if len(step.Updated) == 0 {
+			continue
+		}
+		if err := r.applyStep(ctx, step); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (c *controller) listMembershipFindings(inputs *health.StatusInputs) []api.Finding {
+	waits := &membership.Waits{
+		View: inputs.View, Evidence: inputs.Evidence, Reachability: *inputs.Reachability,
+		IsRepairPaused: c.health.GetMaintenance().IsRepairPaused,
+	}
+	if failed := c.failedNodes.Load(); failed != nil {
+		waits.Failed = *failed
+	}
+	if overfilled := c.overfilledNodes.Load(); overfilled != nil {
+		waits.Overfilled = *overfilled
+	}
+	return waits.ListFindings()
 }

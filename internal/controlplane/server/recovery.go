@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,268 +9,43 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/membership"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// A recovery begins whenever the state may lack changes: after a restore from a backup or a sole survivor, or when a node
-// shows a position that the state does not include. Every node then submits its records, which are merged. A group is
-// confirmed once DataCount of its members have been heard: any later epoch that decided a write had as many voters, so one
-// of them would have named it. The recovery ends when all groups are confirmed. journal/controller-recovery.md has the reasons.
-// Nothing is confirmed while the unheard nodes could be a write quorum, because some of the heard disks may be old.
-//
-// An admin may force the cluster to go on meanwhile. That confirms no group with fewer members: it could serve nothing, and
-// its record may be outdated. It stays as it is until its members return, or until the admin discards it.
+// recoveryQuietPeriod without a submission precedes each step, so that all nodes that run are heard first.
+// It exceeds their longest backoff.
+const recoveryQuietPeriod = 2 * time.Second
 
-// The gaps exceed what a lost history can have issued beyond the last values that a node has seen.
-const (
-	restoredSerialGap = 1 << 32
-	restoredIDGap     = 100_000
-	restoredEpochGap  = 1000
-	// maxForcedIDLeap leaves 32 bits room for over 1,000 forces.
-	maxForcedIDLeap = 2_000_000
-)
+const recoveryInterval = 200 * time.Millisecond
 
-const (
-	// recoveryQuietPeriod without a submission precedes each step, so that all nodes that run are heard first.
-	// It exceeds their longest backoff.
-	recoveryQuietPeriod = 2 * time.Second
-	recoveryInterval    = 200 * time.Millisecond
-)
-
-var errRecovering = api.NewError(api.ErrUnavailable,
-	"the controllers are recovering their state from the nodes; `ostraka status` shows what they wait for")
-
-// restoration is the start of one recovery. The changes between its two serials are lost.
-type restoration struct {
-	SurvivingSerial uint64 `json:"surviving_serial"`
-	NextSerial      uint64 `json:"next_serial"`
-}
-
-// recoveryProgress describes the last recovery.
-type recoveryProgress struct {
-	StartedAt time.Time `json:"started_at"`
-	// BackupTime is zero unless the state came from a backup.
-	BackupTime time.Time `json:"backup_time,omitzero"`
-	// IsActive is true until every group is confirmed.
-	IsActive bool `json:"is_active,omitempty"`
-	// IsForced means that only the unconfirmed groups wait.
-	IsForced bool `json:"is_forced,omitempty"`
-	// NodeCount is the highest api.Counters.NodeCount of a lost history. It is 0 until a node has shown one.
-	NodeCount int `json:"node_count,omitempty"`
-}
-
-// isRecovering reports whether the whole cluster waits for a recovery.
-func (h *header) isRecovering() bool { return h.Recovery.IsActive && !h.Recovery.IsForced }
-
-// getRecoverySerial returns the ChangeSerial at which the last recovery began, or 0.
-func (h *header) getRecoverySerial() uint64 {
-	if len(h.Restorations) == 0 {
-		return 0
-	}
-	return h.Restorations[len(h.Restorations)-1].NextSerial
-}
-
-// isConfirmed reports whether the record is known to be the group's latest. Only then may it change, or be evidence for an erasure.
-func (h *header) isConfirmed(group *cluster.Group) bool {
-	return !h.Recovery.IsActive || group.Serial >= h.getRecoverySerial()
-}
-
-// checkConfirmed refuses a request that depends on the group's members or allocations while a recovery may still change them.
-func (h *header) checkConfirmed(group *cluster.Group) error {
-	if h.isConfirmed(group) {
+// applyDeferredFences runs on the leader.
+func (c *controller) applyDeferredFences(ctx context.Context) error {
+	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool {
+		return slices.ContainsFunc(s.Header.DeferredFences, func(fence state.DeferredFence) bool { return membership.IsFenceDue(s, fence) })
+	}) {
 		return nil
 	}
-	if h.isRecovering() {
-		return errRecovering
-	}
-	return api.NewError(api.ErrUnavailable,
-		"the controllers' recovery has heard fewer than %d members of group %d; `ostraka status` has the next step", cluster.DataCount, group.ID)
-}
-
-// checkEpochMayRise refuses a change of a record that may be outdated. With a higher epoch, it would prevail in a recovery.
-func (h *header) checkEpochMayRise(group *cluster.Group) error {
-	if h.IsIncomplete && slices.Contains(h.UnheardGroups, group.ID) {
-		return api.NewError(api.ErrUnavailable,
-			"fewer than %d members of group %d have called since the controllers started; `ostraka status` has the next step",
-			cluster.DataCount, group.ID)
-	}
-	return h.checkConfirmed(group)
-}
-
-// beginRecovery takes the highest ChangeSerial that the lost history is known to have reached.
-// The time separates two recoveries from one image, and only orders them.
-func (t *transaction) beginRecovery(lostSerial uint64) {
-	h := &t.header
-	nextSerial := max(max(h.ChangeSerial, lostSerial)+restoredSerialGap, uint64(max(time.Now().UnixMicro(), 0)))
-	h.Restorations = append(slices.Clip(h.Restorations), restoration{SurvivingSerial: h.ChangeSerial, NextSerial: nextSerial})
-	h.ChangeSerial, h.VerifiedTerm = nextSerial, 0
-	h.assignProofsToRecovery()
-	h.skipIDs(h.getCounters())
-	if !h.isRecovering() {
-		h.Recovery = recoveryProgress{StartedAt: getTimestamp(), IsActive: true}
-	}
-	t.planner = nil
-	t.putHeader()
-}
-
-func (h *header) getCounters() api.Counters {
-	return api.Counters{Node: h.LastNodeID, Gateway: h.LastGatewayID, Group: h.LastGroupID, Scrub: h.Maintenance.ScrubSerial}
-}
-
-// getCounters lets no map of an unfinished recovery lower the NodeCount that a node has witnessed.
-func (s *state) getCounters() api.Counters {
-	counters := s.header.getCounters()
-	counters.NodeCount = s.countExpectedNodes() + len(s.removedNodes)
-	return counters
-}
-
-// skipIDs keeps the controllers from issuing an ID that a lost history had issued up to lost, or shortly after it.
-func (h *header) skipIDs(lost api.Counters) {
-	h.LastNodeID = max(h.LastNodeID, lost.Node+restoredIDGap)
-	h.LastGatewayID = max(h.LastGatewayID, lost.Gateway+restoredIDGap)
-	h.LastGroupID = max(h.LastGroupID, lost.Group+restoredIDGap)
-	h.Maintenance.ScrubSerial = max(h.Maintenance.ScrubSerial, lost.Scrub)
-}
-
-// skipRandomIDs separates the IDs of two forced recoveries from one state, which may have heard no common node.
-func (h *header) skipRandomIDs() {
-	gap := restoredIDGap + rand.Uint32N(maxForcedIDLeap)
-	h.LastNodeID += cluster.NodeID(gap)
-	h.LastGatewayID += cluster.GatewayID(gap)
-	h.LastGroupID += cluster.GroupID(gap)
-}
-
-// isHeard reports whether the node has submitted records that could name a lost change.
-func (s *state) isHeard(id cluster.NodeID) bool {
-	witness := s.getWitness(id)
-	return witness != nil && !witness.IsEmptyDisk
-}
-
-// isHeardOn reports whether the node would have named a later record of the group. One that has seen later maps and
-// has no record at all had left the group, and has forgotten that with its previous disk.
-func (s *state) isHeardOn(id cluster.NodeID, group *cluster.Group) bool {
-	if !s.isHeard(id) {
-		return false
-	}
-	witness := s.getWitness(id)
-	// No later record of such a group exists on any node, so waiting would not find one.
-	isAccepted := s.header.Recovery.IsForced && slices.Contains(witness.UnrecordedGroups, group.ID)
-	return slices.Contains(witness.Groups, group.ID) || group.Serial >= witness.UnseenSerial || isAccepted
-}
-
-// hasHeardRevocations is false while a key or a gateway that the state accepts may be revoked.
-func (s *state) hasHeardRevocations() bool {
-	if !s.header.isRecovering() {
-		return s.isVerified()
-	}
-	return s.countHeardNodes() >= s.countRequiredWitnesses()
-}
-
-func (s *state) countHeardNodes() (heardCount int) {
-	for id := range s.witnesses {
-		if s.isHeard(id) && s.removedNodes[id] == nil {
-			heardCount++
+	return c.writer.Write(ctx, func(t *state.Transaction) error {
+		fences := t.Header.DeferredFences
+		t.Header.DeferredFences = nil
+		for _, fence := range fences {
+			switch group := t.Groups.Get(fence.Group); {
+			case group == nil:
+			case !membership.IsFenceDue(t.Base, fence) || t.ByteCount >= state.MaxBatchBytes:
+				t.Header.DeferredFences = append(t.Header.DeferredFences, fence)
+			case t.IsRemoved(fence.Node):
+				membership.RaiseEpoch(t, group, fence.Node, membership.ReadmitNode)
+			default:
+				membership.RaiseEpoch(t, group, fence.Node, (*cluster.Group).FenceProcess)
+			}
 		}
-	}
-	return heardCount
-}
-
-// countRecoveryQuorum returns how many nodes a recovery must hear before it confirms anything.
-func (s *state) countRecoveryQuorum() int {
-	return max(s.countRequiredWitnesses(), s.countExpectedNodes()-maxUnheardNodes)
-}
-
-// hasHeardQuorum reports whether enough members have been heard to confirm the group.
-func (s *state) hasHeardQuorum(group *cluster.Group) bool {
-	return len(s.listUnheardMembers(group)) <= cluster.MemberCount-cluster.DataCount
-}
-
-// listUnheardMembers includes the removed members: a drained one may have left a group that lives on with others.
-func (s *state) listUnheardMembers(group *cluster.Group) (names []string) {
-	for _, member := range group.Members {
-		if !s.isHeardOn(member.Node, group) {
-			names = append(names, s.nodes[member.Node].Name)
-		}
-	}
-	return names
-}
-
-func (s *state) listUnconfirmedGroups() []*cluster.Group {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.groups)), s.header.isConfirmed)
-}
-
-// checkDiskCanBeJudged delays the verdict on a disk until the node's peers have been heard, because an old disk would
-// match an equally old record.
-func (t *transaction) checkDiskCanBeJudged(id cluster.NodeID) error {
-	if t.header.isRecovering() && !t.hasHeardPeers(id) {
-		return errRecovering
-	}
-	return t.base.checkVerified()
-}
-
-// hasHeardPeers is false for a node without a group, because it may have one that only unheard nodes know.
-func (t *transaction) hasHeardPeers(id cluster.NodeID) bool {
-	return len(t.base.groupsByNode[id]) > 0 && t.checkGroupsAreConfirmed(id) == nil
-}
-
-// checkGroupsAreConfirmed must precede a change of the epochs of the node's groups.
-func (t *transaction) checkGroupsAreConfirmed(id cluster.NodeID) error {
-	for group := range t.groups.scan(t.base.groupsByNode[id]) {
-		if err := t.header.checkEpochMayRise(group); err != nil && slices.Contains(group.GetNodes(), id) {
-			return err
-		}
-	}
-	return nil
-}
-
-// advanceRecovery confirms the groups that it may, and ends the recovery if none is left.
-func (t *transaction) advanceRecovery() {
-	// The witnesses in the base say nothing about a merge that is pending in this batch.
-	if !t.header.Recovery.IsActive || t.header.getRecoverySerial() != t.base.header.getRecoverySerial() {
-		return
-	}
-	if t.header.isRecovering() && t.base.countHeardNodes() < t.base.countRecoveryQuorum() {
-		return
-	}
-	isFinished := true
-	for _, group := range slices.Collect(t.groups.scan(t.base.groups)) {
-		if t.header.isConfirmed(group) {
-			continue
-		}
-		// Thousands of groups exceed one transaction, so the next step confirms the rest.
-		if group == t.base.groups[group.ID] && t.base.hasHeardQuorum(group) && t.byteCount < maxBatchBytes {
-			t.confirmGroup(group)
-		} else {
-			isFinished = false
-		}
-	}
-	t.restoreOriginalNames()
-	if isFinished {
-		t.header.Recovery.IsActive, t.header.IsIncomplete, t.header.ProvisionalProofs = false, false, nil
-		t.removeSupersededNodes()
-		t.putHeader()
-	}
-}
-
-func (t *transaction) confirmGroup(group *cluster.Group) {
-	// Members that were not heard may have promised a lost epoch that decided nothing.
-	confirmed := *group
-	confirmed.CancelHandover()
-	confirmed.Epoch += restoredEpochGap
-	for slot, member := range group.Members {
-		if t.mustRejoin(group, cluster.Slot(slot)) {
-			confirmed.AdmitMember(cluster.SlotHolder{Node: member.Node, Slot: cluster.Slot(slot)})
-		}
-	}
-	t.putGroup(confirmed)
-}
-
-// mustRejoin reports whether an unconfirmed record gives the member of slot a vote that it has lost.
-func (t *transaction) mustRejoin(group *cluster.Group, slot cluster.Slot) bool {
-	id := group.Members[slot].Node
-	// Under release 0.1.0, a node left a group without keeping a record. It must not vote as if it had only missed writes.
-	hasLeft := group.Serial == 0 && t.base.isHeard(id) && !t.base.isHeardOn(id, group)
-	// Lost state and a removal change each record that the state has at that time, so it lacked this one.
-	return hasLeft || group.Serial < t.getLostStateSerial(id) || (t.isRemoved(id) && !group.Joining.Has(slot))
+		t.PutHeader()
+		return nil
+	})
 }
 
 // recoveryTimer is the time of the last submission, or of the last moment at which this controller did not lead a recovery.
@@ -292,7 +65,7 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 			return ctx.Err()
 		case <-ticker.C:
 		}
-		if c.checkReadiness(leaderOnly) != nil {
+		if c.peers.CheckLeading() != nil {
 			c.recoveryTimer.restart()
 			continue
 		}
@@ -310,55 +83,185 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 }
 
 func (c *controller) isRecoveryActive() bool {
-	return readState(c.mirror, func(s *state) bool { return s.header.Recovery.IsActive })
+	return etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.Header.Recovery.IsActive })
 }
 
 func (c *controller) advanceRecovery(ctx context.Context) error {
-	var finished *recoveryProgress
-	err := c.writer.write(ctx, func(t *transaction) error {
-		wasActive := t.header.Recovery.IsActive
-		t.advanceRecovery()
+	var finished *state.RecoveryProgress
+	err := c.writer.Write(ctx, func(t *state.Transaction) error {
+		wasActive := t.Header.Recovery.IsActive
+		recovery.Advance(t)
 		finished = nil
-		if wasActive && !t.header.Recovery.IsActive {
-			finished = new(t.header.Recovery)
+		if wasActive && !t.Header.Recovery.IsActive {
+			finished = new(t.Header.Recovery)
 		}
 		return nil
 	})
 	if err == nil && finished != nil {
-		c.logger.Warn("recovered the controllers' state from the nodes; " + finished.describeKeys())
+		c.logger.Warn("recovered the controllers' state from the nodes; " + finished.DescribeKeys())
 	}
 	return err
 }
 
 // forceRecovery treats an unverified or incomplete state as an old one, so that its groups too wait for their members.
 func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
-	waitingNodes := c.refusals.listCauses()
-	err := c.writer.write(ctx, func(t *transaction) error {
-		if t.checkCurrent() == nil {
+	waitingNodes := c.health.Refusals.ListCauses()
+	err := c.writer.Write(ctx, func(t *state.Transaction) error {
+		if t.CheckCurrent() == nil {
 			return nil
 		}
 		// The state cannot tell a revoked key from a valid one yet. Only the controllers' operator can change the secrets file.
-		if !t.base.hasHeardRevocations() && from.Name != c.secrets.AdminKey.ID {
+		if !recovery.HasHeardRevocations(t.Base) && from.Name != c.secrets.AdminKey.ID {
 			return api.NewError(api.ErrPermission,
 				"too few nodes have been heard to know whether access key %s is revoked. Use the key of [admin] in %s, "+
 					"or put this key there on every controller, and restart them", from.Name, security.ControllerSecretsFileName)
 		}
-		if !t.header.isRecovering() {
-			t.beginRecovery(0)
+		if !t.Header.IsRecovering() {
+			recovery.Begin(t, 0)
 		}
-		h := &t.header
+		h := &t.Header
 		h.Recovery.IsForced = h.Recovery.IsForced || h.Recovery.IsActive
-		h.VerifiedTerm, h.IsIncomplete, t.planner = c.member.etcd.Server.Term(), false, nil
-		h.skipRandomIDs()
-		t.putHeader()
+		h.VerifiedTerm, h.IsIncomplete, t.Planner = c.member.GetTerm(), false, nil
+		recovery.SkipRandomIDs(h)
+		t.PutHeader()
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	recoverySerial := readState(c.mirror, func(s *state) uint64 { return s.header.getRecoverySerial() })
+	recoverySerial := etcdmember.ReadState(c.mirror, func(s *state.State) uint64 { return s.Header.GetRecoverySerial() })
 	for id := range waitingNodes {
 		c.abandonedDisks.addNode(id, recoverySerial)
 	}
 	return &api.Empty{}, c.advanceRecovery(ctx)
+}
+
+// mergeRecords adds what a node has seen to the state. Each part only moves forward, so the order of the nodes does not matter.
+func (c *controller) mergeRecords(ctx context.Context, from caller, submission *api.RecordSubmission) (*api.MapDelta, error) {
+	if err := recovery.ValidateTopology(&submission.Topology); err != nil {
+		return nil, err
+	}
+	if err := state.CheckStoredVersion(max(submission.Progress.ClusterVersion, wire.MinVersion)); err != nil {
+		return nil, err
+	}
+	// A node that only verifies the state has nothing to add but its catalog.
+	isIncluded := etcdmember.ReadState(c.mirror, func(s *state.State) bool {
+		return !s.Header.Recovery.IsActive && s.IncludesPosition(submission.Progress.Position)
+	})
+	if !isIncluded {
+		if err := c.storeRecords(ctx, from, submission); err != nil {
+			return nil, err
+		}
+	}
+	if !submission.IsComplete {
+		digests := etcdmember.ReadState(c.mirror,
+			func(s *state.State) map[cluster.GroupID]uint64 { return s.ListCatalogDigests(cluster.NodeID(from.ID)) })
+		return &api.MapDelta{ForNode: &api.NodeDelta{CatalogDigests: digests}}, nil
+	}
+	delta, err := c.buildRecoveredMap(from, submission)
+	if err != nil {
+		return nil, err
+	}
+	added := recovery.EvidencePosition | recovery.EvidenceRecords
+	if submission.IsEmptyDisk {
+		added = recovery.EvidenceEmptyDisk
+	}
+	_, err = c.addVerifier(ctx, cluster.NodeID(from.ID), added)
+	return delta, err
+}
+
+// storeRecords takes as many transactions as the revocations need.
+func (c *controller) storeRecords(ctx context.Context, from caller, submission *api.RecordSubmission) error {
+	id, isMerged, isWaiting := cluster.NodeID(from.ID), false, false
+	for !isMerged {
+		hasBegun := false
+		err := c.writer.Write(ctx, func(t *state.Transaction) error {
+			if err := mergeOrigin(t, from, submission, len(c.peers.Config.Peers)); err != nil {
+				return err
+			}
+			hasBegun = recovery.MergePosition(t, submission.Progress)
+			recovery.MergeNodes(t, id, submission)
+			recovery.MergeGroups(t, &submission.Topology)
+			isMerged = recovery.MergeRevocations(t, &submission.Revocations, c.secrets.AdminKey.ID)
+			if !isMerged || !submission.IsComplete {
+				return nil
+			}
+			recovery.MergeGateways(t, submission.Topology.Gateways)
+			recovery.ReplaceOutdatedCertificate(t, from.Peer, submission.Progress)
+			isWaiting = !recovery.DemoteWhereForgotten(t, id, submission.Topology.Groups)
+			if !isWaiting && recovery.AdoptCertificate(t, from.Peer) == nil {
+				t.Receipts.Put(id, recovery.NewReceipt(t, id, submission))
+				recovery.RemoveSupersededNodes(t)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if hasBegun {
+			c.logger.Warn("the controllers lack changes that a node has seen, and recover their state from the nodes", "node", from.Name)
+		}
+	}
+	if isWaiting {
+		return state.ErrRecovering
+	}
+	c.recoveryTimer.restart()
+	return nil
+}
+
+// buildRecoveredMap refuses a process that the merged records show to be superseded.
+func (c *controller) buildRecoveredMap(from caller, submission *api.RecordSubmission) (*api.MapDelta, error) {
+	c.mirror.Mutex.RLock()
+	defer c.mirror.Mutex.RUnlock()
+	s := c.mirror.State
+	if s.RemovedNodes[cluster.NodeID(from.ID)] != nil {
+		return nil, state.NewRemovedError(from.Role, from.Name)
+	}
+	if err := recovery.AdoptCertificate(state.NewTransaction(s, nil), from.Peer); err != nil {
+		return nil, err
+	}
+	if running := submission.Running; running != nil {
+		if err := checkIncarnation(from, s.Disks[cluster.NodeID(from.ID)], running.Incarnation); err != nil {
+			return nil, err
+		}
+	}
+	request := api.MapRequest{NeedsFullMap: true}
+	request.SetPosition(submission.Progress.Position)
+	delta := buildDelta(s, from, &request)
+	addNodeDelta(s, delta, from)
+	return delta, nil
+}
+
+// addVerifier runs on the leader. Each leader records its term, for the controllers that start during it.
+func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID, added recovery.EvidenceSet) (recovery.EvidenceSet, error) {
+	term := c.member.GetTerm()
+	shown := c.verifiers.AddEvidence(term, id, added)
+	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool { return c.verifiers.UpdateHeader(s, new(s.Header), term) }) {
+		return shown, nil
+	}
+	return shown, c.writer.Write(ctx, func(t *state.Transaction) error {
+		if c.verifiers.UpdateHeader(t.Base, &t.Header, term) {
+			t.PutHeader()
+		}
+		return nil
+	})
+}
+
+// admitPosition runs on the leader, before a node's registration or heartbeat.
+func (c *controller) admitPosition(ctx context.Context, from caller, position api.HistoryPosition) error {
+	err := c.mirror.Verify(ctx, func(s *state.State) error { return checkPosition(s, from, position) })
+	if err != nil || from.kind != nodes {
+		return err
+	}
+	added := recovery.EvidencePosition
+	if position == (api.HistoryPosition{}) {
+		added = recovery.EvidenceEmptyDisk
+	}
+	// The need is read first, so that the node which verifies the state submits its names too.
+	needsRecords := etcdmember.ReadState(c.mirror, func(s *state.State) bool { return !s.IsComplete() && !s.Header.IsRecovering() })
+	shown, err := c.addVerifier(ctx, cluster.NodeID(from.ID), added)
+	if err == nil && needsRecords && shown&(recovery.EvidenceRecords|recovery.EvidenceEmptyDisk) == 0 {
+		return api.NewError(api.ErrRecordsRequired, "the controllers have started, and compare their state with the records of %s", from.Peer)
+	}
+	return err
 }

@@ -2,22 +2,20 @@ package server
 
 import (
 	"encoding/hex"
-	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 // Controllers that have lost everything look like a new cluster until the first node with data calls. A node or gateway
 // with an empty data directory may call before it, and gets an ID that belongs to another.
 
 // mergeOrigin makes a state that began empty continue the node's history, and withdraws what that state has issued.
-func (t *transaction) mergeOrigin(from caller, submission *api.WitnessSubmission, controllerCount int) error {
+func mergeOrigin(t *state.Transaction, from caller, submission *api.RecordSubmission, controllerCount int) error {
 	progress := submission.Progress
-	if progress.Origin == t.header.Origin || t.base.includesPosition(progress.Position) {
+	if progress.Origin == t.Header.Origin || t.Base.IncludesPosition(progress.Position) {
 		return nil
 	}
 	// The node's other controllers may be running, and two sets of controllers would issue the same epochs.
@@ -26,48 +24,24 @@ func (t *transaction) mergeOrigin(from caller, submission *api.WitnessSubmission
 			"%s has %d addresses in --controllers, and this controller began empty with only itself in --peers; correct either flag",
 			from.Peer, submission.ControllerCount)
 	}
-	if t.header.LastGroupID != 0 {
+	if t.Header.LastGroupID != 0 {
 		return api.NewError(api.ErrUnavailable,
 			"%s and the controllers belong to two clusters that were started from the same secrets; empty the data directories of the wrong one",
 			from.Peer)
 	}
-	for _, key := range slices.Concat(slices.Collect(maps.Keys(t.base.names)), slices.Collect(maps.Keys(t.names.pending))) {
-		if record := t.names.get(key); record != nil {
-			t.replacedKeys.put(hex.EncodeToString(record.PublicKey), record.PublicKey)
-			t.names.remove(key)
+	for _, key := range slices.Concat(slices.Collect(maps.Keys(t.Base.Names)), slices.Collect(maps.Keys(t.Names.Pending))) {
+		if record := t.Names.Get(key); record != nil {
+			t.ReplacedKeys.Put(hex.EncodeToString(record.PublicKey), record.PublicKey)
+			t.Names.Remove(key)
 		}
 	}
-	for _, node := range slices.Collect(t.nodes.scan(t.base.nodes)) {
-		t.nodes.remove(node.ID)
-		t.disks.remove(node.ID)
+	for _, node := range slices.Collect(t.Nodes.Scan(t.Base.Nodes)) {
+		t.Nodes.Remove(node.ID)
+		t.Disks.Remove(node.ID)
 	}
-	for _, gateway := range slices.Collect(t.gateways.scan(t.base.gateways)) {
-		t.gateways.remove(gateway.ID)
+	for _, gateway := range slices.Collect(t.Gateways.Scan(t.Base.Gateways)) {
+		t.Gateways.Remove(gateway.ID)
 	}
-	t.header.Origin = progress.Origin
-	return nil
-}
-
-// removeRegistryRecord applies a deletion of mergeOrigin. It logs no change, because every client gets a full map after it.
-func (s *state) removeRegistryRecord(table, name string) error {
-	if table == nameTable {
-		delete(s.names, name)
-		return nil
-	}
-	id, err := strconv.ParseUint(name, 10, 32)
-	if err != nil {
-		return err
-	}
-	switch table {
-	case nodeTable:
-		delete(s.nodes, cluster.NodeID(id))
-		delete(s.removedNodes, cluster.NodeID(id))
-	case diskTable:
-		delete(s.disks, cluster.NodeID(id))
-	case gatewayTable:
-		delete(s.gateways, cluster.GatewayID(id))
-	default:
-		return fmt.Errorf("table %q has no deletions", table)
-	}
+	t.Header.Origin = progress.Origin
 	return nil
 }

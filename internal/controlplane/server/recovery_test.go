@@ -18,6 +18,9 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+	"github.com/picoleta/ostraka/internal/testing/statetest"
 )
 
 // copyOnlyController returns a function that stops the nodes, and returns the cluster's only controller to its present disk.
@@ -120,7 +123,7 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(ctx, "kept")), api.ErrUnavailable, "the name may have been given again")
-	require.True(t, c.hasFinding(findingRecovering))
+	require.True(t, c.hasFinding(recovery.FindingRecovering))
 	c.restartNodes(nodes...)()
 	waitUntil(t, c.isCurrent)
 
@@ -139,7 +142,7 @@ func TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes(t *testing.T) 
 	newNode, err := c.joinCluster(security.RoleNode, "new", t.TempDir())
 	require.NoError(t, err)
 	assert.Greater(t, newNode.Credentials.Self.ID, lostNode.Credentials.Self.ID)
-	assert.True(t, c.hasFinding(findingRecovered))
+	assert.True(t, c.hasFinding(recovery.FindingRecovered))
 }
 
 func TestOldNodeDiskWaitsForItsPeersAndThenRejoins(t *testing.T) {
@@ -193,7 +196,7 @@ func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.
 	rollBack(late)
 
 	waitForFive := c.restartNodes(nodes[:5]...)
-	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
+	waitUntil(t, func() bool { return c.hasFinding(recovery.FindingUnconfirmedGroup) })
 	require.Never(t, func() bool { return c.fetchGroup(film.ID.Group).Epoch != knownEpoch }, 2*recoveryQuietPeriod, recoveryInterval)
 	c.restartNodes(nodes[5])()
 	waitForFive()
@@ -214,7 +217,7 @@ func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
 	c.createKey(api.KeyOptions{})
 	rollBack(nodes...)
 	waitForFive := c.restartNodes(nodes[:5]...)
-	waitUntil(t, func() bool { return c.hasFinding(findingUnconfirmedGroup) })
+	waitUntil(t, func() bool { return c.hasFinding(recovery.FindingUnconfirmedGroup) })
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, getError(api.Connect(ctx, c.newKeyConfig(user, c.addresses...))), api.ErrUnavailable, "the key may be revoked")
@@ -235,7 +238,7 @@ func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
 	require.NoError(t, c.admin.DiscardGroup(t.Context(), film.ID.Group))
 	require.NoError(t, c.startNode(t.Context(), wiped))
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrNotFound)
-	require.False(t, c.hasFinding(findingUnconfirmedGroup))
+	require.False(t, c.hasFinding(recovery.FindingUnconfirmedGroup))
 }
 
 func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
@@ -249,11 +252,11 @@ func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
 		require.NoError(t, node.Refresh(t.Context()))
 	}
 	rollBack()
-	waitUntil(t, func() bool { return c.hasFinding(findingRevivedKey) })
+	waitUntil(t, func() bool { return c.hasFinding(recovery.FindingRevivedKey) })
 
 	c.admin = c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
 	require.NoError(t, c.admin.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
-	require.False(t, c.hasFinding(findingRevivedKey))
+	require.False(t, c.hasFinding(recovery.FindingRevivedKey))
 }
 
 func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
@@ -299,7 +302,7 @@ func TestDiscardOfAGroupInUseEndsWithItsEpoch(t *testing.T) {
 
 func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 	makeEntry := func(serial uint64, name string) api.CatalogEntry {
-		return api.CatalogEntry{Allocation: api.Allocation{ID: makeAllocationID(serial), Name: name}}
+		return api.CatalogEntry{Allocation: api.Allocation{ID: statetest.MakeAllocationID(serial), Name: name}}
 	}
 	tombstone := makeEntry(1, "")
 	tombstone.IsDeleted = true
@@ -313,23 +316,23 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 		expectedDigest ^= new(makeEntry(serial, name)).GetFingerprint()
 	}
 	for seed := range uint64(200) {
-		random, s := rand.New(rand.NewPCG(seed, 0)), newStateWithRemovedMember(t, 0)
+		random, s := rand.New(rand.NewPCG(seed, 0)), statetest.NewStateWithRemovedMember(t, 0)
 		random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 		for batch := range slices.Chunk(entries, 1+random.IntN(len(entries))) {
-			applyTransaction(t, s, func(pending *transaction) {
+			statetest.ApplyTransaction(t, s, func(pending *state.Transaction) {
 				for _, entry := range batch {
-					pending.mergeCatalogEntry(entry)
+					recovery.MergeCatalogEntry(pending, entry)
 				}
 			})
 		}
-		applyTransaction(t, s, (*transaction).restoreOriginalNames)
+		statetest.ApplyTransaction(t, s, recovery.RestoreOriginalNames)
 		actual := map[string]uint64{}
-		for allocation := range s.scanAllocations(&api.AllocationQuery{}, nil) {
-			actual[allocation.Name] = s.getAllocationByID(allocation.ID).ID.Serial
+		for allocation := range scanAllocations(s, &api.AllocationQuery{}, nil) {
+			actual[allocation.Name] = s.GetAllocationByID(allocation.ID).ID.Serial
 		}
 		require.Equal(t, expected, actual, "seed %d", seed)
-		require.Equal(t, expectedDigest^tombstone.GetFingerprint(), s.catalogDigests[1], "seed %d", seed)
-		require.Len(t, s.listProvisionalNameFindings(), 2, "seed %d", seed)
+		require.Equal(t, expectedDigest^tombstone.GetFingerprint(), s.CatalogDigests[1], "seed %d", seed)
+		require.Len(t, recovery.ListProvisionalNameFindings(s), 2, "seed %d", seed)
 	}
 }
 

@@ -207,34 +207,6 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	require.NoError(t, c.registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
 }
 
-// registerFirstNode registers node 1 of newStateWithRemovedMember, whose disk has incarnation 1.
-func registerFirstNode(t *testing.T, s *state, address string, previous uint64, lastRunning cluster.NodeID) (_ *cluster.Group, err error) {
-	applyTransaction(t, s, func(pending *transaction) {
-		node := *pending.nodes.get(1)
-		node.Address = address
-		pending.disks.put(node.ID, api.DiskPosition{Incarnation: 1})
-		proof := api.StartupProof{DiskPosition: api.DiskPosition{Incarnation: 2}, Previous: previous}
-		_, err = pending.startIncarnation(node, proof, func(id cluster.NodeID) bool { return id <= lastRunning })
-	})
-	return s.groups[1], err
-}
-
-func TestEmptyDiskWaitsForSixRunningVoters(t *testing.T) {
-	group, err := registerFirstNode(t, newStateWithRemovedMember(t, 0), "", 0, 6)
-	require.ErrorContains(t, err, "4 other members of group 1 do not vote")
-	require.Zero(t, group.Joining)
-	group, err = registerFirstNode(t, newStateWithRemovedMember(t, 0), "", 0, 7)
-	require.NoError(t, err)
-	require.True(t, group.Joining.Has(0))
-}
-
-func TestRunningMembersThatAreJoiningDoNotAdmitAnEmptyDisk(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	s.groups[1].Joining = 0b1110
-	_, err := registerFirstNode(t, s, "", 0, cluster.MemberCount)
-	require.ErrorContains(t, err, "4 other members of group 1 do not vote")
-}
-
 func TestPeerWithHeartbeatsAndAHungDiskDoesNotCountAsRunning(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -246,12 +218,6 @@ func TestPeerWithHeartbeatsAndAHungDiskDoesNotCountAsRunning(t *testing.T) {
 	}
 	nodes[0].Close()
 	require.ErrorIs(t, c.registerEmptyDisk(nodes[0]), context.Canceled)
-}
-
-func TestRegistrationAtANewAddressFencesTheEarlierProcess(t *testing.T) {
-	group, err := registerFirstNode(t, newStateWithRemovedMember(t, 0), "moved.invalid:1", 1, 0)
-	require.NoError(t, err)
-	require.Equal(t, cluster.Member{Node: 1, JoinEpoch: 5, HandoverEpoch: 6}, group.Members[0])
 }
 
 type cancelingWriter context.CancelFunc

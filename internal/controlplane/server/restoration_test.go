@@ -13,6 +13,8 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 )
 
 // restoreFromFirstController empties the other controllers' disks.
@@ -65,12 +67,12 @@ func TestStaleSurvivorRecoversAndReusesNoID(t *testing.T) {
 }
 
 // updatePositions changes the positions file of a stopped controller.
-func (c *testCluster) updatePositions(index int, change func(*positions)) {
-	file := &positionFile{path: filepath.Join(c.configs[index].DataDirectory, positionsFileName)}
+func (c *testCluster) updatePositions(index int, change func(*etcdmember.Positions)) {
+	file := &etcdmember.PositionFile{Path: filepath.Join(c.configs[index].DataDirectory, etcdmember.PositionsFileName)}
 	var err error
-	file.durable, err = os.ReadFile(file.path)
+	file.Durable, err = os.ReadFile(file.Path)
 	require.NoError(c.t, err)
-	require.NoError(c.t, file.update(change))
+	require.NoError(c.t, file.Update(change))
 }
 
 // startRestorableCluster returns three stopped controllers. The first has every change, including the allocation "kept".
@@ -85,8 +87,8 @@ func startRestorableCluster(t *testing.T) *testCluster {
 	c.connectKey(c.secrets.AdminKey, c.addresses[0])
 	waitUntil(t, func() bool {
 		return !slices.ContainsFunc(c.configs, func(config Config) bool {
-			content, _ := os.ReadFile(filepath.Join(config.DataDirectory, positionsFileName)) // An error counts as position 0.
-			return (&positionFile{durable: content}).load().Position == 0
+			content, _ := os.ReadFile(filepath.Join(config.DataDirectory, etcdmember.PositionsFileName)) // An error counts as position 0.
+			return (&etcdmember.PositionFile{Durable: content}).Load().Position == 0
 		})
 	})
 	c.stopAllControllers()
@@ -94,15 +96,15 @@ func startRestorableCluster(t *testing.T) *testCluster {
 }
 
 // openStoppedPeerPort acts for a controller that is stopped.
-func (c *testCluster) openStoppedPeerPort(config Config) (*peerPort, *embed.Config) {
-	config.applyDefaults()
+func (c *testCluster) openStoppedPeerPort(config Config) (*etcdmember.PeerPort, *embed.Config) {
+	config.ApplyDefaults()
 	credentials, err := c.secrets.Authority.IssueCredentials(security.RoleController, 0, config.Name)
 	require.NoError(c.t, err)
-	etcdConfig, err := newEtcdConfig(config, credentials)
+	etcdConfig, err := etcdmember.NewEtcdConfig(config.Config, credentials)
 	require.NoError(c.t, err)
-	file, err := openPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)
+	file, err := etcdmember.OpenPositionFile(config.DataDirectory, credentials.GetClusterID()+"/"+config.Name)
 	require.NoError(c.t, err)
-	port, err := openPeerPort(&config, etcdConfig.PeerTLSInfo, file)
+	port, err := etcdmember.OpenPeerPort(&config.Config, etcdConfig.PeerTLSInfo, file)
 	require.NoError(c.t, err)
 	return port, etcdConfig
 }
@@ -112,18 +114,18 @@ func (c *testCluster) interruptRestoration() {
 	config := c.configs[0]
 	config.IsSoleSurvivor = true
 	port, etcdConfig := c.openStoppedPeerPort(config)
-	defer port.close()
+	defer port.Close()
 	etcdConfig.ForceNewCluster = true
-	member, err := port.startVoter(*etcdConfig)
+	member, err := port.StartVoter(*etcdConfig)
 	require.NoError(c.t, err)
-	<-member.etcd.Server.ReadyNotify()
-	member.close()
+	<-member.Etcd.Server.ReadyNotify()
+	member.Close()
 }
 
 func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 	t.Parallel()
 	c := startRestorableCluster(t)
-	c.updatePositions(0, func(own *positions) { clear(own.Witnessed) })
+	c.updatePositions(0, func(own *etcdmember.Positions) { clear(own.Observed) })
 	for _, config := range c.configs[1:] {
 		require.NoError(t, os.RemoveAll(config.DataDirectory))
 	}
@@ -132,7 +134,8 @@ func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 	c.startAllControllers()
 	waitUntil(t, func() bool {
 		status, err := c.admin.GetStatus(t.Context())
-		return err == nil && slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Kind == findingRecovering })
+		return err == nil && slices.ContainsFunc(status.Findings,
+			func(finding api.Finding) bool { return finding.Kind == recovery.FindingRecovering })
 	})
 	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	for _, address := range c.addresses {
@@ -141,7 +144,7 @@ func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 		require.Len(t, page.Items, 1)
 		require.Equal(t, "kept", page.Items[0].Name)
 	}
-	require.Greater(t, c.createAllocation("new").ID.Group, cluster.GroupID(restoredIDGap))
+	require.Greater(t, c.createAllocation("new").ID.Group, cluster.GroupID(recovery.RestoredIDGap))
 }
 
 func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
 )
 
 func TestAllocationsAndReplacementsAvoidNodesThatNoGatewayReaches(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAllocationsAndReplacementsAvoidNodesThatNoGatewayReaches(t *testing.T) 
 	slices.SortFunc(nodes, func(a, b *testNode) int { return int(a.getID()) - int(b.getID()) })
 	unreachable := nodes[0].getID()
 	gateway.SetGatewayReport(&api.GatewayReport{Probes: []api.Probe{{Node: unreachable, Error: "connection refused"}}})
-	waitUntil(t, func() bool { return c.hasFinding(findingNodeUnreachable) })
+	waitUntil(t, func() bool { return c.hasFinding(health.FindingNodeUnreachable) })
 
 	id := c.createAllocation("film").ID.Group
 	group := c.fetchGroup(id)

@@ -37,10 +37,10 @@ func decodeRequest(w http.ResponseWriter, r *http.Request, from caller, bodyLimi
 func writeReply(w http.ResponseWriter, from caller, body []byte) {
 	if from.kind == users {
 		if !userReplyLimiter.TryAcquire(from.Name, int64(len(body))) {
-			writeError(w, api.NewError(api.ErrUnavailable, "access key %s has too many unread replies", from.Name))
+			api.WriteError(w, api.NewError(api.ErrUnavailable, "access key %s has too many unread replies", from.Name))
 			return
 		}
 		defer userReplyLimiter.Release(from.Name, int64(len(body)))
 	}
-	writeBody(w, http.StatusOK, body)
+	api.WriteBody(w, http.StatusOK, body)
 }

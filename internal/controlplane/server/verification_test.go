@@ -11,7 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
-	"github.com/picoleta/ostraka/internal/replication/wire"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 )
 
 func (c *testCluster) restartControllersWithout(stopped []*testNode) {
@@ -23,7 +23,7 @@ func (c *testCluster) restartControllersWithout(stopped []*testNode) {
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
 }
 
-// wipeControllersWithout stops the nodes once they have witnessed the present state.
+// wipeControllersWithout stops the nodes once they have recorded the present state.
 func (c *testCluster) wipeControllersWithout(stopped []*testNode) {
 	for _, node := range stopped {
 		require.NoError(c.t, node.Refresh(c.t.Context()))
@@ -45,7 +45,7 @@ func (c *testCluster) requireRecoveryWaits(heardCount int) {
 }
 
 // The other nodes verify the state, and have no reason to know the name.
-func TestNameIsNotDeniedWhileAWriteQuorumIsUnheard(t *testing.T) {
+func TestNameIsNotDeniedWhileAWriteQuorumIsUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(16)
@@ -64,17 +64,17 @@ func TestNameIsNotDeniedWhileAWriteQuorumIsUnheard(t *testing.T) {
 	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "film")))
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), lost.Name)), api.ErrUnavailable)
 	require.Error(t, getError(c.admin.CreateAllocation(newShortContext(t), "other")), "its group could get the ID of a lost one")
-	require.True(t, c.hasFinding(findingRecovering))
+	require.True(t, c.hasFinding(recovery.FindingRecovering))
 
 	c.restartNodes(members[0])()
 	resolved, err := c.admin.ResolveAllocation(t.Context(), lost.Name)
 	require.NoError(t, err)
 	require.Equal(t, lost.ID, resolved.ID)
 	waitUntil(t, c.isCurrent)
-	require.False(t, c.hasFinding(findingRecovered))
+	require.False(t, c.hasFinding(recovery.FindingRecovered))
 }
 
-func TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnheard(t *testing.T) {
+func TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(13)
@@ -147,106 +147,6 @@ func TestAdminKeyChangesNothingBeforeTheRevocationsAreHeard(t *testing.T) {
 	require.ErrorIs(t, err, api.ErrUnavailable)
 }
 
-func TestRevocationsAreMergedInTransactionsOfBoundedSize(t *testing.T) {
-	s, revocations := newStateWithRemovedMember(t, 0), api.Revocations{Keys: map[string]bool{}}
-	for range 30_000 {
-		revocations.Keys[security.GenerateAccessKey().ID] = true
-	}
-	for isMerged := false; !isMerged; {
-		applyTransaction(t, s, func(pending *transaction) {
-			isMerged = pending.mergeRevocations(&revocations, "")
-			require.Less(t, pending.byteCount, maxBatchBytes+1024)
-		})
-	}
-	require.Equal(t, len(revocations.Keys), s.keys.Len())
-}
-
-func TestDrainThatOnlyPeersWitnessedIsRecoveredInEitherOrder(t *testing.T) {
-	for _, senders := range [][]cluster.NodeID{{1, 2}, {2, 1}} {
-		s, lost := newStateWithRemovedMember(t, 0), newStateWithRemovedMember(t, 0)
-		s.header.Recovery.IsActive = true
-		entries := map[cluster.NodeID]cluster.Node{1: *s.nodes[1]}
-		applyTransaction(t, lost, func(pending *transaction) {
-			draining := *lost.nodes[1]
-			draining.State = cluster.NodeDraining
-			pending.putNode(draining)
-		})
-		entries[2] = *lost.nodes[1]
-		for _, sender := range senders {
-			var submission api.WitnessSubmission
-			submission.Progress.Position = api.HistoryPosition{Branch: 1, Revision: 1}
-			submission.Topology.Nodes = map[cluster.NodeID]cluster.Node{1: entries[sender]}
-			applyTransaction(t, s, func(pending *transaction) { pending.mergeNodes(sender, &submission) })
-		}
-		require.Equal(t, cluster.NodeDraining, s.nodes[1].State, "senders %v", senders)
-	}
-}
-
-func TestDiskOfTheFirstReleaseIsHeardOnlyIfTheStateHasItsSerial(t *testing.T) {
-	const stateSerial = 20
-	laterPosition := api.HistoryPosition{Branch: 1, ChangeSerial: restoredSerialGap}
-	for name, testCase := range map[string]struct {
-		progress        api.Progress
-		catalogGroups   []cluster.GroupID
-		isHeardExpected bool
-	}{
-		"current state":     {api.Progress{Position: api.HistoryPosition{ChangeSerial: stateSerial}}, nil, true},
-		"old state":         {api.Progress{Position: api.HistoryPosition{ChangeSerial: stateSerial + 1}}, []cluster.GroupID{1}, false},
-		"old state, again":  {api.Progress{Position: laterPosition, UpgradeSerial: stateSerial + 1}, []cluster.GroupID{1}, false},
-		"after empty state": {api.Progress{Position: laterPosition, UpgradeSerial: stateSerial}, nil, true},
-	} {
-		s := newStateWithRemovedMember(t, 0)
-		s.header.ChangeSerial, s.groups[1].Serial = stateSerial, 0
-		submission := api.WitnessSubmission{Witness: api.Witness{Progress: testCase.progress}, CatalogGroups: testCase.catalogGroups}
-		s.witnesses[1] = new(newTransaction(s, nil).newWitnessRecord(1, &submission))
-		require.Equal(t, testCase.isHeardExpected, s.isHeardOn(1, s.groups[1]), name)
-	}
-}
-
-func TestRecoveredCatalogHasTheLatestNames(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	mergeName := func(serial uint64, name string) {
-		allocation := api.Allocation{ID: makeAllocationID(serial), Name: name, CreatedAt: time.Unix(int64(serial), 0)}
-		applyTransaction(t, s, func(pending *transaction) { pending.mergeCatalogEntry(api.CatalogEntry{Allocation: allocation}) })
-	}
-	for _, serial := range []uint64{10, 11, 10} {
-		mergeName(serial, "film")
-	}
-	require.Equal(t, makeAllocationID(11), s.getAllocation("film").ID, "the recreated allocation needs no tombstone of its predecessor")
-	mergeName(10, "adopted")
-	require.Equal(t, "adopted", s.getAllocationByID(makeAllocationID(10)).Name)
-}
-
-func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
-	s := newStateWithRemovedMember(t, 0)
-	s.header.FormatVersion = formatVersion
-	later := cluster.Group{Serial: uint64(time.Now().Add(time.Hour).UnixMicro())}
-	for _, serial := range []uint64{1, later.Serial} {
-		progress := api.Progress{Position: api.HistoryPosition{Branch: 1, Revision: 1, ChangeSerial: serial}}
-		applyTransaction(t, s, func(pending *transaction) { pending.mergePosition(progress) })
-	}
-	require.False(t, s.header.isConfirmed(&later))
-}
-
-func TestRegisteredEmptyDisksAreNotAwaited(t *testing.T) {
-	const heardCount, emptyCount = 6, 7
-	for absentCount, expected := range map[int]bool{0: true, cluster.DataCount - 1: true, cluster.DataCount: false} {
-		s, shown := newState(), new(verifiers)
-		s.startTerm = 1
-		for index := range heardCount + emptyCount + absentCount {
-			id := cluster.NodeID(index + 1)
-			s.nodes[id] = &cluster.Node{ID: id}
-			if index < heardCount {
-				shown.addEvidence(1, id, evidencePosition|evidenceRecords)
-			} else if index < heardCount+emptyCount {
-				shown.addEvidence(1, id, evidencePosition|evidenceEmptyDisk)
-			}
-		}
-		_, isComplete := shown.evaluateState(s)
-		require.Equal(t, expected, isComplete, "absentCount %d", absentCount)
-	}
-}
-
 func TestOnlyTheKeyOfTheSecretsFileForcesBeforeTheRevocationsAreHeard(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -291,20 +191,6 @@ func TestRecoveryEndsAfterStaleNodesHaveRegisteredOnTheOldState(t *testing.T) {
 	c.restartNodes(current...)()
 	waitUntil(t, c.isCurrent)
 	require.Greater(t, c.fetchGroup(film.ID.Group).Epoch, film.ID.CreationEpoch)
-}
-
-func TestLostStateEndsTheFirstDiskAlsoInARepeatedRegistration(t *testing.T) {
-	s, node := newState(), cluster.Node{ID: 1, Name: "node", Build: wire.GetBuild()}
-	s.header.ClusterVersion = wire.MinVersion
-	register := func(previous, incarnation uint64) (isFirstDisk bool) {
-		proof := api.StartupProof{Previous: previous, DiskPosition: api.DiskPosition{Incarnation: incarnation}}
-		applyTransaction(t, s, func(pending *transaction) { require.NoError(t, getError(pending.startIncarnation(node, proof, nil))) })
-		return s.disks[node.ID].IsFirstDisk
-	}
-	require.True(t, register(0, 1), "first start")
-	require.True(t, register(1, 2), "restart")
-	require.False(t, register(0, 3), "empty disk")
-	require.False(t, register(0, 3), "repetition")
 }
 
 // The first allocation is from a leader whose clock was ahead, and no node offers its tombstone.

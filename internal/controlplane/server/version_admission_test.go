@@ -15,6 +15,9 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -22,7 +25,7 @@ const earlierBuild = `{"release":"0.2.0-old","min_wire_version":2,"max_wire_vers
 
 // callAsEarlierRelease returns the refusal of a request from earlierBuild.
 func callAsEarlierRelease(t *testing.T, config *tls.Config, method, url string, body any) *api.Error {
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(encodeRecord(body)))
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(state.EncodeRecord(body)))
 	require.NoError(t, err)
 	request.Header.Set(api.BuildHeader, earlierBuild)
 	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Do(request)
@@ -49,7 +52,7 @@ func TestEarlierReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 		callAsEarlierRelease(t, stranger, http.MethodPost, "https://"+c.addresses[0]+api.PathPrefix+api.GetMapEndpoint.Path, api.Empty{}),
 		callAsEarlierRelease(t, applicant, http.MethodPost, "https://"+c.addresses[1]+api.PathPrefix+api.JoinEndpoint.Path, join),
 		callAsEarlierRelease(t, applicant, http.MethodPost, "https://"+c.addresses[2]+api.PathPrefix+api.JoinEndpoint.Path, wrongJoin),
-		callAsEarlierRelease(t, controller.NewControllerClientConfig(), http.MethodGet, "https://"+peerAddress+positionsPath, nil),
+		callAsEarlierRelease(t, controller.NewControllerClientConfig(), http.MethodGet, "https://"+peerAddress+etcdmember.PositionsPath, nil),
 	} {
 		require.Equal(t, api.ErrIncompatible, refusal.Code)
 		require.Contains(t, refusal.Message, "release 0.2.0-old (wire version 2)")
@@ -61,7 +64,7 @@ func TestEarlierReleaseIsRefusedAndShownInTheStatus(t *testing.T) {
 	waitUntil(t, func() bool {
 		subjects = nil
 		for _, finding := range c.getStatus().Findings {
-			if finding.Kind == findingIncompatibleVersion {
+			if finding.Kind == health.FindingIncompatibleVersion {
 				subjects = append(subjects, finding.Subject)
 			}
 		}
@@ -80,7 +83,7 @@ func (c *testCluster) startEarlierRelease(t *testing.T) string {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(api.BuildHeader, earlierBuild)
 		build, _ := api.ParseBuildHeader(w.Header())
-		writeError(w, checkCommonVersion("this process", wire.GetBuild(), build))
+		api.WriteError(w, state.CheckCommonVersion("this process", wire.GetBuild(), build))
 	}))
 	server.TLS = credentials.NewControllerServerConfig()
 	server.StartTLS()

@@ -47,7 +47,7 @@ func (s *server) runErasures(ctx context.Context) {
 // as far as checkRelease confirms it. A group's absence from the map proves nothing.
 func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 	stored := listStoredGroups(s.disk.store)
-	candidates := slices.Concat(stored, s.control.ListWitnessedGroups())
+	candidates := slices.Concat(stored, s.control.ListRecordedGroups())
 	slices.Sort(candidates)
 	var unknown []cluster.GroupID
 	isFinished = true

@@ -64,7 +64,7 @@ func (s *server) hasUnusedOwnStore() bool {
 		return false
 	}
 	return api.PrecedesFirstGroup(func(name string) ([]byte, error) {
-		return storage.Inspect(active.path, s.directory.options, makeWitnessKey(name))
+		return storage.Inspect(active.path, s.directory.options, makeRecoveryRecordKey(name))
 	})
 }
 

@@ -68,7 +68,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 	return report
 }
 
-// takeBaseline answers the first round of a survey, and keeps what the second needs.
+// takeBaseline answers the first round of a health check, and keeps what the second needs.
 func (s *server) takeBaseline(request *api.ReportRequest) (reports []api.GroupReport) {
 	baselines := map[cluster.GroupID]*repair.Baseline{}
 	for _, baseline := range s.node.GetRepairer().TakeBaselines(request.IncludesGroup) {

@@ -1,0 +1,3 @@
+package etcdmember
+
+func getError[Result any](_ Result, err error) error { return err }

@@ -1,0 +1,170 @@
+package etcdmember
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+const (
+	etcdTimeout    = 3 * time.Second
+	reloadInterval = 100 * time.Millisecond
+)
+
+// Mirror follows etcd into a state.
+type Mirror struct {
+	Member *Member
+	// advanced fires for every revision; changed only for one that may be in a map delta.
+	advanced, Changed wait.Broadcast
+
+	Mutex sync.RWMutex
+	State *state.State // has revision 0 until it is loaded
+}
+
+// NewMirror returns a mirror that has yet to load its state.
+func NewMirror(member *Member) *Mirror { return &Mirror{Member: member, State: state.NewState()} }
+
+// ReadState returns the result of read, which must not retain the state's maps.
+func ReadState[Result any](m *Mirror, read func(*state.State) Result) Result {
+	m.Mutex.RLock()
+	defer m.Mutex.RUnlock()
+	return read(m.State)
+}
+
+func (m *Mirror) getRevision() int64 {
+	return ReadState(m, func(s *state.State) int64 { return s.Revision })
+}
+
+// run returns when ctx ends or a record cannot be decoded.
+func (m *Mirror) run(ctx context.Context) error {
+	if err := m.Member.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		if response, err := m.Member.client.Get(ctx, "", clientv3.WithPrefix()); err == nil {
+			if err := m.load(response); err != nil {
+				return err
+			}
+			if err := m.follow(ctx); err != nil {
+				return err
+			}
+		}
+		time.Sleep(reloadInterval)
+	}
+	return ctx.Err()
+}
+
+func (m *Mirror) load(response *clientv3.GetResponse) error {
+	// The header is not the first key, and its version explains why another record would not decode.
+	for _, record := range response.Kvs {
+		if string(record.Key) == state.HeaderKey {
+			if err := state.RefuseNewerFormat(record.Value); err != nil {
+				return fmt.Errorf("decode etcd key %q: %w", record.Key, err)
+			}
+		}
+	}
+	loaded := state.NewState()
+	for _, record := range response.Kvs {
+		if err := loaded.ApplyRecord(string(record.Key), record.Value, record.ModRevision); err != nil {
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", record.Key, err))
+		}
+	}
+	if err := loaded.Checksum.VerifyRecords(); err != nil {
+		return classifyRecordError(err)
+	}
+	loaded.Revision = response.Header.Revision
+	loaded.Changes = state.ChangeLog{StartRevision: loaded.Revision}
+	m.Mutex.Lock()
+	loaded.StartTerm = cmp.Or(m.State.StartTerm, response.Header.RaftTerm)
+	m.State = loaded
+	m.Mutex.Unlock()
+	m.advanced.Notify()
+	m.Changed.Notify()
+	return nil
+}
+
+// classifyRecordError adds ErrDamaged, unless a later release has written the records.
+func classifyRecordError(err error) error {
+	if errors.Is(err, security.ErrNewerFormat) || errors.Is(err, api.ErrIncompatible) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// follow returns nil when the watch ends, as it does after a compaction of unread revisions.
+func (m *Mirror) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for response := range m.Member.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(m.getRevision()+1)) {
+		if err := m.applyEvents(response.Events); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyEvents relies on etcd never splitting a revision over two watch responses.
+func (m *Mirror) applyEvents(events []*clientv3.Event) error {
+	m.Mutex.Lock()
+	defer m.Mutex.Unlock()
+	previousRevision := m.State.Revision
+	for _, event := range events {
+		if err := m.State.ApplyRecord(string(event.Kv.Key), event.Kv.Value, event.Kv.ModRevision); err != nil {
+			return classifyRecordError(fmt.Errorf("decode etcd key %q: %w", event.Kv.Key, err))
+		}
+	}
+	if err := m.State.Checksum.VerifyRecords(); err != nil {
+		return classifyRecordError(err)
+	}
+	m.advanced.Notify()
+	if len(m.State.Changes.ListAfter(previousRevision)) > 0 {
+		m.Changed.Notify()
+	}
+	return nil
+}
+
+// Synchronize returns once the mirror has every write that was committed before the call.
+func (m *Mirror) Synchronize(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	response, err := m.Member.client.Get(ctx, state.HeaderKey, clientv3.WithCountOnly())
+	if err != nil {
+		return api.NewError(api.ErrUnavailable, "read from etcd: %v", err)
+	}
+	return m.waitForRevision(ctx, response.Header.Revision)
+}
+
+// Verify returns an error of check only if it persists in a synchronized mirror.
+func (m *Mirror) Verify(ctx context.Context, check func(*state.State) error) error {
+	if ReadState(m, check) == nil {
+		return nil
+	}
+	if err := m.Synchronize(ctx); err != nil {
+		return err
+	}
+	return ReadState(m, check)
+}
+
+func (m *Mirror) waitForRevision(ctx context.Context, revision int64) error {
+	for {
+		advanced := m.advanced.GetChannel()
+		if m.getRevision() >= revision {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return api.NewError(api.ErrUnavailable, "controller has not reached revision %d", revision)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package etcdmember
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const reportPath = "/ostraka/v1/report"
+
+// ControllerReport is a controller's answer to the leader's status request.
+type ControllerReport struct {
+	// IsVoting is false while the controller rejoins, is stalled, or knows of no leader.
+	IsVoting bool          `json:"is_voting"`
+	Findings []api.Finding `json:"findings,omitempty"`
+	Build    cluster.Build `json:"build"`
+	Refusals []Refusal     `json:"refusals,omitempty"`
+	// Refreshes show the processes that reach this controller, also if they do not reach the leader.
+	Refreshes []MapRefresh `json:"refreshes,omitempty"`
+}
+
+// MakeReport describes this controller.
+func (p *PeerPort) MakeReport(member *Member) *ControllerReport {
+	report := &ControllerReport{IsVoting: member.checkQuorum() == nil && member.IsVoter() && !p.isDisputed.Load()}
+	report.Build, report.Refusals = wire.GetBuild(), p.Refusals.listRefusals()
+	report.Refreshes = p.Refreshes.listRefreshes(time.Now())
+	if certificate := p.Config.DashboardCertificate; certificate != nil {
+		report.Findings = api.ListCertificateFindings(certificate.LoadLeaf(), "--dashboard-tls-cert", time.Now())
+	}
+	// etcd does not notice this, because its descriptors stay valid.
+	if _, err := os.Stat(member.Etcd.Server.Cfg.BackendPath()); err != nil {
+		report.Findings = append(report.Findings, api.Finding{
+			Kind: api.FindingStoreFilesMissing, Severity: api.HealthDegraded,
+			Description: fmt.Sprintf("its database is deleted or inaccessible, so it would lose its state if it stopped: %q", err),
+			NextStep:    "run `ostraka cluster backup`; then restore the mount or the permissions, or restart one such controller at a time",
+		})
+	}
+	return report
+}
+
+func (p *PeerPort) serveReport(member *Member, w http.ResponseWriter, _ *http.Request) {
+	api.WriteJSON(w, http.StatusOK, p.MakeReport(member))
+}
+
+// FetchReports returns an entry for each controller by name, which is nil if it did not answer before ctx ended.
+func (p *PeerPort) FetchReports(ctx context.Context) map[string]*ControllerReport {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	reports := map[string]*ControllerReport{p.Config.Name: p.MakeReport(p.member.Load())}
+	for name := range p.Config.Peers {
+		if name == p.Config.Name {
+			continue
+		}
+		calls.Go(func() {
+			var report *ControllerReport
+			if p.callPeer(ctx, http.MethodGet, name, reportPath, api.StatusEndpoint.Wait, &report) != nil {
+				report = nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			reports[name] = report
+		})
+	}
+	calls.Wait()
+	return reports
+}

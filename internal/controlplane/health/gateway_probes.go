@@ -1,0 +1,49 @@
+package health
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// collectGatewayProbes has the gateways probe the suspects on which a write quorum depends, and returns the results by gateway.
+// Other probes do not show that saves fail: a heartbeat's may precede a restart of the node, and a peer's takes another path than a save.
+func (m *Monitor) collectGatewayProbes(ctx context.Context, inputs *StatusInputs) map[string][]api.Probe {
+	targets := inputs.listDecisiveSuspects()
+	if len(targets) == 0 {
+		return nil
+	}
+	requests, probes := map[cluster.NodeID]*api.ReportRequest{}, map[string][]api.Probe{}
+	for _, gateway := range inputs.gateways {
+		if _, hasReported := inputs.gatewayReports[gateway.Name]; hasReported {
+			requests[cluster.NodeID(gateway.ID)] = &api.ReportRequest{ProbeTargets: targets, ProbeTimeout: finalProbeTimeout}
+		}
+	}
+	reports := m.GatewayRounds.CollectReports(ctx, requests).Reports
+	for _, gateway := range inputs.gateways {
+		if report, hasAnswered := reports[cluster.NodeID(gateway.ID)]; hasAnswered {
+			probes[gateway.Name] = report.Probes
+		}
+	}
+	return probes
+}
+
+// listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum.
+func (s *StatusInputs) listDecisiveSuspects() []cluster.NodeID {
+	isSuspect, isDecisive := findSuspects(s.Evidence.First, s.gatewayReports), map[cluster.NodeID]bool{}
+	if len(s.Evidence.First.Reports)-len(isSuspect) < cluster.WriteQuorum {
+		return slices.Collect(maps.Keys(isSuspect))
+	}
+	for _, e := range s.Evidence.Groups {
+		suspects := s.View.SelectSlots(e.Group, func(node *cluster.Node) bool { return isSuspect[node.ID] })
+		if suspects != 0 && (e.Summarize().Voting&^e.LowOnSpace&^suspects).Count() < cluster.WriteQuorum {
+			for slot := range suspects.All() {
+				isDecisive[e.Group.Members[slot].Node] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(isDecisive))
+}

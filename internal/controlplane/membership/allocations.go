@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+// CreateAllocation returns the existing allocation for a repeated request.
+func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (api.Allocation, error) {
+	if err := t.CheckCurrent(); err != nil {
+		return api.Allocation{}, err
+	}
+	if existing := t.Allocations.Get(request.Name); existing != nil {
+		if existing.RequestID == request.RequestID {
+			return existing.Allocation, nil
+		}
+		return api.Allocation{}, api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
+	}
+	if err := checkGroupRecorders(t.Base); err != nil {
+		return api.Allocation{}, err
+	}
+	groupID, formed, err := t.GetPlanner().PlaceAllocation()
+	if err != nil {
+		return api.Allocation{}, api.NewError(api.ErrTooFewNodes, "%v, and %d have registered", err, len(t.Base.Nodes))
+	}
+	if formed != nil {
+		t.Groups.Put(groupID, *formed)
+	}
+	t.Header.LastSerial++
+	allocation := api.Allocation{
+		Name: request.Name, CreatedAt: getCreationTime(t, request.Name),
+		ID: cluster.AllocationID{Group: groupID, CreationEpoch: t.Groups.Get(groupID).Epoch, Serial: t.Header.LastSerial},
+	}
+	t.Allocations.Put(request.Name, state.AllocationRecord{Allocation: allocation, RequestID: request.RequestID})
+	return allocation, nil
+}
+
+// getCreationTime exceeds that of each deleted allocation of the name, even if the clock has stepped back,
+// because a recovery gives the name to the later one.
+func getCreationTime(t *state.Transaction, name string) time.Time {
+	times := []time.Time{state.GetTimestamp(), t.Base.DeletedNames[name].Add(time.Millisecond)}
+	for _, tombstone := range t.Tombstones.Pending {
+		if tombstone.Name == name {
+			times = append(times, tombstone.CreatedAt.Add(time.Millisecond))
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// CheckDeletionIsSafe takes the allocation's group, or nil. A lost group is deleted with its last allocation, so none may be unknown.
+func CheckDeletionIsSafe(t *state.Transaction, group *cluster.Group) error {
+	if group == nil {
+		return nil
+	}
+	if err := recovery.CheckConfirmed(&t.Header, group); err != nil || t.GetNonVotingSlots(group).Count() <= state.MaxReplacedCount {
+		return err
+	}
+	return t.CheckCurrent()
+}
+
+// DeleteAllocation does nothing for an absent allocation.
+func DeleteAllocation(t *state.Transaction, id cluster.AllocationID) {
+	// An earlier operation of this batch may have deleted the name, and another created it again.
+	if t.FindAllocation(id) == nil {
+		return
+	}
+	t.RemoveAllocation(id)
+	replaceGroupIfLost(t, id.Group)
+}
+
+// checkGroupRecorders precedes a creation, which syncGroup could not undo.
+func checkGroupRecorders(s *state.State) error {
+	if !recovery.NeedsGroupRecorders(s) {
+		return nil
+	}
+	upCount := 0
+	for _, node := range s.Nodes {
+		if node.Up {
+			upCount++
+		}
+	}
+	if upCount > recovery.CountToleratedUnreportedNodes(s) {
+		return nil
+	}
+	return api.NewError(api.ErrUnavailable, "%d nodes are up, and a creation needs more than %d", upCount,
+		recovery.CountToleratedUnreportedNodes(s))
+}

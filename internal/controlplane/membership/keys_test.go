@@ -1,0 +1,3 @@
+package membership
+
+func getError[Result any](_ Result, err error) error { return err }

@@ -1,0 +1,165 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/health"
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+// Controllers with an old state notice a lost change only if a node that they hear has it on its disk. So a change whose loss
+// would make an answer wrong is followed by a round, in which the running nodes sync what they have seen.
+
+// maxRecorderWait leaves time for a round within the timeout of the caller's attempt.
+const maxRecorderWait = 1200 * time.Millisecond
+
+type syncRounds struct {
+	// all waits for every running node, and quorum only for more than a verification leaves unreported.
+	all, quorum sharedRound
+	// syncedGroupID is a LastGroupID that such a quorum has synced.
+	syncedGroupID atomic.Uint32
+}
+
+// sharedRound lets concurrent changes share a round.
+type sharedRound struct {
+	// mutex is held during a round, and guards the next two fields, which describe the last one.
+	mutex       sync.Mutex
+	startTime   time.Time
+	syncedCount int
+}
+
+// runSyncRound returns the number of nodes that have synced every change from before the call.
+func (c *controller) runSyncRound(ctx context.Context, shared *sharedRound, requiredCount int) (syncedCount int) {
+	callTime := time.Now()
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if shared.startTime.After(callTime) {
+		return shared.syncedCount
+	}
+	shared.startTime = time.Now()
+	requests := etcdmember.ReadState(c.mirror, c.listSyncRequests)
+	// Other callers may use the result, so this one's cancellation must not end the round.
+	shared.syncedCount = len(c.health.Reports.CollectFirstReports(context.WithoutCancel(ctx), requests, requiredCount).Reports)
+	return shared.syncedCount
+}
+
+// listSyncRequests omits the nodes without a heartbeat, whose registrations may wait for this round.
+func (c *controller) listSyncRequests(s *state.State) map[cluster.NodeID]*api.ReportRequest {
+	requests, leaseEnd := map[cluster.NodeID]*api.ReportRequest{}, time.Now().Add(health.DisconnectTimeout)
+	for id := range s.Nodes {
+		// A missing lease counts as up, because a new leader resets the leases after its first heartbeats.
+		node := state.Process{Role: security.RoleNode, ID: uint32(id)}
+		if c.health.Overview.HasHeartbeat(node) && c.health.Liveness.IsUp(node, true, leaseEnd) && s.RemovedNodes[id] == nil {
+			requests[id] = &api.ReportRequest{IsRepairOnly: true, SyncsRecords: true}
+		}
+	}
+	return requests
+}
+
+// waitForRecorders returns once nodeCount nodes have called a new leader, or have had the time for it.
+// Its error makes the caller repeat an applied change.
+func (c *controller) waitForRecorders(nodeCount int) error {
+	startTime := time.Now()
+	failoverEnd := c.health.Liveness.GetLeadershipStart(startTime).Add(health.FailoverPeriod)
+	isWaiting := func(s *state.State) bool {
+		return len(c.listSyncRequests(s)) < nodeCount && c.health.HasUnreportedProcesses(s)
+	}
+	for time.Now().Before(failoverEnd) && etcdmember.ReadState(c.mirror, isWaiting) {
+		if time.Since(startTime) >= maxRecorderWait {
+			return c.newUnsyncedError("the nodes have yet to call the new leader")
+		}
+		time.Sleep(health.FailoverPollInterval)
+	}
+	return nil
+}
+
+// newUnsyncedError keeps the caller from failing over, because the next controller may be one that hangs.
+func (c *controller) newUnsyncedError(cause string) error {
+	refusal := api.NewError(api.ErrOutcomeUnknown, "the controllers have applied the change, but %s", cause)
+	refusal.Leader = c.peers.Config.AdvertiseAddress
+	return refusal
+}
+
+// syncChange returns once the running nodes have synced the state. It requires none of them,
+// because a revocation or a removal must work while they are down.
+func (c *controller) syncChange(ctx context.Context) error {
+	if err := c.waitForRecorders(etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1); err != nil {
+		return err
+	}
+	c.runSyncRound(ctx, &c.syncRounds.all, math.MaxInt)
+	return nil
+}
+
+// addSyncRound follows a successful change with syncChange.
+func addSyncRound[Request, Reply any](
+	c *controller, handle func(context.Context, caller, *Request) (*Reply, error),
+) func(context.Context, caller, *Request) (*Reply, error) {
+	return func(ctx context.Context, from caller, request *Request) (*Reply, error) {
+		reply, err := handle(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, c.syncChange(ctx)
+	}
+}
+
+// updateAndSyncGrants needs no round for a key that has never lost access, of which the nodes store nothing.
+func (c *controller) updateAndSyncGrants(ctx context.Context, from caller, request *api.GrantUpdate) (*api.Key, error) {
+	key, err := c.updateGrants(ctx, from, request)
+	if err == nil && etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.GetKeyRecord(key.ID).ReductionCount > 0 }) {
+		err = c.syncChange(ctx)
+	}
+	return key, err
+}
+
+// checkJoinHasRecorders refuses a new node while the absent nodes could by themselves verify and complete a copy of this state.
+// Such controllers would know nothing of the new nodes, and deny their allocations.
+func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) error {
+	if err := etcdmember.ReadState(c.mirror, (*state.State).CheckRecovered); err != nil {
+		return err
+	}
+	toleratedCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)
+	syncedCount := c.runSyncRound(ctx, &c.syncRounds.quorum, toleratedCount+1)
+	return etcdmember.ReadState(c.mirror, func(s *state.State) error {
+		absentCount := -syncedCount
+		for id := range s.Nodes {
+			// An admin has decided to go on without the nodes that a forced recovery has not heard.
+			if s.RemovedNodes[id] == nil && !recovery.IsUnreportedSinceRecovery(s, id) {
+				absentCount++
+			}
+		}
+		if absentCount < max(1, s.CountRequiredVerifiers()) || syncedCount > toleratedCount {
+			return nil
+		}
+		return api.NewError(api.ErrUnavailable,
+			"node %q is new, and too few nodes run to record that: %d answer, and %d do not. Start those, or run `ostraka nodes remove` for them",
+			name, syncedCount, absentCount)
+	})
+}
+
+// syncGroup returns once every verification would hear a node that has seen a state with the group.
+func (c *controller) syncGroup(ctx context.Context, id cluster.GroupID) error {
+	if uint32(id) <= c.syncRounds.syncedGroupID.Load() || !etcdmember.ReadState(c.mirror, recovery.NeedsGroupRecorders) {
+		return nil
+	}
+	requiredCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes) + 1
+	if err := c.waitForRecorders(requiredCount); err != nil {
+		return err
+	}
+	lastID := etcdmember.ReadState(c.mirror, func(s *state.State) cluster.GroupID { return s.Header.LastGroupID })
+	if syncedCount := c.runSyncRound(ctx, &c.syncRounds.quorum, requiredCount); syncedCount < requiredCount {
+		return c.newUnsyncedError(fmt.Sprintf("%d nodes have recorded group %d, expected %d", syncedCount, id, requiredCount))
+	}
+	c.syncRounds.syncedGroupID.Store(uint32(lastID))
+	return nil
+}

@@ -1,0 +1,29 @@
+package state
+
+import (
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// NewKeyRecord returns a key without grants.
+func NewKeyRecord(accessKey security.AccessKey, options api.KeyOptions) KeyRecord {
+	return KeyRecord{Key: api.Key{
+		ID: accessKey.ID, Secret: accessKey.Secret, PublicKey: accessKey.DerivePublicKey(),
+		Name: options.Name, Admin: options.Admin, History: options.History, Grants: []api.Grant{}, CreatedAt: GetTimestamp(),
+	}}
+}
+
+// RevokeKey drops the secret and the rights of stored.
+func (t *Transaction) RevokeKey(stored *KeyRecord) {
+	t.Keys.Put(stored.ID, KeyRecord{Key: api.Key{ID: stored.ID, Name: stored.Name, CreatedAt: stored.CreatedAt}, IsRevoked: true})
+}
+
+// HasOtherAdmin reports whether an admin key other than id is valid.
+func (t *Transaction) HasOtherAdmin(id string) bool {
+	for key := range t.Base.ScanKeys("") {
+		if key.Admin && key.ID != id && !t.Keys.Get(key.ID).IsRevoked {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,68 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
+
+// DeferredFence is a removal or a new address of Node that has yet to raise the epoch of Group.
+type DeferredFence struct {
+	Node  cluster.NodeID  `json:"node"`
+	Group cluster.GroupID `json:"group"`
+}
+
+// ProvisionalProof is that of a node's first registration on such a state.
+type ProvisionalProof struct {
+	Proof api.StartupProof `json:"proof"`
+	// The evidence that counts has a serial from RecordedSerial, which the proof was judged by, up to RecoverySerial.
+	// The latter is 0 until a recovery begins.
+	RecordedSerial uint64 `json:"recorded_serial"`
+	RecoverySerial uint64 `json:"recovery_serial"`
+}
+
+// Restoration is the start of one recovery. The changes between its two serials are lost.
+type Restoration struct {
+	SurvivingSerial uint64 `json:"surviving_serial"`
+	NextSerial      uint64 `json:"next_serial"`
+}
+
+// RecoveryProgress describes the last recovery.
+type RecoveryProgress struct {
+	StartedAt time.Time `json:"started_at"`
+	// BackupTime is zero unless the state came from a backup.
+	BackupTime time.Time `json:"backup_time,omitzero"`
+	// IsActive is true until every group is confirmed.
+	IsActive bool `json:"is_active,omitempty"`
+	// IsForced means that only the unconfirmed groups wait.
+	IsForced bool `json:"is_forced,omitempty"`
+	// NodeCount is the highest api.Counters.NodeCount of a lost history. It is 0 until a node has shown one.
+	NodeCount int `json:"node_count,omitempty"`
+}
+
+// IsRecovering reports whether the whole cluster waits for a recovery.
+func (h *Header) IsRecovering() bool { return h.Recovery.IsActive && !h.Recovery.IsForced }
+
+// GetRecoverySerial returns the ChangeSerial at which the last recovery began, or 0.
+func (h *Header) GetRecoverySerial() uint64 {
+	if len(h.Restorations) == 0 {
+		return 0
+	}
+	return h.Restorations[len(h.Restorations)-1].NextSerial
+}
+
+// IsConfirmed reports whether the record is known to be the group's latest. Only then may it change, or be evidence for an erasure.
+func (h *Header) IsConfirmed(group *cluster.Group) bool {
+	return !h.Recovery.IsActive || group.Serial >= h.GetRecoverySerial()
+}
+
+// DescribeKeys says which keys and grants the recovery has kept.
+func (p *RecoveryProgress) DescribeKeys() string {
+	source := "the controllers' older state"
+	if !p.BackupTime.IsZero() {
+		source = "the backup of " + p.BackupTime.Format(time.RFC3339)
+	}
+	return fmt.Sprintf("keys and grants are as in %s, except that revoked keys and removed grants stay invalid", source)
+}

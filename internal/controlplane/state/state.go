@@ -1,0 +1,353 @@
+package state
+
+import (
+	"encoding/json"
+	"iter"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/google/btree"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// An etcd key is TABLE/KEY, and its value is the record in JSON.
+const (
+	HeaderKey       = "header"
+	nameTable       = "name" // The key is ROLE/NAME.
+	nodeTable       = "node"
+	diskTable       = "disk"
+	gatewayTable    = "gateway"
+	groupTable      = "group"
+	allocationTable = "allocation"
+	KeyTable        = "key"
+
+	btreeDegree = 32
+)
+
+// Header is written by every transaction, so its revision identifies the whole state.
+type Header struct {
+	FormatVersion int                 `json:"format_version"`
+	LastNodeID    cluster.NodeID      `json:"last_node_id"`
+	LastGatewayID cluster.GatewayID   `json:"last_gateway_id"`
+	LastSerial    uint64              `json:"last_serial"`
+	Maintenance   cluster.Maintenance `json:"maintenance,omitzero"`
+	LastGroupID   cluster.GroupID     `json:"last_group_id,omitempty"`
+	// ClusterVersion is 0 in a state of release 0.1.0.
+	ClusterVersion wire.Version `json:"cluster_version,omitempty"`
+	// Origin is api.NodeDelta.Origin.
+	Origin uint64 `json:"origin,omitempty"`
+	// Branch is the part of the history that the last writer continues. VerifiedTerm is the last Raft term in which nodes verified the state.
+	Branch       uint64 `json:"branch,omitempty"`
+	VerifiedTerm uint64 `json:"verified_term,omitempty"`
+	// IsIncomplete means that the verified state has yet to hear more than MaxUnreportedNodes.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// UnreportedGroups is the result of verifiers.listUnreportedGroups while IsIncomplete. It is immutable.
+	UnreportedGroups []cluster.GroupID `json:"unheard_groups,omitempty"`
+	// HasAllGroups means, while IsIncomplete, that the unreported nodes are too few to be the only witnesses of a group.
+	HasAllGroups bool `json:"has_all_groups,omitempty"`
+	// DeferredFences is immutable.
+	DeferredFences []DeferredFence `json:"deferred_fences,omitempty"`
+	// ChangeSerial rises with every transaction that writes more than disk positions.
+	ChangeSerial uint64           `json:"change_serial"`
+	Restorations []Restoration    `json:"restorations,omitempty"`
+	Recovery     RecoveryProgress `json:"recovery,omitzero"`
+	// RevivedAdminKey is a revoked key that a recovery has left valid, because it was the last admin key.
+	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
+	// DiscardedEpochs has the epoch in which an admin discarded each group's outside data, or 0 for a deleted group. It is immutable.
+	DiscardedEpochs map[cluster.GroupID]cluster.Epoch `json:"discarded_epochs,omitempty"`
+	// ProvisionalProofs is empty unless a recovery is active, or the state is incomplete. It is immutable.
+	ProvisionalProofs map[cluster.NodeID]ProvisionalProof `json:"provisional_proofs,omitempty"`
+}
+
+// AllocationRecord is an entry of the catalog.
+type AllocationRecord struct {
+	api.Allocation
+	RequestID uint64 `json:"request_id"`
+	// OriginalName is set on a recovered allocation that has a provisional name because another has this one.
+	OriginalName string `json:"original_name,omitempty"`
+}
+
+// KeyRecord stays after a revocation, without its secret, so that a delayed creation cannot restore the key.
+type KeyRecord struct {
+	api.Key
+	IsRevoked bool `json:"is_revoked,omitempty"`
+	// ReductionCount is the number of changes by which the key has lost access.
+	ReductionCount uint64 `json:"reduction_count,omitempty"`
+	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
+	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
+}
+
+// State is the content of etcd at one revision. Its records are immutable.
+type State struct {
+	Revision       int64
+	Header         Header
+	HeaderRevision int64
+	// StartTerm is the Raft term in which this process first loaded a state, or the result of findMajorityStartTerm.
+	StartTerm uint64
+	Checksum  stateChecksum
+
+	Names map[string]*NameRecord
+	// ReplacedKeys has the ReplacedKeys of all names.
+	ReplacedKeys map[string]bool
+	Nodes        map[cluster.NodeID]*cluster.Node
+	// RemovedNodes is a subset of nodes.
+	RemovedNodes map[cluster.NodeID]*cluster.Node
+	Disks        map[cluster.NodeID]*api.DiskPosition
+	Gateways     map[cluster.GatewayID]*cluster.Gateway
+	Groups       map[cluster.GroupID]*cluster.Group
+	// GroupsByNode includes the groups in which a node is a former member or incoming.
+	GroupsByNode       index[cluster.NodeID, cluster.GroupID, *cluster.Group]
+	Allocations        *btree.BTreeG[*AllocationRecord]
+	AllocationsByGroup index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]
+	Keys               *btree.BTreeG[*KeyRecord]
+	recoveryTables
+
+	Changes ChangeLog
+}
+
+// index is a two-level map.
+type index[Outer, Inner comparable, Value any] map[Outer]map[Inner]Value
+
+func (i index[Outer, Inner, Value]) insert(outer Outer, inner Inner, value Value) {
+	if i[outer] == nil {
+		i[outer] = map[Inner]Value{}
+	}
+	i[outer][inner] = value
+}
+
+// NewState returns the state of a new cluster.
+func NewState() *State {
+	return &State{
+		Names: map[string]*NameRecord{}, ReplacedKeys: map[string]bool{},
+		Nodes: map[cluster.NodeID]*cluster.Node{}, Disks: map[cluster.NodeID]*api.DiskPosition{},
+		Gateways: map[cluster.GatewayID]*cluster.Gateway{}, Groups: map[cluster.GroupID]*cluster.Group{},
+		RemovedNodes:       map[cluster.NodeID]*cluster.Node{},
+		GroupsByNode:       index[cluster.NodeID, cluster.GroupID, *cluster.Group]{},
+		Allocations:        btree.NewG(btreeDegree, func(a, b *AllocationRecord) bool { return a.Name < b.Name }),
+		AllocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]{},
+		Keys:               btree.NewG(btreeDegree, func(a, b *KeyRecord) bool { return a.ID < b.ID }),
+		recoveryTables:     newRecoveryTables(),
+		Checksum:           stateChecksum{hashes: map[string]uint64{}},
+	}
+}
+
+// NewAllocationPivot returns a search key for Allocations.
+func NewAllocationPivot(name string) *AllocationRecord {
+	return &AllocationRecord{Allocation: api.Allocation{Name: name}}
+}
+
+func newKeyPivot(id string) *KeyRecord { return &KeyRecord{Key: api.Key{ID: id}} }
+
+// GetAllocation returns nil for an unknown name.
+func (s *State) GetAllocation(name string) *AllocationRecord {
+	record, _ := s.Allocations.Get(NewAllocationPivot(name))
+	return record
+}
+
+// GetAllocationByID returns nil for an unknown ID.
+func (s *State) GetAllocationByID(id cluster.AllocationID) *AllocationRecord {
+	return s.AllocationsByGroup[id.Group][id]
+}
+
+func (s *State) countAllocations(id cluster.GroupID) int { return len(s.AllocationsByGroup[id]) }
+
+// GetKeyRecord also returns a revoked key.
+func (s *State) GetKeyRecord(id string) *KeyRecord {
+	record, _ := s.Keys.Get(newKeyPivot(id))
+	return record
+}
+
+// GetKey returns nil for an unknown or revoked key.
+func (s *State) GetKey(id string) *api.Key {
+	if record := s.GetKeyRecord(id); record != nil && !record.IsRevoked {
+		return &record.Key
+	}
+	return nil
+}
+
+// ScanKeys iterates over the keys that are not revoked, and whose ID is above after.
+func (s *State) ScanKeys(after string) iter.Seq[*api.Key] {
+	return func(yield func(*api.Key) bool) {
+		s.Keys.AscendGreaterOrEqual(newKeyPivot(after), func(record *KeyRecord) bool {
+			return record.IsRevoked || record.ID == after || yield(&record.Key)
+		})
+	}
+}
+
+// GetPeers returns the node, all that share a group with it, and the removed nodes, whose certificates it must refuse.
+func (s *State) GetPeers(id cluster.NodeID) map[cluster.NodeID]*cluster.Node {
+	peers := maps.Clone(s.RemovedNodes)
+	if self := s.Nodes[id]; self != nil {
+		peers[id] = self
+	}
+	for group := range maps.Values(s.GroupsByNode[id]) {
+		for _, peer := range group.GetNodes() {
+			peers[peer] = s.Nodes[peer]
+		}
+	}
+	return peers
+}
+
+// ApplyRecord applies one etcd key. An empty value is a deletion.
+func (s *State) ApplyRecord(key string, value []byte, revision int64) error {
+	s.Revision = max(s.Revision, revision)
+	s.Checksum.applyRecord(key, value)
+	table, name, _ := strings.Cut(key, "/")
+	if len(value) == 0 && table != groupTable && table != allocationTable {
+		return s.removeRegistryRecord(table, name)
+	}
+	switch table {
+	case HeaderKey:
+		return s.applyHeader(value, revision)
+	case nameTable:
+		return DecodeRecord(value, func(record *NameRecord) { s.applyName(name, record) })
+	case nodeTable:
+		return DecodeRecord(value, s.ApplyNode)
+	case diskTable:
+		id, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			return err
+		}
+		return DecodeRecord(value, func(disk *api.DiskPosition) { s.Disks[cluster.NodeID(id)] = disk })
+	case gatewayTable:
+		return DecodeRecord(value, s.ApplyGateway)
+	case groupTable:
+		return s.applyGroupRecord(name, value)
+	case allocationTable:
+		s.removeAllocation(name)
+		if len(value) == 0 {
+			return nil
+		}
+		return DecodeRecord(value, s.insertAllocation)
+	case KeyTable:
+		return DecodeRecord(value, s.ApplyKey)
+	default:
+		return s.applyRecoveryRecord(table, name, value)
+	}
+}
+
+// DecodeRecord calls apply with the record that value encodes.
+func DecodeRecord[Record any](value []byte, apply func(*Record)) error {
+	record := new(Record)
+	if err := json.Unmarshal(value, record); err != nil {
+		return err
+	}
+	apply(record)
+	return nil
+}
+
+func (s *State) applyHeader(value []byte, revision int64) error {
+	next, err := decodeHeader(value)
+	if err != nil {
+		return err
+	}
+	if next.Maintenance != s.Header.Maintenance {
+		s.Changes.append(Change{revision: revision, IsMaintenance: true})
+	}
+	if next.ClusterVersion != s.Header.ClusterVersion {
+		s.Changes.append(Change{revision: revision, IsClusterVersion: true})
+	}
+	if next.GetRecoverySerial() != s.Header.GetRecoverySerial() || next.IsRecovering() != s.Header.IsRecovering() {
+		s.Changes.append(Change{revision: revision}) // It wakes the held polls.
+	}
+	s.Header, s.HeaderRevision = next, revision
+	return nil
+}
+
+func (s *State) applyName(name string, record *NameRecord) {
+	s.Names[name] = record
+	for _, key := range record.ReplacedKeys {
+		s.ApplyReplacedKey(key)
+	}
+}
+
+// ApplyReplacedKey applies the replacement of a certificate.
+func (s *State) ApplyReplacedKey(key []byte) {
+	if !s.ReplacedKeys[string(key)] {
+		s.ReplacedKeys[string(key)] = true
+		s.Changes.append(Change{revision: s.Revision, ReplacedKey: key})
+	}
+}
+
+// ApplyNode applies the record of a node.
+func (s *State) ApplyNode(node *cluster.Node) {
+	s.Nodes[node.ID] = node
+	if node.State == cluster.NodeRemoved {
+		s.RemovedNodes[node.ID] = node
+	}
+	s.Changes.append(Change{revision: s.Revision, Node: node.ID})
+}
+
+// ApplyGateway applies the record of a gateway.
+func (s *State) ApplyGateway(gateway *cluster.Gateway) {
+	s.Gateways[gateway.ID] = gateway
+	s.Changes.append(Change{revision: s.Revision, Gateway: gateway.ID})
+}
+
+func (s *State) applyGroupRecord(name string, value []byte) error {
+	if len(value) > 0 {
+		return DecodeRecord(value, s.ApplyGroup)
+	}
+	id, err := strconv.ParseUint(name, 10, 32)
+	if err == nil {
+		s.Changes.append(Change{revision: s.Revision, Group: cluster.GroupID(id), GroupNodes: s.removeGroup(cluster.GroupID(id))})
+	}
+	return err
+}
+
+// ApplyGroup applies the record of a group.
+func (s *State) ApplyGroup(group *cluster.Group) {
+	previousNodes := s.removeGroup(group.ID)
+	for _, id := range group.GetNodes() {
+		s.GroupsByNode.insert(id, group.ID, group)
+	}
+	s.Groups[group.ID] = group
+	s.Changes.append(Change{revision: s.Revision, Group: group.ID, GroupNodes: append(previousNodes, group.GetNodes()...)})
+}
+
+// removeGroup returns the nodes that the group had, if it existed.
+func (s *State) removeGroup(id cluster.GroupID) (groupNodes []cluster.NodeID) {
+	if group := s.Groups[id]; group != nil {
+		groupNodes = group.GetNodes()
+	}
+	for _, node := range groupNodes {
+		delete(s.GroupsByNode[node], id)
+	}
+	delete(s.Groups, id)
+	return groupNodes
+}
+
+func (s *State) insertAllocation(record *AllocationRecord) {
+	s.Allocations.ReplaceOrInsert(record)
+	s.AllocationsByGroup.insert(record.ID.Group, record.ID, record)
+	s.toggleCatalogDigest(record.Allocation)
+	delete(s.ProvisionalAllocations, record.ID)
+	if record.HasProvisionalName() {
+		s.ProvisionalAllocations[record.ID] = record
+	}
+}
+
+func (s *State) removeAllocation(name string) {
+	if record, isFound := s.Allocations.Delete(NewAllocationPivot(name)); isFound {
+		// The keys of one revision arrive in any order, so a renamed allocation may have its new record already.
+		if s.GetAllocationByID(record.ID) == record {
+			delete(s.AllocationsByGroup[record.ID.Group], record.ID)
+			delete(s.ProvisionalAllocations, record.ID)
+		}
+		s.toggleCatalogDigest(record.Allocation)
+		s.Changes.append(Change{revision: s.Revision, DeletedAllocation: &record.Allocation})
+	}
+}
+
+// ApplyKey applies the record of an access key.
+func (s *State) ApplyKey(record *KeyRecord) {
+	// Clients cache no negative results, so a new key invalidates nothing. Nodes record each revocation.
+	_, isReplaced := s.Keys.ReplaceOrInsert(record)
+	if isReplaced || record.IsRevoked {
+		s.Changes.append(Change{revision: s.Revision, KeyID: record.ID})
+	}
+}
