@@ -19,8 +19,8 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// backup is the content of a backup file, which is this in JSON, compressed with gzip. The latter's checksum reveals damage.
-type backup struct {
+// Backup is the content of a backup file, which is this in JSON, compressed with gzip. The latter's checksum reveals damage.
+type Backup struct {
 	FormatVersion int       `json:"format_version"`
 	ClusterID     string    `json:"cluster_id"`
 	CreatedAt     time.Time `json:"created_at"`
@@ -32,12 +32,13 @@ type backup struct {
 	checksum string
 }
 
-func (m *Member) ReadBackup(ctx context.Context) (*backup, error) {
+// ReadBackup returns all records of the database.
+func (m *Member) ReadBackup(ctx context.Context) (*Backup, error) {
 	response, err := m.client.Get(ctx, "", clientv3.WithPrefix())
 	if err != nil {
 		return nil, api.NewError(api.ErrUnavailable, "read from etcd: %v", err)
 	}
-	result := &backup{FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{}}
+	result := &Backup{FormatVersion: state.FormatVersion, Revision: response.Header.Revision, Records: map[string]json.RawMessage{}}
 	for _, record := range response.Kvs {
 		result.Records[string(record.Key)] = record.Value
 	}
@@ -45,7 +46,7 @@ func (m *Member) ReadBackup(ctx context.Context) (*backup, error) {
 }
 
 // LoadBackup returns a backup only if all its records decode.
-func LoadBackup(path, clusterID string) (*backup, error) {
+func LoadBackup(path, clusterID string) (*Backup, error) {
 	compressed, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func LoadBackup(path, clusterID string) (*backup, error) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	checksum := sha256.Sum256(content)
-	loaded := &backup{checksum: hex.EncodeToString(checksum[:])}
+	loaded := &Backup{checksum: hex.EncodeToString(checksum[:])}
 	if json.Unmarshal(content, loaded) != nil || loaded.Records[state.HeaderKey] == nil {
 		return nil, fmt.Errorf("%s is not a file of `ostraka cluster backup`", path)
 	}
@@ -76,7 +77,7 @@ func LoadBackup(path, clusterID string) (*backup, error) {
 	return loaded, nil
 }
 
-func (b *backup) DecodeState() (*state.State, error) {
+func (b *Backup) DecodeState() (*state.State, error) {
 	decoded := state.NewState()
 	for key, value := range b.Records {
 		if err := decoded.ApplyRecord(key, value, b.Revision); err != nil {
@@ -87,7 +88,7 @@ func (b *backup) DecodeState() (*state.State, error) {
 }
 
 // Begin returns the transaction that makes the backup's state begin a recovery.
-func (b *backup) beginRecovery() (*state.Transaction, error) {
+func (b *Backup) beginRecovery() (*state.Transaction, error) {
 	restored, err := b.DecodeState()
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (b *backup) beginRecovery() (*state.Transaction, error) {
 
 // importBackup does nothing once there is a header. It writes that last, so an interrupted import leaves no state that
 // could be served, and several controllers can import the same backup at once.
-func (m *Member) importBackup(ctx context.Context, source *backup) error {
+func (m *Member) importBackup(ctx context.Context, source *Backup) error {
 	t, err := source.beginRecovery()
 	if err != nil {
 		return err

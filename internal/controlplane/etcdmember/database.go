@@ -24,6 +24,7 @@ const (
 	// quorumLogInterval is how often a controller without a leader says so. An election takes far less.
 	quorumLogInterval = 5 * time.Second
 
+	// FindingDatabaseFull means that the database nears its quota.
 	FindingDatabaseFull api.FindingKind = "controller_database_full"
 )
 

@@ -112,8 +112,8 @@ func (p *PeerPort) requireMember(serve func(*Member, http.ResponseWriter, *http.
 	})
 }
 
-// rejoinAdmission describes the cluster that has admitted a learner.
-type rejoinAdmission struct {
+// RejoinAdmission describes the cluster that has admitted a learner.
+type RejoinAdmission struct {
 	Generation string   `json:"generation"`
 	PeerURLs   []string `json:"peer_urls"`
 }
@@ -136,7 +136,7 @@ func (p *PeerPort) serveRejoin(member *Member, w http.ResponseWriter, r *http.Re
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	admission := rejoinAdmission{Generation: p.Positions.Load().Generation}
+	admission := RejoinAdmission{Generation: p.Positions.Load().Generation}
 	for _, current := range member.Etcd.Server.Cluster().Members() {
 		admission.PeerURLs = append(admission.PeerURLs, current.PeerURLs...)
 	}
@@ -228,7 +228,7 @@ func (p *PeerPort) fetchPositions(ctx context.Context) (answers map[string]Posit
 }
 
 // RequestRejoin returns once a majority has made this controller a learner.
-func (p *PeerPort) RequestRejoin(ctx context.Context) (admission rejoinAdmission, err error) {
+func (p *PeerPort) RequestRejoin(ctx context.Context) (admission RejoinAdmission, err error) {
 	path := rejoinPath + url.PathEscape(p.Config.Name) + "?" + processParameter + "=" + p.processID
 	var failures []error
 	for name := range p.Config.Peers {

@@ -12,13 +12,14 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
-// A server without the header of its build is release 0.1.0.
 func TestOneIncompatiblePeerOfTwoDoesNotEndAController(t *testing.T) {
 	secrets, err := security.InitializeCluster(t.TempDir(), []string{"127.0.0.1:1"})
 	require.NoError(t, err)
 	credentials, err := secrets.Authority.IssueCredentials(security.RoleController, 0, "own")
 	require.NoError(t, err)
-	old := httptest.NewUnstartedServer(http.NotFoundHandler())
+	old := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		api.WriteError(w, api.NewError(api.ErrIncompatible, "no common wire version"))
+	}))
 	old.TLS = credentials.NewControllerServerConfig()
 	old.StartTLS()
 	defer old.Close()

@@ -13,7 +13,7 @@ var errBackupIsAwaited = errors.New("the controllers began from a backup that no
 
 // prepareRestore returns the backup to import, or nil. It runs before the other controllers can read the positions.
 // The option stays harmless after the restore, so that a supervisor can restart the controller with it.
-func prepareRestore(config *Config, file *PositionFile, clusterID string, hasPeerWithState bool) (*backup, error) {
+func prepareRestore(config *Config, file *PositionFile, clusterID string, hasPeerWithState bool) (*Backup, error) {
 	own, isEmpty := file.Load(), !HasEtcdLog(config)
 	if config.RestoreFrom == "" || (own.WasRestored && !isEmpty) {
 		return nil, nil
@@ -51,7 +51,7 @@ func (p *PeerPort) agreeOnBackup(answers map[string]Positions) error {
 }
 
 // finishRestore returns once the backup that the controllers have agreed on is in etcd. source is nil if this one lacks the file.
-func (p *PeerPort) finishRestore(ctx context.Context, member *Member, source *backup) error {
+func (p *PeerPort) finishRestore(ctx context.Context, member *Member, source *Backup) error {
 	if p.Positions.Load().PendingBackup == "" {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (p *PeerPort) finishRestore(ctx context.Context, member *Member, source *ba
 	}
 }
 
-func (p *PeerPort) tryImport(ctx context.Context, member *Member, source *backup) error {
+func (p *PeerPort) tryImport(ctx context.Context, member *Member, source *Backup) error {
 	readContext, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	response, err := member.client.Get(readContext, state.HeaderKey)

@@ -9,6 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
+// The findings of a recovery.
 const (
 	// recoveryNoticePeriod is how long the status says that keys may be outdated.
 	recoveryNoticePeriod = 7 * 24 * time.Hour

@@ -29,8 +29,6 @@ const (
 	maxForcedIDLeap = 2_000_000
 )
 
-const ()
-
 // CheckConfirmed refuses a request that depends on the group's members or allocations while a recovery may still change them.
 func CheckConfirmed(h *state.Header, group *cluster.Group) error {
 	if h.IsConfirmed(group) {

@@ -11,6 +11,7 @@ import (
 
 // A recovery ends without the nodes that are down, and those may have groups or memberships that the recovered state lacks.
 
+// The findings about data that the state lacks.
 const (
 	// FindingUnreportedNode names a node that has been down since a recovery began.
 	FindingUnreportedNode   api.FindingKind = "unheard_node"

@@ -35,6 +35,7 @@ func CountToleratedUnreportedNodes(s *state.State) int {
 // EvidenceSet has what a node has shown to this leader without contradicting its state.
 type EvidenceSet uint8
 
+// The kinds of evidence.
 const (
 	// EvidenceCall is any request of the node.
 	EvidenceCall EvidenceSet = 1 << iota
