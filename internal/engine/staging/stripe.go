@@ -154,6 +154,10 @@ func (s *Stripe) recordReply(r *stripeRound, slot cluster.Slot, err error) {
 	if err == nil {
 		r.acknowledged.Add(slot)
 	}
+	missed := cluster.AllSlots &^ (r.acknowledged | r.pending)
+	if missed != 0 && r.acknowledged.Count() >= cluster.WriteQuorum {
+		s.stager.ReportMissedStripe(s.upload.allocation, s.blob, s.Index, missed)
+	}
 	if r == s.round && r.acknowledged.Count() == cluster.WriteQuorum {
 		s.upload.deadline.RecordWriteQuorum()
 		s.endWrite(nil)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type stagingRepair struct {
 	// group has the members that trackedBlob.heldCounts describes. reachable has those that were up at the last timer.
 	group     *cluster.Group
 	reachable cluster.SlotSet
+	// reported has the members that a report has named since the last timer.
+	reported cluster.SlotSet
 	// check is nil between sweeps. pages has the remainder of the sweep, starting with that of check.
 	check *stripeCheck
 	pages [][]wire.StripeRange
@@ -55,6 +58,8 @@ type trackedBlob struct {
 	checkedCount uint32
 	// heldCounts has the number of leading stripes that each member is known to hold.
 	heldCounts [cluster.MemberCount]uint32
+	// missedCounts has, for each member, the number of stripes up to the last that the uploader has not delivered to it.
+	missedCounts [cluster.MemberCount]uint32
 }
 
 // NewStagingRepairer returns a staging repairer. One without blobs needs no cleanup.
@@ -78,6 +83,22 @@ func (p *StagingRepairer) TrackBlob(allocation cluster.AllocationID, blob histor
 		r.blobs = append(r.blobs, r.byID[blob.ID])
 	}
 	r.byID[blob.ID].staged = blob
+}
+
+// ReportMissedStripe tells the members at once that a staged stripe has not reached those in missed, which may return before any sweep.
+func (p *StagingRepairer) ReportMissedStripe(allocation cluster.AllocationID, blob cluster.UniqueID, index uint32, missed cluster.SlotSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	r := p.allocations[allocation]
+	if r == nil || r.byID[blob] == nil {
+		return
+	}
+	for slot := range missed.All() {
+		r.byID[blob].missedCounts[slot] = max(r.byID[blob].missedCounts[slot], index+1)
+	}
+	if missed&^r.reported != 0 {
+		p.sendReports(r)
+	}
 }
 
 // ForgetBlob ends the work on a blob that is committed or abandoned. Members abort the latter after their timeout.
@@ -106,6 +127,7 @@ func (p *StagingRepairer) handleTimer(r *stagingRepair) {
 		delete(p.allocations, r.allocation)
 	} else {
 		p.env.Clock.AfterFunc(stagingRepairInterval, func() { p.handleTimer(r) })
+		r.reported = 0
 		p.sendReports(r)
 		p.startSweep(r)
 	}
@@ -120,13 +142,21 @@ func (p *StagingRepairer) handleTimer(r *stagingRepair) {
 
 // sendReports tells the members which of them lack stripes, so that the controllers count those as they would for a committed file.
 func (p *StagingRepairer) sendReports(r *stagingRepair) {
-	if !slices.ContainsFunc(r.blobs, func(blob *trackedBlob) bool { return blob.checkedCount > 0 }) {
+	group, incomplete := p.env.Directory.GetGroup(r.allocation.Group), r.findIncompleteMembers()
+	isChecked := slices.ContainsFunc(r.blobs, func(blob *trackedBlob) bool { return blob.checkedCount > 0 })
+	if group == nil || (incomplete == 0 && !isChecked) {
 		return
 	}
-	report := &wire.ReportStaging{Allocation: r.allocation, Epoch: r.group.Epoch, Incomplete: r.findIncompleteMembers()}
-	for slot := range r.reachable.All() {
-		p.env.Transport.Send(r.group.Members[slot].Node, wire.ClassForeground, report)
+	r.reported |= incomplete
+	report := &wire.ReportStaging{Allocation: r.allocation, Epoch: cmp.Or(r.group, group).Epoch, Incomplete: incomplete}
+	for slot := range p.findReachableMembers(group).All() {
+		p.env.Transport.Send(group.Members[slot].Node, wire.ClassForeground, report)
 	}
+}
+
+func (p *StagingRepairer) findReachableMembers(group *cluster.Group) cluster.SlotSet {
+	health := getGroupHealth(p.env.Transport, group)
+	return cluster.AllSlots &^ (health.down | health.slow)
 }
 
 // findObsoleteCheck returns the running check if all of its blobs are forgotten.
@@ -148,8 +178,7 @@ func (p *StagingRepairer) startSweep(r *stagingRepair) {
 		return
 	}
 	r.updateMembers(group)
-	health := getGroupHealth(p.env.Transport, group)
-	reachable := cluster.AllSlots &^ (health.down | health.slow)
+	reachable := p.findReachableMembers(group)
 	if reachable&^r.reachable != 0 {
 		r.resumeAt, r.backoff = 0, 0
 	}
@@ -241,11 +270,11 @@ func (b *trackedBlob) extendHeldCounts(first uint32, holders []cluster.SlotSet) 
 	}
 }
 
-// findIncompleteMembers returns the members that are not known to hold every checked stripe.
+// findIncompleteMembers returns the members that are not known to hold every checked stripe, and each that they have missed.
 func (r *stagingRepair) findIncompleteMembers() (incomplete cluster.SlotSet) {
 	for _, blob := range r.byID {
 		for slot, heldCount := range blob.heldCounts {
-			if heldCount < blob.checkedCount {
+			if heldCount < max(blob.checkedCount, blob.missedCounts[slot]) {
 				incomplete.Add(cluster.Slot(slot))
 			}
 		}

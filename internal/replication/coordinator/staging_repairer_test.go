@@ -91,3 +91,13 @@ func TestShortUploadCausesNoBackgroundRequest(t *testing.T) {
 	f.Clock.Advance(stagingRepairTimeout)
 	require.Zero(t, f.RequestCounts[wire.KindCheckStripes]+f.RequestCounts[wire.KindReportStaging])
 }
+
+func TestMissedStripeIsReportedUntilItsMembersHoldIt(t *testing.T) {
+	f := newStagingFixture(t)
+	blob, missed := f.client.StageBlob([]byte("content"), lastSeven), cluster.AllSlots&^lastSeven
+	f.trackBlobs(blob).ReportMissedStripe(f.client.Allocation, blob.ID, 0, missed)
+	f.Clock.Advance(10 * time.Millisecond)
+	require.Equal(t, missed, f.getIncompleteStaging())
+	require.True(t, f.Clock.AdvanceUntil(stagingRepairTimeout, func() bool { return f.getIncompleteStaging() == 0 }))
+	require.Equal(t, cluster.MemberCount, f.countHolders(blob))
+}
