@@ -15,4 +15,7 @@ var _ = registerMutants([]mutant{
 	{"release-ignores-missing-fragments", "internal/node/repair.TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease", []edit{
 		{"node/rebuild/release.go", "err != nil || reply.IsHeld(0)", "true"},
 	}},
+	{"release-accepts-any-pruned-batch", "internal/node/repair.TestPrunedHistoryReleasesOnlyItsOwnLineage", []edit{
+		{"node/rebuild/release.go", "record.GetBallot() == reply.PrunedBallot", "record != nil"},
+	}},
 })

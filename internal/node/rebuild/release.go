@@ -50,7 +50,7 @@ func (l *Release) Check(done func(error)) {
 			done(err)
 			return
 		}
-		l.checkHash(func(err error) {
+		l.checkLineage(func(err error) {
 			if err != nil {
 				done(err)
 			} else {
@@ -87,31 +87,28 @@ func (l *Release) callSuccessor(request wire.Request, reply codec.Value, status 
 	})
 }
 
-// checkHash detects members that have written other batches up to the node's version. It stores that
-// finding, because it cannot be repeated once they have pruned the version.
-func (l *Release) checkHash(done func(error)) {
+// checkLineage detects members that have written other batches up to the node's version.
+func (l *Release) checkLineage(done func(error)) {
 	if l.Committed.Version == 0 {
 		done(nil)
 		return
 	}
 	request, reply := &wire.FetchHistory{Allocation: l.Allocation, After: l.Committed.Version - 1, MaxBatches: 1}, &wire.FetchHistoryReply{}
 	l.callSuccessor(request, reply, &reply.Status, func(err error) {
-		if err != nil {
-			done(err)
-			return
+		if err == nil && !l.hasCommittedBatch(reply) {
+			err = fmt.Errorf("%w: version %d of allocation %v", ErrHistoryUnknown, l.Committed.Version, l.Allocation)
 		}
-		key := replica.MakeDivergenceKey(l.Allocation)
-		isRecorded := bytes.Equal(l.Store.Get(key), l.Committed.Hash[:])
-		hasBatch := len(reply.Batches) > 0
-		if (hasBatch && sha256.Sum256(reply.Batches[0]) == l.Committed.Hash) || (reply.Pruned && !isRecorded) {
-			done(nil)
-			return
-		}
-		if hasBatch && !isRecorded {
-			l.Store.Write([]kv.Mutation{{Key: key, Value: l.Committed.Hash[:]}})
-		}
-		done(fmt.Errorf("%w: version %d of allocation %v", ErrHistoryUnknown, l.Committed.Version, l.Allocation))
+		done(err)
 	})
+}
+
+// hasCommittedBatch reports whether the successor's history has the node's last committed batch, or is deleted.
+func (l *Release) hasCommittedBatch(reply *wire.FetchHistoryReply) bool {
+	if len(reply.Batches) > 0 {
+		return sha256.Sum256(reply.Batches[0]) == l.Committed.Hash
+	}
+	record, isFound := history.LoadRecord(l.Store, l.Allocation, l.Committed.Version)
+	return reply.IsDeleted || (reply.Pruned && isFound && record.GetBallot() == reply.PrunedBallot)
 }
 
 func (l *Release) checkFragments(done func(error)) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/rebuild"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
@@ -18,11 +19,15 @@ import (
 )
 
 // checkRelease asks the present members about the data that node 1 has of slot 0.
-func checkRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID, head history.Head) (err error) {
-	node, isDone := c.Nodes[1], false
-	release := rebuild.Release{
+func checkRelease(t *testing.T, c *nodetest.Cluster, allocation cluster.AllocationID, head history.Head) error {
+	node := c.Nodes[1]
+	return runRelease(t, c, &rebuild.Release{
 		Transport: node.Process, Group: c.Group, Allocation: allocation, Committed: head, Store: node.Store,
-	}
+	})
+}
+
+func runRelease(t *testing.T, c *nodetest.Cluster, release *rebuild.Release) (err error) {
+	isDone := false
 	release.Check(func(result error) { err, isDone = result, true })
 	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return isDone }))
 	return err
@@ -98,16 +103,6 @@ func TestMembersWithAnotherHistoryReleaseNothing(t *testing.T) {
 	require.ErrorIs(t, checkRelease(t, c, client.Allocation, head), rebuild.ErrHistoryUnknown, "the members have pruned that batch")
 }
 
-// A member keeps no hash of a pruned version, so nothing distinguishes this history from the node's own.
-func TestKnownBugMembersWithAnotherPrunedHistoryReleaseAReplica(t *testing.T) {
-	c, client := startCluster(t)
-	pruneWithoutNode(c, client)
-	c.Clock.Advance(time.Second)
-	err := checkRelease(t, c, client.Allocation, history.Head{Version: 3, Hash: history.Hash{1}})
-	require.NoError(t, err, "the bug no longer shows")
-	t.Skip("known bug: a left node may erase a version that the members never had, once they have pruned its number")
-}
-
 func TestChangeOfEverySlotKeepsFiles(t *testing.T) {
 	c, client := startCluster(t)
 	client.Put("file", "content")
@@ -172,4 +167,60 @@ func TestAdmissionOfTheSuccessorDecidesTheTailOfALeftNode(t *testing.T) {
 	release.Check(recordResult)
 	c.Clock.Advance(time.Second)
 	require.NoError(t, results[1])
+}
+
+func TestMembersWithAnotherPrunedHistoryReleaseNothing(t *testing.T) {
+	c, client := startCluster(t)
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
+	err := checkRelease(t, c, client.Allocation, history.Head{Version: 3, Hash: history.Hash{1}})
+	require.ErrorIs(t, err, rebuild.ErrHistoryUnknown)
+}
+
+// copyStore returns an image of the store's keys.
+func copyStore(store *memstore.Store) *memstore.Store {
+	image := memstore.New(memstore.SyncManual)
+	for key, value := range kv.ScanRange(store, []byte{0}, []byte{0xff}) {
+		if kv.IsFragmentKey(key) {
+			value, _ = store.ReadFragment(key)
+		}
+		image.Write([]kv.Mutation{{Key: slices.Clone(key), Value: slices.Clone(value)}})
+	}
+	image.Sync()
+	return image
+}
+
+// The members return to earlier images within one epoch, so only the ballots distinguish the two histories.
+func TestPrunedHistoryReleasesOnlyItsOwnLineage(t *testing.T) {
+	c, client := startCluster(t)
+	saveAndCopy := func(writer *nodetest.Client) *rebuild.Release {
+		writer.Put("file", "content")
+		c.RequireConverged(time.Minute)
+		return &rebuild.Release{
+			Group: c.Group, Allocation: client.Allocation, Committed: c.Inspect(1, client.Allocation).Committed, Store: copyStore(c.Nodes[1].Store),
+		}
+	}
+	ancestors := []*rebuild.Release{saveAndCopy(client), saveAndCopy(client)}
+	var images []*memstore.Store
+	for _, member := range c.Group.Members {
+		images = append(images, copyStore(c.Nodes[member.Node].Store))
+	}
+	forked := saveAndCopy(client)
+	for slot, member := range c.Group.Members {
+		c.StartNode(member.Node, images[slot])
+	}
+	client = c.NewClient(client.Allocation)
+	ancestors = append(ancestors, saveAndCopy(client))
+	pruneWithoutNode(c, client)
+	c.Clock.Advance(time.Second)
+	for _, release := range append(ancestors, forked) {
+		_, isRetained := history.LoadRecord(c.Nodes[1].Store, client.Allocation, release.Committed.Version)
+		require.False(t, isRetained)
+		release.Transport = c.Nodes[1].Process
+		if err := runRelease(t, c, release); release == forked {
+			require.ErrorIs(t, err, rebuild.ErrHistoryUnknown)
+		} else {
+			require.NoError(t, err, "version %d", release.Committed.Version)
+		}
+	}
 }

@@ -52,8 +52,7 @@ type Batch struct {
 	IsTimeVerified bool
 }
 
-// Code implements codec.Value.
-func (b *Batch) Code(c *codec.Codec) {
+func (b *Batch) codeHeader(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &b.Format)
 	fields.End()
@@ -61,6 +60,11 @@ func (b *Batch) Code(c *codec.Codec) {
 	b.Parent.Code(c)
 	b.ID.Code(c)
 	b.Ballot.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Batch) Code(c *codec.Codec) {
+	b.codeHeader(c)
 	codec.Int(c, &b.Time)
 	codec.Slice(c, &b.Undone, (*cluster.UniqueID).Code)
 	codeBoundedSlice(c, &b.Operations, MaxBatchOperations, (*Operation).Code, (*Operation).GetEncodedSize)

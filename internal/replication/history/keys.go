@@ -14,6 +14,7 @@ import (
 //	SpaceOld      tagOldFile, escaped path, version         the File that this version superseded
 //	SpaceOld      tagChunk, version, index                  pathChunk
 //	SpaceOld      tagTimeSteps                              timeSteps
+//	SpaceOld      tagLineage, version                       the ballot of the pruned batches up to this version
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord

@@ -56,6 +56,7 @@ func (a *applier) applyPrune(change *Change) Status {
 			a.setValue(key, nil)
 		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version)):
 			state.PrunedVersion++
+			a.extendLineage(state.PrunedVersion)
 			a.setValue(MakeRecordKey(a.keys.allocation, state.PrunedVersion), nil)
 		case state.Horizon < min(change.Version, state.Head.Version):
 			state.Horizon++

@@ -120,7 +120,10 @@ func (r *Replica) FetchHistory(request *wire.FetchHistory) *wire.FetchHistoryRep
 	for version, byteCount := request.After, 0; version < reply.Committed && byteCount < historyPageBytes; version++ {
 		record, found := history.LoadRecord(r.store, r.allocation, version+1)
 		if !found || version < request.OldestVersion {
-			reply.Pruned = true
+			reply.Pruned, reply.IsDeleted = true, r.header.State.Deleted
+			if version >= request.OldestVersion {
+				reply.PrunedBallot = history.FindPrunedBallot(r.store, r.allocation, &r.header.State, version+1)
+			}
 			break
 		}
 		reply.Batches = append(reply.Batches, record.Encoded)

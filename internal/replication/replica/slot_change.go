@@ -10,16 +10,12 @@ import (
 // The last bytes of the keys in kv.SpaceCollection that belong to the replica.
 const (
 	tagEarlierSlots = 's'
-	tagDivergence   = 'd'
+	// Only earlier releases wrote tagDivergence.
+	tagDivergence = 'd'
 )
 
 func makeCollectionKey(allocation cluster.AllocationID, tag byte) []byte {
 	return append(kv.MakeKey(kv.SpaceCollection, allocation, 1), tag)
-}
-
-// MakeDivergenceKey returns the key for the hash of a committed head that the group's members are known to lack. Erase deletes it.
-func MakeDivergenceKey(allocation cluster.AllocationID) []byte {
-	return makeCollectionKey(allocation, tagDivergence)
 }
 
 // LoadEarlierSlots returns the slots, other than the replica's own, of which it may still store fragments.

@@ -272,7 +272,7 @@ func (r *Replica) Erase() {
 	r.header, r.tail = Header{Slot: r.header.Slot, Installing: true}, nil
 	t := r.beginTransaction()
 	r.setEarlierSlots(t, 0)
-	t.deleteKey(MakeDivergenceKey(r.allocation))
+	t.deleteKey(makeCollectionKey(r.allocation, tagDivergence))
 	r.writeTransaction(t)
 	for _, space := range slices.Concat(kv.ReplicatedSpaces, []kv.Space{kv.SpaceFragment, kv.SpaceMissing, kv.SpaceStaged, kv.SpaceReplica}) {
 		r.deleteKeys(space, func([]byte) bool { return true })

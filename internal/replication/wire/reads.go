@@ -110,8 +110,11 @@ type FetchHistoryReply struct {
 	Status    Status
 	Committed uint64
 	// Pruned means that the member no longer has the batch after After, so a state transfer is needed.
-	Pruned  bool
-	Batches [][]byte
+	Pruned bool
+	// PrunedBallot is the result of history.FindPrunedBallot for that batch. IsDeleted replaces it for a deleted allocation.
+	PrunedBallot cluster.Ballot
+	IsDeleted    bool
+	Batches      [][]byte
 }
 
 // Code implements codec.Value.
@@ -119,6 +122,8 @@ func (r *FetchHistoryReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	codec.Uint(c, &r.Committed)
 	c.Bool(&r.Pruned)
+	r.PrunedBallot.Code(c)
+	c.Bool(&r.IsDeleted)
 	c.ByteSlices(&r.Batches)
 }
 
