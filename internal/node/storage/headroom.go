@@ -62,12 +62,20 @@ func (w *segmentWriter) prepareFrame(f *frame, sizeLimit int64) error {
 func (w *segmentWriter) allocateBlocks(end int64) error {
 	start := max(w.allocatedEnd, w.segment.size.Load())
 	if end > start {
-		if err := w.file.Preallocate(start, end-start); resource.IsExhausted(err) {
+		if err := w.file.Preallocate(start, end-start); resource.IsExhausted(err) && !w.hasBlocksUpTo(end) {
 			return &os.PathError{Op: "extend", Path: w.segments.directory.getSegmentPath(w.segment.id), Err: err}
 		}
 	}
 	w.allocatedEnd = max(w.allocatedEnd, end)
 	return nil
+}
+
+// hasBlocksUpTo is for a full XFS, which refuses to preallocate even the blocks that a file has. The log has no holes,
+// so its block count gives their end, except that the count may include a block of the extent tree.
+func (w *segmentWriter) hasBlocksUpTo(end int64) bool {
+	const countedBlockSize = 512
+	var status syscall.Stat_t
+	return syscall.Fstat(int(w.file.Fd()), &status) == nil && status.Blocks*countedBlockSize >= end+directAlignment
 }
 
 // rotateSegment moves the log and its headroom to a new segment. A failure to free or to allocate the headroom loses no data.
