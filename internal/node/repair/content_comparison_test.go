@@ -61,12 +61,14 @@ func TestScrubReplacesNoContentWithoutAWriteQuorum(t *testing.T) {
 	require.Zero(t, c.RequestCounts[wire.KindFetchStateTransfer])
 }
 
-func TestScrubReplacesContentThatTwoMembersHaveWrong(t *testing.T) {
+// The scrub asks the peers in a random order, so some of the passes begin with the two that have the same wrong page.
+func TestEachScrubReplacesContentThatThreeMembersHaveWrong(t *testing.T) {
 	c, client := startCluster(t)
-	key := revertFileRecord(c, client, 1, 2)
-	// A scrub misses the difference if the one peer that it asks first is node 2.
-	for serial := range uint64(4) {
+	key := revertFileRecord(c, client, 2, 3)
+	for serial := range uint64(40) {
+		c.Nodes[1].Store.Write([]kv.Mutation{{Key: key, Value: c.Nodes[2].Store.Get(key)}})
+		require.NotEqual(t, c.Nodes[10].Store.Get(key), c.Nodes[1].Store.Get(key))
 		runScrub(t, c, 1, serial+1)
+		require.Equal(t, c.Nodes[10].Store.Get(key), c.Nodes[1].Store.Get(key), "pass %d", serial)
 	}
-	require.Equal(t, c.Nodes[10].Store.Get(key), c.Nodes[1].Store.Get(key))
 }

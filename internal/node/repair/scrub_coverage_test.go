@@ -25,7 +25,7 @@ func scrubNode(c *nodetest.Cluster, id cluster.NodeID) scrub.Status {
 	return repairer.GetScrubStatus()
 }
 
-func TestScrubReadsOnlyTheStripesOfACopiedRange(t *testing.T) {
+func TestScrubReadsTheStripesOfACopiedRangeOnce(t *testing.T) {
 	const stripeCount = 4
 	c, client := startCluster(t)
 	client.PutStaged("source", make([]byte, stripeCount*erasure.StripeSize), cluster.AllSlots)
@@ -36,7 +36,7 @@ func TestScrubReadsOnlyTheStripesOfACopiedRange(t *testing.T) {
 		Offset: 2*erasure.StripeSize - 1, Length: 2,
 	}))
 	c.Clock.Advance(time.Second)
-	require.EqualValues(t, stripeCount+2, scrubNode(c, 1).CheckedCount)
+	require.EqualValues(t, stripeCount, scrubNode(c, 1).CheckedCount)
 }
 
 func TestScrubCoversUploadThatIsCompletedDuringThePass(t *testing.T) {
@@ -226,8 +226,8 @@ func TestDamageOfAReleasedBlobIsNotRecorded(t *testing.T) {
 	}))
 }
 
-// Each rename retains the earlier names, which are ahead of the cursor.
-func TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt(t *testing.T) {
+// Each rename retains the earlier names.
+func TestScrubEndsWhileRenamesOutpaceIt(t *testing.T) {
 	const fileCount, renameCount = 500, 40
 	c, client := startCluster(t)
 	c.RepairOptions.FixedShare = 0.001
@@ -245,8 +245,5 @@ func TestKnownBugScrubDoesNotEndWhileRenamesOutpaceIt(t *testing.T) {
 		repairer.SetMaintenance(cluster.Maintenance{ScrubSerial: 1})
 		c.Clock.Advance(time.Second)
 	}
-	status := repairer.GetScrubStatus()
-	require.True(t, status.IsRunning && status.CheckedCount > 2*fileCount, "the bug no longer shows: %+v", status)
-	require.True(t, c.Clock.AdvanceUntil(time.Hour, func() bool { return !repairer.GetScrubStatus().IsRunning }))
-	t.Skip("known bug: a scrub reads a blob for each retained name, so it ends only after the renames")
+	require.Equal(t, scrub.Status{Serial: 1, CheckedCount: fileCount}, repairer.GetScrubStatus())
 }

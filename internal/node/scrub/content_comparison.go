@@ -13,6 +13,8 @@ import (
 
 const (
 	contentComparisonConcurrency = 2
+	// confirmingCount peers with the same page leave too few others for the write quorum that a replacement needs.
+	confirmingCount = cluster.MemberCount - cluster.WriteQuorum
 	// maxPageAttempts ends the comparison of a replica whose peers are not at its version. The next scrub repeats it.
 	maxPageAttempts = 3
 	// commitPropagationDelay lets the members of a busy allocation commit a version that one of them has.
@@ -23,12 +25,14 @@ const (
 // It finds a key that has changed without a checksum error, which the state digest does not cover.
 type contentComparison struct {
 	scrubber *Scrubber
-	// peers[0] is asked for each page, and the others only if it disagrees.
+	// The first confirmingCount peers are asked for each page, and the others only if those do not confirm it.
 	peers        []cluster.SlotHolder
 	request      wire.FetchPageDigest
 	isDisputed   bool
 	attemptCount int
-	done         func(scheduler.Outcome)
+	// agreeing has the peers that had the present page in some attempt.
+	agreeing cluster.SlotSet
+	done     func(scheduler.Outcome)
 }
 
 func (s *Scrubber) runContentComparison(allocation cluster.AllocationID, done func(scheduler.Outcome)) {
@@ -57,7 +61,7 @@ func (c *contentComparison) comparePage() {
 		return
 	}
 	request.Version = page.State.Head.Version
-	peers := c.peers[:1]
+	peers := c.peers[:confirmingCount]
 	if c.isDisputed {
 		peers = c.peers
 	}
@@ -73,30 +77,40 @@ func (c *contentComparison) comparePage() {
 
 // handleDigests replaces the replica only if a write quorum has one other page.
 func (c *contentComparison) handleDigests(page *wire.FetchStateTransferReply, holders catchup.DigestHolders) {
-	agreeing, majorityCount := holders[catchup.ComputePageDigest(page)], 0
+	agreeing, majorityCount, answerCount := holders[catchup.ComputePageDigest(page)], 0, 0
 	for _, slots := range holders {
-		majorityCount = max(majorityCount, slots.Count())
+		majorityCount, answerCount = max(majorityCount, slots.Count()), answerCount+slots.Count()
 	}
-	delay := time.Duration(0)
+	c.agreeing |= agreeing
+	isConfirmed, delay := c.agreeing.Count() >= confirmingCount, time.Duration(0)
 	switch {
 	case agreeing.Count() < majorityCount && majorityCount >= cluster.WriteQuorum:
 		c.replaceReplica(page.State.Head.Version)
 		c.finishComparison()
 		return
-	case agreeing != 0 && !catchup.IsLastPage(page):
-		index := slices.IndexFunc(c.peers, func(peer cluster.SlotHolder) bool { return agreeing.Has(peer.Slot) })
-		c.peers[0], c.peers[index] = c.peers[index], c.peers[0]
-		c.request.After, c.isDisputed, c.attemptCount = page.Page[len(page.Page)-1].Key, false, 0
-	case agreeing == 0 && majorityCount > 0 && !c.isDisputed:
+	case !isConfirmed && !c.isDisputed && (agreeing.Count() < answerCount || c.attemptCount == maxPageAttempts):
 		c.isDisputed, c.attemptCount = true, 0
-	case agreeing == 0 && c.attemptCount < maxPageAttempts:
+	case !isConfirmed && c.attemptCount < maxPageAttempts:
 		delay = commitPropagationDelay
+	case c.agreeing != 0 && !catchup.IsLastPage(page):
+		c.preferAgreeingPeers()
+		c.request.After, c.isDisputed, c.attemptCount, c.agreeing = page.Page[len(page.Page)-1].Key, false, 0, 0
 	default:
 		c.finishComparison()
 		return
 	}
 	// The next page may wait for the disk, so it leaves the connection's reader.
 	c.scrubber.Environment.Clock.AfterFunc(delay, c.comparePage)
+}
+
+func (c *contentComparison) preferAgreeingPeers() {
+	movedCount := 0
+	for index, peer := range c.peers {
+		if c.agreeing.Has(peer.Slot) {
+			c.peers[movedCount], c.peers[index] = peer, c.peers[movedCount]
+			movedCount++
+		}
+	}
 }
 
 // replaceReplica treats the replica as truncated, so it keeps its keys until other members have confirmed their replacement.

@@ -40,9 +40,8 @@ type scrubState struct {
 	// period is the result of getScrubPeriod when the pass began.
 	period int64
 	cursor scrubCursor
-	// start has its own key. recheck is not stored, and is nil until the scan of the allocation has ended.
-	start   scrubStart
-	recheck *scrubRecheck
+	// ranges is not stored. It has what remains of the cursor's allocation, and is nil until that is listed.
+	ranges []stripeRange
 }
 
 // Code implements codec.Value.
@@ -103,10 +102,6 @@ func (s *Scrubber) LoadScrubState() {
 	if value := s.Store.Get(scrubKey); value == nil || codec.Decode(value, &s.state) != nil {
 		s.state = scrubState{period: s.getScrubPeriod()}
 	}
-	state := &s.state
-	if codec.Decode(s.Store.Get(scrubStartKey), &state.start) != nil || state.start.allocation != state.cursor.allocation {
-		state.start = scrubStart{}
-	}
 }
 
 // StoreInitialScrubState keeps a later start from taking its own period for scrubbed.
@@ -127,7 +122,7 @@ func (s *Scrubber) updateScrubState(state scrubState, mustSave bool) {
 	now := s.Environment.Clock.GetElapsed()
 	if mustSave || now-s.savedAt >= scrubSaveInterval {
 		s.savedAt = now
-		s.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}, {Key: scrubStartKey, Value: codec.Encode(&state.start)}})
+		s.Store.Write([]kv.Mutation{{Key: scrubKey, Value: codec.Encode(&state)}})
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,13 +1,11 @@
 package scrub
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -18,7 +16,7 @@ import (
 // scrubCursor is the next fragment to check.
 type scrubCursor struct {
 	allocation cluster.AllocationID
-	// key is that of a history.Reference, or nil at the start of the allocation.
+	// key is a blob ID, or nil at the start of the allocation. Earlier releases stored a longer key, and extent.
 	key            []byte
 	extent, stripe uint32
 }
@@ -46,7 +44,7 @@ func (s *Scrubber) scrubNextFragments(state *scrubState) {
 	for len(s.allocations) > 0 && step.cost < scheduler.BurstCost {
 		allocation := s.allocations[0]
 		if state.cursor.allocation != allocation {
-			state.cursor = scrubCursor{allocation: allocation}
+			state.cursor, state.ranges = scrubCursor{allocation: allocation}, nil
 		}
 		if step.scrubAllocation() {
 			s.allocations = s.allocations[1:]
@@ -66,46 +64,43 @@ func (s *scrubStep) scrubAllocation() bool {
 		return true
 	}
 	s.slot, s.cost = slot, s.cost+scheduler.MessageCost
-	if s.cursor.key == nil {
-		s.recordStart()
+	if len(s.cursor.key) != cluster.UniqueKeyLength {
+		s.cursor = scrubCursor{allocation: s.cursor.allocation, key: cluster.UniqueID{}.AppendKey(nil)}
 		s.scrubber.replicator.CheckCompleteness(s.cursor.allocation)
 		s.scrubber.contentComparisons.Add(s.cursor.allocation, 0)
 	}
-	return (s.recheck != nil || s.scanReferences()) && s.recheckNewReferences()
-}
-
-// scanReferences reports whether the cursor has passed the last reference.
-func (s *scrubStep) scanReferences() bool {
-	for reference := range history.ScanReferences(s.view, s.cursor.allocation, s.cursor.key) {
-		if !bytes.Equal(reference.Key, s.cursor.key) {
-			s.cursor.key, s.cursor.extent, s.cursor.stripe = bytes.Clone(reference.Key), 0, 0
-		}
-		s.cost += scheduler.ReadCost / 4
-		if s.cost >= scheduler.BurstCost || !s.scrubExtents(&s.cursor, reference.Extents) {
+	if s.ranges == nil {
+		s.listRanges()
+	}
+	for ; len(s.ranges) > 0; s.ranges = s.ranges[1:] {
+		if !s.scrubRange(&s.ranges[0]) {
 			return false
 		}
+		s.cost += scheduler.ReadCost / 4
 	}
+	s.ranges = nil
 	return true
 }
 
-func (s *scrubStep) scrubExtents(cursor *scrubCursor, extents []history.Extent) bool {
-	for ; int(cursor.extent) < len(extents); cursor.extent, cursor.stripe = cursor.extent+1, 0 {
-		extent := &extents[cursor.extent]
-		cursor.stripe = max(cursor.stripe, erasure.CountStripes(extent.Offset+1)-1)
-		for blob := extent.Blob; cursor.stripe < erasure.CountStripes(extent.Offset+extent.Length); cursor.stripe++ {
-			if s.cost >= scheduler.BurstCost {
-				return false
-			}
-			s.scrubFragment(cursor, blob)
+// scrubRange skips the stripes that an earlier range of the blob has covered, and reports whether it has reached the end.
+func (s *scrubStep) scrubRange(stripes *stripeRange) bool {
+	cursor := &s.cursor
+	if cluster.ParseUniqueKey(cursor.key) != stripes.blob.ID {
+		cursor.key, cursor.stripe = stripes.blob.ID.AppendKey(nil), 0
+	}
+	for cursor.stripe = max(cursor.stripe, stripes.first); cursor.stripe < stripes.end; cursor.stripe++ {
+		if s.cost >= scheduler.BurstCost {
+			return false
 		}
+		s.scrubFragment(stripes.blob)
 	}
 	return true
 }
 
 // scrubFragment also finds a fragment that is absent although no record says so.
-func (s *scrubStep) scrubFragment(cursor *scrubCursor, blob history.Blob) {
+func (s *scrubStep) scrubFragment(blob history.Blob) {
 	store, rebuilder, allocation := s.scrubber.Store, s.scrubber.rebuilder, s.cursor.allocation
-	address := wire.FragmentAddress{Blob: blob.ID, Stripe: cursor.stripe, Slot: s.slot}
+	address := wire.FragmentAddress{Blob: blob.ID, Stripe: s.cursor.stripe, Slot: s.slot}
 	fragment, err := replica.ReadFragment(kv.GetDirectView(store), allocation, address)
 	s.cost += scheduler.ReadCost + time.Duration(len(fragment))*scheduler.ByteCost
 	if errors.Is(err, kv.ErrFragmentAbsent) && replica.IsBlobMissing(store, allocation, blob.ID) {
@@ -116,7 +111,7 @@ func (s *scrubStep) scrubFragment(cursor *scrubCursor, blob history.Blob) {
 		return
 	}
 	s.CheckedCount++
-	if err != nil && rebuilder.RequestReplacement(allocation, cursor.key, blob, address) {
+	if err != nil && rebuilder.RequestReplacement(allocation, nil, blob, address) {
 		s.DamagedCount++
 	}
 }

@@ -80,9 +80,18 @@ func GetSupersededExtents(write kv.Mutation) []Extent {
 
 // IsBlobShared reports whether more than one extent refers to blob.
 func IsBlobShared(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	return loadReferenceCount(reader, allocation, blob) > 1
+}
+
+// HasRecordedReferences reports whether a staged or shared blob is in use. An inline blob with one reference has no record.
+func HasRecordedReferences(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) bool {
+	return loadReferenceCount(reader, allocation, blob) > 0
+}
+
+func loadReferenceCount(reader kv.Reader, allocation cluster.AllocationID, blob cluster.UniqueID) uint64 {
 	var record blobRecord
 	if value := reader.Get(keyBuilder{allocation}.makeBlobKey(blob)); value != nil {
 		decodeStored(value, &record)
 	}
-	return record.referenceCount > 1
+	return record.referenceCount
 }

@@ -58,6 +58,7 @@ func (r *Replica) RequestReplacement(blob history.Blob, stripe uint32) bool {
 
 // ConfirmDamage is RequestReplacement for a caller that found the damage without the replica's lock.
 // referenceKey is that of a history.Reference to blob in the present or an earlier committed state.
+// Only an absent fragment of an inline blob needs it.
 func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address wire.FragmentAddress) bool {
 	hasFiles := !r.header.Installing && !r.header.State.Deleted
 	if address.Slot != r.header.Slot || !hasFiles {
@@ -66,8 +67,9 @@ func (r *Replica) ConfirmDamage(referenceKey []byte, blob history.Blob, address 
 	_, err := ReadFragment(r.store, r.allocation, address)
 	// The commit that releases a blob deletes its fragments, so one that is still stored has only changed its reference.
 	// A delayed Stage can store it again, but a staged blob has a record of its release.
-	isStillNamed := errors.Is(err, kv.ErrFragmentDamaged) && !history.IsBlobReleased(r.store, r.allocation, blob.ID)
-	return kv.NeedsReplacement(err) && (isStillNamed || history.HasReference(r.store, referenceKey, blob)) &&
+	isStillNamed := history.HasRecordedReferences(r.store, r.allocation, blob.ID) ||
+		(errors.Is(err, kv.ErrFragmentDamaged) && !history.IsBlobReleased(r.store, r.allocation, blob.ID))
+	return kv.NeedsReplacement(err) && (isStillNamed || (referenceKey != nil && history.HasReference(r.store, referenceKey, blob))) &&
 		r.RequestReplacement(blob, address.Stripe)
 }
 

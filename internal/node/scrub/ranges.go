@@ -1,0 +1,65 @@
+package scrub
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/replica"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+// The scrub lists the blobs of an allocation at one instant, and reads them in order of ID.
+// So renames and copies neither hide a blob nor prolong the pass.
+
+// stripeRange has the stripes of blob in [first, end).
+type stripeRange struct {
+	blob       history.Blob
+	first, end uint32
+}
+
+// listRanges lists what the references cover, from the cursor's blob on. Its cost is charged as the ranges are read.
+func (s *scrubStep) listRanges() {
+	firstBlob, isListed := cluster.ParseUniqueKey(s.cursor.key), map[stripeRange]bool{}
+	for reference := range history.ScanReferences(s.view, s.cursor.allocation, nil) {
+		for _, extent := range reference.Extents {
+			if extent.Blob.ID.Compare(firstBlob) >= 0 {
+				first, end := erasure.CountStripes(extent.Offset+1)-1, erasure.CountStripes(extent.Offset+extent.Length)
+				isListed[stripeRange{extent.Blob, first, end}] = true
+			}
+		}
+	}
+	s.ranges = slices.SortedFunc(maps.Keys(isListed), func(a, b stripeRange) int {
+		return cmp.Or(a.blob.ID.Compare(b.blob.ID), cmp.Compare(a.first, b.first), cmp.Compare(a.end, b.end))
+	})
+	s.replaceAbsentInlineFragments()
+}
+
+// replaceAbsentInlineFragments does not wait for the cursor, because only a current reference tells such a blob from a released one.
+func (s *scrubStep) replaceAbsentInlineFragments() {
+	allocation, isAbsent := s.cursor.allocation, map[cluster.UniqueID]bool{}
+	for _, stripes := range s.ranges {
+		id := stripes.blob.ID
+		key := replica.MakeFragmentKey(allocation, wire.FragmentAddress{Blob: id, Slot: s.slot})
+		if id.IsInline() && s.view.Get(key) == nil && !replica.IsBlobMissing(s.view, allocation, id) {
+			isAbsent[id] = true
+		}
+	}
+	if len(isAbsent) == 0 {
+		return
+	}
+	s.ranges = slices.DeleteFunc(s.ranges, func(stripes stripeRange) bool { return isAbsent[stripes.blob.ID] })
+	for reference := range history.ScanReferences(s.view, allocation, nil) {
+		for _, extent := range reference.Extents {
+			address := wire.FragmentAddress{Blob: extent.Blob.ID, Slot: s.slot}
+			if isAbsent[address.Blob] && s.scrubber.rebuilder.RequestReplacement(allocation, reference.Key, extent.Blob, address) {
+				delete(isAbsent, address.Blob)
+				s.CheckedCount++
+				s.DamagedCount++
+			}
+		}
+	}
+}
