@@ -158,9 +158,9 @@ func TestLastFragmentsAreSalvagedFromDamagedStores(t *testing.T) {
 	requireFiles(t, c, "film", files)
 }
 
-func TestReplacedNodeGivesItsLastFragmentsToItsSuccessor(t *testing.T) {
-	t.Parallel()
-	c := startMembershipCluster(t, 11, replaceAfter)
+// replaceHolderOfLastFragments leaves members[0] down and replaced, with a damaged store that has the sixth fragment of each file.
+func replaceHolderOfLastFragments(t *testing.T) (c *clustertest.Cluster, members []string, successor string, files map[string][]byte) {
+	c = startMembershipCluster(t, 11, replaceAfter)
 	allocation := createAllocation(t, c, "film")
 	members, nodes := getMembers(t, allocation), listNodesByName(c)
 	for _, name := range members {
@@ -170,7 +170,7 @@ func TestReplacedNodeGivesItsLastFragmentsToItsSuccessor(t *testing.T) {
 	spares := slices.Collect(maps.Keys(nodes))
 	c.Kill(spares...)
 	c.Kill(members[cluster.WriteQuorum:]...)
-	files := map[string][]byte{"inline": makeContent("inline", inlineSize), "staged": makeContent("staged", stagedSize)}
+	files = map[string][]byte{"inline": makeContent("inline", inlineSize), "staged": makeContent("staged", stagedSize)}
 	for path, content := range files {
 		putFile(t, allocation, path, content)
 	}
@@ -182,7 +182,30 @@ func TestReplacedNodeGivesItsLastFragmentsToItsSuccessor(t *testing.T) {
 	waitForSubjects(t, c, "node_down", "node "+members[0], "node "+spares[0])
 	c.Start(spares...)
 	waitUntilTrue(t, "the damaged node is replaced", func() bool { return listNodesByName(c)[members[0]].FormerGroups > 0 })
+	return c, members, spares[0], files
+}
 
+func TestReturnOfTheSuccessorStartsASalvagePassBeforeAnyVerdict(t *testing.T) {
+	t.Parallel()
+	c, members, successor, files := replaceHolderOfLastFragments(t)
+	// The slot must not return to the damaged node while its successor is down.
+	c.Kill("controller-0", successor)
+	startWithVariable(t, c, "controller-0", "OSTRAKA_REPLACE_AFTER=1h")
+	c.Start(members[0])
+	waitUntilTrue(t, "the salvage backs off for 8 s", func() bool {
+		return countLogMatches(t, c, members[0], "keeping a store that is set aside") >= 3
+	})
+	c.Start(successor)
+	waitUntilConverged(t, c.NewClient().Allocation("film"), 2)
+	for _, name := range append(members, successor) {
+		require.Zero(t, countLogMatches(t, c, name, "files cannot be rebuilt"), name)
+	}
+	requireFiles(t, c, "film", files)
+}
+
+func TestReplacedNodeGivesItsLastFragmentsToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c, members, _, files := replaceHolderOfLastFragments(t)
 	c.Start(members[0])
 	waitUntilConverged(t, c.NewClient().Allocation("film"), 2)
 	waitUntilTrue(t, "the damaged store is deleted", func() bool { return len(listSetAsideStores(t, c)) == 0 })

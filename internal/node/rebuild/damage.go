@@ -33,7 +33,7 @@ func (r *Rebuilder) ReadFragments(request *wire.FetchFragments) wire.FetchFragme
 // ReadFragmentsFrom is ReadFragments from store, which is the node's or its cached view.
 func (r *Rebuilder) ReadFragmentsFrom(store kv.Store, request *wire.FetchFragments) wire.FetchFragmentsReply {
 	reply, byteCount := wire.FetchFragmentsReply{Fragments: make([][]byte, len(request.Addresses))}, 0
-	isSalvaging := r.salvageCount.Load() > 0
+	isSalvaging := r.isSalvaging(request.Allocation)
 	for i, address := range request.Addresses {
 		fragment, err := replica.ReadFragment(store, request.Allocation, address)
 		reply.HasUnreadable = reply.HasUnreadable || (isSalvaging && err != nil)

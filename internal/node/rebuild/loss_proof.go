@@ -3,6 +3,7 @@ package rebuild
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -30,6 +31,22 @@ type lossProof struct {
 func (r *Rebuilder) SuspendLossProofs() (resume func()) {
 	r.salvageCount.Add(1)
 	return sync.OnceFunc(func() { r.salvageCount.Add(-1) })
+}
+
+// SuspendLossProofsOf is SuspendLossProofs for one allocation.
+func (r *Rebuilder) SuspendLossProofsOf(allocation cluster.AllocationID) (resume func()) {
+	stored, _ := r.pendingOffers.LoadOrStore(allocation, new(atomic.Int32))
+	count := stored.(*atomic.Int32)
+	count.Add(1)
+	return sync.OnceFunc(func() { count.Add(-1) })
+}
+
+func (r *Rebuilder) isSalvaging(allocation cluster.AllocationID) bool {
+	if r.salvageCount.Load() > 0 {
+		return true
+	}
+	stored, isFound := r.pendingOffers.Load(allocation)
+	return isFound && stored.(*atomic.Int32).Load() > 0
 }
 
 // isRemoved reports whether a node has left the cluster for good, and with it its fragments.

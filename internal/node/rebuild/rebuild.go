@@ -171,6 +171,8 @@ func (r *Rebuilder) endPass(allocation cluster.AllocationID, state *rebuildState
 	}
 	if isComplete {
 		r.recordFailures(allocation, pass, state.failureCount)
+	} else {
+		r.refreshLostFiles(allocation)
 	}
 	if version > pass.maxVersion {
 		return 0

@@ -165,7 +165,7 @@ func (f *fragmentFetch) addFragments(slot cluster.Slot, stripes []*missingStripe
 // getPossibleSlots returns, after the last round, the slots whose fragments of stripe exist or may exist.
 func (f *fragmentFetch) getPossibleSlots(stripe *missingStripe) cluster.SlotSet {
 	possible := f.silent
-	if stripe.isUnreadable || f.rebuilder.salvageCount.Load() > 0 {
+	if stripe.isUnreadable || f.rebuilder.isSalvaging(f.allocation) {
 		possible.Add(f.slot)
 	}
 	for slot, fragment := range stripe.fragments {

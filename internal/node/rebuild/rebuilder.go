@@ -25,7 +25,9 @@ type Rebuilder struct {
 	budget       budget
 	isRanking    atomic.Bool
 	salvageCount atomic.Int32
-	readFailures readFailures
+	// pendingOffers maps an allocation to its *atomic.Int32 of unfinished calls of SuspendLossProofsOf.
+	pendingOffers sync.Map
+	readFailures  readFailures
 
 	rebuilds, damageSearches, releases *scheduler.Queue[cluster.AllocationID]
 

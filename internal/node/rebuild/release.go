@@ -153,16 +153,23 @@ func (l *Release) offerFragments(start []byte, done func(error)) {
 }
 
 // OfferSalvaged gives the slot's member those of fragments that its committed history needs. It is no evidence for an erasure.
+// It fails while that member is joining, because its history may then need further ones.
 func (l *Release) OfferSalvaged(fragments map[wire.FragmentAddress][]byte, done func(error)) {
 	// Unlike CheckStripes, Inspect stores nothing for an allocation whose ID was read from a damaged key.
 	reply := &wire.InspectReply{}
 	l.callSuccessor(&wire.Inspect{Allocation: l.Allocation}, reply, &reply.Status, func(err error) {
-		if err != nil || reply.MissingFragments == 0 {
+		finishOffer := func(err error) {
+			if err == nil && !reply.Voting {
+				err = wire.GetReplyError(wire.StatusJoining, nil)
+			}
 			done(err)
+		}
+		if err != nil || reply.MissingFragments == 0 {
+			finishOffer(err)
 			return
 		}
 		readFragment := func(address wire.FragmentAddress) ([]byte, error) { return fragments[address], nil }
-		l.sendLackingFragments(slices.Collect(maps.Keys(fragments)), readFragment, done)
+		l.sendLackingFragments(slices.Collect(maps.Keys(fragments)), readFragment, finishOffer)
 	})
 }
 

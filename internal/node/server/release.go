@@ -61,8 +61,13 @@ func (c *releaseChecker) checkRelease(ctx context.Context, release rebuild.Relea
 		return fmt.Errorf("%w: the group of allocation %v is deleted, but the allocation is not", rebuild.ErrHistoryUnknown, release.Allocation)
 	}
 	release.Transport, release.Group = gatedTransport{c.members, &c.server.gate}, c.verdict.Group
+	return awaitCallback(ctx, release.Check)
+}
+
+// awaitCallback calls start, and returns the error that it passes to done, or that of ctx.
+func awaitCallback(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
-	release.Check(func(err error) { result <- err })
+	start(func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -40,6 +39,8 @@ type salvage struct {
 	released map[replicaSlot]bool
 	// silentNodes has the successors that failed to answer in the present pass, so that each costs one timeout.
 	silentNodes map[cluster.NodeID]bool
+	// pendingOffers has the fragments that a successor has yet to be offered with success.
+	pendingOffers map[replicaSlot]*pendingOffer
 	// isCaughtUp means that caughtUp has all groups in the node's map.
 	isCaughtUp bool
 	// allowLossProofs is called after the first pass that began with isCaughtUp.
@@ -61,7 +62,7 @@ func (s *server) startSalvages(ctx context.Context) {
 		}
 		if isOwn || !store.hasOwner() {
 			v := &salvage{server: s, path: store.path, isOwn: isOwn, caughtUp: map[cluster.GroupID]bool{}}
-			v.released = map[replicaSlot]bool{}
+			v.released, v.pendingOffers = map[replicaSlot]bool{}, map[replicaSlot]*pendingOffer{}
 			v.allowHandovers, v.allowLossProofs = s.node.BeginSalvage(), s.node.GetRepairer().SuspendLossProofs()
 			go v.run(ctx)
 		}
@@ -71,6 +72,7 @@ func (s *server) startSalvages(ctx context.Context) {
 
 func (v *salvage) run(ctx context.Context) {
 	defer v.allowLossProofs()
+	defer v.endOffers(func(replicaSlot, *pendingOffer) bool { return true })
 	logger := v.server.config.Logger.With("path", v.path)
 	delay, nextPassTime := rebuildPollInterval, time.Now()
 	// passProgress is the progress at the start of the last pass. Further progress ends the delay.
@@ -81,7 +83,7 @@ func (v *salvage) run(ctx context.Context) {
 			return
 		}
 		progress := salvageProgress{len(v.caughtUp), v.isRebuilt || passProgress.wasRebuilt}
-		if progress == passProgress && time.Now().Before(nextPassTime) {
+		if progress == passProgress && time.Now().Before(nextPassTime) && !v.pollSuccessors(ctx) {
 			continue
 		}
 		passProgress = progress
@@ -138,6 +140,9 @@ func (v *salvage) updateProgress() {
 // runPass deletes each segment as soon as it can, so that the disk needs no room for two stores. It counts those that remain.
 func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 	v.silentNodes = map[cluster.NodeID]bool{}
+	for _, offer := range v.pendingOffers {
+		offer.err = nil
+	}
 	segments, err := storage.ListSegmentFiles(v.path)
 	for _, segment := range segments {
 		for v.server.control.GetMap().Maintenance.IsRepairPaused && wait.Sleep(ctx, rebuildPollInterval) {
@@ -153,6 +158,7 @@ func (v *salvage) runPass(ctx context.Context) (keptCount int, err error) {
 			keptCount++
 		}
 	}
+	v.endOffers(func(_ replicaSlot, offer *pendingOffer) bool { return offer.err == nil })
 	if err == nil && keptCount == 0 {
 		v.allowHandovers()
 	}
@@ -229,31 +235,6 @@ func (v *salvage) storeFragment(
 		}
 	})
 	return isSettled
-}
-
-// offerToSuccessor does nothing unless the node is a former member. As such it has no replica that could store and serve
-// the fragments, and the controllers release it only once the group is complete. The next pass repeats a failed offer.
-func (v *salvage) offerToSuccessor(ctx context.Context, owner replicaSlot, fragments map[wire.FragmentAddress][]byte) {
-	s := v.server
-	group := s.control.GetGroup(owner.allocation.Group)
-	if group == nil || !slices.Contains(group.Former, cluster.SlotHolder{Node: s.getID(), Slot: owner.slot}) {
-		return
-	}
-	successor := group.Members[owner.slot].Node
-	if v.silentNodes[successor] || ctx.Err() != nil {
-		return
-	}
-	release := rebuild.Release{Transport: gatedTransport{s.peers, &s.gate}, Group: group, Allocation: owner.allocation, Slot: owner.slot}
-	result := make(chan error, 1)
-	release.OfferSalvaged(fragments, func(err error) { result <- err })
-	select {
-	case err := <-result:
-		if err != nil {
-			v.silentNodes[successor] = !wire.IsRefusal(err)
-			s.config.Logger.Debug("cannot offer salvaged fragments", "allocation", owner.allocation, "node", successor, "error", err)
-		}
-	case <-ctx.Done():
-	}
 }
 
 // isReleased reports whether the node has left the group, and checkRelease confirms that the fragments are not needed.

@@ -7,22 +7,8 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/scheduler"
-	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
-
-// MaxUnrebuildableFiles bounds the files that are named, for each allocation and for the node.
-const MaxUnrebuildableFiles = 100
-
-// maxLostBlobs bounds the blobs of one allocation whose loss a pass proves.
-const maxLostBlobs = 1 << 16
-
-// UnrebuildableFile has a stripe of which fewer than cluster.DataCount fragments exist, even if each unreachable member has one.
-type UnrebuildableFile struct {
-	Allocation cluster.AllocationID
-	Path       string
-	Kind       history.ReferenceKind
-}
 
 // lostBlob includes isSuperseded, so that a change of the blob's file changes the value.
 type lostBlob struct {
@@ -42,41 +28,18 @@ type suspectBlob struct {
 type stalledRebuild struct {
 	// blobs is sorted by ID.
 	blobs []lostBlob
-	files []UnrebuildableFile
-	// version is the last one that the pass covered.
-	version uint64
-	since   time.Duration
+	files lostFiles
+	since time.Duration
 	// isOutdated means that a fragment was found damaged after the pass, or that the pass was undecided.
 	isOutdated bool
 }
 
-// mayHideFileChange reports whether a named file can be renamed or deleted while blobs stays equal, because its blob is already superseded.
-func (s *stalledRebuild) mayHideFileChange() bool {
-	return slices.ContainsFunc(s.blobs, func(blob lostBlob) bool { return blob.isSuperseded }) &&
-		slices.ContainsFunc(s.files, func(file UnrebuildableFile) bool { return file.Kind != history.ReferenceSuperseded })
-}
-
-// GetUnrebuildableFiles reads only memory.
-func (r *Rebuilder) GetUnrebuildableFiles() (files []UnrebuildableFile) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, allocation := range slices.SortedFunc(maps.Keys(r.stalledRebuilds), cluster.AllocationID.Compare) {
-		files = append(files, r.stalledRebuilds[allocation].files...)
-		if len(files) >= MaxUnrebuildableFiles {
-			return files[:MaxUnrebuildableFiles]
-		}
-	}
-	return files
-}
-
 // IsBlobLost reports whether the last pass of repair has proved that a stripe of blob cannot be rebuilt.
-func (r *Rebuilder) IsBlobLost(allocation cluster.AllocationID, blob cluster.UniqueID) (isLost bool) {
+func (r *Rebuilder) IsBlobLost(allocation cluster.AllocationID, blob cluster.UniqueID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if stalled := r.stalledRebuilds[allocation]; stalled != nil {
-		_, isLost = slices.BinarySearchFunc(stalled.blobs, blob, func(lost lostBlob, id cluster.UniqueID) int { return lost.id.Compare(id) })
-	}
-	return isLost
+	stalled := r.stalledRebuilds[allocation]
+	return stalled != nil && containsBlob(stalled.blobs, blob)
 }
 
 func (r *Rebuilder) isStalled(allocation cluster.AllocationID) bool {
@@ -106,7 +69,7 @@ func (r *Rebuilder) InvalidateStalls() {
 func (p *rebuildPass) addSuspect(blob *replica.MissingBlob, possible cluster.SlotSet) {
 	// The stripes of one blob are consecutive.
 	isListed := len(p.suspects) > 0 && p.suspects[len(p.suspects)-1].id == blob.ID
-	if len(p.suspects) < maxLostBlobs && !isListed {
+	if !isListed {
 		p.suspects = append(p.suspects, suspectBlob{lostBlob{blob.ID, blob.IsSuperseded, blob.FragmentCount}, possible})
 	}
 }
@@ -125,37 +88,24 @@ func (r *Rebuilder) recordFailures(allocation cluster.AllocationID, pass *rebuil
 		return
 	}
 	stalled := &stalledRebuild{
-		blobs: lostBlobs, version: pass.maxVersion, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided,
+		blobs: lostBlobs, since: r.Environment.Clock.GetElapsed(), isOutdated: pass.isUndecided,
 	}
 	if previous != nil {
 		stalled.since = previous.since
 	}
 	hasSameBlobs := previous != nil && slices.Equal(previous.blobs, lostBlobs)
-	if hasSameBlobs && (previous.version == stalled.version || !previous.mayHideFileChange()) {
+	if hasSameBlobs && r.areFilesCurrent(allocation, &previous.files) {
 		stalled.files = previous.files
 	} else if len(lostBlobs) > 0 {
 		stalled.files = r.findFiles(allocation, lostBlobs)
 	}
 	if !hasSameBlobs && len(lostBlobs) > 0 {
-		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation, "file_count", len(stalled.files))
+		r.Logger.Error("files cannot be rebuilt; `ostraka status` names them", "allocation", allocation,
+			"needed_count", stalled.files.NeededCount, "earlier_version_count", stalled.files.EarlierVersionCount)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stalledRebuilds[allocation] = stalled
-}
-
-func (r *Rebuilder) findFiles(allocation cluster.AllocationID, blobs []lostBlob) (files []UnrebuildableFile) {
-	isLost := map[cluster.UniqueID]bool{}
-	for _, blob := range blobs {
-		isLost[blob.id] = true
-	}
-	r.visitReferences(allocation, func(reference history.Reference) bool {
-		if slices.ContainsFunc(reference.Extents, func(extent history.Extent) bool { return isLost[extent.Blob.ID] }) {
-			files = append(files, UnrebuildableFile{allocation, reference.GetPath(), reference.Kind})
-		}
-		return len(files) < MaxUnrebuildableFiles
-	})
-	return files
 }
 
 // CountStalledFragments counts the missing fragments of the allocations whose rebuild keeps failing.
@@ -176,7 +126,7 @@ func (r *Rebuilder) AppendRebuildStall(stalls []scheduler.Stall) []scheduler.Sta
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for allocation, stalled := range r.stalledRebuilds {
-		if len(stalled.files) == 0 {
+		if len(stalled.files.named) == 0 {
 			stall.AddWait(allocation, now-stalled.since, nil)
 		}
 	}
