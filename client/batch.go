@@ -127,7 +127,6 @@ func (b *Batch) Commit(ctx context.Context) (uint64, error) {
 	call := b.allocation.beginCall()
 	m, err := b.endBatch()
 	if err == nil {
-		m.Operation.Changes = forceConflictChecks(m.Operation.Changes)
 		m.Base, err = call.FinishBase(ctx, b.refreshTracker())
 	}
 	if err != nil {

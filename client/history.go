@@ -13,7 +13,7 @@ const (
 	// MaxChangedFiles limits the files that it changes.
 	MaxChangedFiles = history.MaxChangedFiles
 	// MaxBatchBytes limits its paths and attributes, with up to 100 further bytes for each change and condition.
-	MaxBatchBytes = history.MaxBatchBytes
+	MaxBatchBytes = history.MaxBatchBytes - history.MaxDigestBytes
 )
 
 // ChangeResult describes an atomic change of any number of files.

@@ -18,9 +18,8 @@ const baseReadDelay = 3 * time.Millisecond
 type BaseVersion struct {
 	allocation cluster.AllocationID
 	version    uint64
-	// startedAt is when the write began, and existingPath its only path, if that had a file. Only readBaseVersion sets them.
-	startedAt    time.Time
-	existingPath string
+	// startedAt is when the write began.
+	startedAt time.Time
 	// pendingRead is nil unless version is an estimate, which may be too low. See commitToEstimate.
 	pendingRead *BaseTracker
 	// prunedStartTime, unless 0, is startedAt by the members' clocks. Its batch is pruned, so version may be too high.
@@ -55,9 +54,6 @@ func (c Call) readBaseVersion(ctx context.Context, path string, startedAt time.T
 	}
 	base := result.getDecidedBase()
 	base.startedAt = startedAt
-	if result.Answer.File != nil {
-		base.existingPath = path
-	}
 	if path == "" {
 		result.Answer = nil
 	}

@@ -50,7 +50,6 @@ func (m *Mutation) AddChange(change history.Change) {
 // Commit returns a result with StatusOK, or a zero result and an error.
 func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	m.Operation.Author = c.author
-	m.Operation.CheckOtherPaths()
 	m.Base.lowerTo(c.base)
 	switch err = m.Operation.Validate(); {
 	case err != nil:
@@ -95,12 +94,6 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
 		err = c.backdateByFileTimes(ctx, m)
-	}
-	if err == nil {
-		err = c.checkHiddenConflict(ctx, m)
-	}
-	if err == nil {
-		err = c.checkPrunedDeletions(ctx, m)
 	}
 	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)

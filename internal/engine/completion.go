@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
@@ -34,9 +33,6 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 	}
 	index := slices.IndexFunc(completion.Attributes, func(a history.Attribute) bool { return a.Key == CompletionAttribute })
 	if index < 0 {
-		if err := c.checkHiddenUploadConflict(ctx, &completion); err != nil {
-			return history.Result{}, err
-		}
 		return commit()
 	}
 	ownDigest := completion.Attributes[index].Value
@@ -52,18 +48,14 @@ func (c Call) CommitCompletion(ctx context.Context, completion history.Change) (
 		if err != nil {
 			return history.Result{}, err
 		}
-		if pair == nil || !pair.hasEqualAttributes(&completion) {
-			break
-		}
-		// Content that cannot be read is not known to be equal, so the conflict stands.
-		if isDifferent, err := c.hasOtherContent(ctx, pair.allocation, nil, pair.extents, pair.file); err != nil || isDifferent {
+		if pair == nil || !pair.file.HasSameContent(&pair.completed) || !pair.hasEqualAttributes(&completion) {
 			break
 		}
 		digests := strings.Fields(ownDigest + " " + makeAttributeMap(pair.file.Attributes)[CompletionAttribute])
 		completion.Attributes = slices.Clone(completion.Attributes)
 		completion.Attributes[index].Value = strings.Join(digests[:min(len(digests), maxEqualCompletionCount)], " ")
 		if duration := time.Since(commitStart); duration < deadline.Timeout {
-			// No write quorum may have answered since commitStart. A longer comparison is progress, and restarts the timeout.
+			// No write quorum may have answered since commitStart. A longer commit has made progress, which restarts the timeout.
 			c.recordRead(c.engine.env.Clock.GetElapsed() - duration)
 		}
 		result, err = commit(history.Condition{Kind: history.ConditionVersion, Path: completion.Path, Version: pair.file.Version})
@@ -87,30 +79,12 @@ func readAfterCommit(
 	return pair, err
 }
 
-// checkHiddenUploadConflict is checkHiddenConflict for a completion. Only the members know its base version, so this compares times.
-func (c Call) checkHiddenUploadConflict(ctx context.Context, completion *history.Change) error {
-	pair, err := c.findFileWithUploadETag(ctx, completion)
-	if err != nil || pair == nil || pair.file.Time < pair.upload.Time {
-		return err
-	}
-	answer, err := c.RunQuery(ctx, history.Query{Kind: history.QueryState})
-	if err != nil || answer.State.Settings.LastWriterWins {
-		return err
-	}
-	isDifferent, err := c.hasOtherContent(ctx, pair.allocation, nil, pair.extents, pair.file)
-	if err == nil && isDifferent {
-		return ErrConcurrentWrite
-	}
-	return err
-}
-
 // fileAndUpload is a current file, and an upload whose completion would give its path the same ETag.
 type fileAndUpload struct {
-	allocation cluster.AllocationID
-	file       *history.File
-	upload     *history.Upload
-	// extents are those of the completion's parts.
-	extents []history.Extent
+	file   *history.File
+	upload *history.Upload
+	// completed has the extents and the digest of the completion's result.
+	completed history.File
 }
 
 // findFileWithUploadETag returns nil if the path of completion is absent, or has another ETag.
@@ -119,14 +93,17 @@ func (c Call) findFileWithUploadETag(ctx context.Context, completion *history.Ch
 	if err != nil || read.Answer.File == nil || read.Answer.File.ETag != history.GetMultipartETag(completion.Parts) {
 		return nil, err
 	}
-	upload, extentsByPart, err := c.readPartExtents(ctx, completion.Path, completion.Upload)
+	upload, parts, err := c.readParts(ctx, completion.Path, completion.Upload)
 	if err != nil {
 		return nil, err
 	}
-	pair := &fileAndUpload{allocation: read.Base.allocation, file: read.Answer.File, upload: upload}
-	for _, part := range completion.Parts {
-		pair.extents = append(pair.extents, extentsByPart[part.Number]...)
+	pair := &fileAndUpload{file: read.Answer.File, upload: upload}
+	digests := make([]history.ContentDigest, len(completion.Parts))
+	for index, listed := range completion.Parts {
+		part := parts[listed.Number]
+		pair.completed.Extents, digests[index] = append(pair.completed.Extents, part.Extents...), part.Digest
 	}
+	pair.completed.Digest = history.CombineDigests(digests)
 	return pair, nil
 }
 

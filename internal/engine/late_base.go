@@ -168,3 +168,8 @@ func (c Call) queryBaseAllocation(ctx context.Context, base *BaseVersion, query 
 	result, err := c.ReadAllocation(ctx, base.allocation, coordinator.ReadOptions{Query: query})
 	return result.Answer, err
 }
+
+const (
+	maxConcurrentPathChecks = 32
+	minTombstoneAge         = 100 * time.Millisecond
+)

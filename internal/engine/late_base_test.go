@@ -25,6 +25,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 		"slow-lookup": testSlowLookup, "recreated-allocation": testRecreatedAllocation, "pruned-deletion": testPrunedDeletion,
 		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
 		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy, "delayed-put": testDelayedPut,
+		"deletion-beyond-log": testDeletionBeyondRetainedLog, "forwarded-pruned-deletion": testPrunedDeletionWithoutReadQuorum,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -176,46 +177,40 @@ func testPrunedWriteAndDeletion(t *testing.T, f *clienttest.Fixture) {
 	f.RequireAbsent("file")
 }
 
-func TestKnownBugBatchMissesDeletionBeyondRetainedLog(t *testing.T) {
-	t.Parallel()
-	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+func testDeletionBeyondRetainedLog(t *testing.T, f *clienttest.Fixture) {
 	f.PutFile("file", nil)
 	begun, err := f.BeginWrite(t.Context())
 	require.NoError(t, err)
 	batch := begun.NewBatch()
 	require.NoError(t, batch.Put(t.Context(), "file", strings.NewReader("batch"), client.PutOptions{}))
-	f.Cluster.MustRun("rm", "film/file")
+	f.Cluster.MustRun("rm", f.GetName()+"/file")
 	for range history.RetainedRecords {
 		f.PutFile("other", nil)
 	}
 	pruneHistory(t, f)
 	_, err = batch.Commit(t.Context())
-	require.NoError(t, err, "if this is a conflict, the bug is fixed, and this test must require it")
-	t.Skip("known bug: a batch recreates a file whose deletion overlapped it, once the deletion's record is pruned")
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
 }
 
-// The commit check stands for the wait for the lookup and the members, which lasts up to 1 s.
-func TestKnownBugEstimatedBaseMissesPrunedDeletion(t *testing.T) {
-	t.Parallel()
-	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+// The commit check stands for the wait for the lookup and the members.
+func testPrunedDeletionWithoutReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	origin := (*engine.Handle)(f.OpenOtherHandle())
 	origin.DisconnectHalfOfNodes()
 	origin.ForwardAllWrites()
-	// A stall of the machine can make a write too old for an estimate, or fail its forwarding.
+	// A stall of the machine can fail the forwarding.
 	err := client.ErrUnavailable
-	for attempt := 0; attempt < 10 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
+	for attempt := 0; attempt < 1 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
 		path := fmt.Sprint("file-", attempt)
 		ctx := engine.WithCommitCheck(t.Context(), func() error {
 			f.PutFile(path, []byte("concurrent"))
-			f.Cluster.MustRun("rm", "film/"+path)
+			f.Cluster.MustRun("rm", f.GetName()+"/"+path)
 			pruneHistory(t, f)
 			return nil
 		})
 		delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-50 * time.Millisecond)))
 		_, err = delayed.PutBytes(ctx, path, []byte("delayed"), client.PutOptions{})
 	}
-	require.NoError(t, err, "if every attempt is refused, the bug is fixed")
-	t.Skip("known bug: a gateway without a read quorum recreates a file whose overlapping deletion is pruned within 1 s")
+	require.Error(t, err)
 }
 
 func TestKnownBugClockStepCausesFalseConflict(t *testing.T) {

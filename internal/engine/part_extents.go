@@ -30,31 +30,31 @@ func (c Call) ShouldRewritePart(ctx context.Context, partCopy *history.Change) (
 	if source == nil || len(source.Extents) <= reservedExtentsPerPart || min(query.Length, source.Size-query.Offset) > maxRewrittenPartSize {
 		return false, nil
 	}
-	_, extentsByPart, err := c.readPartExtents(ctx, partCopy.Path, partCopy.Upload)
+	_, parts, err := c.readParts(ctx, partCopy.Path, partCopy.Upload)
 	if err != nil {
 		return false, err
 	}
-	extentsByPart[partCopy.PartNumber] = source.Extents
-	extentCount := reservedExtentsPerPart * (history.MaxParts - len(extentsByPart))
-	for _, extents := range extentsByPart {
-		extentCount += len(extents)
+	parts[partCopy.PartNumber] = *source
+	extentCount := reservedExtentsPerPart * (history.MaxParts - len(parts))
+	for number := range parts {
+		extentCount += len(parts[number].Extents)
 	}
 	return extentCount > history.MaxExtents, nil
 }
 
-// readPartExtents returns an upload, and the extents of its parts by number.
-func (c Call) readPartExtents(ctx context.Context, path string, id cluster.UniqueID) (*history.Upload, map[uint32][]history.Extent, error) {
-	query, extentsByPart := history.Query{Kind: history.QueryParts, Path: path, Upload: id, WithExtents: true}, map[uint32][]history.Extent{}
+// readParts returns an upload, and its parts by number.
+func (c Call) readParts(ctx context.Context, path string, id cluster.UniqueID) (*history.Upload, map[uint32]history.File, error) {
+	query, parts := history.Query{Kind: history.QueryParts, Path: path, Upload: id, WithExtents: true}, map[uint32]history.File{}
 	for {
 		answer, err := c.RunQuery(ctx, query)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, part := range answer.Parts {
-			extentsByPart[part.Number], query.AfterPart = part.File.Extents, part.Number
+			parts[part.Number], query.AfterPart = part.File, part.Number
 		}
 		if !answer.Truncated {
-			return answer.Upload, extentsByPart, nil
+			return answer.Upload, parts, nil
 		}
 	}
 }

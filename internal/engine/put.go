@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"io"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -57,6 +58,7 @@ func PrepareBytes(data []byte, declaredSize int64, getAttributes AttributeFunc) 
 		return PreparedBody{}, err
 	}
 	body = PreparedBody{Content: history.Content{Size: int64(len(data)), ETag: history.ETag{MD5: md5.Sum(data)}}, payload: data}
+	body.Content.Digest = sha256.Sum256(data)
 	body.Attributes, err = getAttributes(body.Content)
 	return body, err
 }
@@ -103,7 +105,8 @@ func (c Call) PrepareBody(
 		Stager: c.engine.stager, Deadline: c.deadline,
 		Body: io.MultiReader(bytes.NewReader(head), reader), ComputeMD5: stream.ComputeMD5 || isComplete,
 	})
-	body := PreparedBody{blob: blob, Content: history.Content{Size: blob.Size, ETag: etag, Staged: []history.Blob{blob.Blob}}}
+	content := history.Content{Size: blob.Size, ETag: etag, Digest: blob.Digest, Staged: []history.Blob{blob.Blob}}
+	body := PreparedBody{blob: blob, Content: content}
 	if err == nil {
 		body.Attributes, err = getAttributes(body.Content)
 	}

@@ -102,10 +102,6 @@ func (w *confirmedWrite) handleState(state *coordinator.ReadResult, err error) {
 	if !s.BaseVersionFixed || base < s.Operation.BaseVersion {
 		s.Operation.BaseVersion, s.BaseVersionFixed = base, true
 	}
-	if !state.Answer.State.Settings.LastWriterWins && s.Operation.AddMarkerCheck() {
-		// The added changes are not the caller's.
-		w.FinalChanges = nil
-	}
 	w.commitOperation()
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"io"
 	"runtime"
 
@@ -21,6 +22,8 @@ import (
 type StagedBlob struct {
 	history.Blob
 	Allocation cluster.AllocationID
+	// Digest is set by Upload.
+	Digest history.ContentDigest
 }
 
 // UploadRequest has the parameters of StagedBlob.Upload.
@@ -46,8 +49,8 @@ type pipeline struct {
 type bodyStripe struct {
 	buffer *[]byte
 	data   []byte
-	// isEncoded is closed when the encoder no longer reads data.
-	isEncoded chan struct{}
+	// digest receives that of data when the encoder no longer reads it. Hashing stripes concurrently keeps SHA-256 from limiting an upload.
+	digest chan history.ContentDigest
 }
 
 // Upload stages the body as an empty blob with a new ID, and returns when a write quorum has acknowledged each stripe.
@@ -83,7 +86,7 @@ func (p *pipeline) readStripes(ctx context.Context, body io.Reader) error {
 			return err
 		}
 		p.blob.Size += int64(length)
-		read := bodyStripe{buffer: buffer, data: (*buffer)[:length], isEncoded: make(chan struct{})}
+		read := bodyStripe{buffer: buffer, data: (*buffer)[:length], digest: make(chan history.ContentDigest, 1)}
 		p.upload.AddStripe(length, func(stripe *staging.Stripe, err error) {
 			if err == nil {
 				go p.encodeStripe(stripe, read)
@@ -108,13 +111,14 @@ func (p *pipeline) encodeStripe(stripe *staging.Stripe, read bodyStripe) {
 		buffer, release = p.fragmentBuffers.acquireBuffer(), func() { p.fragmentBuffers.releaseBuffer(buffer) }
 	}
 	fragments := erasure.EncodeInto(*buffer, p.blob.ID, stripe.Index, read.data)
-	close(read.isEncoded)
 	stripe.Send(&fragments, release)
+	read.digest <- sha256.Sum256(read.data)
 }
 
 // hashStripes also releases each stripe's buffer.
 func (p *pipeline) hashStripes(computeMD5 bool) history.ETag {
 	digest := md5.New()
+	var stripeDigests []history.ContentDigest
 	for stripe := range p.unhashed {
 		if computeMD5 {
 			digest.Write(stripe.data)
@@ -122,9 +126,10 @@ func (p *pipeline) hashStripes(computeMD5 bool) history.ETag {
 			checksum := xxh3.Hash128(stripe.data).Bytes()
 			digest.Write(checksum[:])
 		}
-		<-stripe.isEncoded
+		stripeDigests = append(stripeDigests, <-stripe.digest)
 		p.stripeBuffers.releaseBuffer(stripe.buffer)
 	}
+	p.blob.Digest = history.CombineDigests(stripeDigests)
 	etag := history.ETag{MD5: [md5.Size]byte(digest.Sum(nil))}
 	if !computeMD5 {
 		etag.PartCount = 1

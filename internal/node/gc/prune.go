@@ -65,7 +65,7 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 			if err != nil {
 				done(err)
 			} else {
-				c.markConflictingUploads(allocation, func() { c.checkMembers(group, t, request, done) }, done)
+				c.checkMembers(group, t, request, done)
 			}
 		})
 	}

@@ -19,6 +19,8 @@ type applier struct {
 	operations []Operation
 	// work is never reverted, because a failed operation also takes time.
 	work int
+	// newTombstoneCount counts those since the last sweep.
+	newTombstoneCount int
 	// lastWriters maps each path that the batch changed to the index of the last operation that did.
 	lastWriters map[string]int
 	revertible
@@ -32,6 +34,8 @@ type applier struct {
 	result         *Result
 	workLimit      int
 	guarded        guardedPaths
+	changeIndex    uint32
+	overlaps       []overlap
 }
 
 // revertible is the part of an applier that is restored by assignment when an operation fails. Its slices only grow.
@@ -90,7 +94,8 @@ func (a *applier) checkWork() Status {
 // applyOperation sets results[index], and leaves no other effect if the operation fails.
 func (a *applier) applyOperation(index int, operation *Operation, isStale bool) {
 	a.operation, a.operationIndex, a.result, a.workLimit = operation, index, &a.results[index], a.work+maxWork
-	a.guarded = operation.findGuardedPaths()
+	a.guarded, a.overlaps = collectGuardedPaths(operation.Conditions), nil
+	a.guarded.isAll = a.guarded.isAll || (a.isLegacy() && guardsAllLegacyPaths(operation.Conditions))
 	result := a.result
 	result.Version, result.Time = a.version, a.state.Time
 	switch {
@@ -116,6 +121,9 @@ func (a *applier) applyOperation(index int, operation *Operation, isStale bool) 
 	if result.Status == StatusOK {
 		a.markSupersededResults(writes)
 		return
+	}
+	if result.Status == StatusConflict && operation.IsBaseUncertain {
+		result.Status = StatusBaseUncertain
 	}
 	a.revertLastWriters(writes)
 	a.revertible = saved
@@ -170,6 +178,7 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 func (a *applier) applyChanges() Status {
 	initialBytes := a.state.GetUsedBytes()
 	for i := range a.operation.Changes {
+		a.changeIndex = uint32(i)
 		if status := cmp.Or(a.applyChange(&a.operation.Changes[i]), a.checkWork()); status != StatusOK {
 			a.result.Index = uint32(i)
 			return status
@@ -177,6 +186,9 @@ func (a *applier) applyChanges() Status {
 		if a.state.GetUsedBytes() > maxUsedBytes {
 			return StatusQuotaExceeded
 		}
+	}
+	if status := a.checkOverlaps(); status != StatusOK {
+		return status
 	}
 	// Only the net growth counts, so an allocation that is over its quota can still replace and delete files.
 	if quota := a.state.Settings.QuotaBytes; quota != 0 && a.state.GetUsedBytes() > max(quota, initialBytes) {

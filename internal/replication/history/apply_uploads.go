@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"crypto/md5"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -59,7 +60,10 @@ func (a *applier) applyCreateUpload(change *Change) Status {
 	}
 	upload := &uploadRecord{time: a.state.Time, author: a.operation.Author, attributes: change.Attributes}
 	if change.Kind == ChangeCreateCheckedUpload {
-		upload.base = a.makeUploadBase(change.Path)
+		var status Status
+		if upload.base, status = a.makeUploadBase(change.Path); status != StatusOK {
+			return status
+		}
 	}
 	a.setUpload(change, upload)
 	a.state.UploadCount++
@@ -99,6 +103,7 @@ func (a *applier) applyCopyPart(change *Change) Status {
 		return StatusInvalidRange
 	}
 	part := &File{Size: length, ETag: deriveRangeETag(source, change.Offset, length), Extents: source.Extents}
+	part.Digest = deriveRangeDigest(source, change.Offset, length)
 	a.retainExtents(part.Extents)
 	a.result.ETag, a.result.Size = part.ETag, part.Size
 	return a.replacePart(change, upload, part)
@@ -110,6 +115,15 @@ func deriveRangeETag(source *File, offset, length int64) ETag {
 		return source.ETag
 	}
 	return ETag{MD5: md5.Sum(fmt.Appendf(nil, "%s %d %d", source.ETag, offset, length))}
+}
+
+// deriveRangeDigest identifies a range without reading it. The odd length of the input separates it from that of CombineDigests.
+func deriveRangeDigest(source *File, offset, length int64) ContentDigest {
+	if length == source.Size || !source.Digest.IsSet() {
+		return source.Digest
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x %016x%016x", source.Digest, offset, length))
+	return makeDerivedDigest(sum[:])
 }
 
 // replacePart takes over the caller's references to the extents of part.
@@ -148,8 +162,8 @@ func (a *applier) applyCompleteUpload(change *Change) Status {
 	if file.Size > MaxFileSize || ValidateAttributes(file.Attributes) != nil {
 		return StatusTooLarge
 	}
-	if a.hasUploadConflict(upload.base, change.Path, file) {
-		return StatusConflict
+	if status := a.checkCompletion(upload.base, change, file); status != StatusOK {
+		return status
 	}
 	a.retainExtents(file.Extents)
 	a.deleteUpload(change)
@@ -165,7 +179,7 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 			return nil, StatusInvalidPartOrder
 		}
 	}
-	file := &File{ETag: GetMultipartETag(change.Parts)}
+	file, digests := &File{ETag: GetMultipartETag(change.Parts)}, make([]ContentDigest, len(change.Parts))
 	for i, listed := range change.Parts {
 		part := decodeFile(a.getValue(a.keys.makePartKey(change.Path, change.Upload, listed.Number)))
 		if part == nil || part.ETag != listed.ETag {
@@ -175,8 +189,9 @@ func (a *applier) concatenateParts(change *Change) (*File, Status) {
 			return nil, StatusPartTooSmall
 		}
 		file.Size += part.Size
-		file.Extents = append(file.Extents, part.Extents...)
+		file.Extents, digests[i] = append(file.Extents, part.Extents...), part.Digest
 	}
+	file.Digest = CombineDigests(digests)
 	return file, StatusOK
 }
 

@@ -150,6 +150,10 @@ func requireNoLeakedKeys(t *testing.T, r *testReplica) {
 	r.commitChanges(Change{Kind: ChangeDeletePrefix, IgnoreAbsent: true})
 	r.commitChanges(makePrune(math.MaxUint64))
 	require.False(t, r.state.HasPrunableData())
+	r.time += int64(TombstoneLifetime) + 1
+	for range r.countKeys(kv.SpaceOld)/minSweptTombstones + 1 {
+		r.commitChanges(makePrune(math.MaxUint64))
+	}
 	require.Zero(t, r.countKeys(kv.SpaceFile)+r.countKeys(kv.SpaceOld)+r.countKeys(kv.SpaceUpload))
 	require.Equal(t, RetainedRecords, r.countKeys(kv.SpaceHistory))
 	for _, value := range kv.ScanPrefix(r.store, kv.MakeKey(kv.SpaceBlob, testAllocation, 0)) {

@@ -7,6 +7,12 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
+// The conflict rule: an operation fails if it writes a path that has changed above its base version, unless a condition
+// guards that path, or the operation leaves a file there that equals the one it found. No other package decides a conflict.
+
+// modTimeAttribute is the only attribute that this package interprets. Package posixattr writes it.
+const modTimeAttribute = "x-amz-meta-mtime"
+
 // guardedPaths are the paths for which an operation's conditions replace the check of its base version.
 type guardedPaths struct {
 	isAll bool
@@ -15,14 +21,19 @@ type guardedPaths struct {
 	prefixes []string
 }
 
-func (g *guardedPaths) hasPath(path string) bool {
-	index, isPrefix := slices.BinarySearch(g.prefixes, path)
-	hasPrefix := index > 0 && strings.HasPrefix(path, g.prefixes[index-1])
-	return g.isAll || g.paths[path] || isPrefix || hasPrefix
+func (g *guardedPaths) hasPath(path string) bool { return g.paths[path] || g.hasPrefix(path) }
+
+// hasPrefix reports whether every path that starts with prefix is guarded.
+func (g *guardedPaths) hasPrefix(prefix string) bool {
+	index, isEqual := slices.BinarySearch(g.prefixes, prefix)
+	return g.isAll || isEqual || (index > 0 && strings.HasPrefix(prefix, g.prefixes[index-1]))
 }
 
 // collectGuardedPaths returns the paths that conditions name.
 func collectGuardedPaths(conditions []Condition) guardedPaths {
+	if len(conditions) == 0 {
+		return guardedPaths{}
+	}
 	guarded := guardedPaths{paths: make(map[string]bool, len(conditions))}
 	for i := range conditions {
 		switch condition := &conditions[i]; condition.Kind {
@@ -46,33 +57,29 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 	return guarded
 }
 
-func (o *Operation) hasWriteCondition() bool {
-	return slices.ContainsFunc(o.Conditions, func(condition Condition) bool {
-		return condition.Kind != ConditionSourceVersion && condition.Kind != ConditionNotRenamedOnto
-	})
-}
-
-func (o *Operation) findGuardedPaths() guardedPaths {
-	if slices.ContainsFunc(o.Conditions, func(condition Condition) bool { return condition.Kind == ConditionOtherPathsUnchanged }) {
-		return collectGuardedPaths(o.Conditions)
-	}
-	return guardedPaths{isAll: o.hasWriteCondition()}
-}
-
-// CheckOtherPaths adds ConditionOtherPathsUnchanged if the operation has conditions, and may write a path that they do not name.
-func (o *Operation) CheckOtherPaths() {
-	if !o.hasWriteCondition() {
-		return
-	}
+// MayConflict reports whether BaseVersion can affect the result of the operation, or of an upload that it creates.
+func (o *Operation) MayConflict() bool {
 	guarded := collectGuardedPaths(o.Conditions)
-	for i := range o.Changes {
-		change := &o.Changes[i]
+	for index := range o.Changes {
+		change, isGuarded := &o.Changes[index], guarded.hasPath
+		if change.Kind.IsPrefix() {
+			isGuarded = guarded.hasPrefix
+		}
+		writesPath := change.Kind.writesFiles() || change.Kind == ChangeCreateCheckedUpload
 		writesSource := change.Kind == ChangeRename || change.Kind == ChangeRenamePrefix
-		if !guarded.hasPath(change.Path) || (writesSource && !guarded.hasPath(change.Source)) {
-			o.Conditions = append(o.Conditions, Condition{Kind: ConditionOtherPathsUnchanged})
-			return
+		if (writesPath && !isGuarded(change.Path)) || (writesSource && !isGuarded(change.Source)) {
+			return true
 		}
 	}
+	return false
+}
+
+// overlap is a path that the current operation writes, and that has changed above its base version.
+type overlap struct {
+	path string
+	// found is nil after a deletion.
+	found       *File
+	changeIndex uint32
 }
 
 // isConflictChecked reports whether a write of the current operation to path may conflict.
@@ -80,28 +87,67 @@ func (a *applier) isConflictChecked(path string) bool {
 	return !a.state.Settings.LastWriterWins && !a.guarded.hasPath(path)
 }
 
-// hasConflict implements the rule of Operation.BaseVersion for base.
-func (a *applier) hasConflict(base uint64, write pathWrite, current, next *File) bool {
+// checkWrite precedes the change of a path from current to next, either of which may be nil. checkOverlaps completes it.
+func (a *applier) checkWrite(base uint64, write pathWrite, current, next *File) Status {
+	switch {
+	case write.previousWriter == a.operationIndex || !a.hasChangedAbove(base, write, current):
+		return StatusOK
+	case !a.isLegacy():
+		// The caller may modify current.
+		a.overlaps = append(a.overlaps, overlap{path: write.path, found: a.getFile(write.path), changeIndex: a.changeIndex})
+	case current == nil || !current.hasSameETag(next):
+		return StatusConflict
+	}
+	return StatusOK
+}
+
+// hasChangedAbove reports whether a checked path may have changed above base.
+func (a *applier) hasChangedAbove(base uint64, write pathWrite, current *File) bool {
 	switch {
 	case base >= a.version || !a.isConflictChecked(write.path):
 		return false
-	case write.previousWriter == a.operationIndex:
-		return false
 	case current != nil:
-		return current.Version > base && (next == nil || !current.hasSameContent(next))
-	case write.previousWriter != noWriter:
-		return true
+		return current.Version > base
 	default:
-		// The last superseded file of an absent path is its tombstone, until it is pruned.
-		return base < a.state.LastDeleteVersion && a.findSupersededFile(write.path, base) != nil
+		return write.previousWriter != noWriter || (base < a.state.LastDeleteVersion && a.mayBeDeletedAbove(write.path, base))
 	}
+}
+
+// checkOverlaps follows the last change of an operation, because only the final file of a path can excuse an overlap.
+func (a *applier) checkOverlaps() Status {
+	for index := range a.overlaps {
+		if overlapped := &a.overlaps[index]; !overlapped.found.isEquivalent(a.getFile(overlapped.path), overlapped.path) {
+			a.result.Index = overlapped.changeIndex
+			return StatusConflict
+		}
+	}
+	return StatusOK
+}
+
+// isEquivalent reports whether replacing f at path by other loses nothing. Either may be nil.
+func (f *File) isEquivalent(other *File, path string) bool {
+	if f == nil || other == nil || f.Size != other.Size || f.ETag != other.ETag {
+		return false
+	}
+	attributes, otherAttributes := f.Attributes, other.Attributes
+	if isDirectoryMarker := f.Size == 0 && strings.HasSuffix(path, "/"); isDirectoryMarker {
+		// Every writer of a directory's files changes its time.
+		noTime := []Attribute{{Key: modTimeAttribute}}
+		attributes, otherAttributes = mergeAttributes(attributes, noTime), mergeAttributes(otherAttributes, noTime)
+	}
+	return f.HasSameContent(other) && slices.Equal(attributes, otherAttributes)
+}
+
+// HasSameContent reports whether the files provably have equal bytes. An ETag is no proof.
+func (f *File) HasSameContent(other *File) bool {
+	return (f.Digest.IsSet() && f.Digest == other.Digest) || slices.Equal(f.Extents, other.Extents)
 }
 
 // uploadBase is the state of an upload's path when the upload was created.
 type uploadBase struct {
 	isSet   bool
 	version uint64
-	// hasFile reveals a deletion even if the upload outlasts the retention of its tombstone.
+	// hasFile reveals a deletion that was pruned before format 3, and so has no tombstone.
 	hasFile bool
 }
 
@@ -111,17 +157,23 @@ func (b *uploadBase) Code(c *codec.Codec) {
 	codec.Uint(c, &b.version)
 }
 
-func (a *applier) makeUploadBase(path string) uploadBase {
-	hasFile := a.getValue(a.keys.makeFileKey(path)) != nil
-	return uploadBase{isSet: true, version: min(a.operation.BaseVersion, a.version-1), hasFile: hasFile}
+// makeUploadBase refuses an uncertain base version that could give the completion a false conflict.
+func (a *applier) makeUploadBase(path string) (uploadBase, Status) {
+	current, version := a.getFile(path), min(a.operation.BaseVersion, a.version-1)
+	if a.operation.IsBaseUncertain && a.hasChangedAbove(version, a.makePathWrite(path, current), current) {
+		return uploadBase{}, StatusConflict
+	}
+	return uploadBase{isSet: true, version: version, hasFile: current != nil}, StatusOK
 }
 
-// hasUploadConflict reports whether file, the result of an upload with base, would replace a write that overlapped the upload.
-func (a *applier) hasUploadConflict(base uploadBase, path string, file *File) bool {
-	if !base.isSet || !a.isConflictChecked(path) {
-		return false
+// checkCompletion is checkWrite with the base of the upload that change completes as file.
+func (a *applier) checkCompletion(base uploadBase, change *Change, file *File) Status {
+	if !base.isSet || !a.isConflictChecked(change.Path) {
+		return StatusOK
 	}
-	current := a.getFile(path)
-	isDeleted := base.hasFile && current == nil
-	return isDeleted || a.hasConflict(base.version, a.makePathWrite(path, current), current, file)
+	current := a.getFile(change.Path)
+	if current == nil && (base.hasFile || a.hasConflictMarker(change)) {
+		return StatusConflict
+	}
+	return a.checkWrite(base.version, a.makePathWrite(change.Path, current), current, file)
 }

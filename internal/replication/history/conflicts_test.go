@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/base/kv"
 )
 
 // beginUpload creates an upload of "a" with one part, and returns its completion.
@@ -85,9 +86,82 @@ func TestConditionReplacesTheCheckOnlyForItsPath(t *testing.T) {
 		operation := r.newOperation(test.change)
 		operation.Conditions = []Condition{test.condition}
 		r.commitChanges(makePut("d/target", "concurrent"))
-		require.Equal(t, []Status{StatusOK}, collectStatuses(r.evaluateBatch(operation)), "%s, as release 0.1.0 sends it", name)
-		operation.CheckOtherPaths()
+		require.Equal(t, []Status{StatusOK}, collectStatuses(r.evaluateLegacyBatch(operation)), "%s, as release 0.1.0 sends it", name)
+		legacy := operation
+		legacy.Conditions = []Condition{test.condition, {Kind: ConditionOtherPathsUnchanged}}
+		require.Equal(t, []Status{test.expected}, collectStatuses(r.evaluateLegacyBatch(legacy)), "%s, in format 2", name)
+		require.True(t, operation.MayConflict() || test.expected == StatusOK, name)
 		require.Equal(t, test.expected, r.commitOperation(operation).Status, name)
+	}
+}
+
+func TestOnlyAnEquivalentFinalFileExcusesAnOverlap(t *testing.T) {
+	// The contents are a published MD5 collision.
+	stored := makePut("a", "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak")
+	colliding := makePut("a", "TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak")
+	require.Equal(t, stored.Content.ETag, colliding.Content.ETag)
+	unhashed := stored
+	unhashed.Content.Digest = ContentDigest{}
+	makeEmpty := func(path, key, value string) Change {
+		return Change{Kind: ChangePut, Path: path, Attributes: []Attribute{{key, value}}}
+	}
+	for name, test := range map[string]struct {
+		concurrent Change
+		changes    []Change
+		expected   Status
+	}{
+		"equal digest":          {stored, []Change{stored}, StatusOK},
+		"equal MD5":             {stored, []Change{colliding}, StatusConflict},
+		"no digest":             {unhashed, []Change{unhashed}, StatusConflict},
+		"equal extents":         {unhashed, []Change{{Kind: ChangeCopy, Source: "a", Path: "a"}}, StatusOK},
+		"equal first write":     {stored, []Change{stored, makePut("a", "B")}, StatusConflict},
+		"equal, then deleted":   {stored, []Change{stored, makeDelete("a")}, StatusConflict},
+		"equal last write":      {stored, []Change{makePut("a", "B"), stored}, StatusOK},
+		"time of a directory":   {makeEmpty("d/", modTimeAttribute, "1"), []Change{makeEmpty("d/", modTimeAttribute, "2")}, StatusOK},
+		"mode of a directory":   {makeEmpty("d/", "mode", "1"), []Change{makeEmpty("d/", "mode", "2")}, StatusConflict},
+		"time of an empty file": {makeEmpty("a", modTimeAttribute, "1"), []Change{makeEmpty("a", modTimeAttribute, "2")}, StatusConflict},
+	} {
+		r := newTestReplica(t)
+		operation := r.newOperation(test.changes...)
+		r.commitChanges(test.concurrent)
+		require.Equal(t, test.expected, r.commitOperation(operation).Status, name)
+	}
+}
+
+func TestTombstoneOutlivesItsFileAndItsBatchRecord(t *testing.T) {
+	r := newTestReplica(t)
+	evaluatePut := func(path string, base uint64) Status {
+		operation := r.newOperation(makePut(path, "B"))
+		operation.BaseVersion = base
+		return collectStatuses(r.evaluateBatch(operation))[0]
+	}
+	r.commitChanges(makePut("d/deleted", "A"))
+	r.commitChanges(Change{Kind: ChangeDeletePrefix, Path: "d/"})
+	r.commitEmptyBatches(RetainedRecords)
+	for _, r.time = range []int64{0, int64(TombstoneLifetime)} {
+		r.commitChanges(makePrune(r.state.Head.Version))
+		require.Equal(t, 1, r.countKeys(kv.SpaceOld))
+		require.Equal(t, StatusConflict, evaluatePut("d/deleted", 1))
+		require.Equal(t, StatusOK, evaluatePut("d/deleted", 2))
+		require.Equal(t, StatusOK, evaluatePut("d/other", 1))
+	}
+
+	r.time++
+	r.commitChanges(makePrune(r.state.Head.Version))
+	require.Zero(t, r.countKeys(kv.SpaceOld))
+	require.Equal(t, StatusConflict, evaluatePut("d/deleted", 1), "the evidence has expired")
+	require.Equal(t, StatusOK, evaluatePut("d/deleted", 2))
+}
+
+func TestUncertainBaseIsNoConflict(t *testing.T) {
+	r := newTestReplica(t)
+	r.commitChanges(makePut("a", "A"))
+	for path, expected := range map[string]Status{"a": StatusBaseUncertain, "new": StatusOK} {
+		for _, change := range []Change{makePut(path, "B"), {Kind: ChangeCreateCheckedUpload, Path: path, Upload: makeID(1)}} {
+			operation := r.newOperation(change)
+			operation.BaseVersion, operation.IsBaseUncertain = 0, true
+			require.Equal(t, []Status{expected}, collectStatuses(r.evaluateBatch(operation)), "%s of %s", change.Kind, path)
+		}
 	}
 }
 

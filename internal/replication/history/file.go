@@ -111,11 +111,33 @@ func (e *ETag) Code(c *codec.Codec) {
 	codec.Uint(c, &e.PartCount)
 }
 
-// ContentDigest is a collision-resistant digest of a file's content. The zero value means that the writer computed none.
+// ContentDigest is the SHA-256 of content of one stripe, and otherwise the result of CombineDigests.
+// The zero value means that the writer computed none.
 type ContentDigest [sha256.Size]byte
 
 // IsSet reports whether the writer computed the digest.
 func (d *ContentDigest) IsSet() bool { return *d != ContentDigest{} }
+
+// CombineDigests returns the digest of the concatenation of stripes or parts. It is zero if one of theirs is.
+func CombineDigests(pieces []ContentDigest) ContentDigest {
+	if len(pieces) == 1 {
+		return pieces[0]
+	}
+	hash := sha256.New()
+	for index := range pieces {
+		if !pieces[index].IsSet() {
+			return ContentDigest{}
+		}
+		hash.Write(pieces[index][:])
+	}
+	return makeDerivedDigest(hash.Sum(nil))
+}
+
+// makeDerivedDigest inverts a bit of a SHA-256 of other digests, so that no known content has the result as its own SHA-256.
+func makeDerivedDigest(sum []byte) ContentDigest {
+	sum[0] ^= 1
+	return ContentDigest(sum)
+}
 
 // Attribute is a content header, user metadata item, checksum or POSIX property. This package does not interpret it.
 type Attribute struct {
@@ -195,11 +217,4 @@ func (f *File) codeSummary(c *codec.Codec) {
 
 func (f *File) getEncodedSize() int {
 	return 128 + sumSizes(f.Attributes, (*Attribute).getEncodedSize) + 40*len(f.Extents)
-}
-
-// hasSameContent reports whether a reader could tell the files apart only by version and time.
-// A zero ETag says nothing about the content.
-func (f *File) hasSameContent(other *File) bool {
-	return f.Size == other.Size && f.ETag == other.ETag && slices.Equal(f.Attributes, other.Attributes) &&
-		(f.ETag.MD5 != [md5.Size]byte{} || slices.Equal(f.Extents, other.Extents))
 }

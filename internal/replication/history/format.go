@@ -1,5 +1,12 @@
 package history
 
+import (
+	"crypto/md5"
+	"slices"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+)
+
 // Format selects the rules by which a batch is applied. Formats 1 and 2 have the value 0.
 type Format = uint64
 
@@ -18,4 +25,44 @@ func (b *Batch) convertLegacyFields() {
 			b.Operations[index].MarkExpiry(conditions[0].Version)
 		}
 	}
+}
+
+// guardsAllLegacyPaths reports whether conditions disable the whole conflict check in a batch of format 1 or 2.
+func guardsAllLegacyPaths(conditions []Condition) (guardsAll bool) {
+	for index := range conditions {
+		switch conditions[index].Kind {
+		case ConditionOtherPathsUnchanged:
+			return false
+		case ConditionSourceVersion, ConditionNotRenamedOnto:
+		default:
+			guardsAll = true
+		}
+	}
+	return guardsAll
+}
+
+// hasSameETag is isEquivalent for formats 1 and 2, which applied it to the first write of each path. other may be nil.
+func (f *File) hasSameETag(other *File) bool {
+	return other != nil && f.Size == other.Size && f.ETag == other.ETag && slices.Equal(f.Attributes, other.Attributes) &&
+		(f.ETag.MD5 != [md5.Size]byte{} || slices.Equal(f.Extents, other.Extents))
+}
+
+// conflictMarkerBit is set in the ID of a conflict marker: an empty upload that format 2 stored in place of a tombstone.
+// The other bits are the ID of the upload that has the conflict.
+const conflictMarkerBit = 1 << 63
+
+func isConflictMarker(upload cluster.UniqueID) bool { return upload.Sequence&conflictMarkerBit != 0 }
+
+// toggleMarkerBit converts between the IDs of an upload and of its marker.
+func toggleMarkerBit(upload cluster.UniqueID) cluster.UniqueID {
+	upload.Sequence ^= conflictMarkerBit
+	return upload
+}
+
+// IsForConflictMarker reports whether a change of format 2 creates, tests or removes a conflict marker.
+func (h *Change) IsForConflictMarker() bool { return isConflictMarker(h.Upload) }
+
+// hasConflictMarker is false in format 2, where further changes of the operation test for the marker.
+func (a *applier) hasConflictMarker(completion *Change) bool {
+	return !a.isLegacy() && a.getValue(a.keys.makeUploadKey(completion.Path, toggleMarkerBit(completion.Upload))) != nil
 }

@@ -37,7 +37,8 @@ func convertToBytes[T ~uint8](values ...T) (converted []byte) {
 func TestFormatOfLimits(t *testing.T) {
 	assert.Equal(t,
 		[]int64{4096, 16 << 20, 17 << 20, 100_000, 100_000, 4096, 256, 1024, 16 << 10, 5 << 40, 50_000, 10_000, 5 << 20, 4096, 32},
-		[]int64{MaxBatchOperations, MaxBatchBytes, MaxEncodedBatchBytes, MaxChanges, MaxChangedFiles, MaxPathLength, MaxAuthorLength,
+		[]int64{MaxBatchOperations, MaxBatchBytes - MaxDigestBytes, MaxEncodedBatchBytes - MaxDigestBytes,
+			MaxChanges, MaxChangedFiles, MaxPathLength, MaxAuthorLength,
 			MaxAttributes, MaxAttributeBytes, MaxFileSize, MaxExtents, MaxParts, MinPartSize, DuplicateWindow, RetainedRecords})
 	assert.Equal(t,
 		[]int64{512 << 20, 1 << 20, 16 << 10, 48, 256, 4 << 10, 32 << 10, 1 << 61},

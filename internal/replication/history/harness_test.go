@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,7 +126,7 @@ func makeID(sequence uint64) cluster.UniqueID { return cluster.UniqueID{Origin: 
 func makeETag(data string) ETag { return ETag{MD5: md5.Sum([]byte(data))} }
 
 func makeInlineContent(data string) Content {
-	return Content{Size: int64(len(data)), ETag: makeETag(data)}
+	return Content{Size: int64(len(data)), ETag: makeETag(data), Digest: sha256.Sum256([]byte(data))}
 }
 
 func makeStagedContent(sequence uint64, size int64) Content {

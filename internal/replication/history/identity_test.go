@@ -6,11 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// commitLegacyChanges commits one operation in a batch of format 2.
-func (r *testReplica) commitLegacyChanges(changes ...Change) {
-	batch, err := ParseBatch(r.sealBatch(r.state.Head, r.newOperation(changes...)).sealInFormat(0).Encoded)
+// evaluateLegacyBatch is evaluateBatch in format 2.
+func (r *testReplica) evaluateLegacyBatch(operations ...Operation) *Effects {
+	batch, err := ParseBatch(r.sealBatch(r.state.Head, operations...).sealInFormat(0).Encoded)
 	require.NoError(r.t, err)
-	effects := r.machine.Apply(r.store, r.state, batch)
+	parent := r.state
+	parent.Format = 0
+	return r.machine.Apply(r.store, parent, batch)
+}
+
+func (r *testReplica) commitLegacyChanges(changes ...Change) {
+	effects := r.evaluateLegacyBatch(r.newOperation(changes...))
 	require.Equal(r.t, StatusOK, effects.Outcome.Results[0].Status)
 	r.commitEffects(effects)
 }

@@ -15,6 +15,7 @@ import (
 //	SpaceOld      tagChunk, version, index                  pathChunk
 //	SpaceOld      tagTimeSteps                              timeSteps
 //	SpaceOld      tagLineage, version                       the ballot of the pruned batches up to this version
+//	SpaceOld      tagTombstone, hash of the path            tombstone
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -28,6 +29,7 @@ const (
 	tagOldFile   = 'f'
 	tagPart      = 'p'
 	tagTimeSteps = 't'
+	tagTombstone = 'd'
 	tagUpload    = 'u'
 )
 
@@ -99,6 +101,10 @@ func (k keyBuilder) makePartPrefix(path string, upload cluster.UniqueID) []byte 
 
 func (k keyBuilder) makePartKey(path string, upload cluster.UniqueID, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(k.makePartPrefix(path, upload), number)
+}
+
+func parseUploadKey(key []byte) (path string, upload cluster.UniqueID) {
+	return parseEscapedPath(key, cluster.UniqueKeyLength), cluster.ParseUniqueKey(key[len(key)-cluster.UniqueKeyLength:])
 }
 
 func parsePartNumber(key []byte) uint32 {

@@ -6,8 +6,10 @@ import "time"
 const (
 	// MaxBatchOperations limits the operations of one batch.
 	MaxBatchOperations = 4096
-	// MaxBatchBytes limits the sum of GetEncodedSize over the operations of one batch.
-	MaxBatchBytes = 16 << 20
+	// MaxBatchBytes limits the sum of GetEncodedSize over the operations of one batch. Only validation uses it, so it may rise.
+	MaxBatchBytes = 16<<20 + MaxDigestBytes
+	// MaxDigestBytes is the part of MaxBatchBytes that the digests of MaxChanges puts need.
+	MaxDigestBytes = 4 << 20
 	// MaxEncodedBatchBytes adds space for the header and the rollback record.
 	MaxEncodedBatchBytes = MaxBatchBytes + 1<<20
 	// MaxChanges limits the changes, and separately the conditions, of one operation.

@@ -251,7 +251,10 @@ func TestPruneOfALargeBatchIsIncremental(t *testing.T) {
 	}
 	require.True(t, r.state.IsPrunedTo(2))
 	require.Len(t, released, fileCount)
-	require.Zero(t, r.countKeys(kv.SpaceOld)+r.countKeys(kv.SpaceBlob))
+	require.Zero(t, r.countKeys(kv.SpaceBlob))
+	for key := range kv.ScanPrefix(r.store, kv.MakeKey(kv.SpaceOld, testAllocation, 0)) {
+		require.EqualValues(t, tagTombstone, key[kv.PrefixLength])
+	}
 }
 
 func TestPrefixLimits(t *testing.T) {
@@ -304,5 +307,5 @@ func TestSourceVersionKeepsTheConflictCheck(t *testing.T) {
 	}
 	require.Equal(t, StatusConditionFailed, commitCopy(ConditionSourceVersion, 2))
 	require.Equal(t, StatusConflict, commitCopy(ConditionSourceVersion, 1))
-	require.Equal(t, StatusOK, commitCopy(ConditionVersion, 1))
+	require.Equal(t, StatusConflict, commitCopy(ConditionVersion, 1))
 }

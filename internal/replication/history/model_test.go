@@ -26,6 +26,8 @@ type model struct {
 	writers map[string]cluster.UniqueID
 	// aborted lists the aborts of the current batch that release a blob.
 	aborted []cluster.UniqueID
+	// checkedPaths lists the writes of the current operation that may conflict.
+	checkedPaths []string
 
 	settings                                  Settings
 	horizon, prunedVersion, lastChangeVersion uint64
@@ -124,10 +126,14 @@ func (m *model) applyOperation() Status {
 		}
 	}
 	next := m.clone()
+	next.checkedPaths = nil
 	for _, change := range m.operation.Changes {
 		if status := next.applyChange(change); status != StatusOK {
 			return status
 		}
+	}
+	if m.hasConflict(next) {
+		return StatusConflict
 	}
 	if quota := next.settings.QuotaBytes; quota > 0 && next.getUsedBytes() > quota && next.getUsedBytes() > m.getUsedBytes() {
 		return StatusQuotaExceeded
@@ -136,27 +142,32 @@ func (m *model) applyOperation() Status {
 	return StatusOK
 }
 
-func (m *model) hasConflict(path string, next *File) bool {
+// hasConflict reports whether the operation that led from m to next has replaced a write above its base version.
+func (m *model) hasConflict(next *model) bool {
 	base := m.operation.BaseVersion
-	writer, isWritten := m.writers[path]
-	if base >= m.getBatchVersion() || m.settings.LastWriterWins || len(m.operation.Conditions) > 0 || writer == m.operation.ID {
-		return false
-	}
-	if current, found := m.files[path]; found {
-		isSame := next != nil && next.ETag == current.ETag && next.Size == current.Size && slices.Equal(next.Attributes, current.Attributes)
-		return current.Version > base && !isSame
-	}
-	return isWritten || slices.ContainsFunc(m.snapshots[max(base, m.horizon):], func(snapshot map[string]File) bool {
-		_, found := snapshot[path]
-		return found
+	return base < m.getBatchVersion() && slices.ContainsFunc(next.checkedPaths, func(path string) bool {
+		if current, found := m.files[path]; found {
+			final, isPresent := next.files[path]
+			hasSameContent := (final.Digest.IsSet() && final.Digest == current.Digest) || slices.Equal(final.Extents, current.Extents)
+			isSame := isPresent && hasSameContent && final.ETag == current.ETag && slices.Equal(final.Attributes, current.Attributes)
+			return current.Version > base && !isSame
+		}
+		_, isWritten := m.writers[path]
+		return isWritten || slices.ContainsFunc(m.snapshots[base:], func(snapshot map[string]File) bool {
+			_, found := snapshot[path]
+			return found
+		})
 	})
 }
 
 // writeFiles sets the paths of writes, and deletes those with a nil file.
 func (m *model) writeFiles(writes map[string]*File) Status {
 	for path, file := range writes {
-		if m.hasConflict(path, file) {
-			return StatusConflict
+		isGuard := func(condition Condition) bool {
+			return condition.Path == path || condition.Kind == ConditionAllocationVersion
+		}
+		if !m.settings.LastWriterWins && !slices.ContainsFunc(m.operation.Conditions, isGuard) {
+			m.checkedPaths = append(m.checkedPaths, path)
 		}
 		_, hasFile := m.files[path]
 		if writer, found := m.writers[path]; found && hasFile && writer != m.operation.ID {
@@ -183,7 +194,7 @@ func (m *model) isReferenced(id cluster.UniqueID) bool {
 
 // createFile returns nil if the content names an aborted blob.
 func (m *model) createFile(change Change) *File {
-	file := &File{Size: change.Content.Size, ETag: change.Content.ETag, Attributes: change.Attributes}
+	file := &File{Size: change.Content.Size, ETag: change.Content.ETag, Digest: change.Content.Digest, Attributes: change.Attributes}
 	blobs := change.Content.Staged
 	if change.Content.IsInline() {
 		blobs = []Blob{{ID: change.Content.Inline, Size: file.Size}}
@@ -328,6 +339,7 @@ func (m *model) setPart(change Change) Status {
 		if part.Size < 0 || change.Offset+part.Size > source.Size {
 			return StatusInvalidRange
 		}
+		part.Digest = deriveRangeDigest(&source, change.Offset, part.Size)
 		part.ETag, part.Extents = deriveRangeETag(&source, change.Offset, part.Size), SliceExtents(source.Extents, change.Offset, part.Size)
 	}
 	m.parts[partAddress{change.Path, change.PartNumber}] = *part
@@ -340,6 +352,7 @@ func (m *model) completeUpload(change Change, attributes []Attribute) Status {
 		file.Attributes = change.Attributes
 	}
 	var digests []byte
+	var contentDigests []ContentDigest
 	for i, listed := range change.Parts {
 		part := m.parts[partAddress{change.Path, listed.Number}]
 		if part.ETag != listed.ETag {
@@ -350,7 +363,9 @@ func (m *model) completeUpload(change Change, attributes []Attribute) Status {
 		}
 		file.Size, file.Extents, digests = file.Size+part.Size, slices.Concat(file.Extents,
 			part.Extents), slices.Concat(digests, part.ETag.MD5[:])
+		contentDigests = append(contentDigests, part.Digest)
 	}
+	file.Digest = CombineDigests(contentDigests)
 	file.ETag = ETag{MD5: md5.Sum(digests), PartCount: uint32(len(change.Parts))}
 	return m.writeFiles(map[string]*File{change.Path: file})
 }

@@ -28,7 +28,7 @@ const (
 	ConditionSourceVersion
 	// ConditionPrefixAbsent requires that no path starts with Path.
 	ConditionPrefixAbsent
-	// ConditionOtherPathsUnchanged always holds. It keeps the check of BaseVersion in effect for the paths that no condition names.
+	// ConditionOtherPathsUnchanged always holds. Format 2 needed it to check the paths that no condition names.
 	ConditionOtherPathsUnchanged
 	// ConditionNotRenamedOnto requires that the file at Path, if any, did not arrive there by a rename above Version.
 	// Like ConditionSourceVersion, it leaves the check of BaseVersion in effect.
@@ -82,10 +82,11 @@ type Operation struct {
 	// KnownVersion was decided before the operation was first sent, so only later batches can contain ID.
 	// It is the same in every retry.
 	KnownVersion uint64
-	// BaseVersion makes an operation without Conditions fail with StatusConflict if it writes a path that
-	// changed above that version, unless the path already has the same content. Last-writer-wins ignores it.
-	// ConditionOtherPathsUnchanged extends it to an operation with Conditions.
+	// BaseVersion makes the operation fail with StatusConflict if it writes a path that changed above that version,
+	// unless a condition names the path, or the file there stays the same. Last-writer-wins ignores it.
 	BaseVersion uint64
+	// IsBaseUncertain says that BaseVersion may be too low.
+	IsBaseUncertain bool
 	// Author is shown in the log.
 	Author     string
 	Conditions []Condition
@@ -95,6 +96,9 @@ type Operation struct {
 // Code implements codec.Value.
 func (o *Operation) Code(c *codec.Codec) {
 	o.ID.Code(c)
+	fields := c.BeginTagged()
+	fields.CodeFlag(1, &o.IsBaseUncertain)
+	fields.End()
 	codec.Uint(c, &o.KnownVersion)
 	codec.Uint(c, &o.BaseVersion)
 	c.String(&o.Author)
@@ -105,7 +109,7 @@ func (o *Operation) Code(c *codec.Codec) {
 // GetEncodedSize returns an upper bound of the encoded size of a valid operation.
 // AssignInlineBlobs and the version fields do not change it.
 func (o *Operation) GetEncodedSize() int {
-	return 48 + len(o.Author) + sumSizes(o.Conditions, (*Condition).getEncodedSize) + sumSizes(o.Changes, (*Change).getEncodedSize)
+	return 52 + len(o.Author) + sumSizes(o.Conditions, (*Condition).getEncodedSize) + sumSizes(o.Changes, (*Change).getEncodedSize)
 }
 
 // AddsData is false for operations that must work on a full disk: deletes, prunes, aborts and settings.

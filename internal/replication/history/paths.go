@@ -33,8 +33,8 @@ func (a *applier) makePathWrite(path string, current *File) pathWrite {
 // It sets next's version and time, and takes over the caller's references to its extents.
 func (a *applier) replaceFile(path string, current, next *File) Status {
 	write := a.makePathWrite(path, current)
-	if a.hasConflict(a.operation.BaseVersion, write, current, next) {
-		return StatusConflict
+	if status := a.checkWrite(a.operation.BaseVersion, write, current, next); status != StatusOK {
+		return status
 	}
 	if current != nil {
 		write.pruneWork = a.supersedeFile(path, current)

@@ -47,6 +47,9 @@ func (a *applier) indexSupersededPaths(record *Record) {
 // superseded is visible only below V, so it is released when the horizon reaches V.
 func (a *applier) applyPrune(change *Change) Status {
 	state := &a.state
+	if !a.isLegacy() && state.LastDeleteVersion > 0 {
+		defer a.sweepTombstones()
+	}
 	for workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork); a.work < workLimit; {
 		switch {
 		case state.PendingChunks > 0:
@@ -86,6 +89,7 @@ func (a *applier) pruneChunk(encoded []byte) {
 		}
 		a.releaseExtents(file.Extents)
 		a.setValue(key, nil)
+		a.keepTombstone(path, a.state.Horizon)
 	}
 }
 

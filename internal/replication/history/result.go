@@ -54,6 +54,8 @@ const (
 	StatusInvalidPath
 	// StatusVersionNotGranted: the version or time of a query is below Query.OldestVersion. No operation has this status.
 	StatusVersionNotGranted
+	// StatusBaseUncertain replaces StatusConflict with Operation.IsBaseUncertain: the other write may have been an earlier one.
+	StatusBaseUncertain
 )
 
 var statusTexts = [...]string{
@@ -78,6 +80,7 @@ var statusTexts = [...]string{
 	StatusInvalidRange:      "range is not within the source",
 	StatusInvalidPath:       fmt.Sprintf("a new path would be empty or longer than %d bytes", MaxPathLength),
 	StatusVersionNotGranted: "version is older than the key's grant, and the key has no access to history",
+	StatusBaseUncertain:     "members no longer know which writes preceded this one",
 }
 
 func (s Status) String() string {

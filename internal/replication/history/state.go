@@ -65,6 +65,8 @@ type State struct {
 	LastSupersedeVersion uint64
 	// LastDeleteVersion is the last version that deleted a file.
 	LastDeleteVersion uint64
+	// TombstoneHorizon is the highest version of a deletion whose tombstone has expired.
+	TombstoneHorizon uint64
 	// LastContentVersion is the last File.ContentVersion that was assigned.
 	LastContentVersion uint64
 
@@ -80,6 +82,7 @@ func (s *State) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &s.Format)
 	fields.CodeUint(2, &s.LastContentVersion)
+	fields.CodeUint(3, &s.TombstoneHorizon)
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)

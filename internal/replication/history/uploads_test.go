@@ -78,7 +78,7 @@ func TestListParts(t *testing.T) {
 	answer := r.runQuery(Query{Kind: QueryParts, Path: "a", Upload: makeID(9), AfterPart: 1, Limit: 1})
 	require.True(t, answer.Truncated)
 	require.Equal(t, "author", answer.Upload.Author)
-	require.Equal(t, []Part{{Number: 2, File: File{Version: 3, Size: 5, ETag: testParts[2].ETag}}}, answer.Parts)
+	require.Equal(t, []Part{{Number: 2, File: File{Version: 3, Size: 5, ETag: testParts[2].ETag, Digest: testParts[2].Digest}}}, answer.Parts)
 	require.Len(t, r.commitChanges(Change{Kind: ChangeAbortUpload, Path: "a", Upload: makeID(9)}).Released, 3)
 	require.Equal(t, StatusNoSuchUpload, r.runQuery(Query{Kind: QueryParts, Path: "a", Upload: makeID(9)}).Status)
 }

@@ -1,7 +1,5 @@
 package history
 
-import "slices"
-
 // SharingKinds are the changes that give committed content another reference. A rename only moves one.
 var SharingKinds = []ChangeKind{
 	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix,
@@ -33,11 +31,4 @@ func (o *Operation) GetOnlyPath() string {
 		return ""
 	}
 	return o.Changes[0].Path
-}
-
-// MayConflict reports whether BaseVersion can affect the result of the operation, or of an upload that it creates.
-func (o *Operation) MayConflict() bool {
-	return !o.findGuardedPaths().isAll && slices.ContainsFunc(o.Changes, func(change Change) bool {
-		return change.Kind.writesFiles() || change.Kind == ChangeCreateCheckedUpload
-	})
 }

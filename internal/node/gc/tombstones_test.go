@@ -27,7 +27,6 @@ func (f *fixture) completeUpload(part history.Change) history.Status {
 	submission := f.client.MakeChange(history.Change{
 		Kind: history.ChangeCompleteUpload, Path: part.Path, Upload: part.Upload, Parts: []history.CompletedPart{{Number: 1}},
 	})
-	require.True(f.t, submission.Operation.AddMarkerCheck())
 	var decided *history.Result
 	f.client.Coordinator.Submit(submission, func(result history.Result, err error) {
 		require.NoError(f.t, err)
@@ -59,20 +58,8 @@ func TestUploadConflictsWithPrunedWriteAndDeletion(t *testing.T) {
 	require.Zero(t, f.getState().UploadCount)
 }
 
-func TestFullMembersPruneWithoutConflictMarker(t *testing.T) {
-	f := newFixture(t, time.Minute)
-	f.beginUpload("file")
-	f.writeAndDelete("file")
-	for _, member := range f.Nodes {
-		member.Store.SetSpaceLevel(kv.SpaceExhausted)
-	}
-	f.requireFragmentCount(5*time.Minute, 0)
-}
-
-// Waiting for the marker would keep the members full: TestFullMembersPruneWithoutConflictMarker.
-func TestKnownBugUploadMissesDeletionThatFullMembersPruned(t *testing.T) {
-	statusByLevel := map[kv.SpaceLevel]history.Status{kv.SpaceAvailable: history.StatusConflict, kv.SpaceExhausted: history.StatusOK}
-	for level, expected := range statusByLevel {
+func TestUploadConflictsWithDeletionThatFullMembersPruned(t *testing.T) {
+	for _, level := range []kv.SpaceLevel{kv.SpaceAvailable, kv.SpaceExhausted} {
 		f := newFixture(t, time.Minute)
 		part := f.beginUpload("file")
 		f.writeAndDelete("file")
@@ -83,7 +70,6 @@ func TestKnownBugUploadMissesDeletionThatFullMembersPruned(t *testing.T) {
 		for _, member := range f.Nodes {
 			member.Store.SetSpaceLevel(kv.SpaceAvailable)
 		}
-		require.Equal(t, expected, f.completeUpload(part), "space level %v", level)
+		require.Equal(t, history.StatusConflict, f.completeUpload(part), "space level %v", level)
 	}
-	t.Skip("known bug: a multipart upload recreates a file whose overlapping deletion was pruned while the members were full")
 }
