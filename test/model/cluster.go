@@ -16,11 +16,16 @@ const (
 type batch struct {
 	kind        batchKind
 	epoch, blob int
+
+	ballot           ballot
+	witnesses        [N]runID
+	needsCertificate bool
 }
 
 type member struct {
 	replica
 	slot, joinEpoch int
+	currentRun      runID     // drawn by getRunID
 	successor       int       // member that reuses this address after a disk wipe; 0 if none
 	hasSameAddress  bool      // successor of a handover on its predecessor's machine
 	stored          batchSet  // checker state: blobs stored and not garbage-collected
@@ -37,6 +42,10 @@ type coordinator struct {
 	accepted         [N]batchSet // acknowledgements by slot
 	stored           [N]batchSet
 	certified        [N]batchSet
+
+	witnesses        [N]runID
+	needsCertificate bool     // of the next batch
+	fastDecided      batchSet // checker state
 }
 
 // message is an Accept, or a Certify if parent is 0. It stays deliverable forever.
@@ -76,6 +85,7 @@ type cluster struct {
 	messages     []message
 	readers      []reader
 	maxCounter   int
+	lastRunID    runID
 	finalKind    batchKind // kind of the writes of the final phase
 	decided      batchSet  // checker state: longest decided chain
 	notApplied   batchSet  // checker state: batches reported as not applied
@@ -264,7 +274,10 @@ func (c *cluster) deliverPrepare(co *coordinator, slots slotSet) {
 	for slot := range N {
 		if m := c.getMember(co.mapEpoch, slot); slots.hasSlot(slot) && m.raisePromise(co.ballot) {
 			if m.voting {
-				co.replies[slot] = m.replica
+				co.replies[slot] = c.makeReply(m)
+				if co.chain == 0 {
+					co.witnesses[slot] = c.getRunID(m)
+				}
 				co.replied |= 1 << slot
 				co.joining &^= 1 << slot
 			} else if !co.replied.hasSlot(slot) {
@@ -326,6 +339,9 @@ func (c *cluster) startRecovery(co *coordinator, used slotSet, preferFragments b
 		}
 	}
 	plan := planRecovery(replies, co.joining.countSlots(), c.chains, c.inline, c.wide, &c.variant)
+	if c.witnesses != nil {
+		plan = c.planWithWitnesses(replies, co.joining.countSlots(), plan.base)
+	}
 	if plan.hasTwoHolderVerdict && plan.blocked {
 		c.statistics[twoHolderWaitCount]++
 	} else if plan.hasTwoHolderVerdict {
@@ -360,6 +376,9 @@ func (c *cluster) startRecovery(co *coordinator, used slotSet, preferFragments b
 	}
 	co.plan, co.chain, co.stored = plan, plan.kept, fragments
 	co.accepted, co.certified = [N]batchSet{}, [N]batchSet{}
+	if c.checksOnlyFastPath() {
+		c.checkFastPathBatches(co)
+	}
 	c.statistics[recoveryCount]++
 	if len(replies) == K {
 		c.statistics[sixReplyRecoveryCount]++
@@ -380,7 +399,8 @@ func (c *cluster) appendBatch(co *coordinator, msg *message, kind batchKind, pat
 		kind = wideWrite
 	}
 	index := len(c.batches)
-	b := batch{kind: kind, epoch: co.ballot.getEpoch(), blob: index}
+	b := batch{kind: kind, epoch: co.ballot.getEpoch(), blob: index, ballot: co.ballot, witnesses: co.witnesses}
+	b.needsCertificate = co.needsCertificate
 	if kind == stagedWrite {
 		staging &= c.getAnsweringSlots(co.mapEpoch)
 	}
@@ -449,7 +469,7 @@ func (c *cluster) deliverMessage(msg *message, slots slotSet) {
 	co := &c.coordinators[msg.coordinator]
 	var acknowledged slotSet
 	for slot := range N {
-		if slots.hasSlot(slot) && c.handleMessage(c.getMember(co.mapEpoch, slot), msg, co.ballot) {
+		if m := c.getMember(co.mapEpoch, slot); slots.hasSlot(slot) && c.handleMessage(m, msg, co.ballot) && c.isCounted(co, slot, m) {
 			acknowledged |= 1 << slot
 			co.accepted[slot] |= msg.chain
 			co.stored[slot] |= msg.fragments
@@ -470,7 +490,12 @@ func (c *cluster) deliverMessage(msg *message, slots slotSet) {
 	}
 	for rest := co.chain &^ co.decided &^ genesis; rest != 0 && acknowledged != 0; rest &^= 1 << rest.getHead() {
 		index := rest.getHead()
-		if c.hasFastPath() && countSets(&co.accepted, index) >= fastQuorum || countSets(&co.certified, index) >= W {
+		allowsFastPath := c.hasFastPath() && (c.witnesses == nil || c.batches[index].ballot == co.ballot && !c.batches[index].needsCertificate)
+		isFast := allowsFastPath && countSets(&co.accepted, index) >= fastQuorum
+		if isFast {
+			co.fastDecided = c.chains[index]
+		}
+		if isFast || countSets(&co.certified, index) >= W {
 			co.decided = c.chains[index]
 			c.recordDecision(co)
 			break
@@ -501,7 +526,7 @@ func (c *cluster) getPathState(chain batchSet, path int) int {
 func (c *cluster) deliverRead(r *reader, slots slotSet) {
 	for slot := range N {
 		if m := c.getMember(r.mapEpoch, slot); slots.hasSlot(slot) && m.voting && (m.isAnswering() || c.rules.has(stoppedAnswersReads)) {
-			r.replies[slot] = m.replica
+			r.replies[slot] = c.makeReply(m)
 			r.replied |= 1 << slot
 		}
 	}
@@ -518,13 +543,11 @@ func (c *cluster) deliverRead(r *reader, slots slotSet) {
 		return
 	}
 	result, highestPromise := genesis, ballot(0)
-	var histories [N]batchSet
 	var tentative batchSet
 	for slot := range N {
 		if reply := &r.replies[slot]; r.replied.hasSlot(slot) {
 			result |= reply.committed
 			highestPromise = max(highestPromise, reply.promised)
-			histories[slot] = reply.history
 			tentative |= reply.history & c.writesToPath[r.path]
 		}
 	}
@@ -549,7 +572,7 @@ func (c *cluster) deliverRead(r *reader, slots slotSet) {
 	}
 	for rest := tentative &^ result; rest != 0; rest &= rest - 1 {
 		index := rest.getFirst()
-		if c.chains[index].getVersion() > result.getVersion() && countSets(&histories, index)+N-r.replied.countSlots() >= K {
+		if c.chains[index].getVersion() > result.getVersion() && c.mayBeDecided(r, index) {
 			return
 		}
 	}

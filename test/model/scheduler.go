@@ -160,6 +160,9 @@ func (s *scheduler) drawAction(kind actionKind, inlineOnly bool) action {
 	} else if kind == startHandovers && len(c.handovers) > 0 && s.drawChance(4) {
 		a.slots = 1 << c.handovers[len(c.handovers)-1].slot
 	}
+	if kind == revertAmnesiac && c.witnesses != nil && !s.drawChance(3) {
+		a.slots = allSlots
+	}
 	return a
 }
 
@@ -270,6 +273,9 @@ func (s *scheduler) runSchedule(v variant, seed uint64) string {
 			a.target = len(s.actions) - 1
 			s.emitAction(a)
 		}
+		if v.witnesses != nil && v.amnesia && s.drawChance(16) {
+			s.emitLostPromise()
+		}
 		if a.kind == revertAmnesiac || s.drawChance(8) {
 			s.emitStaleReads()
 		}
@@ -289,5 +295,8 @@ func (s *scheduler) runSchedule(v variant, seed uint64) string {
 	}
 	c.statistics[scheduleCount]++
 	c.statistics[actionCount] += int64(len(s.actions))
+	if v.checksOnlyFastPath() && getInvariantName(c.violation) != fastPathInvariant {
+		return ""
+	}
 	return c.violation
 }

@@ -1,0 +1,198 @@
+package main
+
+import "slices"
+
+// witnessModel selects the rules in which each batch names the runs of its members. Every restart begins a new run.
+type witnessModel struct {
+	// amnesiacs can each restart on any earlier state, repeatedly, also while their earlier process keeps running.
+	// With more than two, only the batches that the fast path has decided are checked.
+	amnesiacs slotSet
+	defect    witnessDefect
+}
+
+type witnessDefect int
+
+const (
+	restartedMemberRefutes witnessDefect = iota + 1
+	readerTrustsRestarted
+	fastPathNeverWaits
+	countsAnyRun
+	refutesKeptBatch
+	waitsForChildOnly
+	checksCertifiedPath // no defect of the rules: it shows their limit
+)
+
+// runID identifies one run of a member's process. 0 is unknown.
+type runID uint16
+
+func (v *variant) getAmnesiacs() slotSet {
+	switch {
+	case v.witnesses != nil:
+		return v.witnesses.amnesiacs
+	case v.amnesia:
+		return 1
+	}
+	return 0
+}
+
+func (v *variant) checksOnlyFastPath() bool {
+	return v.getAmnesiacs().countSlots() > 2 && v.witnesses.defect != checksCertifiedPath
+}
+
+func (c *cluster) getRunID(m *member) runID {
+	if m.currentRun == 0 {
+		c.lastRunID++
+		m.currentRun = c.lastRunID
+	}
+	return m.currentRun
+}
+
+func (c *cluster) makeReply(m *member) replica {
+	reply := m.replica
+	reply.run = c.getRunID(m)
+	return reply
+}
+
+// isCounted reports whether an acknowledgement of m counts toward a decision of co.
+func (c *cluster) isCounted(co *coordinator, slot int, m *member) bool {
+	return c.witnesses == nil || c.witnesses.defect == countsAnyRun || co.witnesses[slot] == 0 || co.witnesses[slot] == c.getRunID(m)
+}
+
+// countLacking returns the number of replies without the batch, and how many of those are from its witnesses.
+func (c *cluster) countLacking(replies []replica, index int) (replyCount, witnessCount int) {
+	for i := range replies {
+		if !replies[i].history.hasIndex(index) {
+			replyCount++
+			if slices.Contains(c.batches[index].witnesses[:], replies[i].run) {
+				witnessCount++
+			}
+		}
+	}
+	return replyCount, witnessCount
+}
+
+// isRefuted reports whether the replies that lack a batch prove that it was not decided.
+func isRefuted(replyCount, witnessCount int) bool {
+	return witnessCount > N-K || replyCount > (N-W)+(N-K)
+}
+
+// mayBeDecided is the reader's rule.
+func (c *cluster) mayBeDecided(r *reader, index int) bool {
+	var buffer [N]replica
+	replies := buffer[:0]
+	for slot := range N {
+		if r.replied.hasSlot(slot) {
+			replies = append(replies, r.replies[slot])
+		}
+	}
+	replyCount, witnessCount := c.countLacking(replies, index)
+	if c.witnesses == nil || c.witnesses.defect == readerTrustsRestarted {
+		witnessCount = replyCount
+	}
+	return !isRefuted(replyCount, witnessCount)
+}
+
+// planWithWitnesses replaces planRecovery. base is the highest committed chain among the replies.
+func (c *cluster) planWithWitnesses(replies []replica, joiningCount int, base batchSet) recoveryPlan {
+	defect, highest := c.witnesses.defect, &replies[0]
+	var candidates, covered batchSet
+	for i := range replies {
+		reply := &replies[i]
+		if reply.certificate.isHigher(highest.certificate) {
+			highest = reply
+		}
+		candidates |= reply.history
+		covered |= reply.getCovered() | c.chains[(reply.getMissing(c.inline, 0, 0)|genesis).getHead()]
+	}
+	isCertified := func(index int) bool {
+		replyCount, witnessCount := c.countLacking(replies, index)
+		if defect == restartedMemberRefutes {
+			witnessCount = replyCount
+		}
+		if highest.certificate.ballot != c.batches[index].ballot && defect != refutesKeptBatch {
+			witnessCount = 0
+		}
+		return highest.getCovered().hasIndex(index) && !isRefuted(replyCount, witnessCount)
+	}
+	hasHolders := func(index int) bool {
+		replyCount, _ := c.countLacking(replies, index)
+		return len(replies)-replyCount >= K
+	}
+	plan := recoveryPlan{base: base, kept: base}
+	for _, mustKeep := range []func(int) bool{isCertified, hasHolders} {
+		for rest := candidates &^ plan.kept; rest != 0; rest &= rest - 1 {
+			if index := rest.getFirst(); c.chains[index] == plan.kept|1<<index && mustKeep(index) {
+				plan.kept = c.chains[index]
+			}
+		}
+	}
+	for rest := candidates &^ plan.kept; rest != 0 && defect != fastPathNeverWaits; rest &= rest - 1 {
+		index := rest.getFirst()
+		if !c.chains[index].hasAll(plan.kept) || defect == waitsForChildOnly && c.chains[index] != plan.kept|1<<index {
+			continue
+		}
+		replyCount, witnessCount := c.countLacking(replies, index)
+		if !c.batches[index].needsCertificate && witnessCount == 0 && replyCount+joiningCount <= N-K {
+			plan.blocked = true
+		}
+	}
+	plan.covered = base | plan.kept&covered
+	plan.rebuild = plan.kept & c.inline &^ plan.covered
+	return plan
+}
+
+// checkFastPathBatches verifies that the plan of co keeps what the fast path of a lower ballot has decided.
+func (c *cluster) checkFastPathBatches(co *coordinator) {
+	for i := range c.coordinators {
+		if other := &c.coordinators[i]; other.ballot < co.ballot && !co.plan.kept.hasAll(other.fastDecided) {
+			c.reportViolation(fastPathInvariant+": ballot %v keeps %v; the fast path has decided %v", co.ballot, co.plan.kept, other.fastDecided)
+		}
+	}
+}
+
+const fastPathInvariant = "fast-path"
+
+// revertMembers restarts amnesiacs on earlier states. With a.option each is a copy at a new address,
+// and its original keeps answering the senders with an earlier map.
+func (c *cluster) revertMembers(a action) {
+	for slot := range N {
+		m := c.getCurrentMember(slot)
+		if !(a.slots & c.getAmnesiacs()).hasSlot(slot) || len(m.snapshots) == 0 {
+			continue
+		}
+		isCopy := a.option && c.handoverLimit == 0
+		if isCopy {
+			next, copied := c.maps[c.getEpoch()], *m
+			copied.snapshots = slices.Clone(m.snapshots)
+			next[slot] = len(c.members)
+			c.maps, c.members = append(c.maps, next), append(c.members, copied)
+			c.handoverEpochCount++
+			m = c.getCurrentMember(slot)
+		}
+		m.replica, m.currentRun, c.hasReverted = m.snapshots[max(0, len(m.snapshots)-2-a.lag)], 0, true
+		m.promised = max(m.promised, makeBallot(c.getEpoch(), 0, 0)) // A node starts with the current map.
+		if c.tracing {
+			c.logStep("slot %d restarts with history %v, promised %v (original keeps running: %t)", slot, m.history, m.promised, isCopy)
+		}
+	}
+}
+
+// emitLostPromise lets the amnesiacs answer a Prepare and forget it. A lower ballot then advances, before the higher one finishes.
+func (s *scheduler) emitLostPromise() {
+	c := &s.cluster
+	epoch, amnesiacs, lower := c.getEpoch(), c.getAmnesiacs(), c.coordinators[len(c.coordinators)-1].label
+	higher := len(s.actions)
+	s.emitAction(action{kind: startBallot, slots: amnesiacs})
+	s.emitAction(action{kind: revertAmnesiac, slots: amnesiacs})
+	quorum := amnesiacs | s.drawSlots(epoch, W-2, W-1, W)
+	if s.drawChance(2) {
+		lower = len(s.actions)
+		s.emitAction(action{kind: startBallot, slots: quorum, option: true})
+		s.emitAction(action{kind: sendRecovery, target: lower, sources: allSlots, slots: quorum})
+	}
+	s.emitAction(action{kind: sendCatchUp, target: lower, slots: quorum})
+	s.emitAction(action{kind: sendCertify, target: lower, slots: quorum})
+	s.emitAction(action{kind: resendPrepare, target: higher, slots: allSlots&^quorum | s.drawSlots(epoch, 2, 3, N)})
+	s.emitAction(action{kind: sendRecovery, target: higher, sources: allSlots, slots: allSlots})
+	s.emitAction(action{kind: sendCertify, target: higher, slots: allSlots})
+}
