@@ -35,6 +35,8 @@ type (
 	DomainCost = api.DomainCost
 	// NodeID identifies a Node.
 	NodeID = cluster.NodeID
+	// RunID identifies one run of a node's process.
+	RunID = cluster.RunID
 	// GatewayID identifies a Gateway.
 	GatewayID = cluster.GatewayID
 	// AllocationID identifies an allocation. One that is created again under the same name gets another.

@@ -48,6 +48,9 @@ type groupFallback struct {
 	nextSlot      cluster.Slot
 }
 
+// GetRunID implements wire.Directory.
+func (d *directory) GetRunID(id cluster.NodeID) cluster.RunID { return d.source.GetMap().GetRunID(id) }
+
 // RequestRefresh implements wire.Directory.
 func (d *directory) RequestRefresh() {
 	now := max(int64(d.env.Clock.GetElapsed()), 1)

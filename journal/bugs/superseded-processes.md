@@ -1,6 +1,6 @@
 # Removed and superseded processes voted and acknowledged
 
-Status: current
+Status: current. [A later entry](../old-disks.md#superseded-processes) closes what this one leaves open
 
 Found by an independent test of membership and of the core, by a model (`membership_removed_nodes_acknowledge_lost_write`, `membership_superseded_node_serves_stale_reads`, `membership_superseded_gateway_denies_writes`, `core_superseded_nodes_acknowledge_lost_write`, `core_superseded_nodes_outvote_acknowledged_write`, `membership_superseded_nodes_at_same_address_lose_write`).
 

@@ -1,6 +1,6 @@
 # Two recent disk images rolled back an acknowledged deletion
 
-Status: current
+Status: superseded by [witnesses](../old-disks.md), which also close what this entry leaves open
 
 Found by an independent test of the core, by a model (`core_two_recent_images_roll_back_acknowledged_delete`).
 

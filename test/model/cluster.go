@@ -94,6 +94,9 @@ type cluster struct {
 	tracing      bool
 	trace        []string
 
+	copiedSlots slotSet // slots with an original that runs beside its copy
+	hasZombie   bool
+
 	handovers          []handover
 	handoverEpochCount int      // epochs that handovers raised
 	repairedBlobs      batchSet // checker state: blobs that the final phase repaired

@@ -152,6 +152,12 @@ func (c *cluster) checkFastPathBatches(co *coordinator) {
 
 const fastPathInvariant = "fast-path"
 
+// maySupersede excludes a replaced process that runs beside the originals of two copies. With three
+// members that lack the map and the last write, those three would form a read quorum.
+func (c *cluster) maySupersede(copiedSlots slotSet, hasZombie bool) bool {
+	return copiedSlots.countSlots() < 2 || !hasZombie
+}
+
 // revertMembers restarts amnesiacs on earlier states. With a.option each is a copy at a new address,
 // and its original keeps answering the senders with an earlier map.
 func (c *cluster) revertMembers(a action) {
@@ -160,8 +166,9 @@ func (c *cluster) revertMembers(a action) {
 		if !(a.slots & c.getAmnesiacs()).hasSlot(slot) || len(m.snapshots) == 0 {
 			continue
 		}
-		isCopy := a.option && c.handoverLimit == 0
+		isCopy := a.option && c.handoverLimit == 0 && c.maySupersede(c.copiedSlots|1<<slot, c.hasZombie)
 		if isCopy {
+			c.copiedSlots |= 1 << slot
 			next, copied := c.maps[c.getEpoch()], *m
 			copied.snapshots = slices.Clone(m.snapshots)
 			next[slot] = len(c.members)

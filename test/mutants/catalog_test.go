@@ -16,7 +16,7 @@ const (
 
 var _ = registerMutants([]mutant{
 	// The counterexamples of journal/commit-rule.md, under the same names.
-	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errSeventhVote", "continue"}}},
+	{"six-replies-never-wait", "TestSixRepliesNeverWait", []edit{{recoveryFile, "return nil, errNoWitness", "continue"}}},
 	{"read-quorum-five", "TestReadQuorumFive", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 5"}}},
 	{
 		"short-certificate", "TestShortCertificate", []edit{
@@ -61,7 +61,8 @@ var _ = registerMutants([]mutant{
 	{"joining-accepts-old-epoch", "TestJoiningAcceptsOldEpoch", []edit{{replicaFile, "r.header.Promised = floor", ""}}},
 	{
 		"joining-is-not-silent", "TestJoiningIsNotSilent", []edit{
-			{recoveryFile, "cluster.MemberCount - len(votes)", "cluster.MemberCount - len(votes) - joiningCount"},
+			{prepareFile, "p.joining.Add(slot)", "p.voting.Add(slot); p.votes = append(p.votes, &vote{slot: slot, runID: reply.RunID})"},
+			{recoveryFile, "batch.Witnesses.Has(v.slot, v.runID)", "batch.Witnesses.Has(v.slot, v.runID) || v.certificate == wire.Certificate{}"},
 		},
 	},
 	{"epoch-from-rejection", "TestEpochFromRejection", []edit{
@@ -105,7 +106,7 @@ var _ = registerMutants([]mutant{
 			{tailFile, "undone.Blobs = append(undone.Blobs, blob.ID)", "t.deleteKey(r.makeFragmentKey(blob.ID, 0))"},
 		},
 	},
-	{"read-skips-tentative", "TestReadSkipsTentative", []edit{{readRuleFile, "r.candidates = append(r.candidates, head)", ""}}},
+	{"read-skips-tentative", "TestReadSkipsTentative", []edit{{readRuleFile, "r.candidates = append(r.candidates, batch)", ""}}},
 	{
 		"joining-votes-at-once", "TestJoiningVotesAtOnce", []edit{
 			{replicaFile, "return r.header.IsVoting(r.allocation, r.joinEpoch)", "return true"},
@@ -113,25 +114,26 @@ var _ = registerMutants([]mutant{
 	},
 	{"read-quorum-four", "TestReadQuorumFour", []edit{{readRuleFile, "r.replied.Count() >= cluster.DataCount", "r.replied.Count() >= 4"}}},
 	{"longest-history-wins", "TestLongestHistoryWins", []edit{
-		{recoveryFile, "var kept *history.SealedBatch", `
+		{recoveryFile, "if tail := highest.getDescendants(parent);", `
 			longest := slices.MaxFunc(votes, func(a, b *vote) int {
 				return int(a.committed.Version-b.committed.Version) + len(a.tail) - len(b.tail)
 			})
-			if held := longest.getBatch(parent.Version + 1); held != nil && held.batch.Parent == parent.Hash {
-				return held.batch, nil
+			if tail := longest.getDescendants(parent); len(tail) > 0 {
+				return tail[0].batch
 			}
-			var kept *history.SealedBatch`},
-		{recoveryFile, "return nil, errTooFewFragments", "plan.covered = kept.batch.Version"},
+			if tail := highest.getDescendants(parent);`},
+		{recoveryFile, "plan, err = planWithoutDamagedVotes(plan, votes, joiningCount)",
+			"plan.covered = plan.base.Version + uint64(len(plan.kept))"},
 	}},
 	{
 		"rollback-below-seven", "TestRollbackBelowSeven", []edit{
-			{recoveryFile, "holderCount+silentCount < cluster.DataCount", "holderCount+silentCount < 7"},
+			{witnessesFile, "a.memberCount > toleratedCount+maxLostCount", "a.memberCount > toleratedCount"},
 		},
 	},
 	{"no-clipping", "TestNoClipping", []edit{{tailFile, "min(r.header.Certificate.Version, version-1)", "r.header.Certificate.Version"}}},
 	{
 		"any-certificate-keeps", "TestAnyCertificateKeeps", []edit{
-			{recoveryFile, "highest.isCertified(held.batch)", "v.isCertified(held.batch)"},
+			{recoveryFile, "highest.certificate.IsBelow(v.certificate)", "v.certificate.Version > 0"},
 		},
 	},
 	{

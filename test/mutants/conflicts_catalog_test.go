@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{"node/node/write.go", "written.DeferAcknowledgement(previous)", "_ = previous"},
 	}},
 	{"yield-before-base-version", travelTimeTest, []edit{{baseTrackerFile, "t.awaitedGroup == nil ||", "true ||"}}},
-	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow == 0)", "true)"}}},
+	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow != 0,", "false,"}}},
 	{
 		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
 			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},
@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 	{"base-ignores-certificates", simulatorTest, []edit{
 		{acknowledgementsFile, "max(r.header.Certificate.Version, r.GetCommitted().Version)", "0"},
 	}},
-	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{chainFile, "entry.allowsFastPath && ", ""}}},
+	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{chainFile, "!entry.batch.NeedsCertificate && ", ""}}},
 	{"base-uses-earlier-replies", simulatorTest, []edit{{baseTrackerFile, "last == nil || last.asked != 0", "last == nil"}}},
 
 	// Reads and times.

@@ -24,6 +24,8 @@ type Node struct {
 	StateSerial uint64 `json:"state_serial,omitempty"`
 	// Incarnation identifies the process of the last registration. It is 0 if that was with an earlier build.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// RunID is that of the last registration.
+	RunID RunID `json:"run_id,omitempty"`
 	// Build is that of the last registration. It is zero if that was with release 0.1.0.
 	Build Build `json:"build,omitzero"`
 }
@@ -101,4 +103,12 @@ func (m *Map) FindGatewayAddress(id GatewayID) (string, bool) {
 		return gateway.Address, true
 	}
 	return "", false
+}
+
+// GetRunID returns 0 if the map lacks the node.
+func (m *Map) GetRunID(id NodeID) RunID {
+	if node := m.Nodes[id]; node != nil {
+		return node.RunID
+	}
+	return 0
 }

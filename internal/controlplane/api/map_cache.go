@@ -40,6 +40,9 @@ func (c *Client) WatchMap() (*cluster.Map, <-chan struct{}) {
 // GetGroup implements wire.Directory without locking.
 func (c *Client) GetGroup(id cluster.GroupID) *cluster.Group { return c.GetMap().Groups[id] }
 
+// GetRunID implements wire.Directory without locking.
+func (c *Client) GetRunID(id cluster.NodeID) cluster.RunID { return c.GetMap().GetRunID(id) }
+
 // RequestRefresh implements wire.Directory. It never blocks, and is rate-limited.
 func (c *Client) RequestRefresh() { wait.SendSignal(c.refreshRequests) }
 

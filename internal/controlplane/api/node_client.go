@@ -50,6 +50,8 @@ type NodeClient struct {
 	// LostState says that the disk was empty or old. It is only informational:
 	// the JoinEpoch of the node's slots in the map is what keeps it from voting.
 	LostState bool
+	// RunID is the one that the node has registered.
+	RunID cluster.RunID
 
 	isEmptyDisk   bool
 	keeper        *recordKeeper
@@ -83,7 +85,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, positionChanged: make(chan struct{}, 1)}
+	n := &NodeClient{Client: client, RunID: cluster.NewRunID(rand.Uint64), positionChanged: make(chan struct{}, 1)}
 	n.listCatalog, n.recordChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
@@ -126,7 +128,7 @@ func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record i
 	err = n.callWithRecords(ctx, func() (err error) {
 		reply, err = register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
 			Address: node.Address, FailureDomain: node.FailureDomain, CapacityBytes: node.CapacityBytes, Position: n.getPosition(),
-			Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending},
+			Proof: StartupProof{Previous: record.Confirmed, DiskPosition: *record.Pending}, RunID: n.RunID,
 		})
 		return err
 	})

@@ -91,10 +91,11 @@ type StartupProof struct {
 
 // NodeRegistration starts an incarnation of a node.
 type NodeRegistration struct {
-	Address       string       `json:"address"`
-	FailureDomain string       `json:"failure_domain"`
-	CapacityBytes int64        `json:"capacity_bytes"`
-	Proof         StartupProof `json:"proof"`
+	Address       string        `json:"address"`
+	FailureDomain string        `json:"failure_domain"`
+	CapacityBytes int64         `json:"capacity_bytes"`
+	Proof         StartupProof  `json:"proof"`
+	RunID         cluster.RunID `json:"run_id"`
 	// Position is that of the last map that the disk has recorded.
 	Position HistoryPosition `json:"position"`
 }

@@ -52,6 +52,8 @@ type controller struct {
 	// replaceAfter is that of Config.
 	replaceAfter time.Duration
 	removalMutex sync.Mutex
+
+	addressChanges addressChanges
 	// failedNodes marks the nodes that the reconciler found to be removed or past the timeout in its last step.
 	failedNodes atomic.Pointer[map[cluster.NodeID]bool]
 	// overfilledNodes marks the nodes that a recent copy has filled.

@@ -81,25 +81,6 @@ func TestKnownBugOldStateLosesLaterKeys(t *testing.T) {
 	t.Skip("known bug: a majority of controllers with old disks loses the later keys, of which nodes have no copy")
 }
 
-func TestKnownBugOldDiskThatNoPeerWitnessedVotes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.MemberCount)
-	c.createAllocation("film")
-	old := nodes[0]
-	for _, peer := range nodes[1:] {
-		require.NoError(t, peer.Refresh(t.Context()))
-		peer.Close()
-	}
-	image := old.disk.copyImage()
-	old.advancePosition()
-	c.wipeControllersWithout(nodes[:1])
-	old.disk = image
-	c.restartNodes(nodes...)()
-	require.False(t, old.LostState, "the bug no longer shows")
-	t.Skip("known bug: an old disk votes if the controllers were lost before they sent its later position to a peer")
-}
-
 func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

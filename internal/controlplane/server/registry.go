@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -21,7 +22,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 	}
 	node := cluster.Node{
 		ID: cluster.NodeID(from.ID), Name: from.Name, Address: request.Address, Incarnation: request.Proof.Incarnation,
-		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true, Build: from.build,
+		FailureDomain: request.FailureDomain, CapacityBytes: request.CapacityBytes, Up: true, Build: from.build, RunID: request.RunID,
 	}
 	isNew := etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.Nodes[node.ID] == nil })
 	if isNew {
@@ -31,8 +32,9 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		}
 	}
 	isRunning := c.findRunningPeers(ctx, node.ID, request.Proof)
+	isPresent, endAddressChange := c.beginAddressChange(ctx, node)
 	reply, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.RegistrationReply, error) {
-		if err := checkJoined(t, from.Peer); err != nil {
+		if err := cmp.Or(checkJoined(t, from.Peer), membership.CheckAddressChange(t, node, isPresent)); err != nil {
 			return api.RegistrationReply{}, err
 		}
 		if err := checkDiskMayBeAbandoned(t, node, request.Proof, &c.abandonedDisks); err != nil {
@@ -45,6 +47,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 		}
 		return api.RegistrationReply{LostState: lostState}, err
 	})
+	endAddressChange()
 	c.health.Refusals.RecordResult(node.ID, err)
 	if err == nil && reply.LostState {
 		c.logger.Warn("node returned with an empty or old disk, and rejoins its groups", "node", node.Name)

@@ -77,6 +77,7 @@ func (idleTransport) ShouldSendSpares() bool       { return false }
 
 // GetGroup has no group, which makes the local coordinator unavailable.
 func (*testbed) GetGroup(cluster.GroupID) *cluster.Group { return nil }
+func (*testbed) GetRunID(cluster.NodeID) cluster.RunID   { return 0 }
 func (b *testbed) RequestRefresh()                       { b.hasLocalAttempt = true }
 
 func (b *testbed) GetHealth(id cluster.GatewayID) wire.Health {

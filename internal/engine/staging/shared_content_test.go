@@ -188,6 +188,7 @@ func (r unavailableRouter) GetCoordinator(allocation cluster.AllocationID) *coor
 type emptyDirectory struct{}
 
 func (emptyDirectory) GetGroup(cluster.GroupID) *cluster.Group { return nil }
+func (emptyDirectory) GetRunID(cluster.NodeID) cluster.RunID   { return 0 }
 func (emptyDirectory) RequestRefresh()                         {}
 
 type idleTransport struct{ wire.Transport }

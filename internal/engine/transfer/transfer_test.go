@@ -97,6 +97,7 @@ func (*fakeGroup) GetHealth(cluster.NodeID) wire.Health                 { return
 func (*fakeGroup) HasRepairStalled(cluster.NodeID) bool                 { return false }
 func (*fakeGroup) ShouldSendSpares() bool                               { return false }
 func (*fakeGroup) GetHedgeDelay() time.Duration                         { return 5 * time.Millisecond }
+func (*fakeGroup) GetRunID(cluster.NodeID) cluster.RunID                { return 0 }
 func (*fakeGroup) RequestRefresh()                                      {}
 
 func (g *fakeGroup) GetGroup(cluster.GroupID) *cluster.Group {

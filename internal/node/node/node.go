@@ -29,6 +29,8 @@ const (
 // Config holds the dependencies of a Node.
 type Config struct {
 	repair.Config
+	// RunID must be new for each Start.
+	RunID cluster.RunID
 	// CacheCapacity is the number of replicas that stay loaded. 0 selects the default.
 	CacheCapacity int
 	Collection    gc.Options
@@ -41,6 +43,7 @@ type Config struct {
 // Node is safe for concurrent use.
 type Node struct {
 	id           cluster.NodeID
+	runID        cluster.RunID
 	env          *wire.Environment
 	store        kv.Store
 	diskQueue    DiskQueue
@@ -64,6 +67,7 @@ type Node struct {
 func Start(config Config) *Node {
 	n := &Node{
 		id:    config.Node,
+		runID: config.RunID,
 		env:   config.Environment,
 		store: config.Store,
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),

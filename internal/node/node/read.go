@@ -105,6 +105,7 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 		n.commitWithoutWait(entry, *request.Decided)
 	}
 	reply := entry.replica.BeginRead(request)
+	reply.RunID = n.runID
 	read := pendingRead{request: request, reply: reply, responder: responder, slot: entry.replica.GetHeader().Slot}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
 		read.deadline = n.env.Clock.GetElapsed() + parkTimeout

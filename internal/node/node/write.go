@@ -72,7 +72,7 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 			return entry.replica.RefusePrepare(entry.holder.home), false
 		}
 		reply := entry.replica.Prepare(request)
-		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if reply.Promised == request.Ballot {
 			entry.holder.recordPromise(request.Home, now)
 		}
@@ -85,7 +85,7 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
 		reply := entry.replica.Accept(request)
-		reply.WallTime = n.env.Clock.GetWallTime().UnixNano()
+		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
 			n.repairer.Throttle.ObserveRequest()
@@ -111,6 +111,7 @@ func hasOperations(reply *wire.AcceptReply) bool {
 func (n *Node) serveCertify(request *wire.Certify, responder Responder, a attempt) wire.Status {
 	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
 		reply := entry.replica.Certify(request)
+		reply.RunID = n.runID
 		if reply.Status == wire.StatusBehind {
 			// Certify names no decided version.
 			n.repairer.CatchUp(request.Allocation, 0)
@@ -139,11 +140,6 @@ func (n *Node) serveStage(request *wire.Stage, responder Responder, a attempt) w
 var successReply = &wire.StatusReply{}
 
 func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt) wire.Status {
-	if request.AwaitsSync {
-		return n.serveWrite(request, 0, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
-			return &wire.StatusReply{Status: entry.replica.CommitDurably(request.Decided)}, false
-		})
-	}
 	entry, status := n.lockReplica(request.Allocation, 0, a)
 	if status != wire.StatusOK {
 		return status

@@ -175,3 +175,23 @@ func TestFirstReadAfterAnUpgradeOfAllNodesWaitsForTheChecks(t *testing.T) {
 	}
 	require.Equal(t, "last", client.Get("z"))
 }
+
+func TestTruncatedReplicaCountsAsJoining(t *testing.T) {
+	c, client := startCluster(t)
+	writeEveryKeyKind(c, client)
+	dropKinds(c, wire.KindFetchStateTransfer, wire.KindFetchDigest)
+	truncateSpace(c, kv.SpaceFile, 1)
+	upgradeNodes(c, 1)
+	c.Clock.Advance(2 * time.Second)
+	requireStatus := func(expected wire.Status) {
+		read, readReply := &wire.Read{Allocation: client.Allocation, Query: history.Query{Kind: history.QueryFile, Path: "a"}}, &wire.ReadReply{}
+		require.NoError(t, client.CallNode(1, read, readReply))
+		ballot, prepareReply := cluster.Ballot{Epoch: 1, Counter: wire.GetClockCounter(client.Environment.Clock)}, &wire.PrepareReply{}
+		require.NoError(t, client.CallNode(1, &wire.Prepare{Allocation: client.Allocation, Ballot: ballot}, prepareReply))
+		require.Equal(t, []wire.Status{expected, expected}, []wire.Status{readReply.Status, prepareReply.Status})
+	}
+	requireStatus(wire.StatusJoining)
+	c.DropRequest = nil
+	c.RequireConverged(time.Minute)
+	requireStatus(wire.StatusOK)
+}

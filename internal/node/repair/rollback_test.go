@@ -55,15 +55,18 @@ func TestTailIsResolvedWithThreeMembersPaused(t *testing.T) {
 	c.RequireConverged(10 * time.Second)
 }
 
+// Four restarted members may have lost a batch that all ten had accepted, so its rollback needs five that lack it.
 func TestTailIsFoundAtStartAndAwaitsQuorum(t *testing.T) {
-	c, client := startCluster(t)
-	crashDuringWrite(c, client, 3)
-	c.KillNodes(allNodes...)
-	c.RestartNodes(allNodes[:6]...)
-	c.Clock.Advance(time.Minute)
-	require.Equal(t, 1, c.GetStatus(1).TentativeCount)
-	c.RestartNodes(7)
-	c.RequireConverged(10 * time.Second)
+	for holderCount, requiredCount := range map[int]int{1: 7, 2: 7, 3: 8, 4: 9, 5: 10, 6: 7} {
+		c, client := startCluster(t)
+		crashDuringWrite(c, client, holderCount)
+		c.KillNodes(allNodes...)
+		c.RestartNodes(allNodes[:requiredCount-1]...)
+		c.Clock.Advance(time.Minute)
+		require.Equal(t, 1, c.GetStatus(1).TentativeCount, "%d holders", holderCount)
+		c.RestartNodes(allNodes[requiredCount-1])
+		c.RequireConverged(10 * time.Second)
+	}
 }
 
 func TestLostCommitIsCopiedWithoutRecovery(t *testing.T) {

@@ -167,7 +167,8 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	env.Clock = gatedClock{env.Clock, &s.gate}
 	s.diskQueue = newDiskQueue(&s.gate)
 	collection := s.makeCollectionOptions(ctx, env)
-	s.node = node.Start(node.Config{WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection, Config: repair.Config{
+	config := node.Config{RunID: s.control.RunID, WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection}
+	config.Config = repair.Config{
 		Node:        id,
 		Environment: env,
 		Store:       s.disk.store,
@@ -175,7 +176,8 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 		Logger:      s.config.Logger,
 		Options:     s.config.Repair,
 		Maintenance: s.control.GetMap().Maintenance,
-	}})
+	}
+	s.node = node.Start(config)
 	s.node.GetRepairer().StoreInitialState()
 }
 

@@ -30,6 +30,7 @@ func TestKnownBugUnreadableFragmentBlocksRecoveryBesideJoiningMembers(t *testing
 	s := newScenario(t)
 	s.startWrite("012345", "x", "undecided")
 	s.wipeMembers("789")
+	s.crashMembers("6")
 	s.getMember(0).store.SetReadError(kv.ErrFragmentUnreadable)
 	client := s.newClient()
 	write := client.put("y", "content")

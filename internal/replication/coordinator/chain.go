@@ -77,8 +77,12 @@ func (c *Coordinator) advanceChain(t *term) {
 		return
 	}
 	isDrained := t.head == t.decided
+	isFinished := t.fenced != 0 && (isDrained || !hasQuorum || c.isStuckBehindFence(t, health))
 	switch {
-	case t.fenced != 0 && (isDrained || !hasQuorum || c.isStuckBehindFence(t, health)):
+	case isFinished && t.fenced == t.restarted:
+		// No other coordinator competes.
+		c.endTerm()
+	case isFinished:
 		c.yieldWithBaseVersions(t)
 	case !hasQuorum && isDrained, isDrained && len(c.queue) > 0:
 		// What still waits needs the fresh evidence of a Prepare.
@@ -137,8 +141,11 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		Parent:     t.head.Hash,
 		ID:         c.env.IDs.NewID(),
 		Ballot:     t.ballot,
+		Witnesses:  t.witnesses,
 		Undone:     t.undone,
 		Operations: make([]history.Operation, len(writes)),
+		// Another coordinator can then tell from the other members that the batch is not acknowledged yet.
+		NeedsCertificate: health.down|health.slow != 0,
 	}
 	batch.Time, batch.IsTimeVerified = t.clock.chooseBatchTime(c.env.Clock)
 	fragments := make([]erasure.Fragments, 0, len(writes))
@@ -151,7 +158,7 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
 		batch.Operations[i] = s.Operation
 	}
-	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now, health.down|health.slow == 0)
+	entry := t.appendEntry(keptBatch{batch: batch.Seal(), fragments: fragments}, c.now)
 	for _, s := range writes {
 		s.deliveries = append(s.deliveries, entry.delivery)
 	}
@@ -223,8 +230,9 @@ func (c *Coordinator) decideBatches(t *term) {
 	for ; len(undecided) > 0; undecided = undecided[:len(undecided)-1] {
 		entry := undecided[len(undecided)-1]
 		version := entry.batch.Version
-		isAcceptedByAll := t.getAcceptors(version) == cluster.AllSlots
-		if (entry.allowsFastPath && isAcceptedByAll) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
+		// A kept batch has the witnesses of another ballot.
+		allowsFastPath := !entry.batch.NeedsCertificate && entry.batch.Ballot == t.ballot
+		if (allowsFastPath && t.getAcceptors(version) == cluster.AllSlots) || t.getCertifiers(version).Count() >= cluster.WriteQuorum {
 			break
 		}
 	}
@@ -239,14 +247,12 @@ func (c *Coordinator) decideBatches(t *term) {
 	c.progressAt = max(c.progressAt, last.createdAt)
 	c.contentionLevel = max(0, c.contentionLevel-1)
 	var repeated []*Submission
-	firstCompletion, expiresAt := len(c.completions), c.now+maxFlushDelay
 	for _, entry := range undecided {
 		results := entry.getResults()
 		for i, s := range entry.submissions {
 			if s == nil {
 				continue
 			}
-			expiresAt = min(expiresAt, max(s.submittedAt, c.progressAt)+s.getTimeout())
 			// The decision proves that the ballot stood when the term gave the base version.
 			s.confirmedBase = min(s.confirmedBase, s.termBase)
 			switch {
@@ -262,7 +268,6 @@ func (c *Coordinator) decideBatches(t *term) {
 		entry.submissions = nil
 	}
 	c.queue = slices.Insert(c.queue, 0, repeated...)
-	c.holdResults(t, firstCompletion, expiresAt)
 }
 
 // releaseDecided drops the decided batches that no reachable member lacks, or that exceed the limits.

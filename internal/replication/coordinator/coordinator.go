@@ -41,9 +41,6 @@ type Options struct {
 	Home wire.Home
 	// YieldsToHolder ends writes with wire.ErrContended while the members name another home. A recovery never yields.
 	YieldsToHolder bool
-	// FlushesDecisions delays a result until it survives two undetected old disks, if the other holders answer a recovery.
-	// Every coordinator that answers users sets it.
-	FlushesDecisions bool
 	// SkipsUndoneVersions gives empty batches the versions that a recovery rolls back.
 	SkipsUndoneVersions bool
 	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
@@ -77,6 +74,7 @@ type Coordinator struct {
 	term          *term
 	termCount     uint64
 	highestBallot cluster.Ballot
+	runs          runTracker
 	// relayTargets has the slots with a running historyRelay.
 	relayTargets cluster.SlotSet
 	// contentionLevel rises with each lost ballot and falls with each decision.
@@ -92,7 +90,6 @@ type Coordinator struct {
 	// timerAt is when timer fires. wakeAt is the earliest time that the running advance has asked for.
 	timerAt, wakeAt time.Duration
 	completions     []completion
-	held            []heldResults
 }
 
 type completion struct {
@@ -162,7 +159,7 @@ func (c *Coordinator) isTermOutdated() bool {
 	if t == nil || !t.isActive() {
 		return false
 	}
-	if c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime {
+	if (c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime) || c.hasMemberRestarted(t) {
 		return true
 	}
 	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
@@ -207,7 +204,6 @@ func (c *Coordinator) endEvent() {
 	c.wakeAt = never
 	c.bases.recordBoundTimes(c.now)
 	c.advance()
-	c.releaseResults()
 	c.sendProbes()
 	c.updateTimer()
 	completions := c.completions

@@ -339,10 +339,10 @@ func TestReadRecoversTailOfCrashedWriter(t *testing.T) {
 func TestLaterBatchesDoNotDelayARead(t *testing.T) {
 	var rule readRule
 	for slot := range parseSlots("012345").All() {
-		rule.addReply(slot, &wire.ReadReply{Tentative: []history.Head{{Version: 1}}})
+		rule.addReply(slot, &wire.ReadReply{Tentative: makeTentative(1)})
 	}
 	require.False(t, rule.isResolved())
-	rule.addReply(0, &wire.ReadReply{Committed: 1, Tentative: []history.Head{{Version: 2}}})
+	rule.addReply(0, &wire.ReadReply{Committed: 1, Tentative: makeTentative(2)})
 	require.True(t, rule.isResolved())
 }
 

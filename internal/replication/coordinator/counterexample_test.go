@@ -26,7 +26,7 @@ func TestSixRepliesNeverWait(t *testing.T) {
 	write := client.put("y", "Y")
 	client.run("0123459")
 	require.ErrorIs(t, write.err, wire.ErrUnavailable)
-	require.ErrorIs(t, write.err, errSeventhVote)
+	require.ErrorIs(t, write.err, errNoWitness)
 	s.completeWrite(allMembers)
 	s.requireContent(allMembers, "x", "X")
 }
@@ -181,7 +181,7 @@ func TestShortcutUsesReplyState(t *testing.T) {
 	leader := &leadership{ballot: cluster.Ballot{Epoch: 1, Counter: 5}, decided: history.Head{Version: 3}}
 	rule := readRule{leadership: leader}
 	for slot := range parseSlots("012345").All() {
-		rule.addReply(slot, &wire.ReadReply{Promised: leader.ballot, Committed: 2, Tentative: []history.Head{leader.decided, {Version: 4}}})
+		rule.addReply(slot, &wire.ReadReply{Promised: leader.ballot, Committed: 2, Tentative: makeTentative(3, 4)})
 	}
 	require.True(t, rule.isResolved())
 	require.Equal(t, uint64(3), rule.version)
@@ -353,6 +353,14 @@ func TestJoiningVotesAtOnce(t *testing.T) {
 	client.run(firstSeven)
 	require.ErrorIs(t, write.err, wire.ErrUnavailable)
 	s.requireContent(allMembers, "x", "X")
+
+	s = newScenario(t)
+	s.decideWrite(firstSeven, "x", "X")
+	s.replaceMembers("012")
+	reader := s.newClient()
+	read := reader.get("x")
+	reader.askOnly("012789")
+	require.False(t, read.isDone)
 }
 
 func TestReadQuorumFour(t *testing.T) {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -59,6 +58,7 @@ func (c *Coordinator) startTerm() bool {
 	counter := max(c.highestBallot.Counter+1, wire.GetClockCounter(c.env.Clock))
 	c.highestBallot = cluster.Ballot{Epoch: group.Epoch, Counter: counter, Coordinator: c.id}
 	c.termCount++
+	c.runs.readMap(c.env.Directory, group)
 	c.term = &term{number: c.termCount, ballot: c.highestBallot, group: group, prepare: &preparation{startedAt: c.now, quorumAt: never}}
 	return true
 }
@@ -247,12 +247,8 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
 		return
 	}
+	c.runs.current[slot] = reply.RunID
 	p.plan, p.planError = planRecovery(p.votes, p.joining.Count())
-	if errors.Is(p.planError, errTooFewFragments) {
-		if plan, err := planWithoutDamagedVotes(p.votes, p.joining.Count()); err == nil {
-			p.plan, p.planError = plan, nil
-		}
-	}
 	if p.getAnswered().Count() >= cluster.WriteQuorum {
 		p.quorumAt = min(p.quorumAt, c.now)
 	}
@@ -261,12 +257,12 @@ func (c *Coordinator) handlePrepareReply(t *term, slot cluster.Slot, reply *wire
 // activateTerm starts the chain with the kept batches and one new batch.
 func (c *Coordinator) activateTerm(t *term) {
 	plan := t.prepare.plan
-	t.prepare = nil
+	t.prepare, t.witnesses = nil, c.runs.current
 	t.head, t.decided, t.certifiable = plan.base, plan.base, plan.covered
 	t.fastPathLimit = plan.base.Version
 	c.ObserveVersion(plan.base.Version)
 	for _, kept := range plan.kept {
-		t.appendEntry(kept, c.now, true)
+		t.appendEntry(kept, c.now)
 	}
 	t.recoveryVersion, t.undone = t.head.Version+1, plan.undone
 	for _, kept := range plan.kept {

@@ -23,7 +23,7 @@ type readRule struct {
 	replies [cluster.MemberCount]*wire.ReadReply
 	replied cluster.SlotSet
 	// candidates are the batches in the first K replies that may have been acknowledged before the read began.
-	candidates []history.Head
+	candidates []wire.TentativeBatch
 	// version is final once isResolved.
 	version uint64
 	// decidedVersion is the highest that any member has reported as committed.
@@ -48,9 +48,8 @@ func (r *readRule) addReply(slot cluster.Slot, reply *wire.ReadReply) {
 			r.collectCandidates()
 		}
 	}
-	silentCount := cluster.MemberCount - r.replied.Count()
-	r.candidates = slices.DeleteFunc(r.candidates, func(candidate history.Head) bool {
-		if r.countHolders(candidate)+silentCount < cluster.DataCount {
+	r.candidates = slices.DeleteFunc(r.candidates, func(candidate wire.TentativeBatch) bool {
+		if r.findAbsence(candidate).excludesDecision() {
 			return true
 		}
 		if candidate.Version <= r.decidedVersion {
@@ -71,9 +70,9 @@ func (r *readRule) getHighestPromise() (highest cluster.Ballot) {
 
 func (r *readRule) collectCandidates() {
 	for slot := range r.replied.All() {
-		for _, head := range r.replies[slot].Tentative {
-			if !slices.Contains(r.candidates, head) {
-				r.candidates = append(r.candidates, head)
+		for _, batch := range r.replies[slot].Tentative {
+			if !slices.Contains(r.candidates, batch) {
+				r.candidates = append(r.candidates, batch)
 			}
 		}
 	}
@@ -83,14 +82,14 @@ func (r *readRule) collectCandidates() {
 	}
 }
 
-// countHolders includes the members that have committed the version, because that may be this batch.
-func (r *readRule) countHolders(head history.Head) (count int) {
+// findAbsence omits the members that have committed the version, because that may be this batch.
+func (r *readRule) findAbsence(batch wire.TentativeBatch) (absent absence) {
 	for slot := range r.replied.All() {
-		if reply := r.replies[slot]; reply.Committed >= head.Version || slices.Contains(reply.Tentative, head) {
-			count++
+		if reply := r.replies[slot]; reply.Committed < batch.Version && !slices.Contains(reply.Tentative, batch) {
+			absent.addMember(batch.Witnesses.Has(slot, reply.RunID))
 		}
 	}
-	return count
+	return absent
 }
 
 // getAwaitedVersion returns the committed version that would resolve the read.

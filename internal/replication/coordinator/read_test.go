@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,10 +26,10 @@ func TestSpareRequestsHideTwoSilentMembers(t *testing.T) {
 func TestLaterCommitRaisesReadVersionOnlyToCandidate(t *testing.T) {
 	var rule readRule
 	for slot := range parseSlots("012345").All() {
-		rule.addReply(slot, &wire.ReadReply{Committed: 4, Tentative: []history.Head{{Version: 5}}, AnswerVersion: 4})
+		rule.addReply(slot, &wire.ReadReply{Committed: 4, Tentative: makeTentative(5), AnswerVersion: 4})
 	}
 	require.False(t, rule.isResolved())
-	rule.addReply(0, &wire.ReadReply{Committed: 4, Tentative: []history.Head{{Version: 5}}, AnswerVersion: 9})
+	rule.addReply(0, &wire.ReadReply{Committed: 4, Tentative: makeTentative(5), AnswerVersion: 9})
 	require.True(t, rule.isResolved())
 	require.Equal(t, uint64(5), rule.version)
 }
@@ -36,13 +37,13 @@ func TestLaterCommitRaisesReadVersionOnlyToCandidate(t *testing.T) {
 func TestMemberThatCommittedCandidateCountsAsHolder(t *testing.T) {
 	var rule readRule
 	for slot := range parseSlots("012345").All() {
-		reply := &wire.ReadReply{}
+		reply := &wire.ReadReply{RunID: witnessRunID}
 		if slot < 2 {
-			reply.Tentative = []history.Head{{Version: 1}}
+			reply.Tentative = makeTentative(1)
 		}
 		rule.addReply(slot, reply)
 	}
-	rule.addReply(6, &wire.ReadReply{Committed: 1, AnswerVersion: 1})
+	rule.addReply(6, &wire.ReadReply{RunID: witnessRunID, Committed: 1, AnswerVersion: 1})
 	require.Equal(t, uint64(1), rule.version)
 }
 
@@ -84,4 +85,15 @@ func TestNewBallotPostponesRecoveryOfRead(t *testing.T) {
 	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, time.Second))
 	require.True(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 2*time.Second))
 	require.False(t, schedule.claimIfDue(env, cluster.Ballot{Counter: 2}, 3*time.Second))
+}
+
+// witnessRunID is the run of each member in the results of makeTentative.
+const witnessRunID = 1
+
+func makeTentative(versions ...uint64) (batches []wire.TentativeBatch) {
+	for _, version := range versions {
+		witnesses := cluster.RunIDs(slices.Repeat([]cluster.RunID{witnessRunID}, cluster.MemberCount))
+		batches = append(batches, wire.TentativeBatch{Head: history.Head{Version: version}, Witnesses: witnesses})
+	}
+	return batches
 }

@@ -15,6 +15,8 @@ import (
 // vote is a voting member's reply to Prepare.
 type vote struct {
 	slot        cluster.Slot
+	runID       cluster.RunID
+	abandoned   wire.Abandonment
 	committed   history.Head
 	certificate wire.Certificate
 	tail        []heldBatch
@@ -44,7 +46,10 @@ func parseHeldBatch(encoded []byte, earlierVotes []*vote) (*history.SealedBatch,
 }
 
 func parseVote(slot cluster.Slot, reply *wire.PrepareReply, earlierVotes []*vote) (*vote, error) {
-	v := &vote{slot: slot, committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable}
+	v := &vote{
+		slot: slot, runID: reply.RunID, abandoned: reply.Abandoned,
+		committed: reply.Committed, certificate: reply.Certificate, hasUnreadable: reply.HasUnreadable,
+	}
 	parent := reply.Committed
 	for _, payload := range reply.Tail {
 		batch, err := parseHeldBatch(payload.Encoded, earlierVotes)
@@ -75,6 +80,14 @@ func (v *vote) getBatch(version uint64) *heldBatch {
 		return nil
 	}
 	return &v.tail[version-v.committed.Version-1]
+}
+
+// getDescendants returns the tentative batches that extend parent.
+func (v *vote) getDescendants(parent history.Head) []heldBatch {
+	if child := v.getBatch(parent.Version + 1); child == nil || child.batch.Parent != parent.Hash {
+		return nil
+	}
+	return v.tail[parent.Version-v.committed.Version:]
 }
 
 // findBatch returns the member's copy of batch, or nil if it is not a holder.
@@ -128,12 +141,25 @@ type keptBatch struct {
 // Reasons why votes allow no verdict yet.
 var (
 	errTooFewVotes     = errors.New("too few members have replied")
-	errSeventhVote     = errors.New("an undecided batch needs a seventh voting member")
+	errNoWitness       = errors.New("an undecided batch needs a further vote, because each member that lacks it has restarted")
 	errTooFewFragments = errors.New("an undecided batch has too few readable fragments")
 )
 
 // planRecovery applies the verdict table to votes. joiningCount further members answered "joining".
 func planRecovery(votes []*vote, joiningCount int) (*recoveryPlan, error) {
+	plan, err := judgeBatches(votes, joiningCount)
+	if err == nil && !plan.hasFragments() {
+		plan, err = planWithoutDamagedVotes(plan, votes, joiningCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plan.listUndone(votes)
+	return plan, nil
+}
+
+// judgeBatches returns a plan without its rollback record, whose kept batches may lack fragments.
+func judgeBatches(votes []*vote, joiningCount int) (*recoveryPlan, error) {
 	if len(votes) < cluster.DataCount || len(votes)+joiningCount < cluster.WriteQuorum {
 		return nil, errTooFewVotes
 	}
@@ -148,76 +174,99 @@ func planRecovery(votes []*vote, joiningCount int) (*recoveryPlan, error) {
 		}
 	}
 	plan.covered = plan.base.Version
-	for head := plan.base; ; {
-		batch, err := chooseChild(votes, highest, joiningCount, head)
-		if err != nil {
-			return nil, err
-		}
-		if batch == nil {
-			break
-		}
+	head := plan.base
+	for batch := chooseChild(votes, highest, head); batch != nil; batch = chooseChild(votes, highest, head) {
 		head = batch.GetHead()
 		plan.kept = append(plan.kept, keptBatch{batch: batch, fragments: rebuildFragments(votes, batch)})
 		if slices.ContainsFunc(votes, func(v *vote) bool { return v.findBatch(batch) != nil && batch.Version <= v.getCoveredVersion() }) {
 			plan.covered = batch.Version
 		}
 	}
-	for _, kept := range plan.kept {
-		if kept.batch.Version > plan.covered && len(kept.fragments) < len(kept.batch.InlineBlobs) {
-			return nil, errTooFewFragments
+	for _, v := range votes {
+		// The decision of any descendant would have decided the child too.
+		for _, held := range v.getDescendants(head) {
+			if mayHaveTakenFastPath(votes, joiningCount, held.batch) {
+				return nil, errNoWitness
+			}
 		}
 	}
-	plan.listUndone(votes)
 	return plan, nil
 }
 
-// planWithoutDamagedVotes is for votes that end in errTooFewFragments. Any quorum gives a safe verdict.
+// hasFragments reports whether each kept batch is covered or rebuilt.
+func (p *recoveryPlan) hasFragments() bool {
+	return !slices.ContainsFunc(p.kept, func(kept keptBatch) bool {
+		return kept.batch.Version > p.covered && len(kept.fragments) < len(kept.batch.InlineBlobs)
+	})
+}
+
+// planWithoutDamagedVotes replaces full, the plan of all votes, which lacks fragments. Any quorum gives a safe verdict.
 // A member with a damaged fragment has lost state, so it may count as a joining one: it does not vote, but it accepts.
 // A member whose read has failed may have lost nothing, and any number of members may fail at once. It counts as silent.
-func planWithoutDamagedVotes(votes []*vote, joiningCount int) (*recoveryPlan, error) {
+func planWithoutDamagedVotes(full *recoveryPlan, votes []*vote, joiningCount int) (*recoveryPlan, error) {
 	var intact []*vote
+	damagedCount := 0
 	for _, v := range votes {
 		if !v.hasDamagedFragment() {
 			intact = append(intact, v)
 		} else if !v.hasUnreadable {
-			joiningCount++
+			damagedCount++
 		}
 	}
-	return planRecovery(intact, joiningCount)
+	plan, err := judgeBatches(intact, joiningCount+damagedCount)
+	if err != nil || !plan.hasFragments() {
+		return nil, errTooFewFragments
+	}
+	// That verdict assumes at most maxLostCount losses, and a wrong checksum may be transient. W holders have had
+	// the fragments that a certificate requires, so a batch that may be acknowledged stays, and repair rebuilds it if it can.
+	for index, kept := range slices.Backward(full.kept) {
+		if kept.batch.Version > plan.base.Version+uint64(len(plan.kept)) &&
+			countHolders(votes, kept.batch) >= cluster.WriteQuorum && mayHaveTakenFastPath(votes, joiningCount, kept.batch) {
+			return &recoveryPlan{base: full.base, kept: full.kept[:index+1], covered: kept.batch.Version}, nil
+		}
+	}
+	return plan, nil
 }
 
-// chooseChild returns the child of parent that must be kept, or nil. At most
-// one child qualifies: K holders leave any other too few, even with every silent member.
-func chooseChild(votes []*vote, highest *vote, joiningCount int, parent history.Head) (*history.SealedBatch, error) {
-	silentCount := cluster.MemberCount - len(votes)
-	var kept *history.SealedBatch
-	for _, v := range votes {
-		held := v.getBatch(parent.Version + 1)
-		if held == nil || held.batch.Parent != parent.Hash {
-			continue
+// chooseChild returns the child of parent that must be kept, or nil.
+func chooseChild(votes []*vote, highest *vote, parent history.Head) *history.SealedBatch {
+	if tail := highest.getDescendants(parent); len(tail) > 0 && highest.isCertified(tail[0].batch) {
+		absent := findAbsence(votes, tail[0].batch)
+		if highest.certificate.Ballot != tail[0].batch.Ballot {
+			// A recovery has kept the batch, and may have decided it with other runs.
+			absent.witnessCount = 0
 		}
-		switch holderCount := countHolders(votes, held.batch); {
-		case holderCount >= cluster.DataCount:
-			return held.batch, nil
-		case holderCount+silentCount < cluster.DataCount:
-			// It cannot have been acknowledged.
-		case highest.isCertified(held.batch):
-			kept = held.batch
-		case len(votes) == cluster.DataCount && holderCount == cluster.DataCount-1 && joiningCount < silentCount:
-			// It may have been decided on the fast path, if the sixth member has lost it undetected.
-			return nil, errSeventhVote
+		if !absent.excludesDecision() {
+			return tail[0].batch
 		}
 	}
-	return kept, nil
+	for _, v := range votes {
+		if tail := v.getDescendants(parent); len(tail) > 0 && countHolders(votes, tail[0].batch) >= cluster.DataCount {
+			return tail[0].batch
+		}
+	}
+	return nil
 }
 
-func countHolders(votes []*vote, batch *history.SealedBatch) (count int) {
+// mayHaveTakenFastPath reports whether the coordinator of batch may have acknowledged it without a certificate.
+func mayHaveTakenFastPath(votes []*vote, joiningCount int, batch *history.SealedBatch) bool {
+	isAbandoned := slices.ContainsFunc(votes, func(v *vote) bool {
+		return !v.abandoned.Ballot.IsBelow(batch.Ballot) && v.abandoned.Version < batch.Version
+	})
+	return !batch.NeedsCertificate && !isAbandoned && !findAbsence(votes, batch).excludesFastPath(joiningCount)
+}
+
+func findAbsence(votes []*vote, batch *history.SealedBatch) (absent absence) {
 	for _, v := range votes {
-		if v.findBatch(batch) != nil {
-			count++
+		if v.findBatch(batch) == nil {
+			absent.addMember(batch.Witnesses.Has(v.slot, v.runID))
 		}
 	}
-	return count
+	return absent
+}
+
+func countHolders(votes []*vote, batch *history.SealedBatch) int {
+	return len(votes) - findAbsence(votes, batch).memberCount
 }
 
 // rebuildFragments returns all fragments of the batch's inline blobs, or nil if any blob has fewer than K.

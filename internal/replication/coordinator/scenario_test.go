@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -41,10 +42,12 @@ type testMember struct {
 	store      *memstore.Store
 	membership replica.Membership
 	replica    *replica.Replica
+	runID      cluster.RunID
 }
 
 func (m *testMember) restart(store *memstore.Store) {
 	store.Crash()
+	m.runID++
 	m.store, m.replica = store, replica.LoadReplica(store, testAllocation, m.membership)
 }
 
@@ -69,6 +72,7 @@ func parseSlots(digits string) (slots cluster.SlotSet) {
 func (s *scenario) installMember(slot cluster.Slot, node cluster.NodeID) {
 	s.group.Members[slot] = cluster.Member{Node: node, JoinEpoch: s.group.Epoch}
 	s.members[node] = &testMember{membership: replica.Membership{Slot: slot, JoinEpoch: s.group.Epoch}}
+	s.members[node].runID = cluster.RunID(s.group.Epoch) << 16
 	s.members[node].restart(memstore.New(memstore.SyncManual))
 }
 
@@ -99,7 +103,13 @@ func (s *scenario) raiseEpoch() {
 }
 
 // revertFirstMember makes slot 0 lose all its writes, undetected.
-func (s *scenario) revertFirstMember() { s.getMember(0).restart(memstore.New(memstore.SyncManual)) }
+func (s *scenario) revertFirstMember() { s.revertMembers("0") }
+
+func (s *scenario) revertMembers(slots string) {
+	for slot := range parseSlots(slots).All() {
+		s.getMember(slot).restart(memstore.New(memstore.SyncManual))
+	}
+}
 
 func (s *scenario) crashMembers(slots string) {
 	for slot := range parseSlots(slots).All() {
@@ -161,6 +171,7 @@ type testClient struct {
 	*Coordinator
 	scenario *scenario
 	group    *cluster.Group
+	runIDs   map[cluster.NodeID]cluster.RunID
 	now      time.Duration
 	timers   []*testTimer
 	messages []*testMessage
@@ -181,7 +192,10 @@ type testMessage struct {
 }
 
 func (s *scenario) newClient() *testClient {
-	c := &testClient{scenario: s, group: s.group}
+	c := &testClient{scenario: s, group: s.group, runIDs: map[cluster.NodeID]cluster.RunID{}}
+	for node, member := range s.members {
+		c.runIDs[node] = member.runID
+	}
 	env := &wire.Environment{Transport: c, Clock: c, Directory: c, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
 	c.Coordinator = NewCoordinator(env, testAllocation, Options{WaitForAllMembers: true})
 	return c
@@ -193,6 +207,8 @@ func (c *testClient) GetElapsed() time.Duration               { return c.now }
 func (c *testClient) HasRepairStalled(cluster.NodeID) bool    { return false }
 func (c *testClient) ShouldSendSpares() bool                  { return c.sendsSpares }
 func (c *testClient) GetHedgeDelay() time.Duration            { return time.Millisecond }
+
+func (c *testClient) GetRunID(node cluster.NodeID) cluster.RunID { return c.runIDs[node] }
 
 func (c *testClient) GetWallTime() time.Time {
 	c.scenario.wallTime = c.scenario.wallTime.Add(time.Millisecond)
@@ -305,8 +321,7 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		if message.done == nil {
 			return
 		}
-		reply = &wire.StatusReply{Status: member.replica.CommitDurably(request.Decided)}
-		member.store.Sync()
+		reply = new(wire.StatusReply)
 	case wire.KindRead:
 		request := decodeRequest[wire.Read](t, message)
 		if request.Decided != nil {
@@ -323,6 +338,9 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		reply = &wire.FetchFragmentsReply{Fragments: [][]byte{fragment}}
 	default:
 		t.Fatalf("unexpected request kind %d", message.kind)
+	}
+	if field := reflect.ValueOf(reply).Elem().FieldByName("RunID"); field.IsValid() {
+		field.SetUint(uint64(member.runID))
 	}
 	require.NoError(t, codec.Decode(codec.Encode(reply), message.reply))
 	message.done(nil)

@@ -108,6 +108,13 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 		}
 		m.refusesFragments = reply.Status == wire.StatusNoSpace || reply.Status == wire.StatusBacklogged || (m.refusesFragments && reply.LowSpace)
 	}
+	if t.errors[slot] == nil && t.witnesses.HasOther(slot, reply.RunID) {
+		// The witness may have promised a higher ballot, and have told it that it lacks these batches.
+		t.fenced.Add(slot)
+		t.restarted.Add(slot)
+		c.runs.current[slot] = reply.RunID
+		return false
+	}
 	if t.errors[slot] == nil {
 		m.certified, m.retryDelay = max(m.certified, certified), 0
 		return true

@@ -22,9 +22,11 @@ type term struct {
 	errors  SlotErrors
 	// lastSentAt follows the start of the last call that repeated no failed one.
 	lastSentAt time.Duration
-	// fenced members have promised a higher ballot.
-	fenced   cluster.SlotSet
-	lowSpace cluster.SlotSet
+	// witnesses is fixed once the recovery has its verdict.
+	witnesses cluster.RunIDs
+	// fenced members need a new ballot: they have promised a higher one, or have restarted.
+	fenced, restarted cluster.SlotSet
+	lowSpace          cluster.SlotSet
 	// isBacklogged is set if any reply to Prepare was.
 	isBacklogged bool
 	// awaitsRefusals stops the repetition of failed Accepts, because a pending one would keep a refused write's outcome unknown.
@@ -39,7 +41,7 @@ type term struct {
 	firstBatchAt time.Duration
 	// certifiable is the version up to which each batch has had its fragments on W members.
 	certifiable uint64
-	// fastPathLimit is the last version that is kept from an earlier ballot, or has chainEntry.allowsFastPath.
+	// fastPathLimit is the last version that is kept from an earlier ballot, or needs no certificate.
 	fastPathLimit uint64
 	// recoveryVersion is that of the first batch created under the ballot.
 	recoveryVersion uint64
@@ -65,9 +67,6 @@ type chainEntry struct {
 	submissions []*Submission
 	delivery    *delivery
 	byteCount   int
-	// allowsFastPath is false if a member was down or slow when the batch was created. Only a certificate then decides it, so
-	// another coordinator can tell from the other members that it is not acknowledged yet.
-	allowsFastPath bool
 	// outcomes has more than one element only if a member's state has diverged.
 	outcomes                 []countedOutcome
 	createdAt, certifiableAt time.Duration
@@ -83,7 +82,6 @@ type memberProgress struct {
 	sent, accepted             uint64
 	certificateSent, certified uint64
 	commitSent                 uint64
-	flushSent, flushed         uint64
 	callCount                  int
 	// failed members get nothing until their calls have ended and retryAt has passed, and then all from accepted on.
 	failed              bool
@@ -154,11 +152,11 @@ func (t *term) getCertifiers(version uint64) (slots cluster.SlotSet) {
 	return slots
 }
 
-func (t *term) appendEntry(kept keptBatch, now time.Duration, allowsFastPath bool) *chainEntry {
+func (t *term) appendEntry(kept keptBatch, now time.Duration) *chainEntry {
 	entry := &chainEntry{keptBatch: kept, delivery: new(delivery), byteCount: wire.EstimateBatchBytes(kept.batch), createdAt: now}
 	t.chain, t.head = append(t.chain, entry), kept.batch.GetHead()
-	if allowsFastPath {
-		entry.allowsFastPath, t.fastPathLimit = true, t.head.Version
+	if !kept.batch.NeedsCertificate || kept.batch.Ballot != t.ballot {
+		t.fastPathLimit = t.head.Version
 	}
 	return entry
 }

@@ -43,6 +43,10 @@ type Batch struct {
 	ID      cluster.UniqueID
 	// Ballot is the one under which the batch was created.
 	Ballot cluster.Ballot
+	// Witnesses has the runs of the members whose replies count under Ballot. Each began before the batch was created.
+	Witnesses cluster.RunIDs
+	// NeedsCertificate means that the fast path does not decide the batch.
+	NeedsCertificate bool
 	// Time is the coordinator's estimate of the time, in Unix nanoseconds. No safety rule depends on it.
 	Time int64
 	// Undone names the batches that a recovery rolled back. If it is set, the batch is a rollback record.
@@ -55,6 +59,8 @@ type Batch struct {
 func (b *Batch) codeHeader(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &b.Format)
+	fields.CodeField(2, b.Witnesses != cluster.RunIDs{}, func() { b.Witnesses.Code(c) })
+	fields.CodeFlag(3, &b.NeedsCertificate)
 	fields.End()
 	codec.Uint(c, &b.Version)
 	b.Parent.Code(c)
@@ -100,7 +106,7 @@ func (b *SealedBatch) GetHead() Head { return Head{Version: b.Version, Hash: b.H
 func (b *Batch) Seal() *SealedBatch { return b.sealInFormat(CurrentFormat) }
 
 func (b *Batch) sealInFormat(format Format) *SealedBatch {
-	const headerSize = 112
+	const headerSize = 160
 	sealed := &SealedBatch{Batch: *b}
 	sealed.Format = format
 	capacity := headerSize + sumSizes(b.Operations, (*Operation).GetEncodedSize)

@@ -51,7 +51,7 @@ func (t *replyTracker) getUnsent() []unsentReply {
 
 // GetStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
 func (r *Replica) GetStoredAcknowledgements() wire.Acknowledgements {
-	if !r.IsVoting() || r.header.Installing {
+	if r.isJoining() || r.header.Installing {
 		return wire.Acknowledgements{}
 	}
 	head := r.GetHead()

@@ -19,14 +19,14 @@ func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
 	switch {
 	case request.Query.Validate() != nil:
 		reply.Status = wire.StatusInvalid
-	case !r.IsVoting():
+	case r.isJoining():
 		reply.Status = wire.StatusJoining
 	case r.header.Installing:
 		reply.Status = wire.StatusNotReady
 	default:
 		for i := range r.tail {
 			if entry := &r.tail[i]; request.WithCurrentVersion || entry.effects.Affects(&request.Query) {
-				reply.Tentative = append(reply.Tentative, entry.batch.GetHead())
+				reply.Tentative = append(reply.Tentative, wire.TentativeBatch{Head: entry.batch.GetHead(), Witnesses: entry.batch.Witnesses})
 			}
 		}
 	}
@@ -68,7 +68,7 @@ func (r *Replica) FinishRead(request *wire.Read, reply *wire.ReadReply) error {
 
 // beginAnswer sets the fields of reply other than the answer, and reports whether it needs one.
 func (r *Replica) beginAnswer(request *wire.Read, reply *wire.ReadReply) bool {
-	if r.header.Installing || r.GetCommitted().Version < reply.Committed {
+	if reply.Status == wire.StatusOK && (r.header.Installing || r.isTruncated || r.GetCommitted().Version < reply.Committed) {
 		reply.Status = wire.StatusNotReady
 	}
 	reply.AnswerVersion = r.GetCommitted().Version
@@ -81,9 +81,6 @@ func (r *Replica) beginAnswer(request *wire.Read, reply *wire.ReadReply) bool {
 
 // DetachRead is FinishRead for a listing. The caller must call finish, which evaluates the query and needs no lock.
 func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish func()) {
-	if r.isTruncated {
-		reply.Status = wire.StatusNotReady
-	}
 	if !r.beginAnswer(request, reply) {
 		return func() {}
 	}
@@ -94,18 +91,12 @@ func (r *Replica) DetachRead(request *wire.Read, reply *wire.ReadReply) (finish 
 	}
 }
 
-// answerQuery returns nil if the replica is truncated, unless it has the current file that query names.
+// answerQuery returns nil if it finds that the replica is truncated.
 func (r *Replica) answerQuery(query *history.Query) *history.Answer {
-	if r.isTruncated && (query.Kind != history.QueryFile || query.AtVersion) {
-		return nil
-	}
 	var answer *history.Answer
 	isComplete := history.TryEvaluation(func() { answer = history.AnswerQuery(r.store, r.allocation, &r.header.State, query) })
 	if !isComplete {
 		r.isTruncated = true
-		return nil
-	}
-	if r.isTruncated && answer.Status != history.StatusOK {
 		return nil
 	}
 	return answer

@@ -184,8 +184,11 @@ func (r *Replica) GetHead() history.Head {
 	return r.tail[len(r.tail)-1].batch.GetHead()
 }
 
-// IsVoting reports whether the member's answers count toward quorums.
+// IsVoting reports whether the member has been admitted to the allocation.
 func (r *Replica) IsVoting() bool { return r.header.IsVoting(r.allocation, r.joinEpoch) }
+
+// isJoining reports whether the member is known to lack state. It then accepts batches, but its answers count toward no quorum.
+func (r *Replica) isJoining() bool { return !r.IsVoting() || r.isTruncated }
 
 // GetSyncPosition returns the position of the replica's last write.
 func (r *Replica) GetSyncPosition() kv.Position { return r.syncPosition }

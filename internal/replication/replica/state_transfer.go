@@ -93,8 +93,8 @@ func (s *StateTransfer) CheckCompleteness() error {
 	return history.CheckCompleteness(s.view, s.allocation, &s.State)
 }
 
-// SetTruncated records whether the replica lacks replicated keys. Until a state transfer replaces them, it then still
-// votes, but gives no answer that an absent key could falsify, and neither supplies nor confirms a state transfer.
+// SetTruncated records whether the replica lacks replicated keys. Until a state transfer replaces them, it then counts
+// as joining, and neither supplies nor confirms a state transfer.
 func (r *Replica) SetTruncated(isTruncated bool) { r.isTruncated = isTruncated && !r.header.Installing }
 
 // IsTruncated returns the value of SetTruncated, until an installation begins.

@@ -24,11 +24,11 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 		return reply
 	}
 	r.writeTransaction(r.beginTransaction())
-	if !r.IsVoting() {
+	if r.isJoining() {
 		reply.Status = wire.StatusJoining
 		return reply
 	}
-	reply.Committed, reply.Certificate = r.GetCommitted(), r.header.Certificate
+	reply.Committed, reply.Certificate, reply.Abandoned = r.GetCommitted(), r.header.Certificate, r.replies.abandonment
 	for _, entry := range r.tail {
 		payload := wire.BatchPayload{Encoded: entry.batch.Encoded, WithoutFragments: entry.withoutFragments}
 		if !entry.withoutFragments {
@@ -71,7 +71,7 @@ func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
 				reply.Outcomes[i] = r.storeBatch(t, batch, request.Batches[i].Fragments)
 			}
 		})
-		if reply.Status != wire.StatusOK {
+		if reply.Status != wire.StatusOK || r.isTruncated {
 			reply.Outcomes = nil
 		}
 	}
@@ -211,19 +211,6 @@ func (r *Replica) Commit(decided history.Head) bool {
 	}
 	r.writeTransaction(t)
 	return true
-}
-
-// CommitDurably is Commit, after which GetSyncPosition covers the decision also if the member had it before.
-func (r *Replica) CommitDurably(decided history.Head) wire.Status {
-	if r.header.Installing {
-		return wire.StatusNotReady
-	}
-	t := r.beginTransaction()
-	if decided.Version > r.GetCommitted().Version && !r.commitTail(t, decided) {
-		return wire.StatusBehind
-	}
-	r.writeTransaction(t)
-	return wire.StatusOK
 }
 
 // CopyCommitted appends consecutive batches that a peer has committed. It needs

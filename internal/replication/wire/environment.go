@@ -104,6 +104,8 @@ type Timer interface {
 type Directory interface {
 	// GetGroup returns the newest known epoch of the group, or nil.
 	GetGroup(id cluster.GroupID) *cluster.Group
+	// GetRunID returns that of the node's last known registration, or 0. An outdated one affects only latency and availability.
+	GetRunID(node cluster.NodeID) cluster.RunID
 	// RequestRefresh asks for the map to be brought up to date soon.
 	RequestRefresh()
 }

@@ -50,6 +50,18 @@ func (m *Read) GetAwaitedVersion(reply *ReadReply) uint64 {
 	return m.MinVersion
 }
 
+// TentativeBatch identifies a batch of a tail, with its history.Batch.Witnesses.
+type TentativeBatch struct {
+	history.Head
+	Witnesses cluster.RunIDs
+}
+
+// Code implements codec.Value.
+func (b *TentativeBatch) Code(c *codec.Codec) {
+	b.Head.Code(c)
+	b.Witnesses.Code(c)
+}
+
 // ReadReply answers Read. The fields up to Tentative are the member's state when the request
 // arrived. The others may be later, and count as a second reply of the same member.
 type ReadReply struct {
@@ -57,8 +69,10 @@ type ReadReply struct {
 	Promised     cluster.Ballot
 	Committed    uint64
 	Acknowledged Acknowledgements
+	// RunID is set by the member's node.
+	RunID cluster.RunID
 	// Tentative lists the batches of the tail that change the query's answer.
-	Tentative []history.Head
+	Tentative []TentativeBatch
 
 	// AnswerVersion is the committed version when the reply was sent.
 	AnswerVersion uint64
@@ -75,7 +89,8 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	r.Promised.Code(c)
 	codec.Uint(c, &r.Committed)
 	r.Acknowledged.Code(c)
-	codec.Slice(c, &r.Tentative, (*history.Head).Code)
+	r.RunID.Code(c)
+	codec.Slice(c, &r.Tentative, (*TentativeBatch).Code)
 	codec.Uint(c, &r.AnswerVersion)
 	c.Bytes(&r.Answer)
 	r.Blob.Code(c)

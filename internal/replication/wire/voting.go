@@ -78,13 +78,16 @@ type PrepareReply struct {
 	Holder Home
 	// Acknowledged is set also with StatusPreempted and StatusHeld.
 	Acknowledged Acknowledgements
-	// WallTime is the member's clock in Unix nanoseconds. Its node sets it.
+	// WallTime is the member's clock in Unix nanoseconds. Its node sets it, and RunID.
 	WallTime    int64
+	RunID       cluster.RunID
 	Committed   history.Head
 	Certificate Certificate
 	Tail        []BatchPayload
 	// HasUnreadable means that a nil fragment in Tail may be intact: its read has failed.
 	HasUnreadable bool
+	// Abandoned is the one of the highest ballot that the member has received in this run.
+	Abandoned Abandonment
 }
 
 // Code implements codec.Value.
@@ -96,10 +99,12 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	r.Holder.Code(c)
 	r.Acknowledged.Code(c)
 	codec.Int(c, &r.WallTime)
+	r.RunID.Code(c)
 	r.Committed.Code(c)
 	r.Certificate.Code(c)
 	codec.Slice(c, &r.Tail, (*BatchPayload).Code)
 	c.Bool(&r.HasUnreadable)
+	r.Abandoned.Code(c)
 }
 
 // Accept appends consecutive batches. The first one names the parent.
@@ -168,6 +173,8 @@ type AcceptReply struct {
 	// Acknowledged and WallTime are as in a PrepareReply, and answer only an Accept. Acknowledged leaves out this reply.
 	Acknowledged Acknowledgements
 	WallTime     int64
+	// RunID is set by the member's node.
+	RunID cluster.RunID
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
@@ -183,10 +190,11 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	c.Bool(&r.LowSpace)
 	r.Acknowledged.Code(c)
 	codec.Int(c, &r.WallTime)
+	r.RunID.Code(c)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
 }
 
-// Commit announces a decision. Its sender awaits a StatusReply only with AwaitsSync.
+// Commit announces a decision. It has no reply.
 type Commit struct {
 	Allocation cluster.AllocationID
 	Decided    history.Head
@@ -194,8 +202,6 @@ type Commit struct {
 	Missed cluster.SlotSet
 	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
 	Abandoned *Abandonment
-	// AwaitsSync makes StatusOK mean that the member has synced the decision.
-	AwaitsSync bool
 }
 
 // GetKind implements Request.
@@ -210,7 +216,6 @@ func (m *Commit) Code(c *codec.Codec) {
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Missed)
 	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
-	c.Bool(&m.AwaitsSync)
 }
 
 // Recover asks a member to run a recovery, for a reader that has no write grant.

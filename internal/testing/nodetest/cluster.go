@@ -26,6 +26,7 @@ const cacheCapacity = 1
 type Cluster struct {
 	t           testing.TB
 	random      *rand.Rand
+	lastRunID   cluster.RunID
 	allocations []cluster.AllocationID
 
 	Clock *virtualtime.Clock
@@ -83,9 +84,11 @@ func (c *Cluster) StartNode(id cluster.NodeID, store *memstore.Store) {
 	config := repair.Config{
 		Node: id, Environment: process.Environment, Store: store, Catalog: process, Logger: slog.Default(), Options: c.RepairOptions,
 	}
-	c.Nodes[id] = &Node{
-		Process: process, Store: store, Node: node.Start(node.Config{Config: config, CacheCapacity: cacheCapacity, Collection: c.Collection}),
-	}
+	c.lastRunID++
+	process.runID = c.lastRunID
+	c.Nodes[id] = &Node{Process: process, Store: store, Node: node.Start(node.Config{
+		Config: config, RunID: process.runID, CacheCapacity: cacheCapacity, Collection: c.Collection,
+	})}
 }
 
 // KillNodes stops nodes, which lose their unsynced writes.

@@ -24,6 +24,7 @@ var errTimeout = errors.New("timeout")
 // Process is one run of a node or a client. It implements the interfaces through which state machines see the world.
 type Process struct {
 	cluster *Cluster
+	runID   cluster.RunID
 	// ID is 0 for a client.
 	ID          cluster.NodeID
 	Environment *wire.Environment
@@ -136,6 +137,14 @@ func (p *Process) GetGroup(id cluster.GroupID) *cluster.Group {
 		return nil
 	}
 	return cmp.Or(p.StaleGroup, p.cluster.Group)
+}
+
+// GetRunID implements wire.Directory.
+func (p *Process) GetRunID(id cluster.NodeID) cluster.RunID {
+	if node := p.cluster.Nodes[id]; node != nil {
+		return node.runID
+	}
+	return 0
 }
 
 // RequestRefresh implements wire.Directory.

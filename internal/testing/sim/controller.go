@@ -85,7 +85,11 @@ func (s *simulation) startNode(m *machine, store *memstore.Store) {
 		p.startRouter(wire.Home{Node: m.id})
 		collection.Submit = p.submitCollection
 	}
-	p.node = node.Start(node.Config{Config: config, CacheCapacity: s.cacheCapacity, Collection: collection, DiskQueue: m.disk.submitTask})
+	s.lastRunID++
+	p.runID = s.lastRunID
+	p.node = node.Start(node.Config{
+		Config: config, RunID: p.runID, CacheCapacity: s.cacheCapacity, Collection: collection, DiskQueue: m.disk.submitTask,
+	})
 	p.eraseIfLeft()
 }
 
@@ -193,7 +197,7 @@ func (g *placementGroup) getJoiningSlots() (joining cluster.SlotSet) {
 
 // isLossTolerated reports whether the protocol promises to survive if slot loses data too.
 func (g *placementGroup) isLossTolerated(slot cluster.Slot) bool {
-	faulty := g.getJoiningSlots() | g.corruptSlots | g.amnesiac
+	faulty := g.getJoiningSlots() | g.corruptSlots | g.amnesiacs
 	faulty.Add(slot)
 	return faulty.Count() <= toleratedLossCount && g.getGroup().Epoch < maxEpoch
 }

@@ -105,6 +105,8 @@ const (
 	markReturnInAnotherSlot
 	markDetectedOldDisk
 	markUndetectedOldDisk
+	markTwoUndetectedOldDisks
+	markVoteOfAnotherRun
 	markFifthOldDisk
 	markUnsyncedWritesLost
 	markRefusalAtStartup
@@ -222,6 +224,8 @@ var markNames = [markCount]string{
 	markReturnInAnotherSlot:       "node returns in another slot",
 	markDetectedOldDisk:           "old disk, detected",
 	markUndetectedOldDisk:         "old disk, undetected",
+	markTwoUndetectedOldDisks:     "two old disks, undetected",
+	markVoteOfAnotherRun:          "vote of a run that is no witness",
 	markFifthOldDisk:              "fifth old disk does not vote",
 	markUnsyncedWritesLost:        "unsynced writes lost",
 	markRefusalAtStartup:          "read refused before the start-up comparison",

@@ -95,12 +95,11 @@ func (s *simulation) freezeMap(p *process) {
 	})
 }
 
-// getAmnesiac returns nil if the schedule has none.
-func (g *placementGroup) getAmnesiac() *machine {
-	for slot := range g.amnesiac.All() {
-		return g.getMember(slot)
+func (g *placementGroup) listAmnesiacs() (machines []*machine) {
+	for slot := range g.amnesiacs.All() {
+		machines = append(machines, g.getMember(slot))
 	}
-	return nil
+	return machines
 }
 
 // drawImage returns a copy of an earlier state of the machine's disk, most often a recent one.
@@ -109,12 +108,21 @@ func (s *simulation) drawImage(m *machine) *memstore.Store {
 	return m.images[max(0, len(m.images)-1-age)].Clone()
 }
 
-// revertAmnesiac restarts one member on an old or empty disk, without a new epoch.
-func (g *placementGroup) revertAmnesiac() {
-	m := g.getAmnesiac()
-	if m == nil || !g.claimAmnesiac(m) {
-		return
+// revertAmnesiacs restarts members on old or empty disks, without a new epoch.
+func (g *placementGroup) revertAmnesiacs() {
+	amnesiacs := g.listAmnesiacs()
+	if len(amnesiacs) > 1 && g.drawChance(4) {
+		amnesiacs = []*machine{drawElement(g.simulation, amnesiacs...)}
 	}
+	for index, m := range amnesiacs {
+		if g.claimAmnesiac(m) {
+			g.markIf(index > 0, markTwoUndetectedOldDisks)
+			g.revertMachine(m)
+		}
+	}
+}
+
+func (g *placementGroup) revertMachine(m *machine) {
 	g.logf("%s reverts undetected", m.process.name)
 	g.mark(markUndetectedOldDisk)
 	g.startNode(m, g.drawImage(m))

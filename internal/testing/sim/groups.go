@@ -20,8 +20,8 @@ type placementGroup struct {
 	// stopEpochs has that of the last handover for which each machine has sent its stopped state.
 	stopEpochs map[*machine]cluster.Epoch
 
-	// amnesiac is empty, or has the one slot that may lose synced writes undetected.
-	amnesiac cluster.SlotSet
+	// amnesiacs has up to two slots that may lose synced writes undetected.
+	amnesiacs cluster.SlotSet
 	// previousSlots is the last result of drawSlots.
 	previousSlots cluster.SlotSet
 	// lossSlots have lost durable data to a fault. corruptSlots are those of them that had a fragment corrupted.
@@ -111,17 +111,17 @@ func (s *simulation) restartWithLostState(m *machine, store *memstore.Store) {
 	}
 }
 
-// claimAmnesiac makes m the amnesiac of each group in which it has had a slot. It reports false if one of them does not tolerate that.
+// claimAmnesiac makes m an amnesiac of each group in which it has had a slot. It reports false if one of them does not tolerate that.
 func (s *simulation) claimAmnesiac(m *machine) bool {
 	for _, g := range s.groups {
-		isTolerated := g.isMember(m) && (g.getAmnesiac() == m || (g.amnesiac == 0 && g.isLossTolerated(g.slots[m])))
+		isTolerated := g.isMember(m) && (g.amnesiacs.Has(g.slots[m]) || (g.amnesiacs == 0 && g.isLossTolerated(g.slots[m])))
 		if g.hasHadSlot(m) && !isTolerated {
 			return false
 		}
 	}
 	for _, g := range s.groups {
 		if g.isMember(m) {
-			g.amnesiac.Add(g.slots[m])
+			g.amnesiacs.Add(g.slots[m])
 		}
 	}
 	return true

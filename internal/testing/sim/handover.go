@@ -119,7 +119,7 @@ func (g *placementGroup) completeHandover(predecessor, successor *machine) {
 	g.changeGroup((*cluster.Group).CompleteHandover)
 	g.markIf(!g.areFaultsStopped, markSlotHandedOver)
 	// An undetected old disk loses the stop, like any other write.
-	if g.amnesiac.Has(slot) {
+	if g.amnesiacs.Has(slot) {
 		return
 	}
 	image := successor.disk.makeImage()
@@ -185,7 +185,7 @@ func (m *allocationModel) checkCopiedFragments(predecessor *machine, successor *
 func (g *placementGroup) isStopped(m *machine) bool {
 	cached := m.process.GetGroup(g.id)
 	slot, isMember := cached.FindSlot(m.id)
-	return isMember && cached.Members[slot].GetStartEpoch() <= g.stopEpochs[m] && !g.amnesiac.Has(slot)
+	return isMember && cached.Members[slot].GetStartEpoch() <= g.stopEpochs[m] && !g.amnesiacs.Has(slot)
 }
 
 // observeStop records a stop, and checks that no request that arrives after it succeeds.

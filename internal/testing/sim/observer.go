@@ -16,6 +16,7 @@ type ballotProgress struct {
 	model               *allocationModel
 	ballot              cluster.Ballot
 	head                history.Head
+	witnesses           cluster.RunIDs
 	accepted, certified [cluster.MemberCount]uint64
 }
 
@@ -95,7 +96,11 @@ func (m *allocationModel) observeAccept(p *process, accept *wire.Accept) pending
 	if cluster.MemberCount-downCount < cluster.WriteQuorum && !p.isDead {
 		s.failf("%s sends an Accept although it knows %d members to be down", p.name, downCount)
 	}
-	return pendingVote{progress: m.extendChain(accept.Ballot, batch.GetHead()), accepted: batch.Version, certified: accept.Certified}
+	progress := m.extendChain(accept.Ballot, batch.GetHead())
+	if batch.Ballot == accept.Ballot {
+		progress.witnesses = batch.Witnesses
+	}
+	return pendingVote{progress: progress, accepted: batch.Version, certified: accept.Certified}
 }
 
 func (m *allocationModel) parseBatch(encoded []byte) *history.SealedBatch {
@@ -175,10 +180,19 @@ func (b *ballotProgress) recordVote(voter *process, vote pendingVote) {
 	if vote.joinEpoch > b.ballot.Epoch {
 		s.failf("%s, which joined at epoch %d, accepts ballot %v", voter.name, vote.joinEpoch, b.ballot)
 	}
+	if b.witnesses.HasOther(slot, voter.runID) {
+		s.mark(markVoteOfAnotherRun)
+		return
+	}
 	b.accepted[slot], b.certified[slot] = max(b.accepted[slot], vote.accepted), max(b.certified[slot], vote.certified)
 	certified := b.certified
 	slices.Sort(certified[:])
-	version := max(slices.Min(b.accepted[:]), certified[cluster.MemberCount-cluster.WriteQuorum])
+	version := certified[cluster.MemberCount-cluster.WriteQuorum]
+	for accepted := slices.Min(b.accepted[:]); accepted > version; accepted-- {
+		if batch := b.model.batches[b.model.findAncestor(b.head, accepted).Hash]; batch.Ballot == b.ballot && !batch.NeedsCertificate {
+			version = accepted
+		}
+	}
 	if version > 0 {
 		b.model.decideBatch(b.model.findAncestor(b.head, version), b.ballot)
 	}

@@ -22,6 +22,7 @@ type process struct {
 	// machine and node are nil for a gateway or a client.
 	machine *machine
 	node    *node.Node
+	runID   cluster.RunID
 	// router is nil in a process that only coordinates. home is zero in a client.
 	router *router.Router
 	home   wire.Home
@@ -31,6 +32,7 @@ type process struct {
 
 	// groups[id-1] is the cached record of group id. While isMapFrozen, the process cannot reach the controllers.
 	groups                        []*cluster.Group
+	cachedRunIDs                  map[cluster.NodeID]cluster.RunID
 	isMapFrozen, isRefreshPending bool
 	isReadOnly                    bool
 	wallOffset                    time.Duration
@@ -65,7 +67,7 @@ type process struct {
 func (s *simulation) newProcess(name string) *process {
 	p := &process{sim: s, name: name, groups: s.getMap(), ballots: map[uint64]cluster.Ballot{}}
 	p.env = &wire.Environment{Transport: p, Clock: p, Directory: p, IDs: cluster.NewIDSource(s.random.Uint64), Random: s.random.Uint64}
-	p.silentConnections = map[*machine]silentConnection{}
+	p.silentConnections, p.cachedRunIDs = map[*machine]silentConnection{}, map[cluster.NodeID]cluster.RunID{}
 	p.stager = staging.NewStager(p.env)
 	return p
 }
@@ -140,6 +142,14 @@ func (s *simulation) getMap() (groups []*cluster.Group) {
 }
 
 func (p *process) isMapStale() bool { return !slices.Equal(p.groups, p.sim.getMap()) }
+
+// GetRunID implements wire.Directory.
+func (p *process) GetRunID(id cluster.NodeID) cluster.RunID {
+	if running := p.sim.machines[id].process; running != nil && !p.isMapFrozen {
+		p.cachedRunIDs[id] = running.runID
+	}
+	return p.cachedRunIDs[id]
+}
 
 // RequestRefresh implements wire.Directory.
 func (p *process) RequestRefresh() {

@@ -90,7 +90,7 @@ var steps = []step{
 	{weight: 8, focusedWeight: 2, run: (*placementGroup).crashNodes},
 	{weight: 4, run: (*placementGroup).pauseProcess},
 	{weight: 4, run: (*placementGroup).partitionNetwork},
-	{weight: 12, focusedWeight: 40, run: (*placementGroup).revertAmnesiac},
+	{weight: 12, focusedWeight: 40, run: (*placementGroup).revertAmnesiacs},
 	{weight: 6, focusedWeight: 12, run: (*placementGroup).replaceMembers},
 	{weight: 12, run: (*placementGroup).advanceMembership},
 	{weight: 12, focusedWeight: 12, run: (*placementGroup).advanceHandover},
@@ -108,8 +108,8 @@ func (s *simulation) runFaultPhase() {
 	s.logf("profile: %+v", s.profile)
 	for _, g := range s.groups {
 		if s.drawChance(2) {
-			g.amnesiac = g.drawSlots(1)
-			s.logf("amnesiac of group %d: %010b", g.id, g.amnesiac)
+			g.amnesiacs = g.drawSlots(1, 2)
+			s.logf("amnesiac of group %d: %010b", g.id, g.amnesiacs)
 		}
 	}
 	cumulativeWeights, totalWeight := make([]int, len(steps)), 0
@@ -129,10 +129,8 @@ func (s *simulation) runFaultPhase() {
 	longGapRate := drawElement(s, 0, 30, 8)
 	for range len(s.groups) * (4 + s.random.IntN(10+s.random.IntN(50))) {
 		g := s.drawGroup()
-		for _, m := range []*machine{s.drawMachine(), g.getAmnesiac()} {
-			if m != nil {
-				m.images = append(m.images, m.disk.makeImage())
-			}
+		for _, m := range append(g.listAmnesiacs(), s.drawMachine()) {
+			m.images = append(m.images, m.disk.makeImage())
 		}
 		index, _ := slices.BinarySearch(cumulativeWeights, 1+s.random.IntN(totalWeight))
 		s.eventCount++

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
 )
@@ -24,10 +25,11 @@ const (
 
 // simulation is the state of one schedule. It runs on one goroutine.
 type simulation struct {
-	clock    *virtualtime.Clock
-	random   *rand.Rand
-	trace    io.Writer
-	coverage *Coverage
+	lastRunID cluster.RunID
+	clock     *virtualtime.Clock
+	random    *rand.Rand
+	trace     io.Writer
+	coverage  *Coverage
 	// eventCount orders the events of all processes.
 	eventCount    int
 	profile       profile

@@ -1,0 +1,35 @@
+//go:build !race
+
+package mutants
+
+const witnessesFile = "replication/coordinator/witnesses.go"
+
+var restartedMemberRefutes = []edit{{recoveryFile, "batch.Witnesses.Has(v.slot, v.runID)", "true"}}
+
+var _ = registerMutants([]mutant{
+	{"restarted-member-refutes", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", restartedMemberRefutes},
+	{"restarted-member-refutes-in-simulator", simulatorTest, restartedMemberRefutes},
+	{"reader-trusts-restarted", "TestDeletionOnSevenMembersSurvivesTwoOldDisks", []edit{
+		{readRuleFile, "batch.Witnesses.Has(slot, reply.RunID)", "true"},
+	}},
+	{"fast-path-tolerates-three-losses", "TestFastPathWriteSurvivesOldDisks", []edit{
+		{witnessesFile, "joiningCount > maxLostCount", "joiningCount >= maxLostCount"},
+	}},
+	{"counts-any-run", "TestMembersThatLostTheirPromiseDecideNothingForALowerBallot", []edit{
+		{sendFile, "t.witnesses.HasOther(slot, reply.RunID)", "false"},
+	}},
+	{"refutes-kept-batch", "TestVotesOfEarlierRunsDoNotUndoABatchThatARecoveryKept", []edit{{recoveryFile, "absent.witnessCount = 0", ""}}},
+	{"waits-for-child-only", "TestFastPathBatchProtectsItsUncertifiedParent", []edit{
+		{recoveryFile, "if mayHaveTakenFastPath(", "if held.batch.GetParent() == head && mayHaveTakenFastPath("},
+	}},
+	{"wrong-checksums-undo-fast-path", "TestWriteSurvivesTransientWrongChecksumsBesideOldDisk", []edit{
+		{recoveryFile, "countHolders(votes, kept.batch) >= cluster.WriteQuorum", "false"},
+	}},
+	{"restart-is-a-preemption", "TestRestartOfMembersCostsOneBallotAndIsNoPreemption", []edit{{sendFile, "t.restarted.Add(slot)", ""}}},
+	{"address-change-beside-old-quorum", "internal/controlplane/server.TestNodesAtNewAddressesWaitUntilTheOldEpochHasNoWriteQuorum", []edit{
+		{"controlplane/membership/address_change.go", "presentCount < cluster.DataCount", "presentCount < 5"},
+	}},
+	{"truncated-replica-votes", "internal/node/repair.TestTruncatedReplicaCountsAsJoining", []edit{
+		{replicaFile, "!r.IsVoting() || r.isTruncated", "!r.IsVoting()"},
+	}},
+})
