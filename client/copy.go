@@ -80,7 +80,7 @@ func (m *mutation) addCopy(source, target string, options *CopyOptions) {
 	}
 	change := history.Change{Kind: history.ChangeCopy, Source: source, Path: target, ReplaceAttributes: options.ReplaceAttributes}
 	if options.ReplaceAttributes {
-		change.Attributes = encodeAttributes(options.Attributes)
+		change.Attributes = engine.EncodeAttributes(options.Attributes)
 	}
 	m.AddChange(change)
 }

@@ -52,7 +52,7 @@ type Upload struct {
 
 // CreateUpload begins a multipart upload to path. End it with Complete or Abort: its parts count towards the quota.
 func (a *Allocation) CreateUpload(ctx context.Context, path string, attributes map[string]string) (*Upload, error) {
-	stored := a.getHandle().NewUpload(path, encodeAttributes(omitContentAttributes(attributes)))
+	stored := a.getHandle().NewUpload(path, engine.EncodeAttributes(engine.OmitContentAttributes(attributes)))
 	u := &Upload{allocation: a, id: stored.ID, info: UploadInfo{Path: path}}
 	result, err := u.commitChange(ctx, &mutation{}, history.Change{Kind: history.ChangeCreateCheckedUpload, Attributes: stored.Attributes})
 	if err != nil {
@@ -188,7 +188,7 @@ type CompleteOptions struct {
 //
 // Without a condition, Complete returns ErrConcurrentWrite if another write has changed the path since CreateUpload began.
 func (u *Upload) Complete(ctx context.Context, parts []PartInfo, options CompleteOptions) (WriteResult, error) {
-	change := history.Change{Kind: history.ChangeCompleteUpload, Attributes: encodeAttributes(options.Attributes)}
+	change := history.Change{Kind: history.ChangeCompleteUpload, Attributes: engine.EncodeAttributes(options.Attributes)}
 	for _, part := range parts {
 		etag, isValid := history.ParseETag(part.ETag)
 		if !isValid || validatePartNumber(part.Number) != nil {
@@ -243,7 +243,7 @@ func parseUploadID(text string) (cluster.UniqueID, bool) {
 func makeUploadInfo(upload *history.Upload) UploadInfo {
 	return UploadInfo{
 		Path: upload.Path, ID: formatUploadID(upload.ID), CreatedAt: time.Unix(0, upload.Time).UTC(),
-		Author: upload.Author, Attributes: decodeAttributes(upload.Attributes),
+		Author: upload.Author, Attributes: engine.DecodeAttributes(upload.Attributes),
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"maps"
-	"slices"
 
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -102,9 +101,9 @@ func commitPut(ctx context.Context, call engine.Call, path string, condition Con
 
 // makeAttributes is the engine.AttributeFunc that runs BeforeCommit.
 func (o *PutOptions) makeAttributes(stored history.Content) ([]history.Attribute, error) {
-	attributes := omitContentAttributes(o.Attributes)
+	attributes := engine.OmitContentAttributes(o.Attributes)
 	if o.BeforeCommit == nil {
-		return encodeAttributes(attributes), nil
+		return engine.EncodeAttributes(attributes), nil
 	}
 	content := Content{Size: stored.Size, Attributes: make(map[string]string, len(attributes))}
 	maps.Copy(content.Attributes, attributes)
@@ -112,30 +111,17 @@ func (o *PutOptions) makeAttributes(stored history.Content) ([]history.Attribute
 		content.MD5 = etag.MD5[:]
 	}
 	err := o.BeforeCommit(&content)
-	return encodeAttributes(content.Attributes), err
+	return engine.EncodeAttributes(content.Attributes), err
 }
 
 // validatePut refuses before the upload what the commit would refuse after it.
 func validatePut(path string, options *PutOptions) error {
 	query := history.Query{Kind: history.QueryFile, Path: path}
-	if err := cmp.Or(query.Validate(), history.ValidateAttributes(encodeAttributes(options.Attributes))); err != nil {
+	if err := cmp.Or(query.Validate(), history.ValidateAttributes(engine.EncodeAttributes(options.Attributes))); err != nil {
 		return engine.MakeInvalidError("%v", err)
 	}
 	if options.Size > history.MaxFileSize {
 		return engine.MakeInvalidError("size %d exceeds the limit of %d", options.Size, history.MaxFileSize)
 	}
 	return nil
-}
-
-// encodeAttributes sorts by key, so that members recognize a repeated put as having the same result.
-func encodeAttributes(attributes map[string]string) []history.Attribute {
-	if len(attributes) == 0 {
-		return nil
-	}
-	encoded := make([]history.Attribute, 0, len(attributes))
-	for key, value := range attributes {
-		encoded = append(encoded, history.Attribute{Key: key, Value: value})
-	}
-	slices.SortFunc(encoded, func(a, b history.Attribute) int { return cmp.Compare(a.Key, b.Key) })
-	return encoded
 }

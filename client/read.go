@@ -34,20 +34,9 @@ type FileInfo struct {
 func makeFileInfo(path string, file *history.File) FileInfo {
 	return FileInfo{
 		Path: path, Size: file.Size, Version: file.Version, ETag: file.ETag.String(),
-		ModTime: time.Unix(0, file.Time).UTC(), Attributes: decodeAttributes(file.Attributes),
+		ModTime: time.Unix(0, file.Time).UTC(), Attributes: engine.DecodeAttributes(file.Attributes),
 		FileID: file.ID, ContentVersion: file.ContentVersion, ContentTime: time.Unix(0, file.ContentTime).UTC(),
 	}
-}
-
-func decodeAttributes(encoded []history.Attribute) map[string]string {
-	if len(encoded) == 0 {
-		return nil
-	}
-	attributes := make(map[string]string, len(encoded))
-	for _, attribute := range encoded {
-		attributes[attribute.Key] = attribute.Value
-	}
-	return attributes
 }
 
 // Stat describes the current version of a file, or returns ErrNotFound.

@@ -35,8 +35,8 @@ type Mutation struct {
 func (m *Mutation) AddContent(change history.Change, body *PreparedBody) {
 	change.Content, change.Attributes = body.Content, body.Attributes
 	m.AddChange(change)
-	if body.blob != nil {
-		m.blobs = append(m.blobs, body.blob)
+	if body.blobs != nil {
+		m.blobs = append(m.blobs, body.blobs...)
 	} else if body.Content.IsInline() {
 		m.payloads = append(m.payloads, body.payload)
 	}

@@ -30,7 +30,7 @@ type Stream struct {
 // AttributeFunc runs after the end of a body, and returns the attributes to store. An error cancels the write.
 type AttributeFunc func(history.Content) ([]history.Attribute, error)
 
-// PreparedBody is content that is ready to commit: empty, in payload, or staged in blob.
+// PreparedBody is content that is ready to commit: empty, in payload, or staged in blobs.
 type PreparedBody struct {
 	Content    history.Content
 	Attributes []history.Attribute
@@ -39,7 +39,7 @@ type PreparedBody struct {
 	payload []byte
 	// ownsPayload is false if the caller may modify payload after the write.
 	ownsPayload bool
-	blob        *transfer.StagedBlob
+	blobs       []*transfer.StagedBlob
 }
 
 // ShouldSendInline reports whether content of size travels with its batch. Otherwise it is staged first.
@@ -100,13 +100,18 @@ func (c Call) PrepareBody(
 	if err != nil {
 		return PreparedBody{}, err
 	}
-	blob := &transfer.StagedBlob{Blob: history.Blob{ID: c.engine.env.IDs.NewBlobID()}, Allocation: base.allocation}
+	stream.Reader, stream.ComputeMD5 = io.MultiReader(bytes.NewReader(head), reader), stream.ComputeMD5 || isComplete
+	return c.stageStream(ctx, base.allocation, stream, getAttributes)
+}
+
+func (c Call) stageStream(ctx context.Context, id cluster.AllocationID, stream Stream, getAttributes AttributeFunc) (PreparedBody, error) {
+	blob := &transfer.StagedBlob{Blob: history.Blob{ID: c.engine.env.IDs.NewBlobID()}, Allocation: id}
 	etag, err := blob.Upload(ctx, transfer.UploadRequest{
 		Stager: c.engine.stager, Deadline: c.deadline,
-		Body: io.MultiReader(bytes.NewReader(head), reader), ComputeMD5: stream.ComputeMD5 || isComplete,
+		Body: stream.Reader, ComputeMD5: stream.ComputeMD5,
 	})
 	content := history.Content{Size: blob.Size, ETag: etag, Digest: blob.Digest, Staged: []history.Blob{blob.Blob}}
-	body := PreparedBody{blob: blob, Content: content}
+	body := PreparedBody{blobs: []*transfer.StagedBlob{blob}, Content: content}
 	if err == nil {
 		body.Attributes, err = getAttributes(body.Content)
 	}
@@ -125,9 +130,7 @@ func (b *PreparedBody) TrimBuffer() {
 
 // AbortBody is Abort for a body that belongs to no mutation.
 func (h *Handle) AbortBody(body *PreparedBody, cause error) {
-	if body.blob != nil {
-		h.abortBlobs([]*transfer.StagedBlob{body.blob}, cause)
-	}
+	h.abortBlobs(body.blobs, cause)
 }
 
 // CommitPut is Commit for a mutation whose only change is a put of body. The result has the size and the ETag of body.

@@ -83,3 +83,18 @@ func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, 
 	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
 	return transfer.NewDownload(ctx, h.engine.env, result.Base.allocation, extents, mayStopEarly)
 }
+
+// DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer.
+func (h *Handle) DownloadExtent(ctx context.Context, id cluster.AllocationID, extent history.Extent) ([]byte, error) {
+	download := transfer.NewDownload(ctx, h.engine.env, id, []history.Extent{extent}, false)
+	defer download.Close()
+	data := make([]byte, 0, extent.Length)
+	for len(data) < cap(data) {
+		segment, err := download.ReadSegment()
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, segment...)
+	}
+	return data, nil
+}

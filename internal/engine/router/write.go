@@ -40,6 +40,8 @@ type Write struct {
 	// Deadline is the elapsed time after which no further attempt begins. If it is 0, it is RefusalTimeout from now.
 	// A coordinator that makes progress keeps a write beyond it.
 	Deadline time.Duration
+	// RetryDeadline is the elapsed time until which a write that has found no quorum, or overload, starts again with the same ID.
+	RetryDeadline time.Duration
 	// Confirm is required for an operation with staged or shared content, and precedes each attempt.
 	Confirm Confirmer
 	// Backdate, if set, replaces a base version that took longer than maxBaseWait.
@@ -336,6 +338,12 @@ func (w *routedWrite) retryWrite(now time.Duration) {
 
 // failWrite reports cause only if the write can never be applied.
 func (w *routedWrite) failWrite(cause error) {
+	isTemporary := errors.Is(cause, wire.ErrUnavailable) || errors.Is(cause, wire.ErrOutcomeUnknown)
+	if now := w.router.getElapsed(); isTemporary && now < w.RetryDeadline && w.cancelCause == nil {
+		w.Deadline, w.quorumFailureCount, w.failedHome = now+RefusalTimeout, 0, wire.Home{}
+		w.retryAfterDelay(now, minAttemptTimeout)
+		return
+	}
 	switch {
 	case !w.hasUnresolvedCopy, errors.Is(cause, wire.ErrOutcomeUnknown):
 	case errors.Is(cause, w.cancelCause):

@@ -65,7 +65,7 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	for i := range write.Submission.Operation.Changes {
 		change := &write.Submission.Operation.Changes[i]
 		staged = append(staged, change.Content.Staged...)
-		hasSharedContent = hasSharedContent || slices.Contains(history.SharingKinds, change.Kind)
+		hasSharedContent = hasSharedContent || change.SharesContent()
 	}
 	if len(staged) == 0 && !hasSharedContent {
 		return r.Commit(write, done)

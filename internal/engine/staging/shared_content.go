@@ -40,7 +40,7 @@ func (c *confirmation) resolveTargets(version uint64) {
 	c.request.Staged = nil
 	for _, change := range c.operation.Changes {
 		switch change.Kind {
-		case history.ChangeCopy, history.ChangeRename:
+		case history.ChangeCopy, history.ChangeWriteRanges, history.ChangeRename:
 			// A later change of the operation may have renamed the copy.
 			c.addLookup(makePastQuery(change.Path, version), c.addFile)
 		case history.ChangeCopyPart:
@@ -85,8 +85,8 @@ func findCopySources(changes []history.Change) (sources []history.Query) {
 				query.Length = history.MaxFileSize
 			}
 			sources = append(sources, query)
-		case history.ChangeCopy:
-			if origin != "" {
+		case history.ChangeCopy, history.ChangeWriteRanges:
+			if origin != "" && change.SharesContent() {
 				sources = append(sources, history.Query{Kind: history.QueryFile, Path: origin})
 			}
 			origins[change.Path] = ""

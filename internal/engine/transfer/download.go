@@ -36,6 +36,9 @@ var fetchCount, readAheadCount atomic.Int64
 // decodeBuffers are used only during the reconstruction of a stripe, so all downloads share them.
 var decodeBuffers = makeFreeList(stripePool)
 
+// zeros is the content of holes.
+var zeros [erasure.StripeSize]byte
+
 // Download reads a list of extents in order, with read-ahead. It is not safe for concurrent use.
 type Download struct {
 	ctx        context.Context
@@ -227,6 +230,10 @@ func (d *Download) takeSegment() *segment {
 func (d *Download) fetchSegment(s *segment) {
 	defer close(s.isFetched)
 	defer fetchCount.Add(-1)
+	if extent := s.makeExtent(s.start); extent.IsHole() {
+		s.unread = [][]byte{zeros[s.start:s.end]}
+		return
+	}
 	stripeSize := erasure.GetStripeSize(s.blob.Size, s.stripe)
 	shardSize := erasure.GetShardSize(stripeSize)
 	request := coordinator.StripeRequest{

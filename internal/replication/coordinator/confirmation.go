@@ -50,7 +50,9 @@ func ConfirmDurability(env *wire.Environment, request ConfirmationRequest, done 
 		ranges = append(ranges, makeStripeRange(history.Extent{Blob: blob, Length: blob.Size}, false))
 	}
 	for _, extent := range request.Shared {
-		ranges = append(ranges, makeStripeRange(extent, true))
+		if !extent.IsHole() {
+			ranges = append(ranges, makeStripeRange(extent, true))
+		}
 	}
 	c := &confirmation{env: env, done: done, prefersShared: request.PrefersShared}
 	if request.Decided != nil {

@@ -69,6 +69,9 @@ func (q *queryContext) readFile() Status {
 	state.resolvePast(q.reader, q.keys, version, decode)
 	q.answer.File = state.past.deriveIdentity(state.path)
 	if state.past == nil {
+		if q.query.FallbackSuffix != "" {
+			q.readFallbacks(version)
+		}
 		return StatusNotFound
 	}
 	return StatusOK

@@ -218,6 +218,7 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 
 	ChangeCreateCheckedUpload: (*applier).applyCreateUpload,
 	ChangeSetAttributes:       (*applier).applySetAttributes,
+	ChangeWriteRanges:         (*applier).applyWriteRanges,
 }
 
 func (a *applier) applyChange(change *Change) Status {

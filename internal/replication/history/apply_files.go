@@ -12,7 +12,7 @@ func (a *applier) applyPut(change *Change) Status {
 		return status
 	}
 	a.result.FileCount++
-	return a.putFile(change.Path, a.assignIdentity(change.makeFile(extents), change.FileID))
+	return a.putNewContent(change, change.makeFile(extents))
 }
 
 func (h *Change) makeFile(extents []Extent) *File {

@@ -73,6 +73,9 @@ func (a *applier) nameContent(content *Content) ([]Extent, Status) {
 // retainExtents adds one reference for each of extents, which must be referenced already.
 func (a *applier) retainExtents(extents []Extent) {
 	for i := range extents {
+		if extents[i].IsHole() {
+			continue
+		}
 		key := a.keys.makeBlobKey(extents[i].Blob.ID)
 		record, _ := a.getBlobRecord(key)
 		record.referenceCount++
@@ -83,6 +86,9 @@ func (a *applier) retainExtents(extents []Extent) {
 // releaseExtents removes one reference for each of extents.
 func (a *applier) releaseExtents(extents []Extent) {
 	for i := range extents {
+		if extents[i].IsHole() {
+			continue
+		}
 		key := a.keys.makeBlobKey(extents[i].Blob.ID)
 		record, found := a.getBlobRecord(key)
 		// The count is 0 already only if a client has reused or aborted the ID of an inline blob.

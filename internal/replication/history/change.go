@@ -53,6 +53,8 @@ const (
 	ChangeCreateCheckedUpload
 	// ChangeSetAttributes removes the RemovedAttributes of Path, and then sets Attributes by key. It keeps the content and its version.
 	ChangeSetAttributes
+	// ChangeWriteRanges sets Path to Attributes and the concatenation of Pieces, which refer to Content and to Source. That may equal Path.
+	ChangeWriteRanges
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -76,6 +78,7 @@ const (
 	fieldSettings
 	fieldWorkLimit
 	fieldRemovedAttributes
+	fieldPieces
 )
 
 var changeKinds = [...]struct {
@@ -106,6 +109,9 @@ var changeKinds = [...]struct {
 
 	ChangeCreateCheckedUpload: {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
 	ChangeSetAttributes:       {name: "set-attributes", fields: fieldPath | fieldAttributes | fieldRemovedAttributes, addsData: true},
+	ChangeWriteRanges: {
+		name: "write-ranges", fields: fieldPath | fieldSource | fieldContent | fieldPieces | fieldAttributes, addsData: true,
+	},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }
@@ -182,7 +188,9 @@ type Change struct {
 	IgnoreAbsent      bool
 	ReplaceAttributes bool
 	OnlyIfEmpty       bool
-	PartNumber        uint32
+	// IsAppend states that the result of a ChangePut or a ChangeWriteRanges starts with the content that it replaces.
+	IsAppend   bool
+	PartNumber uint32
 	// WorkLimit is in approximate bytes read and written.
 	WorkLimit uint32
 
@@ -196,9 +204,10 @@ type Change struct {
 	Upload         cluster.UniqueID
 	Offset, Length int64
 	Parts          []CompletedPart
+	Pieces         []Piece
 	Blob           cluster.UniqueID
 	Settings       SettingsUpdate
-	// FileID, unless 0, becomes the File.ID of a ChangePut: that of the file which it overwrites, or one with ProposedFileIDBit.
+	// FileID, unless 0, becomes the File.ID of new content: that of the file which it overwrites, or one with ProposedFileIDBit.
 	FileID uint64
 	// RetentionVersion, unless nil, is the version whose retention gave the horizon of a ChangePrune. See Operation.MarkExpiry.
 	RetentionVersion *uint64
@@ -238,6 +247,7 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(2, h.RetentionVersion != nil, func() {
 		codec.Optional(c, &h.RetentionVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 	})
+	fields.CodeFlag(10, &h.IsAppend)
 	fields.End()
 }
 
@@ -253,6 +263,9 @@ func (h *Change) codeFileFields(c *codec.Codec) {
 	}
 	if h.Kind.hasField(fieldAttributes) {
 		codeBoundedSlice(c, &h.Attributes, MaxAttributes, (*Attribute).Code, (*Attribute).getEncodedSize)
+	}
+	if h.Kind.hasField(fieldPieces) {
+		codeBoundedSlice(c, &h.Pieces, MaxExtents, (*Piece).Code, func(*Piece) int { return pieceEncodedSize })
 	}
 	if h.Kind.hasField(fieldRemovedAttributes) {
 		codeBoundedSlice(c, &h.RemovedAttributes, MaxAttributes, func(key *string, c *codec.Codec) { c.String(key) }, getEncodedKeySize)
@@ -283,21 +296,21 @@ const (
 	uploadEncodedSize = 21
 	digestEncodedSize = 36
 	// taggedEncodedSize covers Change.codeTaggedFields.
-	taggedEncodedSize = 26
+	taggedEncodedSize = 29
 )
 
 func getEncodedKeySize(key *string) int { return 3 + len(*key) }
 
 func (h *Change) getEncodedSize() int {
 	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
-		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts)
+		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces)
 	if h.Kind.hasField(fieldUpload) {
 		size += uploadEncodedSize
 	}
 	if h.Content.Digest.IsSet() {
 		size += digestEncodedSize
 	}
-	if h.FileID != 0 || h.RetentionVersion != nil {
+	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
 		size += taggedEncodedSize
 	}
 	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)

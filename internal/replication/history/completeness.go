@@ -63,9 +63,9 @@ func countReferences(reader kv.Reader, allocation cluster.AllocationID) (counts 
 					counts.recordedCount++
 				}
 			}
-			if reference.Kind == ReferencePart {
-				counts.partBytes += extent.Length
-			}
+		}
+		if reference.Kind == ReferencePart {
+			counts.partBytes += reference.Size
 		}
 	}
 	slices.SortFunc(blobs, cluster.UniqueID.Compare)

@@ -39,7 +39,7 @@ func (e *Effects) Affects(query *Query) bool {
 	}
 	switch query.Kind {
 	case QueryFile:
-		return e.hasKey(e.keys.makeFileKey(query.Path))
+		return e.hasKey(e.keys.makeFileKey(query.Path)) || e.affectsFallbacks(query)
 	case QueryList:
 		return e.hasPrefix(e.keys.makeFileKey(query.Path))
 	case QueryUploads:

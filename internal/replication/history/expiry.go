@@ -21,7 +21,7 @@ func ScanSuccessorBlobs(reader kv.Reader, allocation cluster.AllocationID, after
 				isVisited[path] = true
 				file := decodeFile(reader.Get(keys.makeFileKey(path)))
 				for i := 0; file != nil && i < len(file.Extents); i++ {
-					if !yield(version, file.Extents[i].Blob) {
+					if !file.Extents[i].IsHole() && !yield(version, file.Extents[i].Blob) {
 						return
 					}
 				}

@@ -25,7 +25,7 @@ func (b *Blob) Code(c *codec.Codec) {
 	codec.Int(c, &b.Size)
 }
 
-// Extent is a non-empty byte range of a blob.
+// Extent is a non-empty byte range of a blob, or a hole.
 type Extent struct {
 	Blob           Blob
 	Offset, Length int64
@@ -171,6 +171,8 @@ type File struct {
 	// ID is the file's inode number, and ContentVersion identifies one write of content within the allocation. A rename and a change
 	// of attributes keep both; a copy and a restore get new ones. Neither has an order. In an answer they are 0 only for a part.
 	ID, ContentVersion uint64
+	// appendBase is 0, or the last content version that was no append.
+	appendBase uint64
 	// ContentTime is the modification time: the Time of the write with ContentVersion.
 	ContentTime int64
 	Size        int64
@@ -198,13 +200,14 @@ func (f *File) codeSummary(c *codec.Codec) {
 	// Most files have their first content and path, so the ID and the content time are relative to those defaults.
 	idDifference, timeOffset := f.ID^f.ContentVersion, f.Time-f.ContentTime
 	if c.IsDecoding() {
-		f.ContentVersion, f.ContentTime, f.Digest, idDifference, timeOffset = 0, 0, ContentDigest{}, 0, 0
+		f.ContentVersion, f.appendBase, f.ContentTime, f.Digest, idDifference, timeOffset = 0, 0, 0, ContentDigest{}, 0, 0
 	}
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &f.ContentVersion)
 	fields.CodeUint(2, &idDifference)
 	fields.CodeField(3, f.ContentVersion != 0 && timeOffset != 0, func() { codec.Int(c, &timeOffset) })
 	fields.CodeField(4, f.Digest.IsSet(), func() { c.Array(f.Digest[:]) })
+	fields.CodeUint(8, &f.appendBase)
 	fields.End()
 	if c.IsDecoding() {
 		if f.ID = f.ContentVersion ^ idDifference; f.ContentVersion != 0 {

@@ -28,6 +28,7 @@ func (f *File) deriveIdentity(path string) *File {
 func (a *applier) assignIdentity(file *File, id uint64) *File {
 	if !a.isLegacy() {
 		a.state.LastContentVersion++
+		file.appendBase = 0
 		file.ID, file.ContentVersion, file.ContentTime = cmp.Or(id, a.state.LastContentVersion), a.state.LastContentVersion, a.state.Time
 		a.result.FileID, a.result.ContentVersion = file.ID, file.ContentVersion
 	}

@@ -57,7 +57,7 @@ func listByDelimiter[T any](q *queryContext, cursor listCursor[T], makePrefixEnt
 			return entries
 		}
 		prefix, isGrouped := q.query.findCommonPrefix(path)
-		if isGrouped {
+		if isGrouped && (!q.query.WithMarkers || path != prefix) {
 			entry = makePrefixEntry(prefix)
 		}
 		// As in S3, a common prefix that does not sort after StartAfter is omitted.
@@ -92,7 +92,7 @@ func (q *Query) findCommonPrefix(path string) (string, bool) {
 
 // ScansOldFiles reports whether the query lists a version whose files differ from the current ones. Its cost then has no bound.
 func (q *Query) ScansOldFiles(state *State) bool {
-	return q.Kind == QueryList && q.AtVersion && q.Version < state.LastChangeVersion
+	return (q.Kind == QueryList || q.FallbackSuffix != "") && q.AtVersion && q.Version < state.LastChangeVersion
 }
 
 func (q *queryContext) listFiles() Status {

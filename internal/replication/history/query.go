@@ -43,6 +43,11 @@ type Query struct {
 	// Otherwise each read of a small range would transfer up to MaxExtents from every member.
 	HasRange       bool
 	Offset, Length int64
+	// FallbackSuffix, unless empty, adds Entries to the StatusNotFound of a QueryFile: any file at Path with that suffix, with its
+	// extents, and then the file at Path with a slash, or else that prefix if a path has it.
+	FallbackSuffix string
+	// WithMarkers replaces a common prefix by the file whose path it is, if there is one.
+	WithMarkers bool
 	// Delimiter groups the paths that contain it after the prefix into one entry for each common prefix.
 	Delimiter string
 	// StartAfter excludes the entries, also common prefixes, that do not sort after it. The next page starts after the last entry.
@@ -66,13 +71,14 @@ type Query struct {
 func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
-	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents)
+	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents, &q.WithMarkers)
 	codec.Uint(c, &q.Version)
 	if q.HasRange {
 		codec.Int(c, &q.Offset)
 		codec.Int(c, &q.Length)
 	}
 	if q.Kind == QueryFile {
+		c.String(&q.FallbackSuffix)
 		return
 	}
 	c.String(&q.Delimiter)
@@ -93,6 +99,7 @@ func (q *Query) Validate() error {
 	}
 	return cmp.Or(
 		validatePath(q.Path, q.Kind != QueryFile && q.Kind != QueryParts),
+		checkLimit("suffix length", len(q.FallbackSuffix), MaxPathLength),
 		checkLimit("delimiter length", len(q.Delimiter), MaxPathLength),
 		checkLimit("start path length", len(q.StartAfter), MaxPathLength),
 	)

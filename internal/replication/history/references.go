@@ -23,8 +23,10 @@ const (
 type Reference struct {
 	Kind ReferenceKind
 	// Key is valid for one step of the iteration.
-	Key     []byte
+	Key []byte
+	// Extents omits the holes, which Size includes.
 	Extents []Extent
+	Size    int64
 	// Version is that of the write.
 	Version uint64
 }
@@ -56,7 +58,7 @@ func ScanReferences(reader kv.Reader, allocation cluster.AllocationID, start []b
 			}
 			for key, value := range kv.ScanRange(reader, lower, kv.GetPrefixEnd(prefixes[kind])) {
 				file := decodeFile(value)
-				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: file.Extents, Version: file.Version}) {
+				if !yield(Reference{Kind: kinds[kind], Key: key, Extents: omitHoles(file.Extents), Size: file.Size, Version: file.Version}) {
 					return
 				}
 			}
@@ -75,7 +77,7 @@ func GetSupersededExtents(write kv.Mutation) []Extent {
 	if write.Value == nil || kv.Space(write.Key[0]) != kv.SpaceOld || write.Key[kv.PrefixLength] != tagOldFile {
 		return nil
 	}
-	return decodeFile(write.Value).Extents
+	return omitHoles(decodeFile(write.Value).Extents)
 }
 
 // IsBlobShared reports whether more than one extent refers to blob.

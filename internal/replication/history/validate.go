@@ -115,6 +115,8 @@ func (h *Change) validateField(field fieldSet) error {
 			return errors.New("part list is empty")
 		}
 		return checkLimit("part count", len(h.Parts), MaxParts)
+	case fieldPieces:
+		return validatePieces(h.Pieces)
 	case fieldBlob:
 		if h.Blob.IsInline() {
 			return fmt.Errorf("blob %s is inline", h.Blob)

@@ -2,14 +2,14 @@ package history
 
 // SharingKinds are the changes that give committed content another reference. A rename only moves one.
 var SharingKinds = []ChangeKind{
-	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix,
+	ChangeCopy, ChangeCopyPart, ChangeCompleteUpload, ChangeRestore, ChangeRestorePrefix, ChangeWriteRanges,
 }
 
 // IsPrefix reports whether the paths of a change of this kind are prefixes.
 func (k ChangeKind) IsPrefix() bool { return k.isValid() && changeKinds[k].isPrefix }
 
 func (k ChangeKind) writesFiles() bool {
-	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload || k == ChangeSetAttributes
+	return (k >= ChangePut && k <= ChangeRestorePrefix) || k == ChangeCompleteUpload || k == ChangeSetAttributes || k == ChangeWriteRanges
 }
 
 // ListWrittenPaths iterates over the paths and prefixes at which the operation may store or remove a file.
