@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -54,7 +55,11 @@ func useClient(command *cobra.Command, use func(*client.Client) error) error {
 		return err
 	}
 	config.CacheBytes = new(int64(0)) // No command reads a file twice.
-	connection, err := client.Open(command.Context(), config)
+	return useConfiguredClient(command.Context(), config, use)
+}
+
+func useConfiguredClient(ctx context.Context, config client.Config, use func(*client.Client) error) error {
+	connection, err := client.Open(ctx, config)
 	if errors.Is(err, client.ErrUnavailable) {
 		return unreachableClusterError{err}
 	}

@@ -1,0 +1,265 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	sectorSize = 512
+	// preferredIOSize is st_blksize, from which programs take the size of their buffers.
+	preferredIOSize = 128 << 10
+	statfsBlockSize = 4096
+	// unlimitedBytes is the free space that statfs shows without a quota.
+	unlimitedBytes = 1 << 50
+	unlimitedFiles = 1 << 40
+)
+
+// defaultPermissions apply to files that were stored without a mode.
+var defaultPermissions = map[fs.FileMode]fs.FileMode{0: 0o644, fs.ModeDir: 0o755, fs.ModeSymlink: 0o777}
+
+// attributeChanges maps each changed key to its value, or to nil if it is removed.
+type attributeChanges map[string]*string
+
+// applyTo does not modify attributes.
+func (c attributeChanges) applyTo(attributes map[string]string) map[string]string {
+	if len(c) == 0 {
+		return attributes
+	}
+	changed := make(map[string]string, len(attributes)+len(c))
+	maps.Copy(changed, attributes)
+	for key, value := range c {
+		if value == nil {
+			delete(changed, key)
+		} else {
+			changed[key] = *value
+		}
+	}
+	return changed
+}
+
+func (c attributeChanges) makeChange(path string) history.Change {
+	change := history.Change{Kind: history.ChangeSetAttributes, Path: path, Attributes: engine.EncodeAttributes(c.applyTo(nil))}
+	for _, key := range slices.Sorted(maps.Keys(c)) {
+		if c[key] == nil {
+			change.RemovedAttributes = append(change.RemovedAttributes, key)
+		}
+	}
+	return change
+}
+
+func getUnixType(fileType fs.FileMode) uint32 {
+	switch fileType {
+	case fs.ModeDir:
+		return syscall.S_IFDIR
+	case fs.ModeSymlink:
+		return syscall.S_IFLNK
+	default:
+		return syscall.S_IFREG
+	}
+}
+
+func (n *node) getInode() uint64 {
+	if n.volume == nil {
+		return fuse.FUSE_ROOT_ID
+	}
+	return n.entry.fileID ^ n.volume.inodeMask
+}
+
+func (n *node) getSize() int64 {
+	if n.edit == nil {
+		return n.entry.size
+	}
+	return n.edit.size
+}
+
+// getAttributes includes the unsaved changes, apart from the modification time.
+func (n *node) getAttributes() map[string]string {
+	if n.edit == nil {
+		return n.entry.attributes
+	}
+	return n.edit.attributes.applyTo(n.entry.attributes)
+}
+
+func (n *node) getMetadata() posixattr.Metadata {
+	metadata := posixattr.Decode(n.entry.suffix, n.entry.size, n.getAttributes())
+	if !metadata.HasMode {
+		metadata.Mode = n.fileType | defaultPermissions[n.fileType]
+	}
+	if n.edit != nil {
+		metadata.ModTime = n.edit.modTime
+	} else if metadata.ModTime.IsZero() {
+		metadata.ModTime = n.entry.contentTime
+	}
+	return metadata
+}
+
+// fillAttributes needs the mutex. A link count of 1 tells find that a directory's subdirectories are not counted.
+func (f *fileSystem) fillAttributes(n *node, out *fuse.Attr) {
+	metadata, size := n.getMetadata(), n.getSize()
+	*out = fuse.Attr{
+		Ino: n.getInode(), Size: uint64(size), Blocks: uint64(size+sectorSize-1) / sectorSize, Blksize: preferredIOSize,
+		Mode: getUnixType(n.fileType) | uint32(metadata.Mode.Perm()), Nlink: 1, Owner: f.owner,
+	}
+	if n.isUnlinked {
+		out.Nlink = 0
+	}
+	out.SetTimes(&metadata.ModTime, &metadata.ModTime, &n.entry.changeTime)
+}
+
+// refreshIfExpired reads n again if its entry is older than cacheTimeout. A file with unsaved changes waits for no quorum.
+func (f *fileSystem) refreshIfExpired(ctx context.Context, n *node) error {
+	var isExpired bool
+	if f.runLocked(func() { isExpired = n.edit == nil && n.entry.getRemainingTimeout() == 0 }); !isExpired {
+		return nil
+	}
+	return f.refreshNode(ctx, n, false)
+}
+
+func (f *fileSystem) fillAttributeReply(n *node, out *fuse.AttrOut) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.fillAttributes(n, &out.Attr)
+	out.SetTimeout(n.entry.getRemainingTimeout())
+}
+
+func (f *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		defer f.fillAttributeReply(n, out)
+		return f.refreshIfExpired(ctx, n)
+	})
+}
+
+func (f *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		defer f.fillAttributeReply(n, out)
+		// No owner is stored, and each user of the mount counts as the owner.
+		userID, hasUser := in.GetUID()
+		groupID, hasGroup := in.GetGID()
+		if (hasUser && userID != f.owner.Uid && userID != in.Caller.Uid) || (hasGroup && groupID != f.owner.Gid && groupID != in.Caller.Gid) {
+			return syscall.EPERM
+		}
+		changes := attributeChanges{}
+		if size, hasSize := in.GetSize(); hasSize {
+			if err := f.truncateFile(ctx, n, in, int64(size)); err != nil {
+				return err
+			}
+		} else if modTime, hasModTime := in.GetMTime(); hasModTime {
+			changes[posixattr.ModTimeKey] = new(posixattr.FormatTime(modTime))
+		}
+		if mode, hasMode := in.GetMode(); hasMode {
+			changes[posixattr.ModeKey] = new(posixattr.FormatMode(n.fileType | fs.FileMode(mode).Perm()))
+		}
+		if len(changes) == 0 {
+			return nil
+		}
+		return f.changeAttributes(ctx, n, &in.InHeader, changes)
+	})
+}
+
+// changeAttributes commits changes at once, unless the file has unsaved content. They are then part of its save.
+func (f *fileSystem) changeAttributes(ctx context.Context, n *node, header *fuse.InHeader, changes attributeChanges) error {
+	if err := n.volume.checkWriteGrant(ctx); err != nil {
+		return err
+	}
+	sender := f.threads.findProcess(header)
+	if err := n.acquireLock(ctx); err != nil {
+		return err
+	}
+	defer n.releaseLock()
+	var isLocal bool
+	if f.runLocked(func() { isLocal = n.changeAttributesLocally(sender, changes) }); isLocal {
+		return nil
+	}
+	err := f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+		if n.entry.isStored() {
+			m.AddCondition(stamp{fileID: n.entry.fileID}.makeCondition(n.getPath()))
+			m.AddChange(changes.makeChange(n.getPath()))
+		} else {
+			addMarker(m, n, changes.applyTo(nil))
+		}
+	}, func(result *history.Result) {
+		if result.ContentVersion != 0 {
+			n.entry.applyContentResult(result)
+		}
+		n.entry.attributes = changes.applyTo(n.entry.attributes)
+		n.entry.applyResult(result)
+	})
+	if errors.Is(err, engine.ErrConditionFailed) {
+		return errOutdatedNode
+	}
+	return err
+}
+
+// changeAttributesLocally returns false if changes need a commit of their own. The caller holds both locks.
+func (n *node) changeAttributesLocally(sender process, changes attributeChanges) bool {
+	switch e := n.edit; {
+	case e != nil:
+		maps.Copy(e.attributes, changes)
+		if modTime := changes[posixattr.ModTimeKey]; modTime != nil {
+			e.modTime = posixattr.ParseTime(*modTime)
+		}
+		// This makes touch wait for the creation of its file.
+		if n.isUnpublished() {
+			e.writers[sender] = true
+		}
+	case n.isUnlinked || n.getPath() == "":
+		n.entry.attributes = changes.applyTo(n.entry.attributes)
+	default:
+		return false
+	}
+	return true
+}
+
+// checkAccess applies the owner's permissions to every user but root. mask has the bits of access(2). The caller holds the mutex.
+func (n *node) checkAccess(userID, mask uint32) error {
+	permissions := uint32(n.getMetadata().Mode.Perm())
+	granted := permissions >> 6
+	if userID == 0 {
+		granted |= fuse.R_OK | fuse.W_OK | (permissions>>3|permissions)&fuse.X_OK
+	}
+	if n.fileType.IsRegular() && mask&^granted != 0 {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return fuse.ToStatus(f.nodes[in.NodeId].checkAccess(in.Uid, in.Mask))
+}
+
+func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return f.serveRequest(interrupted, header, func(ctx context.Context, n *node) (err error) {
+		state := new(history.State)
+		if n.volume != nil {
+			if state, err = n.volume.readState(ctx); err != nil {
+				return err
+			}
+		}
+		totalBytes := state.Settings.QuotaBytes
+		if totalBytes == 0 {
+			totalBytes = state.GetUsedBytes() + unlimitedBytes
+		}
+		freeBlocks := uint64(max(totalBytes-state.GetUsedBytes(), 0)) / statfsBlockSize
+		*out = fuse.StatfsOut{
+			Bsize: statfsBlockSize, Frsize: statfsBlockSize, NameLen: maxNameLength,
+			Blocks: uint64(totalBytes) / statfsBlockSize, Bfree: freeBlocks, Bavail: freeBlocks,
+			Files: uint64(state.FileCount) + unlimitedFiles, Ffree: unlimitedFiles,
+		}
+		return nil
+	})
+}

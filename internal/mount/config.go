@@ -1,0 +1,43 @@
+// Package mount serves allocations as a Linux file system, through FUSE. docs/mount.md has its contract.
+//
+// A node is one kernel inode. The content of a file's node changes only by this mount's writes and by appends.
+// Any other change gives the name a new node, so the kernel's pages are never stale, and an open file keeps its version.
+// Each save is one operation, conditional on the version that it replaces.
+package mount
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+)
+
+// The defaults of Config.
+const (
+	DefaultCacheBytes = 1 << 30
+	DefaultTimeout    = time.Minute
+)
+
+// Config describes one mount.
+type Config struct {
+	// Allocation is empty to show each allocation that the key may use as a subdirectory.
+	Allocation string
+	// Prefix is empty, or the stored path of the root directory, which ends with a slash.
+	Prefix string
+	// Directory is the mount point.
+	Directory  string
+	IsReadOnly bool
+	// AllowsOtherUsers lets every local user act with the mount's key.
+	AllowsOtherUsers bool
+	// CacheDirectory takes up to CacheBytes of cached content, unsaved content that exceeds the memory, and failed saves.
+	CacheDirectory string
+	CacheBytes     int64
+	// Timeout bounds each wait for a quorum.
+	Timeout time.Duration
+
+	Logger *slog.Logger
+	// Monitor may be nil.
+	Monitor *monitoring.Monitor
+	// OnMounted runs once the directory is usable.
+	OnMounted func()
+}

@@ -1,0 +1,186 @@
+package content
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	// blockSize is the data of one fragment of a full stripe, which is the least that a member sends.
+	blockSize = erasure.ShardSize
+	// runOverhead approximates the bytes of a run, its list element and its map slots.
+	runOverhead = 512
+)
+
+// blockKey names blockSize bytes of a blob. Blobs are immutable, so a cached block is never stale.
+type blockKey struct {
+	allocation cluster.AllocationID
+	blob       history.Blob
+	offset     int64
+}
+
+func (k blockKey) withOffset(offset int64) blockKey {
+	k.offset = offset
+	return k
+}
+
+// run is consecutive blocks of one stripe, which are fetched and evicted together.
+type run struct {
+	first  blockKey
+	length int64
+	// isFetched is closed once data or err is set.
+	isFetched chan struct{}
+	data      []byte
+	err       error
+
+	// Cache.mutex guards the fields below. element is nil after the eviction.
+	element *list.Element
+	isRead  bool
+}
+
+func (r *run) getEnd() int64 { return r.first.offset + r.length }
+
+// Cache keeps the most recently used blocks in memory, and optionally more on a disk. It is safe for concurrent use.
+type Cache struct {
+	capacity int64
+	disk     *DiskCache
+
+	mutex  sync.Mutex
+	blocks map[blockKey]*run
+	queue  list.List // of *run, least recently used first
+	// unreadBytes is the part of usedBytes that was prefetched, and not read yet.
+	usedBytes, unreadBytes int64
+}
+
+// NewCache returns a cache with memoryBytes of memory. disk may be nil.
+func NewCache(memoryBytes int64, disk *DiskCache) *Cache {
+	return &Cache{capacity: memoryBytes, disk: disk, blocks: map[blockKey]*run{}}
+}
+
+// GetMemorySize returns the bytes in memory, including those of pending fetches.
+func (c *Cache) GetMemorySize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedBytes
+}
+
+// HasSpaceForReadAhead is false once further read-ahead could evict that of other readers.
+func (c *Cache) HasSpaceForReadAhead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreadBytes < c.capacity/2
+}
+
+// AddBlob stores the whole content of a blob of at most one stripe. data must not be modified afterwards.
+func (c *Cache) AddBlob(allocation cluster.AllocationID, blob history.Blob, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if key := (blockKey{allocation: allocation, blob: blob}); c.blocks[key] == nil {
+		added := c.addRun(key, blob.Size)
+		c.markRead(added)
+		added.data = data
+		close(added.isFetched)
+	}
+}
+
+// readExtent copies the bytes of extent to output.
+func (c *Cache) readExtent(ctx context.Context, source *Source, extent history.Extent, output []byte) error {
+	err := c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
+	if err != nil && ctx.Err() == nil {
+		// The failed fetch may have been an earlier reader's, whose timeout ended first.
+		err = c.copyRuns(ctx, c.requestBlocks(source, extent), extent.Offset, output)
+	}
+	return err
+}
+
+func (c *Cache) copyRuns(ctx context.Context, runs []*run, offset int64, output []byte) error {
+	for _, copied := range runs {
+		select {
+		case <-copied.isFetched:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if copied.err != nil {
+			return copied.err
+		}
+		copiedCount := copy(output, copied.data[offset-copied.first.offset:])
+		output, offset = output[copiedCount:], offset+int64(copiedCount)
+		c.mutex.Lock()
+		c.markRead(copied)
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
+// requestBlocks returns the runs that cover extent, and starts to fetch the missing ones.
+func (c *Cache) requestBlocks(source *Source, extent history.Extent) (runs []*run) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := blockKey{allocation: source.Allocation, blob: extent.Blob, offset: extent.Offset / blockSize * blockSize}
+	for end := extent.Offset + extent.Length; key.offset < end; {
+		found := c.blocks[key]
+		if found == nil {
+			runEnd := key.offset + blockSize
+			for runEnd < end && runEnd%erasure.StripeSize != 0 && c.blocks[key.withOffset(runEnd)] == nil {
+				runEnd += blockSize
+			}
+			found = c.addRun(key, min(runEnd, extent.Blob.Size)-key.offset)
+			go c.fetchRun(source, found)
+		} else {
+			c.queue.MoveToBack(found.element)
+		}
+		runs, key.offset = append(runs, found), found.getEnd()
+	}
+	return runs
+}
+
+func (c *Cache) fetchRun(source *Source, fetched *run) {
+	defer close(fetched.isFetched)
+	if fetched.data = c.disk.readBlocks(fetched.first, fetched.length); fetched.data != nil {
+		return
+	}
+	fetched.data, fetched.err = source.Download(history.Extent{Blob: fetched.first.blob, Offset: fetched.first.offset, Length: fetched.length})
+	if fetched.err == nil {
+		c.disk.queueRun(fetched)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeRun(fetched)
+}
+
+func (c *Cache) addRun(first blockKey, length int64) *run {
+	for c.usedBytes+length+runOverhead > c.capacity && c.queue.Len() > 0 {
+		c.removeRun(c.queue.Front().Value.(*run))
+	}
+	added := &run{first: first, length: length, isFetched: make(chan struct{})}
+	added.element = c.queue.PushBack(added)
+	c.usedBytes, c.unreadBytes = c.usedBytes+length+runOverhead, c.unreadBytes+length
+	for offset := first.offset; offset < added.getEnd(); offset += blockSize {
+		c.blocks[first.withOffset(offset)] = added
+	}
+	return added
+}
+
+func (c *Cache) markRead(read *run) {
+	if !read.isRead {
+		read.isRead, c.unreadBytes = true, c.unreadBytes-read.length
+	}
+}
+
+func (c *Cache) removeRun(removed *run) {
+	if removed.element == nil {
+		return
+	}
+	c.markRead(removed)
+	c.queue.Remove(removed.element)
+	removed.element, c.usedBytes = nil, c.usedBytes-removed.length-runOverhead
+	for offset := removed.first.offset; offset < removed.getEnd(); offset += blockSize {
+		delete(c.blocks, removed.first.withOffset(offset))
+	}
+}

@@ -1,0 +1,154 @@
+package content
+
+import (
+	"context"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// maxResentBytes is the unchanged content that the save of a small file sends again, at least, so that it remains one blob.
+const maxResentBytes = 32 << 10
+
+// Prepared is a draft that is ready to commit. It is valid until the draft changes.
+type Prepared struct {
+	Body engine.PreparedBody
+	// Pieces are those of a history.ChangeWriteRanges, or nil if Body is the whole content.
+	Pieces []history.Piece
+	// SharesContent means that a piece refers to the version that Prepare was given.
+	SharesContent bool
+
+	parts []part
+	// bodyOffsets has the offset in Body of each segment that it includes.
+	bodyOffsets map[*segment]int64
+}
+
+// Prepare uploads what a commit needs. The commit may refer to the ranges of shared, which may be nil.
+// Ranges of any other version are downloaded, and stored again.
+func (d *Draft) Prepare(ctx context.Context, shared *Version) (*Prepared, error) {
+	pieces := d.listPieces(0, d.size)
+	var sharedBytes int64
+	for _, found := range pieces {
+		if shared != nil && found.version == shared {
+			sharedBytes += found.getLength()
+		}
+	}
+	if d.size <= erasure.InlineLimit && sharedBytes <= max(maxResentBytes, d.size/2) {
+		return d.prepareInlineFile(ctx)
+	}
+	for _, found := range pieces {
+		if found.version != nil && found.version != shared {
+			if err := d.rewriteRange(ctx, found.start, found.end); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := d.compactPieces(ctx); err != nil {
+		return nil, err
+	}
+	return d.prepareRanges(ctx)
+}
+
+func (d *Draft) prepareInlineFile(ctx context.Context) (*Prepared, error) {
+	data := make([]byte, d.size)
+	if err := d.ReadAt(ctx, data, 0); err != nil {
+		return nil, err
+	}
+	prepared := &Prepared{Body: engine.MakeInlineBody(data)}
+	if d.size > 0 {
+		prepared.parts = []part{makeMemoryPart(data)}
+	}
+	return prepared, nil
+}
+
+func (d *Draft) prepareRanges(ctx context.Context) (*Prepared, error) {
+	pieces, prepared := d.listPiecesAndHoles(), &Prepared{bodyOffsets: map[*segment]int64{}}
+	var segments []*segment
+	var bodySize int64
+	for _, found := range pieces {
+		if _, isListed := prepared.bodyOffsets[found.segment]; found.segment != nil && !isListed {
+			prepared.bodyOffsets[found.segment] = bodySize
+			segments, bodySize = append(segments, found.segment), bodySize+found.segment.size
+		}
+	}
+	body, err := d.prepareBody(ctx, prepared, segments)
+	if err != nil {
+		return nil, err
+	}
+	for _, found := range pieces {
+		switch length := found.getLength(); {
+		case found.segment != nil:
+			offset := prepared.bodyOffsets[found.segment] + found.sourceOffset
+			prepared.addPiece(history.Piece{Kind: history.PieceContent, Offset: offset, Length: length}, body)
+		case found.version != nil:
+			prepared.addPiece(history.Piece{Kind: history.PieceSource, Offset: found.sourceOffset, Length: length}, found.version)
+			prepared.SharesContent = true
+		default:
+			prepared.addPiece(history.Piece{Kind: history.PieceHole, Length: length}, NewVersion(d.source, []history.Extent{{Length: length}}))
+		}
+	}
+	if len(prepared.Pieces) == 1 && prepared.Pieces[0] == (history.Piece{Kind: history.PieceContent, Length: bodySize}) {
+		prepared.Pieces = nil
+	}
+	return prepared, nil
+}
+
+// prepareBody sets prepared.Body to the concatenation of segments, and returns its content.
+func (d *Draft) prepareBody(ctx context.Context, prepared *Prepared, segments []*segment) (*Version, error) {
+	body := NewVersion(d.source, nil)
+	if len(segments) == 1 && segments[0] == d.open && d.open.size <= erasure.InlineLimit {
+		data := make([]byte, d.open.size)
+		if err := d.open.readAt(ctx, data, 0); err != nil {
+			return nil, err
+		}
+		prepared.Body = engine.MakeInlineBody(data)
+		body.appendPart(makeMemoryPart(data))
+		return body, nil
+	}
+	if _, isUsed := prepared.bodyOffsets[d.open]; isUsed {
+		d.sealSegment()
+	}
+	if err := d.waitForUploads(ctx, 0); err != nil {
+		return nil, err
+	}
+	bodies := make([]*engine.PreparedBody, len(segments))
+	for i, s := range segments {
+		bodies[i] = s.body
+		for _, staged := range s.staged.parts {
+			body.appendPart(staged)
+		}
+	}
+	prepared.Body = engine.JoinStagedBodies(bodies)
+	return body, nil
+}
+
+func (p *Prepared) addPiece(added history.Piece, source *Version) {
+	for found := range source.scanParts(added.Offset, added.Offset+added.Length) {
+		p.parts = append(p.parts, found)
+	}
+	if len(p.Pieces) > 0 {
+		if last := &p.Pieces[len(p.Pieces)-1]; last.Kind == added.Kind && last.Offset+last.Length == added.Offset {
+			last.Length += added.Length
+			return
+		}
+	}
+	p.Pieces = append(p.Pieces, added)
+}
+
+// MakeVersion returns the content that the commit has saved, which reads from source.
+func (p *Prepared) MakeVersion(source Source) *Version {
+	saved := NewVersion(source, nil)
+	for _, added := range p.parts {
+		saved.appendPart(added)
+	}
+	return saved
+}
+
+// Finish is Discard after the commit of prepared.
+func (d *Draft) Finish(prepared *Prepared) {
+	for named := range prepared.bodyOffsets {
+		named.body = nil
+	}
+	d.Discard()
+}

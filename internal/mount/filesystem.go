@@ -1,0 +1,123 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/mount/content"
+)
+
+const (
+	// cacheTimeout is the age up to which attributes, directories and listings are used without a quorum read.
+	cacheTimeout     = time.Second
+	cacheMemoryBytes = 128 << 20
+	spoolMemoryBytes = 256 << 20
+)
+
+// fileSystem answers the kernel's requests. Its exported methods implement fuse.RawFileSystem and monitoring.Source.
+//
+// The order of locks is node.lock, volume.pathLock, fileSystem.mutex. Only the last is never held during I/O.
+type fileSystem struct {
+	fuse.RawFileSystem
+	config Config
+	engine *engine.Engine
+	server *fuse.Server
+	// lifetime bounds saves and fetches, which outlast an interrupted request.
+	lifetime context.Context
+	// author is the name of the access key, for conflict copies.
+	author    string
+	owner     fuse.Owner
+	startedAt time.Time
+	cache     *content.Cache
+	spool     content.SpoolSpace
+	threads   threadTable
+	metrics   metrics
+
+	mutex          sync.Mutex
+	lastID         uint64
+	nodes          map[uint64]*node
+	fileHandles    map[uint64]*fileHandle
+	listingHandles map[uint64]*listing
+}
+
+func newFileSystem(lifetime context.Context, e *engine.Engine, config Config) (*fileSystem, error) {
+	disk, err := content.StartDiskCache(lifetime, config.CacheDirectory, config.CacheBytes)
+	if err != nil {
+		return nil, fmt.Errorf("cache directory: %w", err)
+	}
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, engine: e, lifetime: lifetime,
+		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, startedAt: time.Now(),
+		cache:   content.NewCache(cacheMemoryBytes, disk),
+		spool:   content.SpoolSpace{Directory: config.CacheDirectory, MaxMemoryBytes: spoolMemoryBytes},
+		threads: threadTable{threads: map[uint32]*thread{}},
+		nodes:   map[uint64]*node{}, fileHandles: map[uint64]*fileHandle{}, listingHandles: map[uint64]*listing{},
+	}, nil
+}
+
+// loadRoot creates the first node, which has fuse.FUSE_ROOT_ID. It fails if the key cannot use the allocation.
+func (f *fileSystem) loadRoot(ctx context.Context) error {
+	key, err := f.engine.GetOwnKey(ctx)
+	if err != nil {
+		return fmt.Errorf("look up the access key: %w", err)
+	}
+	f.author = key.Name
+	var root *volume
+	if f.config.Allocation != "" {
+		if root, err = f.openVolume(ctx, f.config.Allocation); err != nil {
+			return fmt.Errorf("mount %q: %w", f.config.Allocation, err)
+		}
+	}
+	f.addNode(root, nil, "", f.makeImplicitDirectory(f.config.Prefix))
+	return nil
+}
+
+func (f *fileSystem) getNode(id uint64) *node {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.nodes[id]
+}
+
+// runLocked calls action with the mutex held.
+func (f *fileSystem) runLocked(action func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	action()
+}
+
+// addNode replaces any child of parent with that name. The caller holds the mutex.
+func (f *fileSystem) addNode(v *volume, parent *node, name string, stored entry) *node {
+	f.lastID++
+	n := &node{id: f.lastID, volume: v, fileType: stored.fileType, lock: make(chan struct{}, 1), entry: stored}
+	if stored.fileType == fs.ModeDir {
+		n.children = map[string]*node{}
+	}
+	if parent != nil {
+		n.attachTo(parent, name)
+	}
+	f.nodes[n.id] = n
+	return n
+}
+
+func (f *fileSystem) Forget(id, lookupCount uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if n := f.nodes[id]; n != nil && n.parent != nil {
+		if n.lookupCount -= lookupCount; n.lookupCount == 0 {
+			n.detachFromParent()
+			delete(f.nodes, id)
+		}
+	}
+}
+
+// invalidatePages makes the kernel read n again. The caller must hold no lock, because the kernel waits for reads in progress.
+func (f *fileSystem) invalidatePages(n *node) { f.server.InodeNotify(n.id, 0, 0) }

@@ -1,0 +1,276 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"io/fs"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	maxNameLength = 255
+	// maxUnopenedCount is the number of lookups without an open after which a thread's lookups fetch no content.
+	maxUnopenedCount = 3
+)
+
+// Lookup lets the kernel cache only the names of directories. So each open of a file begins with a lookup,
+// which is its one quorum read, and brings a small file's content.
+func (f *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
+		if parent.volume == nil {
+			return f.lookUpAllocation(ctx, parent, name, out)
+		}
+		if f.lookUpLocally(parent, name, out) {
+			return nil
+		}
+		defer recordDuration(&f.metrics.lookupLatency, time.Now())
+		var withData bool
+		f.threads.updateThread(header.Pid, func(sender *thread) { withData = sender.unopenedCount < maxUnopenedCount })
+		var child *node
+		err := f.refreshName(ctx, parent, name, withData, func(current *node, found *entry) {
+			if child = current; child == nil && found.isPresent() {
+				child = f.addNode(parent.volume, parent, name, *found)
+			}
+			if child != nil {
+				f.fillEntry(child, out, child.fileType.IsDir())
+			}
+		})
+		f.threads.updateThread(header.Pid, func(sender *thread) {
+			if sender.reopenedNode != nil {
+				sender.reopenedNode = child
+			}
+			if child != nil && child.fileType.IsRegular() {
+				sender.unopenedCount++
+			}
+		})
+		if err == nil && child == nil {
+			return syscall.ENOENT
+		}
+		return err
+	})
+}
+
+// lookUpLocally answers for an unpublished file.
+func (f *fileSystem) lookUpLocally(parent *node, name string, out *fuse.EntryOut) (isFound bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	child := parent.children[name]
+	isFound = child != nil && child.isUnpublished()
+	if isFound {
+		f.fillEntry(child, out, false)
+	}
+	return isFound
+}
+
+// fillEntry gives the kernel one more reference to n. The caller holds the mutex.
+func (f *fileSystem) fillEntry(n *node, out *fuse.EntryOut, mayCacheName bool) {
+	n.lookupCount++
+	out.NodeId = n.id
+	f.fillAttributes(n, &out.Attr)
+	out.SetAttrTimeout(n.entry.getRemainingTimeout())
+	if mayCacheName {
+		out.SetEntryTimeout(out.AttrTimeout())
+		n.cachedAt = time.Now()
+	} else if time.Since(n.cachedAt) > cacheTimeout {
+		// The kernel may process two replies that are closer in either order.
+		n.cachedAt = time.Time{}
+	}
+}
+
+// checkName reports whether name, with the longest suffix, fits the limits in the directory parentPath.
+func checkName(parentPath, name string) error {
+	if len(name) > maxNameLength || len(parentPath)+len(name)+len(posixattr.LinkSuffix) > history.MaxPathLength {
+		return syscall.ENAMETOOLONG
+	}
+	return nil
+}
+
+// readName reads what is stored under a name of parent, with one quorum read.
+func (f *fileSystem) readName(ctx context.Context, parent *node, name string, withData bool) (entry, error) {
+	v := parent.volume
+	if err := v.pathLock.Acquire(ctx, sharedWeight); err != nil {
+		return entry{}, err
+	}
+	defer v.pathLock.Release(sharedWeight)
+	var parentPath string
+	var hasMarker bool
+	f.runLocked(func() {
+		child := parent.children[name]
+		parentPath, hasMarker = parent.getPath(), child != nil && child.fileType.IsDir() && child.entry.isStored()
+	})
+	if err := checkName(parentPath, name); err != nil {
+		return entry{}, err
+	}
+	// Unlike a search for any file in the directory, a read of its marker waits for no write to those files.
+	if hasMarker {
+		if found, err := f.readPath(ctx, v, parentPath+name+"/", false); err != nil || found.fileType.IsDir() {
+			return found, err
+		}
+	}
+	return f.readPath(ctx, v, parentPath+name, withData)
+}
+
+// readPath returns the file at path, else the symbolic link, else the directory. A path that ends with a slash is only a marker.
+func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withData bool) (found entry, err error) {
+	query, startedAt := history.Query{Kind: history.QueryFile, Path: path}, time.Now()
+	if !strings.HasSuffix(path, "/") {
+		query.FallbackSuffix = posixattr.LinkSuffix
+	}
+	result, err := v.readQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
+	if err != nil {
+		return entry{}, err
+	}
+	answer := result.Answer
+	if blob, isInline := answer.GetInlineBlob(); isInline && result.Data != nil {
+		f.cache.AddBlob(v.id, blob, result.Data)
+	}
+	candidates := answer.Entries
+	if answer.File != nil {
+		candidates = []history.Entry{{Path: path, File: *answer.File}}
+	}
+	for i := 0; i < len(candidates) && !found.isPresent(); i++ {
+		if candidate := f.convertEntry(&candidates[i]); candidates[i].Path == strings.TrimSuffix(path, "/")+candidate.suffix {
+			found = candidate
+			found.content = content.NewVersion(v.makeSource(answer.Version), candidates[i].File.Extents)
+		}
+	}
+	found.version, found.readAt = answer.Version, startedAt
+	return found, nil
+}
+
+func (f *fileSystem) convertEntry(listed *history.Entry) entry {
+	if listed.IsPrefix || (strings.HasSuffix(listed.Path, "/") && listed.File.Size > 0) {
+		return f.makeImplicitDirectory(listed.Path)
+	}
+	return makeEntry(listed.Path, &listed.File)
+}
+
+// refreshName reads a name, and updates or detaches its node. It then calls use with the mutex held, and with that node or nil.
+func (f *fileSystem) refreshName(ctx context.Context, parent *node, name string, withData bool, use func(*node, *entry)) error {
+	for {
+		var child *node
+		f.runLocked(func() { child = parent.children[name] })
+		found, err := f.readName(ctx, parent, name, withData)
+		if err != nil {
+			return err
+		}
+		var isMerged, isRemoved bool
+		merge := func(locked *node) {
+			// This mount may have removed the name after the read.
+			if isRemoved = child != nil && parent.children[name] == nil && found.version < parent.removalVersion; isRemoved {
+				return
+			}
+			if isMerged = f.mergeEntry(parent.children[name], &found, locked); isMerged {
+				use(parent.children[name], &found)
+			}
+			child = parent.children[name]
+		}
+		if f.runLocked(func() { merge(nil) }); !isMerged && !isRemoved {
+			busy := child
+			if err := busy.acquireLock(ctx); err != nil {
+				return err
+			}
+			f.runLocked(func() { merge(busy) })
+			busy.releaseLock()
+		}
+		if isMerged {
+			return nil
+		}
+	}
+}
+
+// mergeEntry updates n, which may be nil, from what a read found under its name, or detaches it if that is another file or version.
+// It returns false if that needs the lock of n, because the difference may be a commit in progress.
+// The caller holds the mutex, and the lock of locked unless that is nil.
+func (f *fileSystem) mergeEntry(n *node, found *entry, locked *node) bool {
+	switch {
+	case n == nil || found.version < n.entry.version && found.stamp != n.entry.stamp:
+		return true
+	case found.stamp == n.entry.stamp && found.fileType == n.fileType, found.fileType.IsDir() && n.fileType.IsDir():
+		n.updateEntry(found)
+		return true
+	case n == locked:
+	case n.tryAcquireLock():
+		defer n.releaseLock()
+	default:
+		return false
+	}
+	isAppended := found.fileID == n.entry.fileID && found.appendBase == n.entry.appendBase
+	switch {
+	case n.isUnpublished():
+	case !isAppended || found.fileType != n.fileType || (n.edit != nil && !n.edit.isAppend):
+		n.detachFromParent()
+	case found.content != nil || (len(n.handles) == 0 && n.edit == nil):
+		n.adoptVersion(found)
+	default:
+		// A listing lacks the extents that the open file needs.
+		return false
+	}
+	return true
+}
+
+// updateEntry takes a later reading of the same content.
+func (n *node) updateEntry(found *entry) {
+	known := n.entry
+	if found.version >= known.version {
+		n.entry = *found
+	}
+	if n.entry.readAt, n.entry.content = found.readAt, found.content; found.content == nil {
+		n.entry.content = known.content
+	}
+}
+
+// adoptVersion replaces the stored content of a file, and moves any unsaved appends to its end. The caller holds both locks.
+func (n *node) adoptVersion(found *entry) {
+	if e := n.edit; e != nil {
+		e.draft.ReplacePrefix(n.entry.size, found.content)
+		e.shared, e.size = sharedContent{version: found.content}, e.draft.GetSize()
+	}
+	n.entry = *found
+}
+
+// refreshNode reads the name of n again, unless n has lost it.
+func (f *fileSystem) refreshNode(ctx context.Context, n *node, withData bool) error {
+	var parent *node
+	var name string
+	var isRoot, isAttached bool
+	f.runLocked(func() {
+		parent, name, isRoot, isAttached = n.parent, n.name, n.isVolumeRoot(), n.isAttached() && !n.isUnpublished()
+	})
+	switch {
+	case isRoot:
+		return f.refreshRoot(ctx, n)
+	case isAttached:
+		return f.refreshName(ctx, parent, name, withData, func(*node, *entry) {})
+	default:
+		return nil
+	}
+}
+
+// refreshRoot reads the marker of a mounted prefix. The root of an allocation has none.
+func (f *fileSystem) refreshRoot(ctx context.Context, root *node) error {
+	if f.config.Prefix == "" {
+		return nil
+	}
+	found, err := f.readPath(ctx, root.volume, f.config.Prefix, false)
+	if err != nil {
+		return err
+	}
+	if found.fileType != fs.ModeDir {
+		implicit := f.makeImplicitDirectory(f.config.Prefix)
+		implicit.version, implicit.readAt = found.version, found.readAt
+		found = implicit
+	}
+	f.runLocked(func() { root.updateEntry(&found) })
+	return nil
+}

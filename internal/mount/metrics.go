@@ -1,0 +1,39 @@
+//go:build linux
+
+package mount
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/metrics/latency"
+	"github.com/picoleta/ostraka/internal/base/metrics/monitoring"
+)
+
+type metrics struct {
+	lookupLatency, saveLatency                 latency.Histogram
+	conflictCount, failedSaveCount, errorCount atomic.Uint64
+	readBytes, writtenBytes                    atomic.Uint64
+}
+
+func recordDuration(histogram *latency.Histogram, startedAt time.Time) {
+	histogram.AddDuration(time.Since(startedAt))
+}
+
+func (*fileSystem) IsReady() bool { return true }
+
+func (f *fileSystem) WriteMetrics(w monitoring.Writer) {
+	m := &f.metrics
+	w.WriteHistogram("mount_lookup_duration_seconds", "Time of the quorum read of an open or a stat.", &m.lookupLatency)
+	w.WriteHistogram("mount_save_duration_seconds", "Time from a close or an fsync to its result.", &m.saveLatency)
+	w.WriteCounter("mount_conflicts_total", "Saves, renames and deletions that were refused as conflicts.", m.conflictCount.Load())
+	w.WriteCounter("mount_failed_saves_total", "Saves that failed for another cause.", m.failedSaveCount.Load())
+	w.WriteCounter("mount_errors_total", "Requests that the cluster or the cache disk failed.", m.errorCount.Load())
+	w.WriteCounter("mount_read_bytes_total", "Bytes that the kernel has read.", m.readBytes.Load())
+	w.WriteCounter("mount_written_bytes_total", "Bytes that the kernel has written.", m.writtenBytes.Load())
+	w.WriteGauge("mount_cache_memory_bytes", "Stored content in memory.", float64(f.cache.GetMemorySize()))
+	w.WriteGauge("mount_unsaved_memory_bytes", "Unsaved content in memory.", float64(f.spool.GetMemorySize()))
+	var openCount int
+	f.runLocked(func() { openCount = len(f.fileHandles) })
+	w.WriteGauge("mount_open_files", "Open files.", float64(openCount))
+}

@@ -1,0 +1,262 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// requireNoOtherType adds the conditions that the name at path is stored with no suffix but ownSuffix.
+func requireNoOtherType(m *engine.Mutation, path, ownSuffix string) {
+	for _, suffix := range []string{"", posixattr.LinkSuffix} {
+		if suffix != ownSuffix {
+			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: path + suffix})
+		}
+	}
+	if ownSuffix != "/" {
+		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: path + "/"})
+	}
+}
+
+// requireAbsentName adds the conditions that path is neither a file, nor a symbolic link, nor a directory.
+func requireAbsentName(m *engine.Mutation, path string) {
+	m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: path})
+	requireNoOtherType(m, path, "")
+}
+
+func isNameTaken(err error) bool {
+	kind := findFailedCondition(err).Kind
+	return kind == history.ConditionAbsent || kind == history.ConditionPrefixAbsent
+}
+
+// addMarker stores a directory that exists only through its files. The caller holds the mutex.
+func addMarker(m *engine.Mutation, directory *node, attributes map[string]string) {
+	body := engine.MakeInlineBody(nil)
+	body.Attributes = engine.EncodeAttributes(attributes)
+	m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: directory.getPath()})
+	m.AddContent(history.Change{Kind: history.ChangePut, Path: directory.getPath(), FileID: directory.entry.fileID}, &body)
+}
+
+// storeMarker precedes the removal of child, which may be the last file of a directory without a marker.
+func (f *fileSystem) storeMarker(ctx context.Context, directory, child *node) error {
+	var isNeeded bool
+	if f.runLocked(func() { isNeeded = !directory.entry.isStored() && directory.getPath() != "" }); !isNeeded {
+		return nil
+	}
+	err := f.commitOperation(ctx, directory.volume, sharedWeight, func(m *engine.Mutation) {
+		// Another mount may have removed the whole directory.
+		if child.entry.isStored() {
+			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: child.getPath()})
+		}
+		addMarker(m, directory, nil)
+	}, directory.entry.applyContentResult)
+	if errors.Is(err, engine.ErrConditionFailed) {
+		return nil
+	}
+	return err
+}
+
+func (f *fileSystem) checkNewName(ctx context.Context, parent *node, name string) error {
+	if err := parent.volume.checkWriteGrant(ctx); err != nil {
+		return err
+	}
+	if strings.HasSuffix(name, posixattr.LinkSuffix) {
+		return syscall.EINVAL
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return checkName(parent.getPath(), name)
+}
+
+// commitNewEntry stores created with data, or returns EEXIST.
+func (f *fileSystem) commitNewEntry(ctx context.Context, parent *node, name string, created *entry, data []byte) error {
+	body := engine.MakeInlineBody(data)
+	body.Attributes, created.size = engine.EncodeAttributes(created.attributes), int64(len(data))
+	err := f.commitOperation(ctx, parent.volume, sharedWeight, func(m *engine.Mutation) {
+		path := parent.getPath() + name
+		requireAbsentName(m, path)
+		m.AddContent(history.Change{Kind: history.ChangePut, Path: path + created.suffix, FileID: created.fileID}, &body)
+	}, created.applyContentResult)
+	if isNameTaken(err) {
+		return syscall.EEXIST
+	}
+	return err
+}
+
+func (f *fileSystem) createName(
+	interrupted <-chan struct{}, header *fuse.InHeader, name string, mode fs.FileMode, data []byte, out *fuse.EntryOut,
+) fuse.Status {
+	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
+		if err := f.checkNewName(ctx, parent, name); err != nil {
+			return err
+		}
+		created := makeNewEntry(mode)
+		if err := f.commitNewEntry(ctx, parent, name, &created, data); err != nil {
+			return err
+		}
+		f.runLocked(func() { f.fillEntry(f.addNode(parent.volume, parent, name, created), out, true) })
+		return nil
+	})
+}
+
+func (f *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.createName(interrupted, &in.InHeader, name, fs.ModeDir|fs.FileMode(in.Mode).Perm(), nil, out)
+}
+
+func (f *fileSystem) Symlink(interrupted <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return f.createName(interrupted, header, name, fs.ModeSymlink|fs.ModePerm, []byte(target), out)
+}
+
+func (f *fileSystem) Mknod(interrupted <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return fuse.EPERM
+	}
+	return f.createName(interrupted, &in.InHeader, name, fs.FileMode(in.Mode).Perm(), nil, out)
+}
+
+func (*fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+// findChild returns the node of a name that the kernel has just resolved. A concurrent lookup may have detached it since.
+// The caller must call Forget for it.
+func (f *fileSystem) findChild(ctx context.Context, parent *node, name string) (child *node, err error) {
+	if err := parent.volume.checkWriteGrant(ctx); err != nil {
+		return nil, err
+	}
+	retain := func(current *node, found *entry) {
+		if child = current; child == nil && found.isPresent() {
+			child = f.addNode(parent.volume, parent, name, *found)
+		}
+		if child != nil {
+			child.lookupCount++
+		}
+	}
+	if f.runLocked(func() { retain(parent.children[name], new(entry)) }); child == nil {
+		err = f.refreshName(ctx, parent, name, false, retain)
+	}
+	if err == nil && child == nil {
+		return nil, syscall.ENOENT
+	}
+	return child, err
+}
+
+// markRemoved follows the commit that removed n from its directory. The caller holds the mutex.
+func (n *node) markRemoved(result *history.Result) {
+	n.parent.removalVersion = max(n.parent.removalVersion, result.Version)
+	n.isUnlinked = true
+	delete(n.parent.children, n.name)
+}
+
+// Unlink refuses to delete a version that is later than the one which the process has seen, because a save may follow.
+func (f *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
+		n, err := f.findChild(ctx, parent, name)
+		if err != nil {
+			return err
+		}
+		defer f.Forget(n.id, 1)
+		if err := n.acquireLock(ctx); err != nil {
+			return err
+		}
+		defer n.releaseLock()
+		var isConflictCopy, isUnpublished bool
+		f.runLocked(func() {
+			if isConflictCopy, isUnpublished = n.name != name, n.isUnpublished(); isUnpublished {
+				n.markRemoved(new(history.Result))
+			}
+		})
+		switch {
+		case isConflictCopy:
+			return errOutdatedNode
+		case isUnpublished:
+			return nil
+		default:
+			return f.deleteFile(ctx, parent, n, header)
+		}
+	})
+}
+
+func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fuse.InHeader) error {
+	if err := f.storeMarker(ctx, parent, n); err != nil {
+		return err
+	}
+	v, sender := n.volume, f.threads.findProcess(header)
+	for checksBase := true; ; checksBase = false {
+		var path string
+		err := f.commitOperation(ctx, v, sharedWeight, func(m *engine.Mutation) {
+			var base stamp
+			if path = n.getPath(); checksBase {
+				base = v.bases.findBase(path, sender)
+			}
+			m.AddCondition(base.makeCondition(path))
+			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
+		}, func(result *history.Result) {
+			v.bases.recordRemoval(path, sender)
+			n.markRemoved(result)
+		})
+		if errors.Is(err, engine.ErrPathAbsent) {
+			return syscall.ENOENT
+		}
+		if !errors.Is(err, engine.ErrConditionFailed) {
+			return err
+		}
+		if state, err := v.readState(ctx); err != nil {
+			return err
+		} else if !state.Settings.LastWriterWins {
+			return f.refuseNameChange(v, header.Pid, path, "")
+		}
+	}
+}
+
+// hasUnpublishedFile needs the mutex.
+func (n *node) hasUnpublishedFile() bool {
+	for _, child := range n.children {
+		if child.isUnpublished() {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.serveRequest(interrupted, header, func(ctx context.Context, parent *node) error {
+		n, err := f.findChild(ctx, parent, name)
+		if err != nil {
+			return err
+		}
+		defer f.Forget(n.id, 1)
+		var hasFile bool
+		if f.runLocked(func() { hasFile = n.hasUnpublishedFile() }); hasFile {
+			return syscall.ENOTEMPTY
+		}
+		if err := f.storeMarker(ctx, parent, n); err != nil {
+			return err
+		}
+		err = f.commitOperation(ctx, n.volume, sharedWeight, func(m *engine.Mutation) {
+			path := parent.getPath() + name + "/"
+			m.AddCondition(history.Condition{Kind: history.ConditionDirectoryEmpty, Path: path})
+			m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: path})
+			m.AddChange(history.Change{Kind: history.ChangeDelete, Path: path})
+		}, n.markRemoved)
+		switch {
+		case errors.Is(err, engine.ErrPathAbsent):
+			f.runLocked(n.detachFromParent)
+			return syscall.ENOENT
+		case errors.Is(err, engine.ErrConditionFailed):
+			return syscall.ENOTEMPTY
+		default:
+			return err
+		}
+	})
+}

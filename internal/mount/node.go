@@ -1,0 +1,86 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"io/fs"
+	"time"
+)
+
+// node is one inode of the kernel.
+type node struct {
+	id uint64
+	// volume is nil for the directory of all allocations.
+	volume   *volume
+	fileType fs.FileMode
+	// lock is held during each change of the node, up to the end of its commit.
+	lock chan struct{}
+
+	// fileSystem.mutex guards the fields below. Changes of edit, and of a file's stamp, need lock too.
+
+	// A node that has lost its name keeps parent and name, which then locate its conflict copy.
+	parent      *node
+	name        string
+	children    map[string]*node
+	lookupCount uint64
+	entry       entry
+	// edit is nil unless the file has unsaved changes.
+	edit    *edit
+	handles []*fileHandle
+	// cachedAt is when the kernel was last permitted to use the file's name without a lookup, or zero after a later lookup.
+	cachedAt time.Time
+	// removalVersion is the last version in which this mount removed a name from the directory.
+	removalVersion uint64
+	// isUnlinked means that this mount has removed the file, so its changes are never saved.
+	isUnlinked bool
+	// failure is reported to every handle that has written, from then on.
+	failure error
+	// copiedStamp is the content that a refused rename has kept as a conflict copy.
+	copiedStamp stamp
+}
+
+func (n *node) acquireLock(ctx context.Context) error {
+	select {
+	case n.lock <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) tryAcquireLock() bool {
+	select {
+	case n.lock <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *node) releaseLock() { <-n.lock }
+
+func (n *node) isVolumeRoot() bool { return n.parent == nil || n.parent.volume == nil }
+
+func (n *node) isAttached() bool { return n.parent == nil || n.parent.children[n.name] == n }
+
+func (n *node) attachTo(parent *node, name string) {
+	n.parent, n.name, parent.children[name] = parent, name, n
+}
+
+func (n *node) detachFromParent() {
+	if n.isAttached() {
+		delete(n.parent.children, n.name)
+	}
+}
+
+// getPath returns the stored path. That of a directory ends with a slash, unless it is empty.
+func (n *node) getPath() string {
+	if n.isVolumeRoot() {
+		return n.volume.prefix
+	}
+	return n.parent.getPath() + n.name + n.entry.suffix
+}
+
+// isUnpublished reports whether the node is a new file that other mounts cannot see yet.
+func (n *node) isUnpublished() bool { return n.fileType.IsRegular() && !n.entry.isStored() }

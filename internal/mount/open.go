@@ -1,0 +1,208 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/mount/content"
+)
+
+// fileHandle is one open file description.
+type fileHandle struct {
+	opener     process
+	isWritable bool
+	readAhead  content.ReadAhead
+
+	// fileSystem.mutex guards the fields below.
+
+	// base is the version that a write through the handle may replace.
+	base stamp
+	// unreadBase, unless zero, was the opener's base before an open for reading and writing that has not read yet.
+	// Some editors save through such a handle, so it applies if they truncate the file.
+	unreadBase stamp
+	hasWritten bool
+}
+
+func (f *fileSystem) getHandle(id uint64) *fileHandle {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.fileHandles[id]
+}
+
+func getAccessMask(flags uint32) (mask uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		mask |= fuse.R_OK
+	}
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		mask |= fuse.W_OK
+	}
+	return mask
+}
+
+func (f *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
+		return f.openFile(ctx, n, &in.InHeader, in.Flags, out)
+	})
+}
+
+func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) error {
+	mask, opener := getAccessMask(flags), f.threads.findProcess(header)
+	if mask&fuse.W_OK != 0 {
+		if err := n.volume.checkWriteGrant(ctx); err != nil {
+			return err
+		}
+	}
+	var h *fileHandle
+	isRead := mask&fuse.R_OK != 0 && flags&syscall.O_TRUNC == 0
+	err := f.useCurrentFile(ctx, n, header, isRead, func() error {
+		if err := n.checkAccess(header.Uid, mask); err != nil {
+			return err
+		}
+		h = f.addHandle(n, opener, flags, out)
+		// A reader of an edit that will conflict does not see the stored version.
+		if isRead && n.entry.isStored() && (n.edit == nil || !n.edit.isOutdated) {
+			h.unreadBase, h.base = h.base, n.entry.stamp
+			n.volume.bases.recordRead(n.getPath(), opener, n.entry.stamp)
+		}
+		return nil
+	})
+	if err != nil || flags&syscall.O_TRUNC == 0 {
+		return err
+	}
+	if err = f.modifyFile(ctx, n, h, modification{apply: truncateTo(0)}); err != nil {
+		f.runLocked(func() { f.removeHandle(n, out.Fh) })
+	}
+	return err
+}
+
+// useCurrentFile calls use, with the mutex held, if n had its name at some time during the caller's system call.
+// Otherwise it returns ESTALE, and the kernel repeats the call after a lookup.
+func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.InHeader, withData bool, use func() error) (err error) {
+	var isRepeated, isUsed bool
+	f.threads.updateThread(header.Pid, func(sender *thread) {
+		isRepeated, sender.reopenedNode = sender.reopenedNode == n, nil
+		if withData {
+			sender.unopenedCount = 0
+		}
+	})
+	useIf := func(isCurrent bool) {
+		if isUsed = isCurrent && n.entry.content != nil; isUsed {
+			err = use()
+		}
+	}
+	if f.runLocked(func() { useIf(isRepeated || n.cachedAt.IsZero()) }); isUsed {
+		return err
+	}
+	if err := f.refreshNode(ctx, n, withData); err != nil {
+		return err
+	}
+	if f.runLocked(func() { useIf(n.isAttached()) }); isUsed {
+		return err
+	}
+	f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
+	return errOutdatedNode
+}
+
+// makeHandle needs the mutex.
+func makeHandle(n *node, opener process) *fileHandle {
+	h := &fileHandle{opener: opener, base: n.entry.stamp}
+	if n.entry.isStored() {
+		h.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener), h.base)
+	}
+	return h
+}
+
+// addHandle needs the mutex.
+func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
+	h := makeHandle(n, opener)
+	h.isWritable = getAccessMask(flags)&fuse.W_OK != 0
+	f.lastID++
+	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
+	// Without cached pages, the mount learns whether the opener reads the version that it has not seen.
+	if !h.isWritable || h.base == n.entry.stamp {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	if !h.isWritable {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	// Direct writes save a copy. They ignore O_SYNC, and update other handles' pages only since Linux 6.6, which has this capability.
+	isCoherent := f.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	if flags&(syscall.O_ACCMODE|syscall.O_DSYNC) == syscall.O_WRONLY && isCoherent {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	return h
+}
+
+// removeHandle needs the mutex.
+func (f *fileSystem) removeHandle(n *node, id uint64) {
+	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == f.fileHandles[id] })
+	delete(f.fileHandles, id)
+	n.releaseSavedContent()
+}
+
+// releaseSavedContent keeps the nodes that only the kernel's cache refers to small. The caller holds the mutex.
+func (n *node) releaseSavedContent() {
+	if len(n.handles) == 0 && n.entry.content != nil && n.entry.content.GetMemorySize() > 0 {
+		n.entry.content = nil
+	}
+}
+
+// Create commits nothing, unless other mounts must agree on the file from the start: for O_EXCL and for O_APPEND.
+func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, parent *node) error {
+		if err := f.checkNewName(ctx, parent, name); err != nil {
+			return err
+		}
+		created, opener := makeNewEntry(fs.FileMode(in.Mode).Perm()), f.threads.findProcess(&in.InHeader)
+		if in.Flags&(syscall.O_EXCL|syscall.O_APPEND) != 0 {
+			err := f.commitNewEntry(ctx, parent, name, &created, nil)
+			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
+				return errOutdatedNode
+			}
+			if err != nil {
+				return err
+			}
+		}
+		created.content = content.NewVersion(parent.volume.makeSource(unprunedVersion), nil)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		n := f.addNode(parent.volume, parent, name, created)
+		if created.isStored() {
+			n.volume.bases.recordSave(n.getPath(), opener, created.stamp)
+		} else {
+			f.beginEdit(n, opener)
+		}
+		f.addHandle(n, opener, in.Flags, &out.OpenOut)
+		f.fillEntry(n, &out.EntryOut, true)
+		return nil
+	})
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.releaseHandle(f.getNode(in.NodeId), in.Fh)
+}
+
+// releaseHandle saves what no close has saved, once the file has no writable handle.
+func (f *fileSystem) releaseHandle(n *node, id uint64) {
+	var isAbandoned bool
+	f.runLocked(func() {
+		f.removeHandle(n, id)
+		isAbandoned = n.isEditAbandoned()
+	})
+	if isAbandoned {
+		f.finishEdit(n)
+	}
+}
+
+// isEditAbandoned reports whether n has an edit that no handle can continue or, after an unlink, read. The caller holds the mutex.
+func (n *node) isEditAbandoned() bool {
+	return n.edit != nil && !slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWritable || n.isUnlinked })
+}

@@ -1,0 +1,119 @@
+//go:build linux
+
+package mount
+
+import (
+	"maps"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// threadTimeout is how long a thread ID is taken to name the same thread. The kernel reuses one only after all others.
+	threadTimeout = time.Second
+	// threadRetention is how long the table keeps an idle thread.
+	threadRetention = 2 * time.Minute
+	// interruptingSignals omits those that programs get routinely, such as SIGCHLD, and SIGURG in Go. A fatal signal shows as SIGKILL.
+	interruptingSignals = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGINT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGHUP-1) |
+		1<<(unix.SIGQUIT-1) | 1<<(unix.SIGALRM-1)
+)
+
+// process identifies the sender of a request.
+type process struct {
+	id int
+	// instance tells processes with the same ID apart. Before Linux 6.9 it is equal for all.
+	instance uint64
+	userID   uint32
+}
+
+func (p process) isRunning() bool { return p.instance != 0 && findInstance(p.id) == p.instance }
+
+// findInstance returns 0 if the process does not exist. The start time in /proc/ID/stat is no alternative:
+// a read of that file waits for an exec, which may be waiting for this mount to flush a file.
+func findInstance(processID int) uint64 {
+	descriptor, err := unix.PidfdOpen(processID, 0)
+	if err != nil {
+		return 0
+	}
+	var status unix.Stat_t
+	_, _ = unix.Fstat(descriptor, &status), unix.Close(descriptor) // Neither fails on a valid descriptor.
+	return status.Ino
+}
+
+// thread is what the mount remembers between the requests of one thread.
+type thread struct {
+	process            process
+	usedAt, resolvedAt time.Time
+	// unopenedCount is the number of files that the thread has looked up since it last opened one for reading.
+	unopenedCount int
+	// The kernel repeats a call once after ESTALE. reopenedNode is the node that the repeated open has looked up,
+	// and refusedPath the path of a conflict that the repetition will find again.
+	reopenedNode *node
+	refusedPath  string
+}
+
+// threadTable is safe for concurrent use.
+type threadTable struct {
+	mutex   sync.Mutex
+	threads map[uint32]*thread
+	sweptAt time.Time
+}
+
+func (t *threadTable) updateThread(threadID uint32, update func(*thread)) {
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.sweptAt) > threadRetention {
+		maps.DeleteFunc(t.threads, func(_ uint32, idle *thread) bool { return now.Sub(idle.usedAt) > threadRetention })
+		t.sweptAt = now
+	}
+	found := t.threads[threadID]
+	if found == nil {
+		found = new(thread)
+		t.threads[threadID] = found
+	}
+	found.usedAt = now
+	update(found)
+}
+
+// findProcess returns the process of a request's thread. All processes outside the mount's PID namespace have ID 0.
+func (t *threadTable) findProcess(header *fuse.InHeader) (found process) {
+	var isCurrent bool
+	t.updateThread(header.Pid, func(sender *thread) { found, isCurrent = sender.process, time.Since(sender.resolvedAt) < threadTimeout })
+	if !isCurrent {
+		found.id, _ = strconv.Atoi(findStatusField(readThreadStatus(header.Pid), "Tgid"))
+		found.instance = findInstance(found.id)
+		t.updateThread(header.Pid, func(sender *thread) { sender.process, sender.resolvedAt = found, time.Now() })
+	}
+	found.userID = header.Uid
+	return found
+}
+
+// hasInterruptingSignal is also true if the thread cannot be inspected.
+func hasInterruptingSignal(threadID uint32) bool {
+	status := readThreadStatus(threadID)
+	for _, field := range []string{"SigPnd", "ShdPnd"} {
+		if pending, err := strconv.ParseUint(findStatusField(status, field), 16, 64); err != nil || pending&interruptingSignals != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// readThreadStatus returns an empty string if the thread is not visible.
+func readThreadStatus(threadID uint32) string {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(threadID)) + "/status")
+	return string(status)
+}
+
+func findStatusField(status, name string) string {
+	_, remainder, _ := strings.Cut(status, "\n"+name+":\t")
+	value, _, _ := strings.Cut(remainder, "\n")
+	return value
+}

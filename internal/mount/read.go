@@ -1,0 +1,73 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/mount/content"
+)
+
+func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
+	return buffer[:max(min(int64(len(buffer)), fileSize-offset), 0)]
+}
+
+func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	status := f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		buffer, err = f.readFile(ctx, n, f.getHandle(in.Fh), buffer[:in.Size], int64(in.Offset))
+		return err
+	})
+	if status != fuse.OK {
+		return nil, status
+	}
+	f.metrics.readBytes.Add(uint64(len(buffer)))
+	return fuse.ReadResultData(buffer), status
+}
+
+// readFile returns the part of buffer that it has filled. Reads of a file without unsaved changes are concurrent.
+func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffer []byte, offset int64) ([]byte, error) {
+	for {
+		var version *content.Version
+		var hasEdit bool
+		if f.runLocked(func() { version, hasEdit, h.unreadBase = n.entry.content, n.edit != nil, stamp{} }); !hasEdit {
+			buffer = clipBuffer(buffer, offset, version.GetSize())
+			h.readAhead.RecordRead(version, offset, int64(len(buffer)))
+			return buffer, version.ReadAt(ctx, buffer, offset)
+		}
+		if err := n.acquireLock(ctx); err != nil {
+			return nil, err
+		}
+		if e := n.edit; e != nil {
+			buffer = clipBuffer(buffer, offset, e.size)
+			err := e.draft.ReadAt(ctx, buffer, offset)
+			n.releaseLock()
+			return buffer, err
+		}
+		n.releaseLock()
+	}
+}
+
+func (f *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader) (target []byte, _ fuse.Status) {
+	status := f.serveRequest(interrupted, header, func(ctx context.Context, n *node) error {
+		var version *content.Version
+		if f.runLocked(func() { version = n.entry.content }); version == nil {
+			if err := f.refreshNode(ctx, n, false); err != nil {
+				return err
+			}
+			f.runLocked(func() { version = n.entry.content })
+		}
+		switch {
+		case version == nil:
+			return errOutdatedNode
+		case version.GetSize() >= syscall.PathMax:
+			return syscall.ENAMETOOLONG
+		default:
+			target = make([]byte, version.GetSize())
+			return version.ReadAt(ctx, target, 0)
+		}
+	})
+	return target, status
+}

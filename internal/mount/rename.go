@@ -1,0 +1,238 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// rename is one call of rename(2). The kernel holds the locks of both directories, so no other call changes their names.
+type rename struct {
+	source *node
+	// target is the node that the new name has on this mount, or nil.
+	target     *node
+	newParent  *node
+	newName    string
+	mayReplace bool
+	sender     process
+	threadID   uint32
+	// checksBases makes the rename conditional on the sender's base of each path.
+	checksBases bool
+	// isTargetDeleted replaces the target's base by the condition that it is still absent.
+	isTargetDeleted bool
+}
+
+func (f *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if in.Flags&^unix.RENAME_NOREPLACE != 0 {
+		return fuse.EINVAL
+	}
+	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, oldParent *node) (err error) {
+		r := &rename{
+			newParent: f.getNode(in.Newdir), newName: newName, mayReplace: in.Flags == 0,
+			sender: f.threads.findProcess(&in.InHeader), threadID: in.Pid, checksBases: true,
+		}
+		if err := f.checkNewName(ctx, r.newParent, newName); err != nil {
+			return err
+		}
+		if oldParent.volume != nil && oldParent.volume != r.newParent.volume {
+			return syscall.EXDEV
+		}
+		if r.source, err = f.findChild(ctx, oldParent, oldName); err != nil {
+			return err
+		}
+		defer f.Forget(r.source.id, 1)
+		if err := f.storeMarker(ctx, oldParent, r.source); err != nil {
+			return err
+		}
+		f.runLocked(func() { r.target = r.newParent.children[newName] })
+		if r.source.fileType.IsDir() {
+			return f.renameDirectory(ctx, r)
+		}
+		return f.renameFile(ctx, r, oldName)
+	})
+}
+
+// renameFile first saves the source, so that a rename before the close replaces the target by content and not by an empty file.
+func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) error {
+	if err := f.saveFile(ctx, r.source, nil, nil); err != nil {
+		return err
+	}
+	for _, locked := range []*node{r.source, r.target} {
+		if locked != nil {
+			if err := locked.acquireLock(ctx); err != nil {
+				return err
+			}
+			defer locked.releaseLock()
+		}
+	}
+	var isConflictCopy bool
+	if f.runLocked(func() { isConflictCopy = r.source.name != oldName }); isConflictCopy {
+		return errOutdatedNode
+	}
+	for {
+		var sourcePath string
+		err := f.commitOperation(ctx, r.source.volume, sharedWeight, func(m *engine.Mutation) {
+			sourcePath = r.source.getPath()
+			r.addFileRename(m)
+		}, r.applyFileRename)
+		switch failed := findFailedCondition(err); {
+		case failed.Kind == 0:
+			return err
+		case failed.Kind == history.ConditionPrefixAbsent && r.mayReplace:
+			return syscall.EISDIR
+		case isNameTaken(err) && r.mayReplace:
+			r.isTargetDeleted = false
+		case isNameTaken(err):
+			return syscall.EEXIST
+		case failed.Path == sourcePath && errors.Is(err, engine.ErrPathAbsent):
+			return syscall.ENOENT
+		case failed.ContentVersion == 0:
+			return errOutdatedNode
+		case errors.Is(err, engine.ErrPathAbsent):
+			r.isTargetDeleted = true
+		default:
+			if err := f.resolveRenameConflict(ctx, r, failed.Path, failed.Path != sourcePath); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// resolveRenameConflict returns nil if the allocation lets the last writer win.
+func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, conflictPath string, isTarget bool) error {
+	state, err := r.source.volume.readState(ctx)
+	if err != nil || state.Settings.LastWriterWins {
+		r.checksBases = false
+		return err
+	}
+	var copyName string
+	if isTarget {
+		if copyName, err = f.keepRenamedFile(ctx, r.source, r.newParent, r.newName); err != nil {
+			return err
+		}
+	}
+	return f.refuseNameChange(r.source.volume, r.threadID, conflictPath, copyName)
+}
+
+func (r *rename) addFileRename(m *engine.Mutation) {
+	bases, sourcePath, targetPath := &r.source.volume.bases, r.source.getPath(), r.newParent.getPath()+r.newName
+	if base := bases.findBase(sourcePath, r.sender); r.checksBases && base != (stamp{}) {
+		m.AddCondition(base.makeCondition(sourcePath))
+	}
+	m.AddCondition(stamp{fileID: r.source.entry.fileID}.makeCondition(sourcePath))
+	if r.mayReplace {
+		m.AddCondition(history.Condition{Kind: history.ConditionPrefixAbsent, Path: targetPath + "/"})
+		if r.isTargetDeleted {
+			m.AddCondition(history.Condition{Kind: history.ConditionAbsent, Path: targetPath})
+		} else if base := bases.findBase(targetPath, r.sender); r.checksBases && base != (stamp{}) {
+			m.AddCondition(base.makeCondition(targetPath))
+		}
+		// A file replaces a symbolic link, and the reverse.
+		otherPath := targetPath
+		if r.source.entry.suffix == "" {
+			otherPath += posixattr.LinkSuffix
+		}
+		m.AddChange(history.Change{Kind: history.ChangeDelete, Path: otherPath, IgnoreAbsent: true})
+	} else {
+		requireAbsentName(m, targetPath)
+	}
+	m.AddChange(history.Change{Kind: history.ChangeRename, Source: sourcePath, Path: targetPath + r.source.entry.suffix})
+	if inherited := r.findInheritedAttributes(); len(inherited) > 0 {
+		m.AddChange(inherited.makeChange(targetPath))
+	}
+}
+
+// findInheritedAttributes returns the S3 attributes of the target that the source lacks. A save by rename keeps them too.
+func (r *rename) findInheritedAttributes() attributeChanges {
+	if !r.source.fileType.IsRegular() {
+		return nil
+	}
+	var replaced map[string]string
+	if r.target != nil && r.target.fileType.IsRegular() {
+		replaced = engine.OmitContentAttributes(r.target.entry.attributes)
+	}
+	inherited, own := attributeChanges{}, r.source.entry.attributes
+	for key, value := range (posixattr.Metadata{}).EncodeForNewContent(r.newName, replaced) {
+		// The source's content type is that of a temporary name.
+		isMissing := own[key] == "" || (key == posixattr.ContentTypeKey && replaced[key] != "" && own[key] != value)
+		if isMissing && !posixattr.IsPOSIXKey(key) {
+			inherited[key] = &value
+		}
+	}
+	if history.ValidateAttributes(engine.EncodeAttributes(inherited.applyTo(own))) != nil {
+		return nil
+	}
+	return inherited
+}
+
+func (r *rename) applyFileRename(result *history.Result) {
+	source, bases := r.source, &r.source.volume.bases
+	bases.recordRemoval(source.getPath(), r.sender)
+	source.entry.attributes = r.findInheritedAttributes().applyTo(source.entry.attributes)
+	if r.target != nil {
+		// Another user's writes to the replaced file become a conflict copy.
+		r.target.isUnlinked = !slices.ContainsFunc(r.target.handles, func(h *fileHandle) bool {
+			return h.isWritable && h.opener.userID != r.sender.userID
+		})
+	}
+	r.moveSource(result)
+	if source.fileType.IsRegular() {
+		bases.recordSave(source.getPath(), r.sender, source.entry.stamp)
+	}
+}
+
+func (r *rename) moveSource(result *history.Result) {
+	oldParent := r.source.parent
+	oldParent.removalVersion = max(oldParent.removalVersion, result.Version)
+	delete(oldParent.children, r.source.name)
+	r.source.attachTo(r.newParent, r.newName)
+	r.source.entry.applyResult(result)
+}
+
+func (f *fileSystem) renameDirectory(ctx context.Context, r *rename) error {
+	var hasFile bool
+	if f.runLocked(func() { hasFile = r.target != nil && r.target.hasUnpublishedFile() }); hasFile {
+		return syscall.ENOTEMPTY
+	}
+	// The marker keeps the inode number, which would otherwise follow the path.
+	if err := f.storeMarker(ctx, r.source, r.source); err != nil {
+		return err
+	}
+	var sourcePath, targetPath string
+	err := f.commitOperation(ctx, r.source.volume, exclusiveWeight, func(m *engine.Mutation) {
+		sourcePath, targetPath = r.source.getPath(), r.newParent.getPath()+r.newName
+		m.AddCondition(history.Condition{Kind: history.ConditionPresent, Path: sourcePath})
+		if r.mayReplace {
+			requireNoOtherType(m, targetPath, "/")
+			m.AddCondition(history.Condition{Kind: history.ConditionDirectoryEmpty, Path: targetPath + "/"})
+		} else {
+			requireAbsentName(m, targetPath)
+		}
+		m.AddChange(history.Change{Kind: history.ChangeRenamePrefix, Source: sourcePath, Path: targetPath + "/"})
+	}, func(result *history.Result) {
+		r.moveSource(result)
+		r.source.volume.bases.renamePrefix(sourcePath, targetPath+"/")
+	})
+	switch {
+	case errors.Is(err, engine.ErrPathAbsent):
+		return errOutdatedNode
+	case isNameTaken(err) && r.mayReplace:
+		return syscall.ENOTDIR
+	case isNameTaken(err):
+		return syscall.EEXIST
+	case errors.Is(err, engine.ErrConditionFailed):
+		return syscall.ENOTEMPTY
+	default:
+		return err
+	}
+}

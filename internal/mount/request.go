@@ -1,0 +1,88 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+const (
+	// interruptDelay is how long a request ignores signals. Few programs expect EINTR from a file, so only an outage causes it.
+	interruptDelay     = time.Second
+	signalPollInterval = 100 * time.Millisecond
+	// errOutdatedNode makes the kernel look up the paths of a system call again, and repeat it once.
+	errOutdatedNode = syscall.ESTALE
+)
+
+// errorNumbers has the error number of each cause that is not EIO. The first match counts.
+var errorNumbers = []struct {
+	cause  error
+	number syscall.Errno
+}{
+	{context.Canceled, syscall.EINTR},
+	{engine.ErrQuotaExceeded, syscall.EDQUOT},
+	{engine.ErrNoSpace, syscall.ENOSPC},
+	{syscall.ENOSPC, syscall.ENOSPC},
+	{engine.ErrPermission, syscall.EACCES},
+	{engine.ErrConflict, syscall.ESTALE},
+	{engine.ErrVersionPruned, syscall.ESTALE},
+	{engine.ErrNotFound, syscall.ENOENT},
+	{engine.ErrTooManyFiles, syscall.EXDEV},
+	{engine.ErrTooLarge, syscall.EFBIG},
+}
+
+// serveRequest runs handle with a context that a signal to the caller ends, and converts its error.
+// It logs each error but a bare syscall.Errno, because an error number cannot name the cause.
+func (f *fileSystem) serveRequest(interrupted <-chan struct{}, header *fuse.InHeader, handle func(context.Context, *node) error) fuse.Status {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	threadID, n := header.Pid, f.getNode(header.NodeId)
+	defer time.AfterFunc(interruptDelay, func() {
+		waitForInterruption(ctx, interrupted, threadID)
+		cancel()
+	}).Stop()
+	err := handle(ctx, n)
+	if number, isNumber := err.(syscall.Errno); isNumber || err == nil { //nolint:errorlint // A wrapped number is the cache disk's.
+		return fuse.Status(number)
+	}
+	number := findErrorNumber(err)
+	if number != syscall.EINTR {
+		f.metrics.errorCount.Add(1)
+		f.config.Logger.Error("request failed", "path", f.describeNode(n), "result", number, "error", err)
+	}
+	return fuse.Status(number)
+}
+
+// waitForInterruption polls, because the kernel announces only the first signal, which may be one that ends nothing.
+func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32) {
+	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !hasInterruptingSignal(threadID); {
+		isWaiting = wait.Sleep(ctx, signalPollInterval)
+	}
+}
+
+func findErrorNumber(err error) syscall.Errno {
+	for _, pair := range errorNumbers {
+		if errors.Is(err, pair.cause) {
+			return pair.number
+		}
+	}
+	return syscall.EIO
+}
+
+// describeNode returns ALLOCATION/PATH, for the log.
+func (f *fileSystem) describeNode(n *node) string {
+	if n.volume == nil {
+		return "/"
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return n.volume.handle.GetName() + "/" + n.getPath()
+}

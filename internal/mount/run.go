@@ -1,0 +1,145 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+const (
+	fuseDevice     = "/dev/fuse"
+	maxRequestSize = 1 << 20
+	// maxBackgroundRequests limits the kernel's read-ahead and releases. Its default of 12 would let a few readers delay all others.
+	maxBackgroundRequests = 256
+	// closeTimeout is how long programs may keep using their open files after the mount was told to stop.
+	closeTimeout = 5 * time.Second
+)
+
+// Run serves the mount until it is unmounted or ctx ends.
+func Run(ctx context.Context, connection *client.Client, config Config) error {
+	if err := prepareDirectories(&config); err != nil {
+		return err
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	f, err := newFileSystem(lifetime, (*engine.Engine)(connection), config)
+	if err != nil {
+		return err
+	}
+	if err := f.loadRoot(ctx); err != nil {
+		return engine.TranslateError(err)
+	}
+	if f.server, err = fuse.NewServer(f, config.Directory, makeMountOptions(&config)); err != nil {
+		return fmt.Errorf("mount %s: %w", config.Directory, err)
+	}
+	isUnmounted := make(chan struct{})
+	go func() {
+		defer close(isUnmounted)
+		f.server.Serve()
+	}()
+	config.Monitor.SetSource(f)
+	config.Logger.Info("mounted", "directory", config.Directory, "cache_directory", config.CacheDirectory)
+	config.OnMounted()
+	select {
+	case <-isUnmounted:
+	case <-ctx.Done():
+		err = detachMount(config.Directory)
+		select {
+		case <-isUnmounted:
+		case <-time.After(closeTimeout):
+		}
+	}
+	return errors.Join(err, f.finishEdits(cancel))
+}
+
+func makeMountOptions(config *Config) *fuse.MountOptions {
+	options := &fuse.MountOptions{
+		Name: "ostraka", FsName: cmp.Or(path.Join(config.Allocation, config.Prefix), "all"),
+		AllowOther: config.AllowsOtherUsers, DirectMount: os.Geteuid() == 0,
+		MaxWrite: maxRequestSize, MaxBackground: maxBackgroundRequests, DisableSplice: true,
+		// Without EnableLocks, the kernel would grant locks that other mounts do not see.
+		EnableLocks: true, EnableSymlinkCaching: true,
+		// HANDLE_KILLPRIV_V2 saves a request before each write. No file here has a setuid bit or a capability.
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
+		Logger:               slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	if config.IsReadOnly {
+		options.Options = []string{"ro"}
+	}
+	return options
+}
+
+// prepareDirectories makes both directories absolute and usable. It removes the mount of a killed process.
+func prepareDirectories(config *Config) (err error) {
+	if _, err := os.Stat(fuseDevice); err != nil {
+		return fmt.Errorf("FUSE is not available: %w; load the fuse module, or pass the device to the container", err)
+	}
+	// Unlike stat, statfs is never answered from the kernel's cache.
+	for errors.Is(unix.Statfs(config.Directory, new(unix.Statfs_t)), unix.ENOTCONN) {
+		if err := detachMount(config.Directory); err != nil {
+			return err
+		}
+	}
+	if config.Directory, err = resolveDirectory(config.Directory); err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	if isFUSEMountPoint(config.Directory) {
+		return fmt.Errorf("mount point %s is already mounted", config.Directory)
+	}
+	if err := os.MkdirAll(config.CacheDirectory, 0o700); err != nil {
+		return fmt.Errorf("cache directory: %w", err)
+	}
+	if config.CacheDirectory, err = resolveDirectory(config.CacheDirectory); err != nil {
+		return fmt.Errorf("cache directory: %w", err)
+	}
+	if relative, err := filepath.Rel(config.Directory, config.CacheDirectory); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("cache directory %s is inside the mount point %s", config.CacheDirectory, config.Directory)
+	}
+	return nil
+}
+
+func resolveDirectory(directory string) (string, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	if info, err := os.Stat(absolute); err == nil && !info.IsDir() {
+		return "", fmt.Errorf("%s is not a directory", directory)
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+func isFUSEMountPoint(directory string) bool {
+	var usage unix.Statfs_t
+	var own, parent unix.Stat_t
+	err := cmp.Or(unix.Statfs(directory, &usage), unix.Stat(directory, &own), unix.Stat(filepath.Dir(directory), &parent))
+	return err == nil && usage.Type == unix.FUSE_SUPER_MAGIC && own.Dev != parent.Dev
+}
+
+// detachMount removes the mount from its directory at once. The kernel ends it when its last file is closed.
+func detachMount(directory string) error {
+	if unix.Unmount(directory, unix.MNT_DETACH) == nil {
+		return nil
+	}
+	if output, err := exec.Command("fusermount3", "-u", "-z", "--", directory).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", directory, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
