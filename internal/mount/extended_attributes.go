@@ -85,6 +85,7 @@ func (f *fileSystem) changeExtendedAttribute(
 	return f.serveRequest(interrupted, header, func(ctx context.Context, n *node) error {
 		attributes, err := f.readAttributes(ctx, n)
 		changes := attributeChanges{key: value}
+		encoded := append(engine.EncodeAttributes(changes.applyTo(attributes)), reservedAttributes...)
 		switch _, exists := attributes[key]; {
 		case err != nil:
 			return err
@@ -92,7 +93,7 @@ func (f *fileSystem) changeExtendedAttribute(
 			return syscall.EEXIST
 		case !exists && flags&unix.XATTR_REPLACE != 0:
 			return syscall.ENODATA
-		case value != nil && history.ValidateAttributes(append(engine.EncodeAttributes(changes.applyTo(attributes)), reservedAttributes...)) != nil:
+		case value != nil && history.ValidateAttributes(encoded) != nil:
 			return syscall.ENOSPC
 		default:
 			return f.changeAttributes(ctx, n, header, changes)

@@ -41,7 +41,9 @@ var errorNumbers = []struct {
 
 // serveRequest runs handle with a context that a signal to the caller ends, and converts its error.
 // It logs each error but a bare syscall.Errno, because an error number cannot name the cause.
-func (f *fileSystem) serveRequest(interrupted <-chan struct{}, header *fuse.InHeader, handle func(context.Context, *node) error) fuse.Status {
+func (f *fileSystem) serveRequest(
+	interrupted <-chan struct{}, header *fuse.InHeader, handle func(context.Context, *node) error,
+) fuse.Status {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	threadID, n := header.Pid, f.getNode(header.NodeId)

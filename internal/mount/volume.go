@@ -122,11 +122,12 @@ func (f *fileSystem) commitOperation(
 	var m engine.Mutation
 	f.runLocked(func() { build(&m) })
 	result, err := v.handle.BeginCall().CommitConditional(ctx, v.id, &m, v.timeout)
-	if err == nil {
+	switch {
+	case err == nil:
 		f.runLocked(func() { apply(&result) })
-	} else if result.Status == history.StatusInvalidPath {
+	case result.Status == history.StatusInvalidPath:
 		return syscall.ENAMETOOLONG
-	} else if result.Status == history.StatusConditionFailed {
+	case result.Status == history.StatusConditionFailed:
 		return &conditionError{error: err, condition: m.Operation.Conditions[result.Index]}
 	}
 	return engine.TranslateError(err)
