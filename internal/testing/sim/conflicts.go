@@ -172,8 +172,9 @@ func (m *allocationModel) findBallot(batch *history.SealedBatch, version uint64)
 }
 
 // checkBaseVersion requires that an evaluated operation cannot conflict with a version that was declared before it began.
+// Two undetected old disks may cause such a conflict, which refuses a write and loses none.
 func (m *allocationModel) checkBaseVersion(o *operation, baseVersion uint64) {
-	if baseVersion < o.declaredAtStart {
+	if baseVersion < o.declaredAtStart && (m.group.amnesiacs&m.group.lossSlots).Count() < 2 {
 		m.sim.failf("false conflict: operation %v has base version %d, but began after version %d was declared decided",
 			o.submission.Operation.ID, baseVersion, o.declaredAtStart)
 	}
