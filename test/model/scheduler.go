@@ -206,6 +206,10 @@ func (s *scheduler) emitMachineLoss() {
 	s.emitAction(s.drawAction(startHandovers, true))
 	kinds := []actionKind{startHandovers, advanceHandovers, advanceHandovers, startBallot, startBallot, sendBatch,
 		sendCertify, sendCommit, resendMessage, copyHistory, crashMembers, revertAmnesiac}
+	if c.witnesses != nil {
+		// A reverted member's undone tail delays reads until it has caught up, which checkMachineLoss does not wait for.
+		kinds = kinds[:len(kinds)-1]
+	}
 	for range s.random.IntN(10) {
 		a := s.drawAction(kinds[s.random.IntN(len(kinds))], true)
 		a.batchKind = emptyBatch

@@ -23,11 +23,12 @@ func TestFencesAreAppliedOnceTheGroupIsHeard(t *testing.T) {
 	}
 	c.restartControllersWithout(nodes)
 	moved.address = "moved.invalid:1"
-	c.restartNodes(slices.Concat(members[:4], others[:2])...)()
+	c.restartNodes(slices.Concat(members[1:5], others[:2])...)()
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: removed.name, Force: true}))
+	c.restartNodes(moved)()
 	require.Equal(t, group.Epoch, c.fetchGroup(group.ID).Epoch)
 
-	c.restartNodes(members[4:cluster.DataCount]...)()
+	c.restartNodes(members[5])()
 	movedSlot, _ := group.FindSlot(moved.getID())
 	removedSlot, _ := group.FindSlot(removed.getID())
 	waitUntil(t, func() bool { return c.fetchGroup(group.ID).Epoch > group.Epoch })

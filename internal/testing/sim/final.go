@@ -79,10 +79,15 @@ func (g *placementGroup) checkWriteWithSevenMembers() {
 		}
 	}
 	g.setIsolation(absent, true)
+	// A handover may give an absent slot to another machine meanwhile.
+	defer func() {
+		for _, m := range g.machines[1:] {
+			m.isIsolated = false
+		}
+	}()
 	c, deadline := g.newClient(g.models[0]), g.clock.GetElapsed()+availabilityTimeout
 	for err := g.runWrite(c, availabilityTimeout); err != nil; err = g.runWrite(c, availabilityTimeout) {
 		if errors.Is(err, wire.ErrUnavailable) && g.mayHaveLostFastPathBatch(g.models[0], cluster.AllSlots&^absent) {
-			g.setIsolation(absent, false)
 			return
 		}
 		if g.clock.GetElapsed() > deadline {
@@ -91,7 +96,6 @@ func (g *placementGroup) checkWriteWithSevenMembers() {
 		g.clock.Advance(100 * time.Millisecond)
 	}
 	g.mark(markWriteWithSevenMembers)
-	g.setIsolation(absent, false)
 }
 
 // mayHaveLostFastPathBatch reports whether the members in present have a batch that they can neither rebuild nor
