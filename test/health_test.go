@@ -123,6 +123,11 @@ func TestStatusNamesNodesWithDeadAddresses(t *testing.T) {
 		}
 	}
 	status := waitForSubjects(t, c, "node_unreachable", subjects...)
+	require.True(t, status.UnavailableAllocations == 1 || len(listSubjects(status, "quorum_undetermined")) > 0, "%v", status.Causes)
+	waitUntilTrue(t, "the gateway's probes of the silent address are conclusive", func() bool {
+		status = new(getClusterStatus(c))
+		return status.NodesUp == 10 && status.UnavailableAllocations > 0
+	})
 	require.Equal(t, client.HealthUnavailable, status.Health)
 	require.Equal(t, []int{10, 1, 0}, []int{status.NodesUp, status.UnavailableAllocations, status.TolerableWriteLosses})
 	require.Contains(t, strings.Join(status.Causes, "\n"), addresses[0])

@@ -8,6 +8,11 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "Saves or S3 requests fail: {{ $labels.kind }}" }
+      - alert: OstrakaQuorumUndetermined
+        expr: max by (kind) (ostraka_cluster_findings{kind="quorum_undetermined"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Saves may fail, because nothing confirms a write quorum" }
       - alert: OstrakaDegraded
         expr: max by (kind) (ostraka_cluster_findings{severity="degraded"}) > 0
         for: 15m

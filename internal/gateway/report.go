@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -15,6 +17,11 @@ const reportInterval = time.Second
 
 // maxInitialProbeRounds outlast the timeout of a connection, after which the probe of an unreachable node is conclusive.
 const maxInitialProbeRounds = 6
+
+// s3ProbeTimeout is below the time for which a status waits for a report.
+const s3ProbeTimeout = 300 * time.Millisecond
+
+const findingS3PortBlocked api.FindingKind = "s3_port_blocked"
 
 // reportClient is implemented by api.Client.
 type reportClient interface {
@@ -52,10 +59,28 @@ func runReports(ctx context.Context, controlClient reportClient, pool api.NodePo
 }
 
 // answerProbeRequests lets a status test the path of this gateway's saves, until controlClient is closed.
-func answerProbeRequests(controlClient *api.Client, pool api.NodePool) {
+// A request without a ProbeTimeout asks for a probe of s3Address.
+func answerProbeRequests(controlClient *api.Client, pool api.NodePool, s3Address string) {
 	controlClient.AnswerReportRequests(func(request *api.ReportRequest) api.NodeReport {
+		if request.ProbeTimeout == 0 {
+			return api.NodeReport{Findings: probeS3Port(s3Address)}
+		}
 		return api.NodeReport{Probes: controlClient.ProbeNodes(pool, request.ProbeTargets, request.ProbeTimeout)}
 	})
+}
+
+// probeS3Port detects a firewall that admits nobody. No process of the cluster can test the path of its users.
+func probeS3Port(address string) []api.Finding {
+	conn, err := net.DialTimeout("tcp", address, s3ProbeTimeout)
+	if err == nil {
+		conn.Close()
+		return nil
+	}
+	return []api.Finding{{
+		Kind: findingS3PortBlocked, Severity: api.HealthDegraded,
+		Description: fmt.Sprintf("cannot connect to its own S3 port (%v)", err),
+		NextStep:    "let the firewall of its machine admit your users, and the machine itself",
+	}}
 }
 
 // isQuorumUndecided reports whether more probes are inconclusive than a group may lack members for a save.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,4 +47,12 @@ func TestFirstReportHasTheFailedProbesOfNodesThatAreUp(t *testing.T) {
 			require.Equal(t, isInconclusive, controlClient.reports[0].Probes[0].IsInconclusive)
 		})
 	}
+}
+
+func TestProbeOfTheS3PortReportsARefusal(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.Empty(t, probeS3Port(listener.Addr().String()))
+	require.Equal(t, findingS3PortBlocked, probeS3Port("127.0.0.1:0")[0].Kind)
 }

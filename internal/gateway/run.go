@@ -87,7 +87,7 @@ func serveS3(ctx context.Context, config *Config, s3Handler *handler) error {
 	}
 	config.Logger.Info("gateway is serving", "s3_address", listener.Addr().String(), "forward_address", config.ForwardAdvertiseAddress)
 	config.Monitor.SetSource(s3Handler.metrics)
-	answerProbeRequests(s3Handler.control, s3Handler.engine.GetNodePool())
+	answerProbeRequests(s3Handler.control, s3Handler.engine.GetNodePool(), listener.Addr().String())
 	// The status counts the gateway as serving while its heartbeats have a report, which is while the port is open.
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup

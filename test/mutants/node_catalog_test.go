@@ -18,4 +18,16 @@ var _ = registerMutants([]mutant{
 	{"release-accepts-any-pruned-batch", "internal/node/repair.TestPrunedHistoryReleasesOnlyItsOwnLineage", []edit{
 		{"node/rebuild/release.go", "record.GetBallot() == reply.PrunedBallot", "record != nil"},
 	}},
+	{"scrub-trusts-one-peer", "internal/node/repair.TestEachScrubReplacesContentThatThreeMembersHaveWrong", []edit{
+		{"node/scrub/content_comparison.go", "= cluster.MemberCount - cluster.WriteQuorum", "= 1"},
+	}},
+	{"lost-names-outlive-their-references", "internal/node/repair.TestLostPartIsNotNamedAfterItsUploadIsAborted", []edit{
+		{"node/rebuild/lost_files.go", "!history.HasReference(r.Store, lost.key, lost.blob)", "false"},
+	}},
+	{"missed-stripe-awaits-a-sweep", "internal/engine/staging.TestMembersLearnOfAnIncompleteStripeAtOnce", []edit{
+		{"replication/coordinator/staging_repairer.go", "missed&^r.reported != 0", "false"},
+	}},
+	{"loss-ignores-a-pending-offer", "internal/node/repair.TestPendingOfferSuspendsOnlyTheVerdictOfItsAllocation", []edit{
+		{"node/rebuild/loss_proof.go", "stored.(*atomic.Int32).Load() > 0", "stored == nil"},
+	}},
 })

@@ -32,6 +32,7 @@ type Client struct {
 	credentials *security.Credentials
 	logger      *slog.Logger
 	latencies   *latency.Sampler
+	longProbes  longProbes
 
 	// lifetime ends at Close, and bounds all background work.
 	lifetime context.Context

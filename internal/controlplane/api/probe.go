@@ -15,7 +15,8 @@ type Probe struct {
 	Node cluster.NodeID `json:"node"`
 	// Error is empty if the node admitted the connection.
 	Error string `json:"error,omitempty"`
-	// IsInconclusive means that only the probe's short timeout has passed, and that no earlier connection had failed.
+	// IsInconclusive means that only the probe's short timeout has passed, and that neither an earlier connection
+	// nor a long probe has failed.
 	IsInconclusive bool `json:"is_inconclusive,omitempty"`
 }
 
@@ -26,10 +27,10 @@ type NodePool interface {
 	Probe(context.Context, cluster.NodeID) error
 }
 
-// ProbeNodes probes targets, and each node that is up although the last connection of pool to it has failed.
+// ProbeNodes probes targets, and each node that is up although the last connection or long probe has failed.
 func (c *Client) ProbeNodes(pool NodePool, targets []cluster.NodeID, timeout time.Duration) (probes []Probe) {
 	for id, node := range c.GetMap().Nodes {
-		if slices.Contains(targets, id) || (node.Up && pool.GetHealth(id) == wire.HealthDown) {
+		if slices.Contains(targets, id) || (node.Up && c.hasConclusiveFailure(pool, id)) {
 			probes = append(probes, Probe{Node: id})
 		}
 	}
@@ -37,21 +38,27 @@ func (c *Client) ProbeNodes(pool NodePool, targets []cluster.NodeID, timeout tim
 	defer cancel()
 	var dials sync.WaitGroup
 	for index := range probes {
-		dials.Go(func() { probes[index].run(ctx, pool) })
+		dials.Go(func() { c.runProbe(ctx, pool, &probes[index]) })
 	}
 	dials.Wait()
 	return probes
 }
 
-func (p *Probe) run(ctx context.Context, pool NodePool) {
+func (c *Client) hasConclusiveFailure(pool NodePool, id cluster.NodeID) bool {
+	return pool.GetHealth(id) == wire.HealthDown || c.longProbes.hasFailed(id)
+}
+
+func (c *Client) runProbe(ctx context.Context, pool NodePool, p *Probe) {
 	err := pool.Probe(ctx, p.Node)
 	if err == nil {
+		c.longProbes.recordSuccess(p.Node)
 		return
 	}
 	p.Error = err.Error()
 	// The deadline of a dial can pass just before ctx reports it.
 	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
-		p.Error, p.IsInconclusive = "no answer", pool.GetHealth(p.Node) != wire.HealthDown
+		p.Error, p.IsInconclusive = "no answer", !c.hasConclusiveFailure(pool, p.Node)
+		c.longProbes.startProbe(c.lifetime, pool, p.Node)
 	}
 	// The pool remembers its own failure, so later calls probe the node without being told to.
 	pool.Connect(p.Node)

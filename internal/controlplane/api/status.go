@@ -90,9 +90,13 @@ type NodeReport struct {
 	Scrub              ScrubReport         `json:"scrub,omitzero"`
 	UnrebuildableFiles []UnrebuildableFile `json:"unrebuildable_files,omitempty"`
 	UsedBytes          int64               `json:"used_bytes"`
-	// CapacityBytes is 0 from a release that reports neither it nor AvailableBytes.
-	CapacityBytes  int64 `json:"capacity_bytes,omitempty"`
-	AvailableBytes int64 `json:"available_bytes,omitempty"`
+	CapacityBytes      int64               `json:"capacity_bytes,omitempty"`
+	AvailableBytes     int64               `json:"available_bytes,omitempty"`
+	// Filesystem is equal on the nodes that share a filesystem, and so its FilesystemFreeBytes. It is empty if that is unknown.
+	Filesystem          string `json:"filesystem,omitempty"`
+	FilesystemFreeBytes int64  `json:"filesystem_free_bytes,omitempty"`
+	// Losses has an entry for each allocation with a lost file, also if UnrebuildableFiles omits it.
+	Losses []AllocationLosses `json:"losses,omitempty"`
 	// TimerDelay is the median lateness of the node's recent timers. It is 0 on a node that has not written recently.
 	TimerDelay time.Duration `json:"timer_delay,omitempty"`
 	// IsLowOnSpace means that the node refuses writes that add data.
@@ -103,6 +107,18 @@ type NodeReport struct {
 	Findings []Finding `json:"findings,omitempty"`
 }
 
+// LossCounts counts the files that cannot be rebuilt. LostFiles covers current files and parts of uploads.
+type LossCounts struct {
+	LostFiles           int `json:"lost_files"`
+	LostEarlierVersions int `json:"lost_earlier_versions"`
+}
+
+// AllocationLosses is what one member knows to be lost in an allocation.
+type AllocationLosses struct {
+	Allocation cluster.AllocationID `json:"allocation"`
+	LossCounts
+}
+
 // Health summarizes a cluster.
 type Health string
 
@@ -110,7 +126,8 @@ const (
 	// HealthHealthy means that every process is up, that every allocation accepts saves, and that all 10
 	// members of every group have every write that was acknowledged before the request, with every fragment.
 	HealthHealthy Health = "healthy"
-	// HealthDegraded means that every allocation accepts saves, but that redundancy is reduced or a file is lost.
+	// HealthDegraded means that no allocation is known to refuse saves, but that redundancy is reduced, a file is lost,
+	// or the evidence suffices for neither of the other values.
 	HealthDegraded Health = "degraded"
 	// HealthUnavailable means that some allocation refuses saves, or that no gateway serves S3.
 	HealthUnavailable Health = "unavailable"
@@ -133,7 +150,10 @@ type Status struct {
 	GatewaysUp             int   `json:"gateways_up"`
 	GatewaysTotal          int   `json:"gateways_total"`
 	UsedBytes              int64 `json:"used_bytes"`
-	CapacityBytes          int64 `json:"capacity_bytes"`
+	// CapacityBytes is UsedBytes plus what the nodes that reported can still write. A shared filesystem counts once.
+	CapacityBytes int64 `json:"capacity_bytes"`
+	// The LossCounts are lower bounds, because each member knows only of the files of which it lacks a fragment.
+	LossCounts
 	// MaxMembersPerDomain is the most members that a group loses with one failure domain.
 	MaxMembersPerDomain int `json:"max_members_per_domain"`
 	// TolerableLosses is a lower bound on the further nodes that any allocation can lose and stay readable.

@@ -34,7 +34,9 @@ func (m *Monitor) collectGatewayProbes(ctx context.Context, inputs *StatusInputs
 // listDecisiveSuspects returns the suspects without which a group, or the cluster, lacks a write quorum.
 func (s *StatusInputs) listDecisiveSuspects() []cluster.NodeID {
 	isSuspect, isDecisive := findSuspects(s.Evidence.First, s.gatewayReports), map[cluster.NodeID]bool{}
-	if len(s.Evidence.First.Reports)-len(isSuspect) < cluster.WriteQuorum {
+	confirmedCount := len(s.Evidence.First.Reports) - len(isSuspect)
+	s.addUnreportedSuspects(isSuspect)
+	if confirmedCount < cluster.WriteQuorum {
 		return slices.Collect(maps.Keys(isSuspect))
 	}
 	for _, e := range s.Evidence.Groups {
@@ -46,4 +48,16 @@ func (s *StatusInputs) listDecisiveSuspects() []cluster.NodeID {
 		}
 	}
 	return slices.Collect(maps.Keys(isDecisive))
+}
+
+// addUnreportedSuspects marks each node without a report of which a gateway's heartbeat has a probe. That probe may be outdated.
+func (s *StatusInputs) addUnreportedSuspects(isSuspect map[cluster.NodeID]bool) {
+	first := s.Evidence.First
+	for _, report := range s.gatewayReports {
+		for _, probe := range report.Probes {
+			if first.Reports[probe.Node].NodeReport == nil && (probe.Error == "" || first.isReached(probe.Node)) {
+				isSuspect[probe.Node] = true
+			}
+		}
+	}
 }

@@ -54,6 +54,8 @@ func writeStatusMetrics(w monitoring.Writer, status *api.Status) {
 		labeled := w.WithLabel("kind", string(class.Kind)).WithLabel("severity", severity)
 		labeled.WriteGauge("cluster_findings", "Findings in 'ostraka status'.", float64(class.Count))
 	}
+	w.WriteGauge("cluster_lost_files", "Current files and upload parts that cannot be rebuilt.", float64(status.LostFiles))
+	w.WriteGauge("cluster_lost_earlier_versions", "Earlier versions that cannot be rebuilt.", float64(status.LostEarlierVersions))
 	w.WriteGauge("cluster_tolerable_losses", "Further losses after which every allocation is readable.", float64(status.TolerableLosses))
 	w.WriteGauge("cluster_tolerable_write_losses", "Further losses after which every allocation is writable.",
 		float64(status.TolerableWriteLosses))

@@ -18,6 +18,8 @@ type Reachability struct {
 	FailuresByGateway map[string]map[cluster.NodeID]bool
 	// confirmingGateways maps a node to the names of the gateways that reached it at the request of this status.
 	confirmingGateways map[cluster.NodeID][]string
+	// requestedProbes has all results of those requests, by gateway.
+	requestedProbes map[string][]api.Probe
 }
 
 // newReachability takes the round of confirmProbes.
@@ -49,6 +51,7 @@ func newReachability(view *state.Topology, confirmation *Round, gatewayReports m
 
 // addRequestedProbes takes the result of collectGatewayProbes.
 func (r *Reachability) addRequestedProbes(probesByGateway map[string][]api.Probe) {
+	r.requestedProbes = probesByGateway
 	for name, probes := range probesByGateway {
 		for _, probe := range probes {
 			if probe.Error == "" {

@@ -104,3 +104,23 @@ func (m *Monitor) listUnrebuildableFiles(answers *Round) []api.UnrebuildableFile
 	})
 	return slices.Compact(files)
 }
+
+// countLosses takes the highest counts that a member of each allocation reports, because several may report one file.
+func countLosses(s *state.State, answers *Round) (total api.LossCounts) {
+	byAllocation := map[cluster.AllocationID]api.LossCounts{}
+	for _, report := range answers.Reports {
+		for _, losses := range report.Losses {
+			highest := byAllocation[losses.Allocation]
+			byAllocation[losses.Allocation] = api.LossCounts{
+				LostFiles: max(highest.LostFiles, losses.LostFiles), LostEarlierVersions: max(highest.LostEarlierVersions, losses.LostEarlierVersions),
+			}
+		}
+	}
+	for id, counts := range byAllocation {
+		if s.GetAllocationByID(id) != nil {
+			total.LostFiles += counts.LostFiles
+			total.LostEarlierVersions += counts.LostEarlierVersions
+		}
+	}
+	return total
+}

@@ -28,6 +28,10 @@ type StatusInputs struct {
 	gatewaysOfFollowers map[string]bool
 	// hungNodes marks the nodes whose heartbeats report a hung disk.
 	hungNodes map[cluster.NodeID]bool
+	// gatewayChecks is the result of checkGateways.
+	gatewayChecks *Round
+	// clientViews caches the result of listClientViews.
+	clientViews []clientView
 }
 
 // statusBuilder derives a Status from its inputs, without I/O.
@@ -55,6 +59,8 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 	defer cancel()
 	controllerReports, deadline := make(chan map[string]*etcdmember.ControllerReport, 1), time.Now().Add(minRoundTimeout)
 	go func() { controllerReports <- m.peers.FetchReports(peerContext) }()
+	gatewayChecks := make(chan *Round, 1)
+	go func() { gatewayChecks <- m.checkGateways(ctx) }()
 
 	inputs = &StatusInputs{View: etcdmember.ReadState(m.mirror, (*state.State).CopyTopology), hungNodes: map[cluster.NodeID]bool{}}
 	inputs.Evidence, err = m.checkCluster(ctx, inputs.View)
@@ -62,6 +68,7 @@ func (m *Monitor) gatherStatusInputs(ctx context.Context) (inputs *StatusInputs,
 		return nil, err
 	}
 	inputs.Evidence.excludeExpiringFragments()
+	inputs.gatewayChecks = <-gatewayChecks
 	inputs.gateways, inputs.refusals = m.listHeardGateways(), m.Refusals.ListCauses()
 	inputs.gatewayReports = m.getGatewayReports(inputs.gateways)
 	gatewayRound := make(chan map[string][]api.Probe, 1)
@@ -85,6 +92,7 @@ func (m *Monitor) summarizeStatus(inputs *StatusInputs) *statusBuilder {
 	view, evidence := inputs.View, inputs.Evidence
 	b := &statusBuilder{&api.Status{Groups: len(view.Groups)}, inputs}
 	b.UnrebuildableFiles, b.IsRepairPaused = m.listUnrebuildableFiles(evidence.First), m.GetMaintenance().IsRepairPaused
+	b.LossCounts = etcdmember.ReadState(m.mirror, func(s *state.State) api.LossCounts { return countLosses(s, evidence.First) })
 	b.summarizeControllers(m.peers.Config.Name)
 	b.summarizeVersions(etcdmember.ReadState(m.mirror, copyVersions))
 	b.summarizeGateways()

@@ -23,6 +23,7 @@ type statusScenario struct {
 	gateways       []*cluster.Gateway
 	gatewayReports map[string]api.GatewayReport
 	gatewayProbes  map[string][]api.Probe
+	gatewayCheck   *api.NodeReport
 	// refreshes are those that a follower reports.
 	refreshes []etcdmember.MapRefresh
 	// groupReports has what each slot reports, in every group.
@@ -37,7 +38,7 @@ func newStatusScenario(t testing.TB, domainCount, nodesPerDomain, allocationCoun
 			AllocationCounts: map[cluster.GroupID]int{},
 		},
 		reports: &Round{Reports: map[cluster.NodeID]TimedReport{}}, confirmation: &Round{Reports: map[cluster.NodeID]TimedReport{}},
-		gatewayReports: map[string]api.GatewayReport{},
+		gatewayReports: map[string]api.GatewayReport{}, gatewayCheck: &api.NodeReport{},
 	}
 	var nodes []cluster.Node
 	for index := range domainCount * nodesPerDomain {
@@ -110,6 +111,8 @@ func (s *statusScenario) buildStatus() *api.Status {
 		Reachability: newReachability(s.view, s.confirmation, s.gatewayReports),
 	}}
 	b.controllerReports = map[string]*etcdmember.ControllerReport{"follower": {Refreshes: s.refreshes}}
+	// Each gateway has the ID 0.
+	b.gatewayChecks = &Round{Reports: map[cluster.NodeID]TimedReport{0: {NodeReport: s.gatewayCheck}}}
 	b.addProcessesOfFollowers()
 	b.Reachability.addRequestedProbes(s.gatewayProbes)
 	b.summarizeGateways()
@@ -159,7 +162,16 @@ func TestHealthFollowsWhatUsersExperience(t *testing.T) {
 			s.stopNodes(9, 10)
 		}, api.HealthUnavailable, 0, counts{findingNodeFull: 2, findingNodeDown: 2, findingNoSpace: 1, findingTooFewNodes: 1}},
 		{"TwoDeadAddresses", func(s *statusScenario) { isolateNodes(s, 2) }, api.HealthDegraded, 1, counts{FindingNodeUnreachable: 2}},
-		{"FourDeadAddresses", func(s *statusScenario) { isolateNodes(s, 4) }, api.HealthUnavailable, 0,
+		{"FourDeadAddressesWithoutAGateway", func(s *statusScenario) { isolateNodes(s, 4) }, api.HealthDegraded, 0,
+			counts{FindingNodeUnreachable: 4, findingQuorumUndetermined: 2}},
+		{"OnlyGatewayHangs", func(s *statusScenario) {
+			s.addGateway(true, 0)
+			s.gatewayCheck = nil
+		}, api.HealthDegraded, 3, counts{findingGatewayDown: 1}},
+		{"FourDeadAddresses", func(s *statusScenario) {
+			isolateNodes(s, 4)
+			s.addGateway(true, 4)
+		}, api.HealthUnavailable, 0,
 			counts{FindingNodeUnreachable: 4, findingNoQuorum: 1, findingTooFewNodes: 1}},
 		{"PartitionBetweenNodes", func(s *statusScenario) {
 			s.probeAllNodes(func(from, to cluster.NodeID) api.Probe { return failIf(from%2 != to%2) })

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -38,14 +39,32 @@ func (m *Monitor) getGatewayReports(gateways []*cluster.Gateway) map[string]api.
 	return reports
 }
 
+// checkGateways has each gateway probe its S3 port. Its heartbeats may precede a failure by seconds.
+func (m *Monitor) checkGateways(ctx context.Context) *Round {
+	requests := map[cluster.NodeID]*api.ReportRequest{}
+	for _, gateway := range m.listHeardGateways() {
+		if gateway.Up {
+			requests[cluster.NodeID(gateway.ID)] = &api.ReportRequest{}
+		}
+	}
+	return m.GatewayRounds.CollectReports(ctx, requests)
+}
+
 // summarizeGateways finds nothing in a cluster without gateways, which only Go clients and the CLI use.
 func (b *statusBuilder) summarizeGateways() {
 	b.GatewaysTotal = len(b.gateways)
 	servingCount := 0
 	for _, gateway := range b.gateways {
-		switch {
-		case gateway.Up:
+		findings := b.gatewayReports[gateway.Name].Findings
+		switch check := b.gatewayChecks.Reports[cluster.NodeID(gateway.ID)].NodeReport; {
+		case gateway.Up && check != nil:
 			b.GatewaysUp++
+			findings = slices.Concat(findings, check.Findings)
+		case gateway.Up:
+			b.addFindings(api.Finding{
+				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
+				Description: "did not report in time, and its last heartbeat is recent", NextStep: "check whether its process hangs",
+			})
 		case b.gatewaysOfFollowers[gateway.Name]:
 			b.addFindings(api.Finding{
 				Kind: findingGatewayDown, Severity: api.HealthDegraded, Subject: "gateway " + gateway.Name,
@@ -59,7 +78,6 @@ func (b *statusBuilder) summarizeGateways() {
 			})
 			continue
 		}
-		findings := b.gatewayReports[gateway.Name].Findings
 		if !slices.ContainsFunc(findings, func(finding api.Finding) bool { return finding.Kind == api.FindingCertificateInvalid }) {
 			servingCount++
 		}

@@ -47,7 +47,7 @@ func (b *statusBuilder) summarizeGroups() {
 		if allocationCount := b.View.AllocationCounts[id]; allocationCount > 0 {
 			summary := b.Evidence.Groups[id].Summarize()
 			b.addBacklog(totals, group, &summary, allocationCount)
-			b.checkQuorums(group, &summary, allocationCount)
+			b.checkQuorums(group, &summary)
 			b.checkRemovedMembers(group)
 			b.checkUploads(group)
 			b.addDomains(totals, group, &summary, allocationCount)
@@ -113,18 +113,16 @@ func (b *statusBuilder) checkBacklog(totals *groupTotals) {
 	})
 }
 
-// findFullMembers returns the members that refuse new data.
-func (b *statusBuilder) findFullMembers(group *cluster.Group) cluster.SlotSet {
-	return b.View.SelectSlots(group, func(node *cluster.Node) bool {
-		report, request := b.Evidence.First.Reports[node.ID].NodeReport, b.nodesOfFollowers[node.ID]
-		return (report != nil && report.IsLowOnSpace) || (request != nil && request.IsLowOnSpace)
-	})
+// isFull reports whether the node refuses new data.
+func (b *statusBuilder) isFull(node *cluster.Node) bool {
+	report, request := b.Evidence.First.Reports[node.ID].NodeReport, b.nodesOfFollowers[node.ID]
+	return (report != nil && report.IsLowOnSpace) || (request != nil && request.IsLowOnSpace)
 }
 
 // findServingMembers returns the members that count toward a read, and toward a save, from the gateway that reaches the fewest.
 func (b *statusBuilder) findServingMembers(group *cluster.Group, summary *GroupSummary) (readable, writable cluster.SlotSet) {
 	readable = b.Reachability.selectWorstUsable(b.View, group, summary.Complete)
-	writable = b.Reachability.selectWorstUsable(b.View, group, summary.Voting&^b.findFullMembers(group))
+	writable = b.Reachability.selectWorstUsable(b.View, group, summary.Voting&^b.View.SelectSlots(group, b.isFull))
 	return readable, writable
 }
 
@@ -140,43 +138,65 @@ func (e *GroupEvidence) needsSeventhVote(reachable, voting cluster.SlotSet) bool
 }
 
 // checkQuorums counts a member toward a save only if clients reach it, and it has space.
-func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *GroupSummary, allocationCount int) {
-	evidence, full := b.Evidence.Groups[group.ID], b.findFullMembers(group)
+func (b *statusBuilder) checkQuorums(group *cluster.Group, summary *GroupSummary) {
+	evidence := b.Evidence.Groups[group.ID]
 	readable, writable := b.findServingMembers(group, summary)
 	b.TolerableLosses = min(b.TolerableLosses, max(readable.Count()-cluster.DataCount, 0))
 	b.TolerableWriteLosses = min(b.TolerableWriteLosses, max(writable.Count()-cluster.WriteQuorum, 0))
 
-	// A joining member counts toward a save, because 6 voting members admit it on demand. One that has stopped for a handover does not.
-	unreported := b.View.SelectSlots(group, func(node *cluster.Node) bool { return b.nodesOfFollowers[node.ID] != nil })
-	serving := evidence.Up | unreported
-	if group.IsHandingOver() {
-		serving.Remove(group.Incoming.Slot)
+	serving := evidence.Up | b.View.SelectSlots(group, func(node *cluster.Node) bool { return b.nodesOfFollowers[node.ID] != nil })
+	reachable := b.Reachability.selectBestUsable(b.View, evidence, serving&^findStoppedMembers(group))
+	switch refusal, unavailableCount := b.findRefusal(group, summary, reachable); {
+	case refusal == nil:
+	case b.mayAcceptSaves(group, summary):
+		b.addFindings(api.Finding{
+			Kind: findingQuorumUndetermined, Severity: api.HealthDegraded, Subject: refusal.Subject, NextStep: undeterminedNextStep,
+			Description: "may refuse saves, because nothing confirms that clients can use these members: " +
+				FormatMembers(b.View, group, cluster.AllSlots&^reachable),
+		})
+	default:
+		b.UnavailableAllocations += unavailableCount
+		b.addFindings(*refusal)
 	}
-	reachable := b.Reachability.selectBestUsable(b.View, evidence, serving)
-	voting := reachable & (summary.Voting | (unreported &^ group.Joining))
-	finding := api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
+}
+
+// findStoppedMembers returns the member that may have stopped for a handover.
+func findStoppedMembers(group *cluster.Group) (stopped cluster.SlotSet) {
+	if group.IsHandingOver() {
+		stopped.Add(group.Incoming.Slot)
+	}
+	return stopped
+}
+
+// findRefusal returns nil if the group accepts saves with the reachable members. A joining one counts, because 6 voters admit it on demand.
+func (b *statusBuilder) findRefusal(
+	group *cluster.Group, summary *GroupSummary, reachable cluster.SlotSet,
+) (finding *api.Finding, unavailableCount int) {
+	evidence, full, allocationCount := b.Evidence.Groups[group.ID], b.View.SelectSlots(group, b.isFull), b.View.AllocationCounts[group.ID]
+	voting := reachable & (summary.Voting | (cluster.AllSlots &^ evidence.Up &^ group.Joining))
+	finding = &api.Finding{Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID)}
 	refusal := "refuses saves to its " + api.FormatCount(allocationCount, "allocation")
 	if voting.Count() < cluster.DataCount {
 		refusal += ", and reads too"
 	}
 	switch {
 	case reachable.Count() < cluster.WriteQuorum || voting.Count() < cluster.DataCount:
-		b.UnavailableAllocations += allocationCount
+		unavailableCount = allocationCount
 		finding.Kind, finding.NextStep = findingNoQuorum, "make more of these nodes available"
 		finding.Description = fmt.Sprintf("%s, because these members are down, unreachable or do not vote: %s",
 			refusal, FormatMembers(b.View, group, cluster.AllSlots&^voting))
-		b.addFindings(finding)
 	case evidence.needsSeventhVote(reachable, voting):
-		b.UnavailableAllocations += min(summary.tentativeCount, allocationCount)
+		unavailableCount = min(summary.tentativeCount, allocationCount)
 		finding.Kind, finding.NextStep = findingNoQuorum, "start or replace "+FormatMembers(b.View, group, cluster.AllSlots&^reachable)
 		finding.Description = fmt.Sprintf("refuses saves to %s with an undecided write, because only %d members vote",
 			api.FormatCount(summary.tentativeCount, "allocation"), cluster.DataCount)
-		b.addFindings(finding)
 	case (reachable &^ full).Count() < cluster.WriteQuorum:
 		finding.Kind, finding.NextStep = findingNoSpace, "free space on these nodes"
 		finding.Description = fmt.Sprintf("%s, because these members are low on disk space: %s", refusal, FormatMembers(b.View, group, full))
-		b.addFindings(finding)
+	default:
+		return nil, 0
 	}
+	return finding, unavailableCount
 }
 
 func (b *statusBuilder) checkRemovedMembers(group *cluster.Group) {

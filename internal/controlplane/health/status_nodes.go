@@ -41,7 +41,6 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 			continue
 		}
 		b.NodesTotal++
-		b.CapacityBytes += node.CapacityBytes
 		report := first.Reports[id]
 		if report.NodeReport == nil {
 			b.addDownNode(node, isConnected(id))
@@ -60,6 +59,7 @@ func (b *statusBuilder) summarizeNodes(isConnected func(cluster.NodeID) bool) {
 	}
 	slices.Sort(b.DownNodes)
 	slices.Sort(b.SlowNodes)
+	b.summarizeSpace()
 	b.checkNodeCount(usableCount)
 	b.checkMassOutage()
 	b.checkRepair()
@@ -100,7 +100,6 @@ func (b *statusBuilder) addSlowNode(node *cluster.Node) {
 
 func (b *statusBuilder) addReportingNode(node *cluster.Node, report *api.NodeReport) {
 	b.NodesUp++
-	b.UsedBytes += report.UsedBytes
 	b.checkRemainingSpace(node, report)
 	if report.IsLowOnSpace {
 		b.addFindings(api.Finding{
@@ -127,9 +126,13 @@ func (b *statusBuilder) checkNodeCount(usableCount int) {
 	case b.NodesTotal < cluster.MemberCount:
 		finding.Description = fmt.Sprintf("has %s, and a group needs %d", api.FormatCount(b.NodesTotal, "node"), cluster.MemberCount)
 		finding.NextStep = "add nodes"
-		if b.Groups > 0 && usableCount >= cluster.WriteQuorum {
+		if b.Groups > 0 && (usableCount >= cluster.WriteQuorum || b.mayHaveEnoughNodes()) {
 			finding.Severity = api.HealthDegraded
 		}
+	case usableCount < cluster.WriteQuorum && b.mayHaveEnoughNodes():
+		finding.Kind, finding.Severity, finding.NextStep = findingQuorumUndetermined, api.HealthDegraded, undeterminedNextStep
+		finding.Description = fmt.Sprintf("may refuse saves, which need %d nodes; clients are known to reach %s with space",
+			cluster.WriteQuorum, api.FormatCount(usableCount, "node"))
 	case usableCount < cluster.WriteQuorum:
 		finding.Description = fmt.Sprintf("has %s that can store new data, and a save needs %d",
 			api.FormatCount(usableCount, "node"), cluster.WriteQuorum)

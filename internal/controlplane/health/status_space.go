@@ -26,3 +26,21 @@ func (b *statusBuilder) checkRemainingSpace(node *cluster.Node, report *api.Node
 		NextStep:    "free space on its filesystem, or add nodes",
 	})
 }
+
+// summarizeSpace counts the free space of a filesystem once, however many nodes share it.
+func (b *statusBuilder) summarizeSpace() {
+	availableBytes := map[string]int64{}
+	for _, report := range b.Evidence.First.Reports {
+		b.UsedBytes += report.UsedBytes
+		availableBytes[report.Filesystem] += report.AvailableBytes
+	}
+	for _, report := range b.Evidence.First.Reports {
+		if report.Filesystem != "" {
+			availableBytes[report.Filesystem] = min(availableBytes[report.Filesystem], report.FilesystemFreeBytes)
+		}
+	}
+	b.CapacityBytes = b.UsedBytes
+	for _, byteCount := range availableBytes {
+		b.CapacityBytes += byteCount
+	}
+}

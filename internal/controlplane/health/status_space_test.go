@@ -23,3 +23,17 @@ func TestOnlyANearlyFullNodeGetsANotice(t *testing.T) {
 		require.Equal(t, expectedCount, countFindings(s.buildStatus())[findingNodeNearlyFull], "%+v", report)
 	}
 }
+
+func TestSharedFilesystemCountsOnce(t *testing.T) {
+	s := newStatusScenario(t, 1, cluster.MemberCount, 1)
+	s.stopNodes(7, 10)
+	for index, report := range []api.NodeReport{
+		{Filesystem: "shared", AvailableBytes: 1000, FilesystemFreeBytes: 1000},
+		{Filesystem: "limited by --capacity", AvailableBytes: 100, FilesystemFreeBytes: 1000},
+		{AvailableBytes: 10, FilesystemFreeBytes: 10, UsedBytes: 1},
+	} {
+		id := cluster.NodeID(2*index + 1)
+		*s.reports.Reports[id].NodeReport, *s.reports.Reports[id+1].NodeReport = report, report
+	}
+	require.EqualValues(t, 1222, s.buildStatus().CapacityBytes)
+}

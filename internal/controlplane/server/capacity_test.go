@@ -20,5 +20,9 @@ func TestCapacityFollowsTheReports(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(node.Client.Close)
 	node.StartReporting(func(*api.ReportRequest) api.NodeReport { return api.NodeReport{CapacityBytes: 4 << 30} })
-	waitUntil(t, func() bool { return c.getStatus().CapacityBytes == 4<<30 })
+	waitUntil(t, func() bool {
+		c.getStatus()
+		nodes, err := c.admin.ListNodes(t.Context())
+		return err == nil && nodes[0].CapacityBytes == 4<<30
+	})
 }

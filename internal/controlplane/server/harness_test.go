@@ -123,6 +123,7 @@ func (c *testCluster) startGateway() *api.Client {
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Close)
 	client.SetGatewayReport(&api.GatewayReport{})
+	answerWithEmptyReports(client)
 	return client
 }
 
@@ -268,4 +269,8 @@ func waitUntil(t testing.TB, condition func() bool) {
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "condition is still false at the deadline")
 	}
+}
+
+func answerWithEmptyReports(gateway *api.Client) {
+	gateway.AnswerReportRequests(func(*api.ReportRequest) api.NodeReport { return api.NodeReport{} })
 }

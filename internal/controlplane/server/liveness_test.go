@@ -33,18 +33,23 @@ func TestGatewayThatExitsBetweenHeartbeatsIsDownBeforeTheirTimeout(t *testing.T)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusOK, response.StatusCode, "%s", reply)
 	}
-	waitForUpCount := func(expected int) { waitUntil(t, func() bool { return c.getStatus().GatewaysUp == expected }) }
+	waitForLiveness := func(isUp bool) {
+		waitUntil(t, func() bool {
+			gateways, err := c.admin.ListGateways(t.Context())
+			return err == nil && gateways[0].Up == isUp
+		})
+	}
 
 	// A new leader's monitor discards the heartbeats that precede its first check. This outage shows that it has run.
 	postRequest(api.RegisterGatewayEndpoint.Path, `{"address": "gateway-0.invalid:1"}`)
 	client.CloseIdleConnections()
-	waitForUpCount(0)
+	waitForLiveness(false)
 
 	sentAt := time.Now()
 	postRequest(api.HeartbeatEndpoint.Path, `{"gateway_report": {}}`)
-	waitForUpCount(1)
+	waitForLiveness(true)
 	client.CloseIdleConnections()
-	waitForUpCount(0)
+	waitForLiveness(false)
 	require.Less(t, time.Since(sentAt), health.HeartbeatTimeout)
 }
 
@@ -60,6 +65,7 @@ func TestGatewayServesOnlyFromItsFirstReport(t *testing.T) {
 	c.startNodes(1)
 	waitUntil(t, func() bool { return len(gateway.GetMap().Nodes) == 1 })
 	require.Equal(t, 1, countFindings(c.getStatus())[health.FindingNoGateway])
+	answerWithEmptyReports(gateway)
 	gateway.SetGatewayReport(&api.GatewayReport{})
 	waitUntil(t, func() bool { return c.getStatus().GatewaysUp == 1 })
 }

@@ -224,3 +224,16 @@ func TestPrunedHistoryReleasesOnlyItsOwnLineage(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingOfferSuspendsOnlyTheVerdictOfItsAllocation(t *testing.T) {
+	c, client := startCluster(t)
+	other := c.NewClient(c.CreateAllocation())
+	resume := getRepairer(c, 10).SuspendLossProofsOf(client.Allocation)
+	client.PutStaged("file", []byte("content"), 0b11111)
+	other.PutStaged("file", []byte("content"), 0b11111)
+	c.Clock.Advance(time.Minute)
+	require.Equal(t, []rebuild.UnrebuildableFile{{Allocation: other.Allocation, Path: "file"}}, getRepairer(c, 9).GetUnrebuildableFiles())
+	resume()
+	c.Clock.Advance(time.Minute)
+	require.Len(t, getRepairer(c, 9).GetUnrebuildableFiles(), 2)
+}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// activePeriod exceeds the time between the baselines that two members take for one survey.
+	// activePeriod exceeds the time between the baselines that two members take for one health check.
 	activePeriod = 1500 * time.Millisecond
 	// maxActiveCount bounds a report. Further active allocations stay in the digest, so they can only understate.
 	maxActiveCount = 4096

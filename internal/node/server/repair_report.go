@@ -28,6 +28,11 @@ func (s *server) addRepairReport(report *api.NodeReport) {
 		ThrottleShare:  backlog.Share,
 	}
 	report.Findings = append(report.Findings, s.listStallFindings()...)
+	for allocation, counts := range repairer.CountLosses() {
+		report.Losses = append(report.Losses, api.AllocationLosses{
+			Allocation: allocation, LossCounts: api.LossCounts{LostFiles: counts.NeededCount, LostEarlierVersions: counts.EarlierVersionCount},
+		})
+	}
 	for _, file := range repairer.GetUnrebuildableFiles() {
 		report.UnrebuildableFiles = append(report.UnrebuildableFiles, api.UnrebuildableFile{
 			AllocationID: file.Allocation, Path: file.Path, Kind: referenceKindNames[file.Kind],

@@ -62,6 +62,7 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		s.diskProbe.waitForProbe()
 		usage := s.disk.store.GetUsage()
 		report.UsedBytes, report.CapacityBytes, report.AvailableBytes = usage.Used, usage.Capacity, usage.Available
+		report.Filesystem, report.FilesystemFreeBytes = s.filesystemID, usage.FilesystemFree
 		report.IsLowOnSpace = s.disk.store.GetSpaceLevel() != kv.SpaceAvailable || !isDurable
 	})
 	report.Probes = <-probes

@@ -43,6 +43,8 @@ type server struct {
 	diskQueue     node.DiskQueue
 	// router commits the collector's writes, and those that Go clients forward when there is no gateway.
 	router *router.Router
+	// filesystemID is the result of readFilesystemID for the data directory.
+	filesystemID string
 	// baselines maps the round of a recent report to its *repair.Baseline.
 	baselines sync.Map
 
@@ -167,6 +169,7 @@ func (s *server) startNode(ctx context.Context, pool *rpc.Pool[cluster.NodeID]) 
 	env.Clock = gatedClock{env.Clock, &s.gate}
 	s.diskQueue = newDiskQueue(&s.gate)
 	collection := s.makeCollectionOptions(ctx, env)
+	s.filesystemID = readFilesystemID(s.config.DataDirectory)
 	config := node.Config{RunID: s.control.RunID, WriteLatency: &s.writeLatency, DiskQueue: s.diskQueue, Collection: collection}
 	config.Config = repair.Config{
 		Node:        id,

@@ -66,6 +66,8 @@ type Usage struct {
 	Used int64
 	// Available is what the store can still write. Other programs on the filesystem reduce it too.
 	Available int64
+	// FilesystemFree is the free space of the filesystem, whatever Options.Capacity is.
+	FilesystemFree int64
 }
 
 // GetUsage measures the store's disk space.
@@ -132,7 +134,8 @@ func (s *Store) getCapacity() int64 {
 
 func (s *Store) getSampledUsage() Usage {
 	usage := Usage{Capacity: s.getCapacity(), Used: s.segments.totalSize.Load() + s.space.indexSize.Load()}
-	usage.Available = s.getFilesystemFreeBytes()
+	usage.FilesystemFree = s.getFilesystemFreeBytes()
+	usage.Available = usage.FilesystemFree
 	if s.options.Capacity > 0 {
 		usage.Available = min(usage.Available, s.getQuotaFreeBytes())
 	}

@@ -10,12 +10,7 @@ import (
 )
 
 const (
-	// KilledGatewayDelay is the time after which the status must show a gateway whose connection has closed.
-	// Nodes and controllers get no delay, because each status asks them.
-	KilledGatewayDelay = 3 * time.Second
-	// silentGatewayDelay covers the timeout of a gateway's heartbeats.
-	silentGatewayDelay = 10 * time.Second
-	// newLeaderDelay also covers the time for which a new leader waits for the gateways to connect.
+	// newLeaderDelay covers the timeout of a gateway's heartbeats, and the time for which a new leader waits for the gateways to connect.
 	newLeaderDelay = 17 * time.Second
 	// reportTimeout is the documented time after which a silent node counts as down.
 	reportTimeout = 500 * time.Millisecond
@@ -65,9 +60,7 @@ func (c *statusChecker) checkStatus(status record.Status) {
 	period := makeInterval(status.Period)
 	c.checkOutagesShown(status, c.Nodes, period, AppliedNodeOutage)
 	c.checkOutagesShown(status, c.Controllers, period, AppliedControllerOutage)
-	for _, gateway := range c.Gateways {
-		c.checkOutagesShown(status, []string{gateway}, period.extendBack(c.getDetectionDelay(gateway, period)), AppliedGatewayOutage)
-	}
+	c.checkOutagesShown(status, c.Gateways, period, AppliedGatewayOutage)
 	if slices.ContainsFunc(c.quorumLosses, period.isWithin) {
 		c.report.countAppliedRule(AppliedQuorumLoss)
 		if status.Health != record.HealthUnavailable {
@@ -80,22 +73,6 @@ func (c *statusChecker) checkStatus(status record.Status) {
 	// The injector stays within the losses that P2 covers, and the final reads verify that.
 	if len(status.LostFiles) > 0 {
 		c.report.addViolation(RuleFalseLoss, nil, "%s", formatStatus(status))
-	}
-}
-
-// getDetectionDelay returns how long gateway must have been out for a status in period to show it.
-func (c *statusChecker) getDetectionDelay(gateway string, period interval) time.Duration {
-	mayHaveFailed := func(controller string) bool { return c.mayHaveOutage(controller, period.extendBack(newLeaderDelay)) }
-	isPause := func(outage *record.Outage) bool {
-		return outage.Kind == record.OutagePause && period.overlaps(interval{outage.Begun, outage.Recovered})
-	}
-	switch {
-	case slices.ContainsFunc(c.Controllers, mayHaveFailed):
-		return newLeaderDelay
-	case slices.ContainsFunc(c.outages[gateway], isPause):
-		return silentGatewayDelay
-	default:
-		return KilledGatewayDelay
 	}
 }
 

@@ -4,7 +4,7 @@ import { renderHistories, renderHistoryMessage } from "./histories.js";
 import { clearOverview, renderOverview, renderOverviewError } from "./overview.js";
 
 const POLL_INTERVAL_MS = 3000;
-/** The health is withdrawn if a request for it takes longer than a survey can. */
+/** The health is withdrawn if a request for it takes longer than a health check can. */
 const OVERDUE_MS = 6000;
 
 const allocationInput = getTypedElement("allocation", HTMLInputElement);

@@ -68,7 +68,6 @@ function renderFigures({ status, repair, nodes }) {
   const { nodes_up, nodes_total, gateways_up, gateways_total, unavailable_allocations, tolerable_losses, tolerable_write_losses } = status;
   const controllersUp = status.controllers.filter(({ up }) => up).length;
   const downNames = new Set(status.down_nodes);
-  const reportedCapacity = nodes.reduce((sum, node) => sum + (downNames.has(node.name) ? 0 : node.capacity_bytes), 0);
   const refusals = [];
   if (unavailable_allocations > 0) refusals.push(`${formatCount(unavailable_allocations)} not writable`);
   if (status.findings?.some(({ kind }) => kind === "no_space")) refusals.push("some not writable for lack of space");
@@ -102,7 +101,7 @@ function renderFigures({ status, repair, nodes }) {
     [
       "Disk use",
       formatBytes(status.used_bytes),
-      `of ${formatBytes(reportedCapacity)}${downNames.size > 0 ? " on the nodes that are up" : ""}`,
+      `of ${formatBytes(status.capacity_bytes)}${downNames.size > 0 ? " on the nodes that are up" : ""}`,
       "plain",
     ],
   ];
