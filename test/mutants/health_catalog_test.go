@@ -38,7 +38,9 @@ var _ = registerMutants([]mutant{
 	{"restore-revives-a-grant", "internal/controlplane/recovery.TestOnlyALaterReductionWithdrawsGrants", []edit{
 		{mergeFile, "mergeReductionCount(t, id, count)", "mergeReductionCount(t, id, min(count, 0))"},
 	}},
-	{"full-member-is-writable", healthTest, []edit{{groupStatusFile, "summary.Voting&^b.View.SelectSlots(group, b.isFull)", "summary.Voting"}}},
+	{"full-member-is-writable", healthTest, []edit{
+		{groupStatusFile, "summary.Voting&^b.View.SelectSlots(group, b.isFull)", "summary.Voting"},
+	}},
 	{"dead-address-is-reachable", healthTest, []edit{{reachabilityFile, "len(r.failures[id]) > 0 && !r.isReached[id]", "false"}}},
 	{"one-failed-probe-isolates", healthTest, []edit{{reachabilityFile, "> 0 && !r.isReached[id]", "> 0"}}},
 	{"mass-outage-counts-nodes", "internal/controlplane/health.TestMassOutageCountsOneFailureDomainAsOneFailure", []edit{

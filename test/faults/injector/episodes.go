@@ -227,7 +227,11 @@ func (i *injector) disableEachRole() {
 	gateways := i.drawProcesses(i.gateways, 1, gatewayCount)
 	for _, targets := range [][]*process{gateways, i.drawProcesses(i.nodes, 1, 1), i.drawProcesses(i.controllers, 1, 1)} {
 		i.waitUntilHealthy()
-		i.stopProcesses(targets)
+		if targets[0].role == roleGateway {
+			i.injectIntoEach(targets, i.killProcess)
+		} else {
+			i.stopProcesses(targets)
+		}
 		i.waitForNewStatus()
 		i.healAllFaults()
 	}
