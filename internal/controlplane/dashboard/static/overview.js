@@ -63,7 +63,7 @@ function describeProgress(repair) {
 }
 
 /** @param {Overview} overview */
-function renderFigures({ status, repair, nodes }) {
+function renderFigures({ status, repair }) {
   const getTone = (/** @type {boolean} */ isNormal, tone = "warning") => (isNormal ? "plain" : tone);
   const { nodes_up, nodes_total, gateways_up, gateways_total, unavailable_allocations, tolerable_losses, tolerable_write_losses } = status;
   const controllersUp = status.controllers.filter(({ up }) => up).length;
