@@ -69,9 +69,7 @@ func checkFailedDownloadKeepsDirectories(p *copyPair) {
 	p.writeFile(p.first, "sub", string(makeContent("sub", 2<<20)))
 	p.put(0, p.first)
 
-	download := p.cluster.NewCommand("get", "-r", p.remote, p.second)
-	download.Path, download.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -f 1024 && exec "$@"`, "sh"}, download.Args...)
-	requireExitCode(p.T, exitFailure, clustertest.RunCommand(p.T, download))
+	p.runWithSizeLimit(1024, exitFailure, "get", "-r", p.remote, p.second)
 	require.Equal(p, expected, readTree(p.T, p.second))
 	require.Equal(p, p.getMode(p.first+"/approved"), p.getMode(p.second+"/approved"))
 }

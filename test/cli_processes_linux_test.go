@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
-	"github.com/picoleta/ostraka/internal/tools/workingcopy"
 )
 
 var caughtSignalsPattern = regexp.MustCompile(`(?m)^SigCgt:\s*(\w+)`)
@@ -64,10 +64,7 @@ func TestDownloadLeavesAFileThatIsOpenForWriting(t *testing.T) {
 		defer input.Close()
 		_, err := output.Read(make([]byte, 1))
 		require.NoError(p, err)
-		root, err := os.OpenRoot(p.second)
-		require.NoError(p, err)
-		defer root.Close()
-		if !workingcopy.IsOpenForWriting(root, "a") {
+		if !localfs.IsOpenForWriting(p.second + "/a") {
 			p.Skip("the filesystem does not show writers")
 		}
 		p.writeFile(p.first, "a", "a1")

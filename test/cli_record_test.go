@@ -11,15 +11,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
 func TestWorkingCopyRecords(t *testing.T) {
 	t.Parallel()
 	runCopyPairChecks(t, map[string]func(*copyPair){
-		"moved":          checkMovedDirectoryHasNoRecord,
-		"outdated":       checkOutdatedRecordRevertsNothing,
 		"resolved":       checkSingleFileCommandsUpdateTheRecord,
 		"one-file":       checkRecursiveCommandsOnOneFile,
 		"link-conflict":  checkLinkConflictIsResolved,
@@ -33,10 +29,6 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"modes":          checkPermissionsReachPartialCopies,
 		"own-upload":     checkOwnUploadIsNoConflict,
 		"waiting":        checkWaitingDownloadReadsTheLatestVersion,
-		"restored":       checkCopiedSubdirectoryRevertsNothing,
-		"regenerated":    checkRegeneratedSubdirectoryIsAnEdit,
-		"unsaved-undo":   checkUndoAfterUnsavedRecordIsKept,
-		"unsaved-first":  checkDownloadWithoutRecordHasBases,
 		"two-types":      checkPutGivesNoNameTwoTypes,
 		"recorded-link":  checkRecordedLinkIsNotFollowed,
 		"entry-targets":  checkTargetsOfOneFetchedEntry,
@@ -44,32 +36,10 @@ func TestWorkingCopyRecords(t *testing.T) {
 		"obsolete-base":  checkBaseEndsWithItsFileType,
 		"restored-types": checkRestoreOfNamesWithOtherTypes,
 		"pipe-parent":    checkPipeWithTheNameOfADirectory,
-		"moved-back":     checkOlderNestedSubdirectoryRevertsNothing,
 		"partial-type":   checkInterruptedTypeChangeIsCompleted,
-		"withdrawn":      checkBackupUndoesNoDeletion,
-		"assets":         checkOldFilesLeaveNewOnesBesideThem,
-		"siblings":       checkCopiedSubdirectoryLeavesItsSiblings,
-		"backup-chmod":   checkChmodDoesNotHideBackup,
-		"backup-part":    checkCommandOnAPartDoesNotHideBackup,
-		"backup-inside":  checkBackupInsideWorkingCopyRevertsNothing,
-		"staged-render":  checkRenderBegunBeforeDownloadIsAnEdit,
-		"promoted-take":  checkRenamedTakeIsAnEdit,
-		"two-accounts":   checkUndoOfAnotherAccountsTransferIsKept,
-		"unsaved-link":   checkLinkAndReadOnlyFileWithoutRecord,
 		"target-types":   checkMoveAndCopyGiveNoNameTwoTypes,
-		"backup-future":  checkFutureTimeDoesNotHideBackup,
-		"render-parts":   checkRenderStoredInPartsIsAnEdit,
-		"fetched-chmod":  checkFetchedChmodDoesNotHideBackup,
 		"memory-mapping": checkMappedEditIsStored,
-		"other-deletion": checkRestoreAfterAnotherAccountsDeletionIsKept,
-		"other-chmod":    checkChmodAndRmdirDoNotHideAnotherAccountsDeletion,
-		"other-touch":    checkDeletionAfterAnotherAccountsTouch,
 		"created-parent": checkCreatedParentIsNoChmod,
-		"backup-fetched": checkDownloadDoesNotHideBackup,
-		"backup-tar":     checkTruncatedTimesDoNotHideBackup,
-		"edited-future":  checkEditOfFutureFileDoesNotHideBackup,
-		"render-fetched": checkRenderWithFetchedFilesIsAnEdit,
-		"render-future":  checkRenderWithFutureTimesIsAnEdit,
 	})
 }
 
@@ -78,28 +48,6 @@ func (p *copyPair) readStored(name string) string {
 }
 
 func (p *copyPair) makeRestoreFlag() string { return fmt.Sprint("--to-version=", p.getVersion()) }
-
-func checkMovedDirectoryHasNoRecord(p *copyPair) {
-	p.writeFile(p.first, "a", "a1")
-	p.writeFile(p.first, "new", "n1")
-	p.put(0, p.first)
-	expected := readTree(p.T, p.first)
-	require.NoError(p, errors.Join(os.RemoveAll(p.first), os.Rename(p.second, p.first)))
-	p.put(exitConflict, p.first, "--delete")
-	p.requireStored(expected)
-}
-
-func checkOutdatedRecordRevertsNothing(p *copyPair) {
-	original := p.makeRestoreFlag()
-	p.writeFile(p.first, "a", "withdrawn")
-	p.put(0, p.first)
-	download := p.cluster.NewCommand("get", "-r", "--force", p.remote, p.second)
-	download.Env = append(download.Env, "XDG_STATE_HOME="+p.TempDir())
-	requireExitCode(p.T, 0, clustertest.RunCommand(p.T, download))
-	p.runCommand(0, "restore", p.remote+"/a", original)
-	p.put(exitConflict, p.second)
-	require.Equal(p, "a0", p.readStored("a"))
-}
 
 func (p *copyPair) createConflicts(names ...string) {
 	for _, name := range names {
@@ -315,7 +263,6 @@ func checkOwnUploadIsNoConflict(p *copyPair) {
 	published := p.makeRestoreFlag()
 	p.runCommand(0, "rm", "-r", p.remote)
 	p.runCommand(0, "restore", p.remote, published)
-	time.Sleep(fileTimeResolution) // A file that is dated before the restore may be an unrecorded download.
 	p.writeFile(p.first, "a", "a2")
 	p.put(0, p.first)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/record"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -55,6 +56,9 @@ func writeTree(t *testing.T, files map[string]string) (directory string) {
 func readTree(t *testing.T, directory string) map[string]string {
 	files, tree := map[string]string{}, os.DirFS(directory)
 	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == record.DirectoryName {
+			return fs.SkipDir
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/picoleta/ostraka/client"
 	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/filesync/record"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -33,6 +34,9 @@ func runTransfer(c *clustertest.Cluster, arguments ...string) (summary transferS
 func describeTree(t *testing.T, directory string) map[string]string {
 	descriptions := map[string]string{}
 	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Name() == record.DirectoryName {
+			return fs.SkipDir
+		}
 		var content []byte
 		var target string
 		if err == nil && info.Mode().IsRegular() {

@@ -197,12 +197,7 @@ func checkRulesWithoutRecord(p *copyPair) {
 	require.Contains(p, messages, downloaded+"/b:")
 	require.Equal(p, map[string]string{"a": "older", "b": "newer", "sub/c": "c0"}, readTree(p.T, downloaded))
 
-	// The same rules hold if no record can be written.
-	upload := p.cluster.NewCommand("put", "-r", "--delete", newCopy(), p.remote)
-	upload.Env = append(upload.Env, "XDG_STATE_HOME="+p.first+"/a")
-	result := clustertest.RunCommand(p.T, upload)
-	requireExitCode(p.T, exitConflict, result)
-	require.Contains(p, result.Stderr, "XDG_STATE_HOME")
+	p.put(exitConflict, newCopy(), "--delete")
 	p.requireStored(readTree(p.T, p.first))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 // completionTimeout keeps the shell responsive while the cluster is not.
@@ -56,7 +57,7 @@ func findCompletions(command *cobra.Command, partial, allocationSuffix string) (
 		}
 		page, err := connection.Allocation(name).ListPage(ctx, client.ListOptions{Prefix: prefix, Delimiter: "/", WithoutVersion: true})
 		for _, entry := range page.Entries {
-			if isShellSafe(entry.Path) && (entry.Path != prefix || !isDirectoryPath(prefix)) {
+			if isShellSafe(entry.Path) && (entry.Path != prefix || !storedtree.IsDirectoryPath(prefix)) {
 				completions = append(completions, name+"/"+entry.Path)
 			}
 		}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync"
+	"github.com/picoleta/ostraka/internal/filesync/apply"
 )
 
 // The exit codes. Scripts depend on their values.
@@ -52,7 +55,7 @@ var errorClasses = []struct {
 	{client.ErrConditionFailed, exitConflict, "The write was not applied. 'ostraka stat' shows the file's current version."},
 	{client.ErrConcurrentWrite, exitConflict, "The write was not applied. Read the file again, then repeat the write."},
 	{client.ErrAllocationNotEmpty, exitConflict, "Use --force to delete the allocation with its files and its history."},
-	{errWorkingCopyConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
+	{apply.ErrConflict, exitConflict, "Both sides of each named file are as they were. A put or get of one file, without -r, " +
 		"resolves its conflict. With --force, put -r replaces all stored files that differ, and get -r all local ones. " +
 		"Both also take one file or link."},
 	{client.ErrConflict, exitConflict, ""},
@@ -71,13 +74,14 @@ var errorClasses = []struct {
 	{client.ErrNoSpace, exitFailure, "Delete files, or add nodes."},
 	{client.ErrTooManyFiles, exitFailure, "Nothing was changed. Repeat the command for each subdirectory."},
 	{client.ErrSizeMismatch, exitFailure, "The file changed during the upload, and was not stored."},
+	{syscall.ENOSPC, exitFailure, "Free space on the local disk. A working copy keeps replaced files in .ostraka/trash."},
 	{client.ErrInvalid, exitUsage, ""},
 	{context.Canceled, exitFailure, "The command was interrupted."},
 }
 
 // classifyError returns the exit code for err, and what the user can do next.
 func classifyError(command *cobra.Command, err error) (exitCode int, advice string) {
-	if errors.As(err, new(usageError)) {
+	if errors.As(err, new(usageError)) || errors.As(err, new(filesync.UsageError)) {
 		advice = fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
 		if !command.HasSubCommands() {
 			advice = fmt.Sprintf("Usage: %s\nRun '%s --help' for details.", command.UseLine(), command.CommandPath())

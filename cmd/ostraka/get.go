@@ -1,26 +1,24 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync"
+	"github.com/picoleta/ostraka/internal/filesync/localfs"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 func newGetCommand() *cobra.Command {
-	var isRecursive bool
 	var selector versionSelector
-	var download treeDownload
+	var options filesync.GetOptions
 	command := &cobra.Command{
 		Use:   "get [-r] REMOTE LOCAL",
 		Short: "Fetch a file or a directory",
@@ -28,16 +26,16 @@ func newGetCommand() *cobra.Command {
 With -r, one version of the tree under REMOTE is written under the directory LOCAL, with its modification times, permissions,
 symbolic links and empty directories. A file appears under its name only when it is complete. Only files that changed in the
 allocation since the last get -r or put -r are fetched. A file that also changed locally is named and left as it is,
-and the exit code is 3.`,
+and the exit code is 3. LOCAL/.ostraka holds the record of the transfers, and a trash with the replaced files.`,
 		Example:           "  ostraka get film/shots/scene.blend .\n  ostraka get -r film/renders renders --at-time 2h",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeRemote, completeLocal),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			local := arguments[1]
-			if isRecursive && local == standardStream {
+			if options.IsRecursive && local == standardStream {
 				return newUsageError("-r needs a directory as LOCAL, not standard output")
 			}
-			if err := requireRecursive(command, isRecursive, "checksum", forceFlag, dryRunFlag); err != nil {
+			if err := requireRecursive(command, options.IsRecursive, transferFlags...); err != nil {
 				return err
 			}
 			if local == "" {
@@ -49,126 +47,63 @@ and the exit code is 3.`,
 				command.SetContext(ctx)
 			}
 			return useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				if isRecursive {
-					return download.getPath(command, &selector, allocation, path, local)
-				}
-				view, err := selector.selectVersion(command.Context(), allocation)
-				if err != nil {
-					return err
-				}
-				if err := checkNotDirectory(command.Context(), view, arguments[0], path); err != nil {
-					return err
-				}
-				// Following a working copy's link would overwrite another of its files.
-				name := strings.TrimSuffix(path, linkSuffix)
-				for _, target := range slices.Compact([]string{local, resolveLocalTarget(local, name)}) {
-					isLink, err := isLinkEntry(command.Context(), view, target, name)
-					if err != nil {
+				if !options.IsRecursive {
+					if err := checkNotDirectory(command.Context(), &selector, allocation, arguments[0], path); err != nil {
 						return err
 					}
-					if isLink {
-						download.policy.Force, download.isLocalEdit = true, selector.isSet()
-						download.selectEntry(target, name)
-						return download.runDownload(command, &selector, allocation, name, false)
-					}
+					limitStreamMemory()
 				}
-				return getSingleFile(command, view, path, local, !selector.isSet())
+				if selector.isSet() {
+					options.SelectVersion = selector.resolveVersion
+				}
+				return runGet(command, allocation, path, local, options)
 			})
 		},
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "fetch the files under a directory")
-	download.addFlags(command, "also replace the files that changed locally")
+	command.Flags().BoolVarP(&options.IsRecursive, "recursive", "r", false, "fetch the files under a directory")
+	addTransferFlags(command, &options.Options,
+		"also replace the files that changed locally", "also delete the local files that were deleted in the allocation")
+	command.MarkFlagsMutuallyExclusive("delete", "no-record")
 	selector.addFlags(command, "at", "read")
 	return command
 }
 
 // checkNotDirectory accepts a path that ends with a slash only if it has data, as an S3 key can.
-func checkNotDirectory(ctx context.Context, allocation *client.Allocation, remote, remotePath string) error {
-	if !isDirectoryPath(remotePath) {
+func checkNotDirectory(ctx context.Context, selector *versionSelector, allocation *client.Allocation, remote, remotePath string) error {
+	if !storedtree.IsDirectoryPath(remotePath) {
 		return nil
 	}
 	if remotePath != "" {
-		if info, err := allocation.Stat(ctx, remotePath); info.Size > 0 || (err != nil && !isMissingFile(err)) {
+		allocation, err := selector.selectVersion(ctx, allocation)
+		if err != nil {
+			return err
+		}
+		if info, err := allocation.Stat(ctx, remotePath); info.Size > 0 || (err != nil && !storedtree.IsMissingFile(err)) {
 			return err
 		}
 	}
 	return newDirectoryError(remote)
 }
 
-func (d *treeDownload) getPath(
-	command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath, local string,
-) error {
-	ctx := command.Context()
-	view, err := selector.selectVersion(ctx, allocation)
-	if err != nil {
+func runGet(command *cobra.Command, allocation *client.Allocation, path, local string, options filesync.GetOptions) error {
+	stream, progress := findStandardStream(command, local), startProgress(command)
+	if options.Progress = progress; stream != nil {
+		progress.stop()
+		options.WriteStream = func(file *client.File) error { return writeStream(stream, file, io.Discard) }
+	} else if isDevice(local) {
+		options.WriteStream = func(file *client.File) error { return writeDevice(local, file, progress) }
+	}
+	result, err := filesync.Get(command.Context(), allocation, path, local, options)
+	progress.stop()
+	if result.Summary != nil {
+		return printSummary(command, "fetched", result.Summary, err)
+	}
+	if err != nil || stream != nil {
 		return err
 	}
-	isDirectory, err := hasDirectoryOrRoot(ctx, view, remotePath)
-	if err != nil {
-		return err
-	}
-	if !isDirectory && strings.HasSuffix(remotePath, linkSuffix) {
-		if info, err := view.Stat(ctx, remotePath); err == nil {
-			remotePath = getLocalName(remotePath, decodeMetadata(&info))
-		}
-	}
-	var replacesLink bool
-	if !isDirectory && isSymbolicLink(local) {
-		if replacesLink, err = isLinkEntry(ctx, view, local, remotePath); err != nil {
-			return err
-		}
-	}
-	isFile, isLink, err := findEntryTypes(ctx, view, remotePath)
-	switch {
-	case err != nil:
-		return err
-	case isDirectory:
-		d.directory, d.prefix = local, makePrefix(remotePath)
-	case !isFile && !isLink:
-		return fmt.Errorf("%s: %w", formatRemote(allocation, remotePath), client.ErrNotFound)
-	case isStream(command, local) && d.isDryRun:
-		return newUsageError("%s is not a file or a directory, which --dry-run needs", local)
-	case isStream(command, local):
-		return getSingleFile(command, view, remotePath, local, false)
-	case replacesLink, isLink && isSymbolicLink(local) && filepath.Base(local) == path.Base(remotePath):
-		d.selectEntry(local, remotePath)
-	default:
-		if isFile && isSymbolicLink(local) {
-			if local, err = followNamedLink(ctx, allocation, local, remotePath); err != nil {
-				return err
-			}
-		}
-		d.selectEntry(resolveLocalTarget(local, remotePath), remotePath)
-	}
-	d.isLocalEdit = selector.isSet() && !isDirectory
-	return d.runDownload(command, selector, allocation, remotePath, isDirectory && isFile)
-}
-
-// runDownload fetches the selected directory or entry. skipsFile means that a file has the directory's name.
-func (d *treeDownload) runDownload(
-	command *cobra.Command, selector *versionSelector, allocation *client.Allocation, remotePath string, skipsFile bool,
-) error {
-	d.allocation = allocation
-	return d.runTransfer(command, "fetched", func(ctx context.Context) error {
-		// The version is chosen under the lock. An earlier one could be older than the Bases of the command that held it.
-		version, err := selector.resolveVersion(ctx, allocation)
-		if err != nil {
-			return err
-		}
-		d.allocation, d.group.summary.Version = allocation.AtVersion(version), version
-		if skipsFile {
-			d.group.skipEntry(remotePath, directoryNameReason)
-		}
-		return d.fetchTree(ctx, remotePath)
+	return printResult(command, result.File, func(output io.Writer) {
+		fmt.Fprintf(output, "fetched %s: %d bytes, version %d\n", formatRemote(allocation, path), result.File.Size, result.File.Version)
 	})
-}
-
-// resolveLocalTarget appends the name of remotePath to a local directory.
-func resolveLocalTarget(local, remotePath string) string {
-	if info, err := os.Stat(local); strings.HasSuffix(local, "/") || (err == nil && info.IsDir()) {
-		return strings.TrimSuffix(local, "/") + "/" + path.Base(remotePath)
-	}
-	return local
 }
 
 // findStandardStream returns the standard output or error if local names it, as /dev/stdout does, and otherwise nil.
@@ -178,7 +113,7 @@ func findStandardStream(command *cobra.Command, local string) io.Writer {
 		return command.OutOrStdout()
 	}
 	target, err := os.Stat(local)
-	if err != nil || !isSymbolicLink(local) {
+	if err != nil || !localfs.IsSymbolicLink(local) {
 		return nil
 	}
 	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
@@ -189,88 +124,31 @@ func findStandardStream(command *cobra.Command, local string) io.Writer {
 	return nil
 }
 
-// isStream reports whether local is written in place, because a rename would replace a device, a pipe or an open descriptor's file.
-func isStream(command *cobra.Command, local string) bool {
+// isDevice reports whether local is written in place, because a rename would replace a device, a pipe or an open descriptor's file.
+func isDevice(local string) bool {
 	info, err := os.Stat(local)
 	if err != nil || info.IsDir() {
 		return false
 	}
-	directory, _ := splitLocalPath(local)
-	parent, _ := os.Stat(directory)
+	parent, _ := os.Stat(filepath.Dir(local))
 	descriptors, _ := os.Stat("/dev/fd")
-	return !info.Mode().IsRegular() || os.SameFile(parent, descriptors) || findStandardStream(command, local) != nil
+	return !info.Mode().IsRegular() || os.SameFile(parent, descriptors)
 }
 
-// getSingleFile updates a working copy's record only if isCurrent. An earlier version is a local edit, which put -r stores.
-func getSingleFile(command *cobra.Command, allocation *client.Allocation, remotePath, local string, isCurrent bool) error {
-	limitStreamMemory()
-	file, err := allocation.Open(command.Context(), remotePath)
-	if err != nil {
-		return explainMissingFile(command.Context(), allocation, remotePath, err, "use -r")
+func writeDevice(path string, file *client.File, progress io.Writer) error {
+	flags := os.O_WRONLY
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		flags |= os.O_APPEND // It is the file of a descriptor, such as /dev/fd/3.
 	}
-	defer io.Closer(file).Close()
-	if stream := findStandardStream(command, local); stream != nil {
-		enlargePipe(stream)
-		_, err := file.WriteTo(stream)
-		return err
-	}
-	info, progress := file.GetInfo(), startProgress(command)
-	defer progress.stop()
-	progress.addTotal(0, info.Size)
-	download := makeDownload(file, progress)
-	if isStream(command, local) {
-		return writeDevice(local, download)
-	}
-	metadata := decodeMetadata(&info)
-	metadata.HasMode = metadata.HasMode && metadata.Mode.IsRegular()
-	if local, err = followNamedLink(command.Context(), allocation, local, remotePath); err != nil {
-		return err
-	}
-	local = resolveLocalTarget(local, remotePath)
-	directory, name := splitLocalPath(local)
-	kind := createdLocalFile
-	if _, err := os.Stat(local); err == nil {
-		kind = replacedLocalFile
-	}
-	createdDirectoryCount := countMissingDirectories(directory)
-	written, err := replaceFileIn(directory, name, metadata, download)
-	progress.stop()
-	if createdDirectoryCount > 0 && !errors.Is(err, client.ErrUnavailable) {
-		// The update of the record reports the cause of an error.
-		w, _ := findWorkingCopy(context.WithoutCancel(command.Context()), allocation, directory+"/"+path.Base(info.Path), info.Path)
-		if w != nil {
-			err = cmp.Or(err, w.record.RestoreParentPermissions(createdDirectoryCount))
-		}
-	}
+	device, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return err
 	}
-	if isCurrent {
-		err := recordSingleFile(context.WithoutCancel(command.Context()), allocation, local, written, &info, kind)
-		reportUnsavedRecord(progress, local, err)
-	}
-	return printResult(command, info, func(output io.Writer) {
-		fmt.Fprintf(output, "fetched %s: %d bytes, version %d\n", formatRemote(allocation, remotePath), info.Size, info.Version)
-	})
+	return errors.Join(writeStream(device, file, progress), device.Close())
 }
 
-// followNamedLink resolves local, as cp does. It returns a working copy's link to a file itself, whose target may have an unsaved edit.
-func followNamedLink(ctx context.Context, allocation *client.Allocation, local, remotePath string) (string, error) {
-	if info, err := os.Stat(local); err == nil && !info.IsDir() && isSymbolicLink(local) {
-		if isRecorded, err := isRecordedLink(ctx, allocation, local, remotePath); isRecorded || err != nil {
-			return local, err
-		}
-	}
-	resolved, err := filepath.EvalSymlinks(local)
-	if err != nil && isSymbolicLink(local) {
-		return "", fmt.Errorf("%s is a dangling symbolic link: %w", local, err)
-	}
-	return cmp.Or(resolved, local), nil
-}
-
-func makeDownload(file *client.File, progress *progressBar) func(io.Writer) error {
-	return func(output io.Writer) error {
-		_, err := file.WriteTo(progress.wrapWriter(output))
-		return err
-	}
+func writeStream(stream io.Writer, file *client.File, progress io.Writer) error {
+	enlargePipe(stream)
+	_, err := file.WriteTo(io.MultiWriter(stream, progress))
+	return err
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
+	"github.com/picoleta/ostraka/internal/posixattr"
 )
 
 func newLogCommand() *cobra.Command {
@@ -54,9 +56,9 @@ func filterRecords(records iter.Seq2[client.LogRecord, error], path string) iter
 }
 
 func affectsPath(change client.LogChange, path string) bool {
-	prefix := makePrefix(path)
+	prefix := storedtree.MakePrefix(path)
 	matches := func(changed string) bool {
-		isEntry := changed == path || changed == path+linkSuffix
+		isEntry := changed == path || changed == path+posixattr.LinkSuffix
 		return isEntry || strings.HasPrefix(changed, prefix) || (isPrefixChange(change) && strings.HasPrefix(prefix, changed))
 	}
 	return matches(change.Path) || (strings.HasPrefix(change.Kind, "rename") && matches(change.Source))

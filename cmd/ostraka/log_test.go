@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/posixattr"
 )
 
 func TestLogOfAPathKeepsRollbacks(t *testing.T) {
@@ -20,6 +21,6 @@ func TestLogOfAPathKeepsRollbacks(t *testing.T) {
 }
 
 func TestLogOfAPathHasItsSymbolicLink(t *testing.T) {
-	require.True(t, affectsPath(client.LogChange{Kind: "put", Path: "latest" + linkSuffix}, "latest"))
-	require.False(t, affectsPath(client.LogChange{Kind: "put", Path: "latest-take" + linkSuffix}, "latest"))
+	require.True(t, affectsPath(client.LogChange{Kind: "put", Path: "latest" + posixattr.LinkSuffix}, "latest"))
+	require.False(t, affectsPath(client.LogChange{Kind: "put", Path: "latest-take" + posixattr.LinkSuffix}, "latest"))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 func newListCommand() *cobra.Command {
@@ -31,8 +32,8 @@ func newListCommand() *cobra.Command {
 				delimiter = ""
 			}
 			return selector.useRemote(command, arguments[0], func(allocation *client.Allocation, path string) error {
-				entries := listPath(command.Context(), allocation, path, delimiter)
-				return printSequence(command, hideMarkers(entries, makePrefix(path)), writeEntry)
+				entries := storedtree.ListPath(command.Context(), allocation, path, delimiter)
+				return printSequence(command, hideMarkers(entries, storedtree.MakePrefix(path)), writeEntry)
 			})
 		},
 	}
@@ -50,7 +51,7 @@ func hideMarkers(entries iter.Seq2[client.Entry, error], prefix string) iter.Seq
 				return
 			}
 			marker = nil
-			if entry.IsPrefix || !isDirectoryMarker(&entry.FileInfo) {
+			if entry.IsPrefix || !storedtree.IsDirectoryMarker(&entry.FileInfo) {
 				if !yield(entry, err) {
 					return
 				}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -148,39 +147,6 @@ func TestEscapedTextIsInertAndValidJSON(t *testing.T) {
 	var decoded string
 	require.NoError(t, json.Unmarshal([]byte(escapeText(string(encoded))), &decoded))
 	require.Equal(t, name, decoded)
-}
-
-func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
-	directory := t.TempDir()
-	path := filepath.Join(directory, "file")
-	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
-	writeThenReturn := func(err error) func(io.Writer) error {
-		return func(output io.Writer) error {
-			_, writeErr := io.WriteString(output, "next")
-			return errors.Join(writeErr, err)
-		}
-	}
-	requireOnlyFile := func(expected string) {
-		entries, err := os.ReadDir(directory)
-		require.NoError(t, err)
-		require.Len(t, entries, 1)
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, expected, string(content))
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		require.Equal(t, os.FileMode(0o600), info.Mode())
-	}
-
-	replaceFile := func(name string, write func(io.Writer) error) error {
-		_, err := replaceFileIn(directory, name, fileMetadata{}, write)
-		return err
-	}
-	require.ErrorIs(t, replaceFile("file", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
-	require.ErrorIs(t, replaceFile("new", writeThenReturn(client.ErrUnavailable)), client.ErrUnavailable)
-	requireOnlyFile("previous")
-	require.NoError(t, replaceFile("file", writeThenReturn(nil)))
-	requireOnlyFile("next")
 }
 
 func TestGatewayRefusesPlainHTTPBeyondLoopback(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 func newMoveCommand() *cobra.Command {
@@ -29,7 +30,7 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 				return newUsageError("mv works within one allocation; between %q and %q, use cp and rm", sourceName, targetName)
 			}
 			return writeRemote(command, arguments[0], func(allocation *client.Allocation, source string) error {
-				target = resolveTarget(source, target)
+				target = storedtree.ResolveTarget(source, target)
 				result, err := renamePath(command.Context(), allocation, source, target, ifAbsent)
 				if err != nil {
 					return err
@@ -46,22 +47,22 @@ Files at the new paths are replaced, unless --if-absent is set.`,
 }
 
 func renamePath(ctx context.Context, allocation *client.Allocation, source, target string, ifAbsent bool) (client.ChangeResult, error) {
-	isFile, err := hasFile(ctx, allocation, source)
+	isFile, err := storedtree.HasFile(ctx, allocation, source)
 	if err != nil {
 		return client.ChangeResult{}, err
 	}
 	checkTarget := func() error {
 		if ifAbsent {
-			if err := checkTargetAbsent(ctx, allocation, target); err != nil {
+			if err := storedtree.CheckTargetAbsent(ctx, allocation, target); err != nil {
 				return err
 			}
 		}
-		check := typeCheck{source: allocation, target: allocation, removedPath: source}
+		check := storedtree.TypeCheck{Source: allocation, Target: allocation, RemovedPath: source}
 		if isFile {
-			return check.checkFile(ctx, source, target)
+			return check.CheckFile(ctx, source, target)
 		}
-		check.removedPath = makePrefix(source)
-		return check.checkDirectory(ctx, makePrefix(source), makePrefix(target))
+		check.RemovedPath = storedtree.MakePrefix(source)
+		return check.CheckDirectory(ctx, storedtree.MakePrefix(source), storedtree.MakePrefix(target))
 	}
 	if isFile {
 		if err := checkTarget(); err != nil {
@@ -70,18 +71,19 @@ func renamePath(ctx context.Context, allocation *client.Allocation, source, targ
 		version, err := allocation.Rename(ctx, source, target, client.RenameOptions{Target: client.Condition{IfAbsent: ifAbsent}})
 		return client.ChangeResult{Version: version, FileCount: 1}, err
 	}
-	if isDirectory, err := hasDirectory(ctx, allocation, source); err != nil {
+	if isDirectory, err := storedtree.HasDirectory(ctx, allocation, source); err != nil {
 		return client.ChangeResult{}, err
 	} else if !isDirectory {
-		return client.ChangeResult{}, explainMissingFile(ctx, allocation, source,
+		return client.ChangeResult{}, storedtree.ExplainMissingFile(ctx, allocation, source,
 			fmt.Errorf("%s: %w", formatRemote(allocation, source), client.ErrNotFound), "repeat the command")
 	}
-	if strings.HasPrefix(makePrefix(target), makePrefix(source)) {
+	if strings.HasPrefix(storedtree.MakePrefix(target), storedtree.MakePrefix(source)) {
 		return client.ChangeResult{}, newUsageError("cannot move the directory %s into itself, as %s",
 			formatRemote(allocation, source), formatRemote(allocation, target))
 	}
 	if err := checkTarget(); err != nil {
 		return client.ChangeResult{}, err
 	}
-	return allocation.RenamePrefix(ctx, makePrefix(source), makePrefix(target), client.RenamePrefixOptions{IfAbsent: ifAbsent})
+	return allocation.RenamePrefix(ctx, storedtree.MakePrefix(source), storedtree.MakePrefix(target),
+		client.RenamePrefixOptions{IfAbsent: ifAbsent})
 }

@@ -21,6 +21,6 @@ func TestNamesThatAreNotUTF8StayDistinct(t *testing.T) {
 }
 
 func TestErrorKeepsOnlyItsOwnLineBreaks(t *testing.T) {
-	err := errors.Join(fmt.Errorf("%w: %w", errors.New("a\nb"), errIsDirectory), errors.New("second"))
+	err := errors.Join(fmt.Errorf("%w: %w", errors.New("a\nb"), errors.New("is a directory")), errors.New("second"))
 	require.Equal(t, "a\\u000ab: is a directory\nsecond", escapeError(err))
 }

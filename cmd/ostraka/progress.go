@@ -12,6 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+
+	"github.com/picoleta/ostraka/internal/filesync/apply"
 )
 
 const (
@@ -43,7 +45,14 @@ func startProgress(command *cobra.Command) *progressBar {
 	return p
 }
 
-func (p *progressBar) addTotal(fileCount, byteCount int64) {
+// AddDone counts what is transferred, apart from the bytes that Write has counted.
+func (p *progressBar) AddDone(fileCount, byteCount int64) {
+	p.fileCount.Add(fileCount)
+	p.byteCount.Add(byteCount)
+}
+
+// AddTotal counts what will be transferred.
+func (p *progressBar) AddTotal(fileCount, byteCount int64) {
 	p.totalFileCount.Add(fileCount)
 	p.totalByteCount.Add(byteCount)
 }
@@ -70,7 +79,7 @@ func (p *progressBar) formatLine(elapsed time.Duration) string {
 	if totalFileCount+totalByteCount == 0 {
 		return fmt.Sprintf("%s  %s", humanize.IBytes(uint64(byteCount)), rate)
 	}
-	fraction := min(float64(byteCount+fileCount*fileOverheadBytes)/float64(totalByteCount+totalFileCount*fileOverheadBytes), 1)
+	fraction := min(float64(byteCount+fileCount*apply.FileOverheadBytes)/float64(totalByteCount+totalFileCount*apply.FileOverheadBytes), 1)
 	line := fmt.Sprintf("[%-*s] %3.0f%%  %s of %s  %s", progressBarWidth, strings.Repeat("#", int(fraction*progressBarWidth)),
 		100*fraction, humanize.IBytes(uint64(byteCount)), humanize.IBytes(uint64(totalByteCount)), rate)
 	if totalFileCount > 0 {
@@ -79,8 +88,8 @@ func (p *progressBar) formatLine(elapsed time.Duration) string {
 	return line
 }
 
-// printMessage prints a line of its own.
-func (p *progressBar) printMessage(format string, arguments ...any) {
+// PrintMessage prints a line of its own.
+func (p *progressBar) PrintMessage(format string, arguments ...any) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.eraseLine()
@@ -106,7 +115,3 @@ func (p *progressBar) Write(data []byte) (int, error) {
 	p.byteCount.Add(int64(len(data)))
 	return len(data), nil
 }
-
-func (p *progressBar) wrapReader(reader io.Reader) io.Reader { return io.TeeReader(reader, p) }
-
-func (p *progressBar) wrapWriter(writer io.Writer) io.Writer { return io.MultiWriter(writer, p) }

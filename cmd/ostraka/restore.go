@@ -10,6 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/apply"
+	"github.com/picoleta/ostraka/internal/filesync/plan"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
+	"github.com/picoleta/ostraka/internal/posixattr"
 )
 
 // restoreRequest is one run of restore.
@@ -97,7 +101,7 @@ func (r *restoreRequest) restorePath(command *cobra.Command) error {
 
 func (r *restoreRequest) commitRestore(ctx context.Context) (directory client.ChangeResult, err error) {
 	if !r.isFile || r.hasDeletedDirectory {
-		directory, err = r.allocation.RestorePrefix(ctx, makePrefix(r.path), r.version)
+		directory, err = r.allocation.RestorePrefix(ctx, storedtree.MakePrefix(r.path), r.version)
 	}
 	if !r.isFile || err != nil {
 		return directory, err
@@ -115,26 +119,26 @@ func (r *restoreRequest) findDeletedDirectory(ctx context.Context) error {
 	if !r.isFile || !r.hasExisted {
 		return nil
 	}
-	wasDirectory, err := hasDirectory(ctx, r.allocation.AtVersion(r.version), r.path)
+	wasDirectory, err := storedtree.HasDirectory(ctx, r.allocation.AtVersion(r.version), r.path)
 	if !wasDirectory {
 		return err
 	}
-	isDirectory, err := hasDirectory(ctx, r.allocation, r.path)
+	isDirectory, err := storedtree.HasDirectory(ctx, r.allocation, r.path)
 	r.hasDeletedDirectory = !isDirectory
 	return err
 }
 
 // checkNoReplacement refuses to leave the restored entry beside one of another type that has taken its name. No version had both.
 func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
-	name, restored := r.path, makePrefix(r.path)
+	name, restored := r.path, storedtree.MakePrefix(r.path)
 	if r.isFile {
-		name, restored = strings.TrimSuffix(r.path, linkSuffix), r.path
+		name, restored = strings.TrimSuffix(r.path, posixattr.LinkSuffix), r.path
 	}
-	earlier, err := findStoredForms(ctx, r.allocation.AtVersion(r.version), name)
+	earlier, err := storedtree.FindStoredForms(ctx, r.allocation.AtVersion(r.version), name)
 	if err != nil || !slices.Contains(earlier, restored) {
 		return err
 	}
-	current, err := findStoredForms(ctx, r.allocation, name)
+	current, err := storedtree.FindStoredForms(ctx, r.allocation, name)
 	for _, path := range current {
 		if !slices.Contains(earlier, path) {
 			return fmt.Errorf("%w: %s has taken the name since version %d; delete it with 'ostraka rm -r', or restore the parent directory",
@@ -144,14 +148,15 @@ func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
 	if err != nil || len(current) > 0 {
 		return err
 	}
-	return checkNoFileHasName(ctx, r.allocation, r.allocation.AtVersion(r.version), getParentName(strings.TrimSuffix(name, "/")))
+	return storedtree.CheckNoFileHasName(ctx, r.allocation, r.allocation.AtVersion(r.version),
+		plan.GetParentName(strings.TrimSuffix(name, "/")))
 }
 
 // deletesEveryFile reports whether the directory has files now, and had only directory markers at the version.
 func (r *restoreRequest) deletesEveryFile(ctx context.Context) (bool, error) {
 	for _, view := range []*client.Allocation{r.allocation.AtVersion(r.version), r.allocation} {
-		for entry, err := range view.List(ctx, client.ListOptions{Prefix: makePrefix(r.path)}) {
-			if err != nil || !isDirectoryMarker(&entry.FileInfo) {
+		for entry, err := range view.List(ctx, client.ListOptions{Prefix: storedtree.MakePrefix(r.path)}) {
+			if err != nil || !storedtree.IsDirectoryMarker(&entry.FileInfo) {
 				return view == r.allocation, err
 			}
 		}
@@ -162,21 +167,21 @@ func (r *restoreRequest) deletesEveryFile(ctx context.Context) (bool, error) {
 // findPath sets isFile and hasExisted, and gives the name of a symbolic link its suffix.
 func (r *restoreRequest) findPath(ctx context.Context) (err error) {
 	for _, view := range []*client.Allocation{r.allocation.AtVersion(r.version), r.allocation} {
-		if r.isFile, err = hasFile(ctx, view, r.path); err != nil {
+		if r.isFile, err = storedtree.HasFile(ctx, view, r.path); err != nil {
 			return err
 		}
 		exists := r.isFile
 		if !exists {
-			if exists, err = hasDirectory(ctx, view, r.path); err != nil {
+			if exists, err = storedtree.HasDirectory(ctx, view, r.path); err != nil {
 				return err
 			}
 		}
 		if !exists {
-			if _, exists, err = findEntryTypes(ctx, view, r.path); err != nil {
+			if _, exists, err = storedtree.FindEntryTypes(ctx, view, r.path); err != nil {
 				return err
 			}
 			if exists {
-				r.path, r.isFile = r.path+linkSuffix, true
+				r.path, r.isFile = r.path+posixattr.LinkSuffix, true
 			}
 		}
 		if exists {
@@ -201,17 +206,17 @@ func (r *restoreRequest) printChanges(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	changes := []plannedChange{}
+	changes := []apply.Change{}
 	for path, version := range earlier {
 		if current[path] != version {
-			changes = append(changes, plannedChange{Action: "restore", Path: path})
+			changes = append(changes, apply.Change{Action: "restore", Path: path})
 		}
 		delete(current, path)
 	}
 	for path := range current {
-		changes = append(changes, plannedChange{Action: deleteAction, Path: path})
+		changes = append(changes, apply.Change{Action: apply.DeleteAction, Path: path})
 	}
-	slices.SortFunc(changes, func(a, b plannedChange) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(changes, func(a, b apply.Change) int { return strings.Compare(a.Path, b.Path) })
 	return printResult(command, map[string]any{"dry_run": true, "files": len(changes), "changes": changes}, func(output io.Writer) {
 		writePlannedChanges(output, changes)
 		fmt.Fprintf(output, "would have restored %s to version %d: %d files changed\n",
@@ -224,7 +229,7 @@ func (r *restoreRequest) listVersions(ctx context.Context, view *client.Allocati
 	versions := map[string]uint64{}
 	if r.isFile {
 		info, err := view.Stat(ctx, r.path)
-		if isMissingFile(err) {
+		if storedtree.IsMissingFile(err) {
 			return versions, nil
 		}
 		versions[r.path] = info.Version
@@ -232,7 +237,7 @@ func (r *restoreRequest) listVersions(ctx context.Context, view *client.Allocati
 			return versions, err
 		}
 	}
-	for entry, err := range view.List(ctx, client.ListOptions{Prefix: makePrefix(r.path)}) {
+	for entry, err := range view.List(ctx, client.ListOptions{Prefix: storedtree.MakePrefix(r.path)}) {
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 func newRemoveCommand() *cobra.Command {
@@ -45,7 +46,7 @@ func newRemoveCommand() *cobra.Command {
 }
 
 func removeFile(ctx context.Context, allocation *client.Allocation, path string) (client.ChangeResult, error) {
-	if isDirectoryPath(path) {
+	if storedtree.IsDirectoryPath(path) {
 		// The marker holds the permissions of a directory that would remain.
 		page, err := allocation.ListPage(ctx, client.ListOptions{Prefix: path, PageSize: 2, WithoutVersion: true})
 		if err != nil {
@@ -56,12 +57,12 @@ func removeFile(ctx context.Context, allocation *client.Allocation, path string)
 		}
 	}
 	version, err := allocation.Delete(ctx, path, client.DeleteOptions{})
-	return client.ChangeResult{Version: version, FileCount: 1}, explainMissingFile(ctx, allocation, path, err, "use -r")
+	return client.ChangeResult{Version: version, FileCount: 1}, storedtree.ExplainMissingFile(ctx, allocation, path, err, "use -r")
 }
 
 // removeTree deletes the directory path and the file path. S3 allows both to exist at once.
 func removeTree(ctx context.Context, allocation *client.Allocation, path string) (client.ChangeResult, error) {
-	isFile, err := hasFile(ctx, allocation, path)
+	isFile, err := storedtree.HasFile(ctx, allocation, path)
 	if err != nil {
 		return client.ChangeResult{}, err
 	}
@@ -78,11 +79,11 @@ type treeDeleter interface {
 
 // deleteTree may need several writes, so its error counts the files that were deleted before it.
 func deleteTree(ctx context.Context, allocation treeDeleter, path string, isFile bool) (result client.ChangeResult, err error) {
-	result, err = allocation.DeletePrefix(ctx, makePrefix(path))
+	result, err = allocation.DeletePrefix(ctx, storedtree.MakePrefix(path))
 	if errors.Is(err, client.ErrTooManyFiles) {
-		result, err = deleteInBatches(ctx, allocation, makePrefix(path))
+		result, err = deleteInBatches(ctx, allocation, storedtree.MakePrefix(path))
 	}
-	if isMissingFile(err) && (isFile || path == "") {
+	if storedtree.IsMissingFile(err) && (isFile || path == "") {
 		err = nil
 	}
 	if err == nil && isFile {

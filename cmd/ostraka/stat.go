@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync/storedtree"
 )
 
 func newStatCommand() *cobra.Command {
@@ -28,7 +29,7 @@ func newStatCommand() *cobra.Command {
 				}
 				info, err := allocation.Stat(command.Context(), path)
 				if err != nil {
-					return explainMissingFile(command.Context(), allocation, path, err, "use 'ostraka ls'")
+					return storedtree.ExplainMissingFile(command.Context(), allocation, path, err, "use 'ostraka ls'")
 				}
 				return printResult(command, info, func(output io.Writer) { writeFileInfo(output, info) })
 			})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/filesync"
 	"github.com/picoleta/ostraka/internal/testing/clienttest"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
@@ -65,10 +67,15 @@ func TestWriteRemote(t *testing.T) {
 
 	t.Run("PutEndsAtItsFirstUnavailableRead", func(t *testing.T) {
 		f, directory := clienttest.NewFixture(t, c, "unavailable"), t.TempDir()
-		t.Setenv("XDG_STATE_HOME", directory)
-		require.NoError(t, os.MkdirAll(directory+"/ostraka/working-copies", 0o700))
 		require.NoError(t, os.WriteFile(directory+"/scene", nil, 0o600))
 		c.Kill("node-0", "node-1", "node-2", "node-3", "node-4")
-		require.ErrorIs(t, checkSingleTarget(t.Context(), f.Allocation, directory+"/scene", "scene-2"), client.ErrUnavailable)
+		_, err := filesync.Put(t.Context(), f.Allocation, directory+"/scene", "scene-2", filesync.PutOptions{
+			Options: filesync.Options{Progress: startProgress(command)},
+			BeginFile: func(io.Reader, bool) func() {
+				t.Fatal("the put waits for the quorum a second time")
+				return nil
+			},
+		})
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }

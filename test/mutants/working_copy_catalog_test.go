@@ -3,8 +3,8 @@
 package mutants
 
 const (
-	workingCopyModelTest = "internal/tools/workingcopy.TestTwoWorkingCopiesLoseNoEdit"
-	decisionFile         = "tools/workingcopy/decision.go"
+	workingCopyModelTest = "internal/filesync/plan.TestTwoWorkingCopiesLoseNoEdit"
+	decisionFile         = "filesync/plan/decision.go"
 )
 
 var _ = registerMutants([]mutant{
@@ -12,15 +12,30 @@ var _ = registerMutants([]mutant{
 		{decisionFile, "case destination == edited:\n\t\treturn Keep", "case destination == edited:\n\t\treturn Transfer"},
 	}},
 	{"change-time-ignored", workingCopyModelTest, []edit{
-		{"tools/workingcopy/file.go", "l.ChangeTime == other.ChangeTime && ", ""},
+		{"filesync/plan/file.go", "l.ChangeTime == other.ChangeTime && ", ""},
 	}},
 	{"deletion-of-changed-file", workingCopyModelTest, []edit{
 		{decisionFile, "p.Force || destination != edited", "p.Force || destination != edited || f.Base != nil"},
 	}},
 	{"type-change-destroys-edit", workingCopyModelTest, []edit{
-		{"tools/workingcopy/plan.go", "isReplacementNeeded && !isDestinationEdited", "isReplacementNeeded"},
+		{"filesync/plan/tree.go", "isReplacementNeeded && !isDestinationEdited", "isReplacementNeeded"},
 	}},
 	{"tracked-file-presumed-equal", workingCopyModelTest, []edit{
 		{decisionFile, "isContentEqual := f.Type.IsDir() ||", "isContentEqual := hasEqualMetadata(f) || f.Type.IsDir() ||"},
+	}},
+	{"earlier-content-is-an-edit", "internal/filesync/plan.TestOnlyASingleUndoOfOwnUploadsIsAnEdit", []edit{
+		{"filesync/plan/backup.go", "!earlier.PrecedesFetch && ", ""},
+	}},
+	{"backup-deletes-absent-file", "internal/filesync/plan.TestEarlierContentPutsItsDirectoryInDoubt", []edit{
+		{"filesync/plan/backup.go", "f.ReplacedParentCount+1", "1"},
+	}},
+	{"edited-backup-reverts-download", "internal/filesync/plan.TestReplacedDirectoryWithACopyKeepsFetchedChanges", []edit{
+		{"filesync/plan/backup.go", "f.IsFetched || ", ""},
+	}},
+	{"intent-ignored", "internal/filesync/plan.TestUndoAfterAKilledTransferIsAConflict", []edit{
+		{"filesync/plan/entry.go", "= Interrupted, Intent{}", "= NoDoubt, Intent{}"},
+	}},
+	{"migrated-record-deletes", "internal/filesync/record.TestMigratedRecordAuthorizesNoDeletion", []edit{
+		{decisionFile, "!p.Force && f.IsMigrated", "false"},
 	}},
 })

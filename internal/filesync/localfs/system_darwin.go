@@ -1,0 +1,45 @@
+package localfs
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	renameExchange  = unix.RENAME_SWAP
+	renameNoReplace = unix.RENAME_EXCL
+)
+
+func renameAt(directory int, source, target string, flag uint32) error {
+	return unix.RenameatxNp(directory, source, directory, target, flag)
+}
+
+func getChangeTime(status *syscall.Stat_t) int64 { return status.Ctimespec.Nano() }
+
+// SyncFilesystem writes all files of the filesystem of directory to the disk.
+func SyncFilesystem(*os.File) error { return syscall.Sync() }
+
+// StatDirectory does not follow a symbolic link. APFS reuses no inode.
+func StatDirectory(path string) Directory {
+	info, err := os.Lstat(path)
+	if err != nil || !info.IsDir() {
+		return Directory{}
+	}
+	inode := info.Sys().(*syscall.Stat_t).Ino
+	return Directory{Identity: inode, Label: fmt.Sprintf("%x", inode), IsMountRoot: isOnOtherDevice(info, path+"/..")}
+}
+
+// IsInMemory reports whether path is on a filesystem without writeback.
+func IsInMemory(string) bool { return false }
+
+// flushMappedWrites writes the dirty pages of file. Unlike File.Sync, it does not flush the disk's cache.
+func flushMappedWrites(file *os.File) {
+	// A filesystem that refuses the call is read-only, or has no dirty pages.
+	_ = syscall.Fsync(int(file.Fd()))
+}
+
+// IsOpenForWriting is always false, because an ordinary process cannot take a lease here.
+func IsOpenForWriting(string) bool { return false }

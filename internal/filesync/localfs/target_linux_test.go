@@ -1,0 +1,153 @@
+package localfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/picoleta/ostraka/internal/filesync/plan"
+)
+
+// disableSystemCall makes one call of this thread fail like an unsupported one. The thread stays locked, so it ends with the test.
+// The call no longer finds its target either, so an existing file acts as one that is saved directly after it.
+func disableSystemCall(t *testing.T, number uint32) {
+	runtime.LockOSThread()
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EOPNOTSUPP)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+	_, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(&program)))
+	if err != nil || errno != 0 {
+		t.Skip("seccomp filters are unavailable:", errors.Join(err, errno))
+	}
+}
+
+func makeContent(text string, err error) Content {
+	return Content{Write: func(output io.Writer) error {
+		_, writeErr := io.WriteString(output, text)
+		return errors.Join(writeErr, err)
+	}}
+}
+
+// createTarget returns a Target whose file has the content "old", and which calls beforeRename after its last check.
+func createTarget(t *testing.T, beforeRename func(path string)) (target *Target, trashPath string) {
+	parent, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { parent.Close() })
+	require.NoError(t, parent.WriteFile("file", []byte("old"), 0o600))
+	target, trashPath = &Target{Parent: parent, Name: "file"}, t.TempDir()+"/file"
+	target.Expected, err = StatFile(target.getPath("file"))
+	require.NoError(t, err)
+	target.ReserveTrash = func(...*plan.Local) (string, error) {
+		beforeRename(target.getPath("file"))
+		return trashPath, nil
+	}
+	return target, trashPath
+}
+
+func requireOnlyFile(t *testing.T, path, expected string) {
+	t.Helper()
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(content))
+}
+
+// runWithAndWithoutRenameFlags also runs check as on NFS.
+func runWithAndWithoutRenameFlags(t *testing.T, check func(*testing.T)) {
+	t.Run("flags", check)
+	t.Run("no-flags", func(t *testing.T) {
+		disableSystemCall(t, unix.SYS_RENAMEAT2)
+		check(t)
+	})
+}
+
+func TestSaveAfterTheLastCheckIsKept(t *testing.T) {
+	runWithAndWithoutRenameFlags(t, func(t *testing.T) {
+		saveFile := func(path string) { require.NoError(t, os.WriteFile(path, []byte("later save"), 0o600)) }
+		target, trashPath := createTarget(t, saveFile)
+		_, err := target.ReplaceFile(makeContent("download", nil))
+		require.ErrorIs(t, err, ErrLocalEdit)
+		requireOnlyFile(t, target.getPath("file"), "later save")
+		require.NoFileExists(t, trashPath)
+
+		target, _ = createTarget(t, saveFile)
+		require.ErrorIs(t, target.RemoveFile(), ErrLocalEdit)
+		require.NoError(t, os.WriteFile(trashPath, nil, 0o600))
+		require.ErrorIs(t, target.moveFile(trashPath, "file"), ErrLocalEdit)
+		requireOnlyFile(t, target.getPath("file"), "later save")
+	})
+}
+
+func TestReplacedInodeMovesToTheTrash(t *testing.T) {
+	runWithAndWithoutRenameFlags(t, func(t *testing.T) {
+		target, trashPath := createTarget(t, func(string) {})
+		written, err := target.ReplaceFile(makeContent("download", nil))
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0o600), written.Mode)
+		requireOnlyFile(t, target.getPath("file"), "download")
+		require.True(t, target.hasState(trashPath, target.Expected))
+	})
+}
+
+func TestFilesystemWithoutFlagsOrHardLinksIsRefused(t *testing.T) {
+	disableSystemCall(t, unix.SYS_LINKAT)
+	disableSystemCall(t, unix.SYS_RENAMEAT2)
+	target, _ := createTarget(t, func(string) {})
+	for _, refused := range []*Target{target, {Parent: target.Parent, Name: "new"}} {
+		_, err := refused.ReplaceFile(makeContent("download", nil))
+		require.ErrorIs(t, err, ErrUnsafeRename)
+		requireOnlyFile(t, target.getPath("file"), "old")
+	}
+	target.IsForced = true
+	_, err := target.ReplaceFile(makeContent("download", nil))
+	require.NoError(t, err)
+	requireOnlyFile(t, target.getPath("file"), "download")
+}
+
+func TestFileThatAWriterOpensAfterTheLastCheckIsKept(t *testing.T) {
+	target, _ := createTarget(t, func(path string) {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		if !IsOpenForWriting(path) {
+			t.Skip("the filesystem does not show writers")
+		}
+	})
+	_, err := target.ReplaceFile(makeContent("download", nil))
+	require.ErrorIs(t, err, ErrLocalEdit)
+	requireOnlyFile(t, target.getPath("file"), "old")
+}
+
+func TestFailedDownloadKeepsThePreviousFile(t *testing.T) {
+	target, _ := createTarget(t, func(string) {})
+	for _, name := range []string{"file", "new"} {
+		_, err := (&Target{Parent: target.Parent, Name: name, IsForced: true}).ReplaceFile(makeContent("part", io.ErrUnexpectedEOF))
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		requireOnlyFile(t, target.getPath("file"), "old")
+	}
+}
+
+func TestOnlyTheTemporariesOfTheGivenNamesAreRemoved(t *testing.T) {
+	target, _ := createTarget(t, func(string) {})
+	temporary, err := target.WriteTemporary(makeContent("download", nil))
+	require.NoError(t, err)
+	RemoveTemporaries(target.Parent.Name(), []string{"other"})
+	require.FileExists(t, target.getPath(temporary.Name))
+	RemoveTemporaries(target.Parent.Name(), []string{"file"})
+	requireOnlyFile(t, target.getPath("file"), "old")
+}
