@@ -106,7 +106,7 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 
 // CommitTo is Commit of a valid operation to a resolved ID. It checks no grant, and frees no blob after an error.
 func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation) (history.Result, error) {
-	if err := runCommitCheck(ctx); err != nil {
+	if err := runCommitCheck(ctx, &m.Operation); err != nil {
 		return history.Result{}, err
 	}
 	m.allocation, m.Operation.Author = id, c.author
@@ -119,6 +119,8 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 		err = ConvertStatus(history.Status(status))
 	} else if err == nil && result.Status != history.StatusOK {
 		err = convertResult(&m.Operation, &result)
+	} else if err == nil && result.IsRepetition {
+		err = newAlreadyAppliedError(&result)
 	}
 	return result, err
 }

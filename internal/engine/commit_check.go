@@ -1,18 +1,75 @@
 package engine
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Caller describes the remote client for which a process writes.
+type Caller struct {
+	// RequestID, unless it is zero, is equal in all attempts of the client's call. The call then writes each path at most once.
+	RequestID cluster.UniqueID
+	Attempt   uint32
+	// HasLeft means that the client no longer waits, and so may have saved again. See history.Operation.IsUnattended.
+	HasLeft bool
+}
 
 type commitCheckKey struct{}
 
 // WithCommitCheck returns a context whose writes call check after their lookups and reads, just before the submission.
 // A write returns the error of check, and is not applied. Concurrent writes call check concurrently.
-func WithCommitCheck(ctx context.Context, check func() error) context.Context {
+func WithCommitCheck(ctx context.Context, check func() (Caller, error)) context.Context {
 	return context.WithValue(ctx, commitCheckKey{}, check)
 }
 
-func runCommitCheck(ctx context.Context) error {
-	if check, found := ctx.Value(commitCheckKey{}).(func() error); found {
-		return check()
+// runCommitCheck also sets the fields of operation that describe its caller.
+func runCommitCheck(ctx context.Context, operation *history.Operation) error {
+	check, found := ctx.Value(commitCheckKey{}).(func() (Caller, error))
+	if !found {
+		return nil
+	}
+	caller, err := check()
+	operation.IsUnattended = caller.HasLeft
+	if !caller.RequestID.IsZero() {
+		operation.Request = history.Request{ID: caller.RequestID, Attempt: caller.Attempt}
+		operation.Request.ID.Sequence ^= xxh3.HashStringSeed(operation.Changes[0].Path, caller.RequestID.Origin)
+	}
+	return err
+}
+
+// AlreadyAppliedError ends a write, without any effect, because another attempt with its Caller.RequestID has succeeded.
+// It has the result of that attempt.
+type AlreadyAppliedError struct {
+	Version uint64
+	ETag    string
+	Time    time.Time
+}
+
+func (e *AlreadyAppliedError) Error() string {
+	return fmt.Sprintf("another attempt of the request was applied at version %d", e.Version)
+}
+
+func newAlreadyAppliedError(result *history.Result) error {
+	return &AlreadyAppliedError{Version: result.GetFileVersion(), ETag: result.ETag.String(), Time: time.Unix(0, result.Time)}
+}
+
+// A later attempt may still succeed.
+var errRequestCanceled = fmt.Errorf("%w: %s", ErrOutcomeUnknown, history.StatusCanceled)
+
+// CancelAttempts returns nil once no attempt up to that of the context's Caller has written path, or ever will.
+// Otherwise its error is an *AlreadyAppliedError, the recorded conflict, or a failure to find out.
+func (c Call) CancelAttempts(ctx context.Context, path string) error {
+	var m Mutation
+	m.AddChange(history.Change{Kind: history.ChangeCancelRequest, Path: path})
+	if _, err := c.Commit(ctx, &m); !errors.Is(err, errRequestCanceled) {
+		return TranslateError(err)
 	}
 	return nil
 }

@@ -113,6 +113,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusInvalidPartOrder:  ErrInvalidPartOrder,
 	history.StatusPartTooSmall:      ErrPartTooSmall,
 	history.StatusInvalidRange:      ErrInvalidRange,
+	history.StatusCanceled:          errRequestCanceled,
 	history.StatusTooLarge:          ErrTooLarge,
 }
 

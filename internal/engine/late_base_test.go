@@ -74,7 +74,9 @@ func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	_, err = openWithAge(0).Put(t.Context(), "slow", strings.NewReader("content"), slowOptions)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 
-	ctx := engine.WithCommitCheck(t.Context(), func() error { return errors.New("a copy was submitted with an estimate") })
+	ctx := engine.WithCommitCheck(t.Context(), func() (engine.Caller, error) {
+		return engine.Caller{}, errors.New("a copy was submitted with an estimate")
+	})
 	_, err = openWithAge(lookupTime).Copy(ctx, "bytes", "copy", client.CopyOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 }
@@ -201,11 +203,11 @@ func testPrunedDeletionWithoutReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	err := client.ErrUnavailable
 	for attempt := 0; attempt < 1 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
 		path := fmt.Sprint("file-", attempt)
-		ctx := engine.WithCommitCheck(t.Context(), func() error {
+		ctx := engine.WithCommitCheck(t.Context(), func() (engine.Caller, error) {
 			f.PutFile(path, []byte("concurrent"))
 			f.Cluster.MustRun("rm", f.GetName()+"/"+path)
 			pruneHistory(t, f)
-			return nil
+			return engine.Caller{}, nil
 		})
 		delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-50 * time.Millisecond)))
 		_, err = delayed.PutBytes(ctx, path, []byte("delayed"), client.PutOptions{})

@@ -3,9 +3,11 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
 )
 
 var errAbandoned = &apiError{
@@ -61,6 +63,15 @@ func (r *request) checkCaller() error {
 		return r.checkWaitingCaller()
 	}
 	return r.checkGrants()
+}
+
+// minAbandonedAge is less than a client needs to time out and save again. Younger writes save a system call.
+const minAbandonedAge = 50 * time.Millisecond
+
+// describeCaller is the check of engine.WithCommitCheck.
+func (r *request) describeCaller() (engine.Caller, error) {
+	hasLeft := time.Since(r.startTime) > minAbandonedAge && r.HasPeerClosed()
+	return engine.Caller{RequestID: r.requestID, Attempt: r.attempt, HasLeft: hasLeft}, r.checkCaller()
 }
 
 // checkWaitingCaller also requires that the client has not closed the connection.

@@ -57,7 +57,6 @@ func (h *handler) openCopySource(r *request) (source copySource, err error) {
 	}
 	if source, err = parseCopySource(r.Header.Get(copySourceHeader)); err == nil {
 		source.allocation, err = h.openBucket(r, source.bucket, api.AccessRead)
-		r.backdateWrites()
 	}
 	return source, err
 }

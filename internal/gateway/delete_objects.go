@@ -73,7 +73,6 @@ func (h *handler) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.backdateWrites()
 	if err := list.deleteKeys(r, h.deletionLimiter); err != nil {
 		return err
 	}
@@ -101,8 +100,6 @@ func (h *handler) deleteObjects(r *request) error {
 func (l *deletionList) deleteKeys(r *request, deletionLimiter *limiter.Limiter[string]) (err error) {
 	repeatCount := 0
 	if len(l.Objects) > 1 {
-		// Otherwise a later chunk or repetition would silently delete a file that was saved meanwhile.
-		r.allocation = (*client.Allocation)((*engine.Handle)(r.allocation).WithStartTime(r.startTime))
 		cost := int64(min(len(l.Objects), deleteConcurrency))
 		if err := admitDeletions(r, deletionLimiter, cost); err != nil {
 			return err
@@ -185,6 +182,9 @@ func (d *deletion) deleteKey(r *request) (err error) {
 		}
 	}
 	_, err = r.allocation.Delete(r.ctx, d.Key, options)
+	if err = r.settleAttempts(d.Key, err); errors.As(err, new(*engine.AlreadyAppliedError)) {
+		err = nil
+	}
 	d.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	return err
 }

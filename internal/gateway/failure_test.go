@@ -69,6 +69,8 @@ func testOutage(f *fixture) {
 	require.True(f, bytes.HasPrefix(data, received))
 	_, err = f.put("other", makeData(2*erasure.StripeSize), s3.PutObjectInput{})
 	f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
-	_, _, err = f.get("file", s3.GetObjectInput{})
+	_, err = f.asAttempt(2).put("other", makeData(1), s3.PutObjectInput{})
+	f.requireError(err, http.StatusInternalServerError, "InternalError")
+	_, _, err = f.asAttempt(2).get("file", s3.GetObjectInput{})
 	f.requireError(err, http.StatusServiceUnavailable, "ServiceUnavailable")
 }

@@ -56,7 +56,11 @@ func (h *handler) serveHTTP(ctx context.Context, httpRequest *http1.Request, res
 	r := &request{Request: httpRequest, ctx: ctx, response: response, startTime: httpRequest.ArrivalTime, control: h.control}
 	r.id = addCommonHeaders(response)
 	defer h.metrics.recordDuration(r)
+	if r.isWrite() {
+		r.attempt = parseAttempt(r.Header.Get(attemptHeader))
+	}
 	if err := h.serveRequest(r); err != nil {
+		err = r.refineUnavailability(err)
 		failure := r.refineDenial(convertError(err))
 		isServerError := failure.status >= http.StatusInternalServerError && failure.status != http.StatusNotImplemented
 		// Only the log shows the failure of a write whose client does not wait for the response.
@@ -87,20 +91,20 @@ func (h *handler) serveRequest(r *request) error {
 		err = h.authorizeBucket(r, api.AccessRead)
 	case writeBucket:
 		err = cmp.Or(h.authorizeBucket(r, api.AccessWrite), refuseDefectiveWriter(r))
+		r.requestID = r.deriveRequestID()
 	case administer:
 		if !r.accessKey.Admin {
 			err = errAdminRequired
 		}
 	}
 	if err == nil && r.isWrite() {
-		r.ctx = engine.WithCommitCheck(r.ctx, r.checkCaller)
+		r.ctx = engine.WithCommitCheck(r.ctx, r.describeCaller)
 		err = r.checkCaller()
-		r.backdateWrites()
 	}
 	if err != nil {
 		return err
 	}
-	return h.serveWithinLimit(r, route.serve)
+	return h.serveWithinLimit(r, route)
 }
 
 // authorizeBucket sets r.allocation.
@@ -112,7 +116,10 @@ func (h *handler) authorizeBucket(r *request, access api.Access) (err error) {
 // openBucket checks the key's grant. Its error does not tell whether the bucket exists, so a key cannot discover other allocations.
 func (h *handler) openBucket(r *request, bucket string, access api.Access) (*client.Allocation, error) {
 	// The handle checks the key again, in case the name comes to mean another allocation.
-	allocation := (*client.Allocation)(h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline))
+	handle := h.engine.NewRequestHandle(bucket, r.accessKey, &r.deadline)
+	if access == api.AccessWrite {
+		handle = handle.WithStartTime(r.startTime)
+	}
 	var entry api.Allocation
 	var err error
 	if !r.accessKey.Admin {
@@ -122,7 +129,7 @@ func (h *handler) openBucket(r *request, bucket string, access api.Access) (*cli
 	if errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrPermission) || errors.Is(err, api.ErrInvalidArgument) {
 		return nil, newError(http.StatusForbidden, "AccessDenied", "access key %s has no %s grant on bucket %q", r.accessKey.ID, access, bucket)
 	}
-	return allocation, err
+	return (*client.Allocation)(handle), err
 }
 
 func (h *handler) logFailure(r *request, err error) {

@@ -51,6 +51,8 @@ func TestS3(t *testing.T) {
 		{"defective-s3fs", testDefectiveS3fsMayOnlyRead}, {"stopping-gateway", testStoppingGatewayIsNotCounted},
 		{"equal-uploads", testEqualUploadsDoNotConflict}, {"colliding-writes", testEqualMD5HidesNoConflict},
 		{"fragmented-source", testPartCopiesLeaveExtentsForFurtherParts}, {"closed-connection", testWritesWithoutAWaitingClient},
+		{"repeated-puts", testRepeatedPutsAndDeletions}, {"repeated-copies", testRepeatedCopies},
+		{"repeated-multipart", testRepeatedMultipartCalls}, {"abandoned-last-writer", testAbandonedWritesWithLastWriterWins},
 		{"audit-log", testBucketActionsAreLogged}, {"controller-outage", testBucketCallsWithoutControllers},
 		{"outage", testOutage}, // last, because it kills nodes
 	} {

@@ -87,15 +87,18 @@ func (h *handler) completeMultipartUpload(r *request) error {
 			})
 		etag, attributes = info.ETag, info.Attributes
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		r.sendCompletionResult(etag, attributes)
 	}
+	return err
+}
+
+func (r *request) sendCompletionResult(etag string, attributes map[string]string) {
 	document := r.newObjectDocument("CompleteMultipartUploadResult")
 	document.addText("Location", r.formatLocation())
 	document.addETag(etag)
 	findStoredChecksum(attributes).addValueAndType(document)
 	r.sendDocument(http.StatusOK, document)
-	return nil
 }
 
 // confirmEarlierCompletion returns the confirmed file if it lists digest. Otherwise commitError stands, unless an earlier file listed it.

@@ -18,7 +18,7 @@ var errSlowDown = &apiError{
 }
 
 // serveWithinLimit refuses an authorized request, before its body is read, if its bucket has used its share of the gateway.
-func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) error) error {
+func (h *handler) serveWithinLimit(r *request, route *route) error {
 	bucket, cost := r.bucket, 1+min(max(r.ContentLength, 0), maxBufferedBytes)/bytesPerRequest
 	if r.ContentLength < 0 {
 		cost += maxBufferedBytes / bytesPerRequest
@@ -31,5 +31,8 @@ func (h *handler) serveWithinLimit(r *request, serve func(*handler, *request) er
 		return errSlowDown
 	}
 	defer h.requestLimiter.Release(bucket, cost)
-	return serve(h, r)
+	if r.isWrite() {
+		return h.serveWrite(r, route)
+	}
+	return route.serve(h, r)
 }

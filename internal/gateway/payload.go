@@ -30,6 +30,7 @@ type payload struct {
 	sha256         hash.Hash
 	expectedSHA256 []byte
 	expectedMD5    []byte
+	actualMD5      []byte
 	checksum       checksum
 	chunks         *chunkReader
 }
@@ -132,6 +133,7 @@ func (p *payload) verify(actualMD5 []byte) error {
 	if err := p.checksum.verify(); err != nil {
 		return err
 	}
+	p.actualMD5, p.request.verifiedBody = actualMD5, p
 	return p.request.checkCaller()
 }
 

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/engine/deadline"
@@ -21,8 +22,6 @@ import (
 const (
 	maxKeyLength = 1024
 	amzPrefix    = "x-amz-"
-	// maxUntrackedDelay exceeds the time in which a request that waits for nothing reaches its write.
-	maxUntrackedDelay = 3 * time.Millisecond
 )
 
 // request is one S3 call and its response.
@@ -45,6 +44,12 @@ type request struct {
 	// grants has one element for each bucket that the request has opened.
 	grants  []requiredGrant
 	control *api.Client
+
+	// attempt is 0 for a read. requestID is zero unless the write is one with the other attempts of its call.
+	attempt   uint32
+	requestID cluster.UniqueID
+	// verifiedBody is nil until the body has passed its checks.
+	verifiedBody *payload
 }
 
 func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
@@ -53,13 +58,6 @@ func (r *request) isWrite() bool { return r.Method != http.MethodGet && r.Method
 func (r *request) beginWrite(key string) (*client.Allocation, error) {
 	begun, err := (*engine.Handle)(r.allocation).BeginCall().BeginWrite(r.ctx, key)
 	return (*client.Allocation)(begun), err
-}
-
-// backdateWrites follows a step that may have waited, such as a lookup. A save that overlapped the wait is then still a conflict.
-func (r *request) backdateWrites() {
-	if r.allocation != nil && time.Since(r.startTime) > maxUntrackedDelay {
-		r.allocation = (*client.Allocation)((*engine.Handle)(r.allocation).WithStartTime(r.startTime))
-	}
 }
 
 // parseTarget finds the bucket and the key. The key is never cleaned: "a//b/../" is a key like any other.

@@ -1,6 +1,6 @@
 # A resumed gateway applied writes that their clients had abandoned
 
-Status: current
+Status: superseded by [one write for each call](../s3-calls.md)
 
 Found by an independent test of the S3 gateway, by a model (`s3_abandoned_put_replaces_later_save`, `s3_put_misses_conflict_during_key_lookup`).
 

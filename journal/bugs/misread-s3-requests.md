@@ -1,6 +1,6 @@
 # The gateway served requests as other ones
 
-Status: current
+Status: current, except that [unknown host names are now refused](../s3-calls.md#host-names)
 
 Found by an independent test of the S3 gateway, by a model (`s3_abort_without_upload_id_deletes_object`, `s3_virtual_host_request_writes_other_bucket`,
 `s3_copy_ignores_unparsed_source_condition`, `s3_checksum_in_http_trailer_ignored`, `leads_put_with_range_replaces_object`).

@@ -1,6 +1,6 @@
 # An SDK's repetition replaces a later save, or hides an applied attempt
 
-Status: open; three attempts failed
+Status: superseded by [one write for each call](../s3-calls.md)
 
 Suspected from the manual, and reproduced by a model with the AWS CLI 2.34 and boto3 1.43 (`s3_sdk_repetition_replaces_later_save`, `s3_sdk_reports_503_after_applied_attempt`).
 

@@ -147,7 +147,7 @@ var _ = registerMutants([]mutant{
 	{"reply-before-sync", simulatorTest, []edit{{"node/node/write.go", "n.store.AfterSync(position,", "n.store.AfterSync(position*0,"}}},
 	{"accept-without-known-quorum", simulatorTest, []edit{{chainFile, "if hasQuorum {", "if true {"}}},
 	{"staging-counts-replaced-members", simulatorTest, []edit{{"replication/coordinator/submission.go", "s.ConfirmedEpoch != epoch || ", ""}}},
-	{"duplicate-is-applied", simulatorTest, []edit{{"replication/history/machine.go", "== i && !a.results[i].Duplicate", "== i"}}},
+	{"duplicate-is-applied", simulatorTest, []edit{{"replication/history/machine.go", "!= i || a.results[i].Duplicate", "!= i"}}},
 	{"stale-operation-is-applied", simulatorTest, []edit{{"replication/history/applier.go", "case isStale:", "case false:"}}},
 	{
 		"listing-ignores-tentative", simulatorTest, []edit{

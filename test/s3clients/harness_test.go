@@ -28,7 +28,7 @@ func TestClients(t *testing.T) {
 	for scheme, endpoint := range map[string]string{"http": cluster.GetManifest().S3Endpoints[0], "https": httpsEndpoint} {
 		for name, test := range map[string]func(*fixture){
 			"aws": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "restic": testRestic, "s5cmd": testS5cmd,
-			"pyarrow": testPyarrow, "javascript": testJavaScript, "ffmpeg": testFFmpeg,
+			"pyarrow": testPyarrow, "javascript": testJavaScript, "ffmpeg": testFFmpeg, "boto3-repetition": testBoto3Repetition,
 		} {
 			t.Run(name+"-"+scheme, func(t *testing.T) {
 				t.Parallel()

@@ -83,13 +83,18 @@ func (w *routedWrite) searchLog(home wire.Home, version uint64) {
 		return
 	}
 	w.interruptStep = func() { w.failWrite(w.cancelCause) }
-	query := history.Query{Kind: history.QueryLog, AtVersion: true, Version: version, Limit: uint32(lastVersion + 1 - version)}
+	query := history.Query{
+		Kind: history.QueryLog, AtVersion: true, Version: version, Limit: uint32(lastVersion + 1 - version), WithSummaries: true,
+	}
 	w.entry.Read(coordinator.ReadOptions{Query: query}, func(read *coordinator.ReadResult, err error) {
 		w.events.Run(func() {
 			switch {
 			case w.done == nil:
 			case err != nil:
 				w.failWrite(fmt.Errorf("read the result of an earlier attempt: %w", err))
+			case read.Answer.Version < version:
+				// The read includes the batch of the stale copy.
+				w.searchLog(home, lastVersion+1)
 			case len(read.Answer.Log) == 0 || read.Answer.Log[0].Batch.Version != version:
 				w.failWrite(errResultPruned)
 			default:

@@ -123,13 +123,11 @@ func TestRepeatedConfirmationRestartsTimeout(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestKnownBugBypassAfterPruneHasUnknownOutcome(t *testing.T) {
+func TestBypassedWriteSucceedsAfterItsKnownVersionIsPruned(t *testing.T) {
 	b, otherWriter := startWithHungHome(t)
 	for range 2 * history.RetainedRecords {
 		otherWriter.Put("other", "content")
 	}
 	otherWriter.RequireApplied(otherWriter.MakeChange(history.Change{Kind: history.ChangePrune, Version: history.RetainedRecords}))
-	_, err := b.commitWrite(makeTestWrite())
-	require.ErrorIs(t, err, wire.ErrOutcomeUnknown, "if the write succeeds, the bug is fixed")
-	t.Skip("known bug: a write that bypasses its home has an unknown outcome if its known version is pruned")
+	require.Equal(t, history.StatusOK, b.commitForResult().Status)
 }

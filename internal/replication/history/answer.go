@@ -78,7 +78,11 @@ func (q *queryContext) readFile() Status {
 }
 
 func (q *queryContext) listBatches() {
-	lowest, highest := max(q.state.PrunedVersion, q.query.OldestVersion)+1, q.state.Head.Version
+	prunedVersion := q.state.PrunedVersion
+	if q.query.WithSummaries {
+		prunedVersion -= q.state.SummaryCount
+	}
+	lowest, highest := max(prunedVersion, q.query.OldestVersion)+1, q.state.Head.Version
 	switch {
 	case q.query.AtVersion && q.query.Descending:
 		highest = min(highest, q.query.Version)
@@ -93,6 +97,12 @@ func (q *queryContext) listBatches() {
 			highest--
 		} else {
 			lowest++
+		}
+		if version <= q.state.PrunedVersion {
+			summary, size := mustLoadSummary(q.reader, q.keys, q.state, version)
+			page.remainingBytes -= size
+			q.answer.Log = append(q.answer.Log, summary.makeLogEntry(version))
+			continue
 		}
 		record := mustLoadRecord(q.reader, q.keys.allocation, version)
 		page.remainingBytes -= len(record.Encoded)

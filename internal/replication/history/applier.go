@@ -219,6 +219,7 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeCreateCheckedUpload: (*applier).applyCreateUpload,
 	ChangeSetAttributes:       (*applier).applySetAttributes,
 	ChangeWriteRanges:         (*applier).applyWriteRanges,
+	ChangeCancelRequest:       (*applier).applyCancelRequest,
 }
 
 func (a *applier) applyChange(change *Change) Status {

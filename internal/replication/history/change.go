@@ -55,6 +55,8 @@ const (
 	ChangeSetAttributes
 	// ChangeWriteRanges sets Path to Attributes and the concatenation of Pieces, which refer to Content and to Source. That may equal Path.
 	ChangeWriteRanges
+	// ChangeCancelRequest gives StatusCanceled to the attempts of the operation's Request up to its own. Path is only shown in the log.
+	ChangeCancelRequest
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -112,6 +114,7 @@ var changeKinds = [...]struct {
 	ChangeWriteRanges: {
 		name: "write-ranges", fields: fieldPath | fieldSource | fieldContent | fieldPieces | fieldAttributes, addsData: true,
 	},
+	ChangeCancelRequest: {name: "cancel-request", fields: fieldPath},
 }
 
 func (k ChangeKind) isValid() bool { return k != 0 && int(k) < len(changeKinds) }

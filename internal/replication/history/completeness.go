@@ -23,9 +23,14 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 	for range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
 		uploadCount++
 	}
+	var summaryCount int64
+	for range kv.ScanPrefix(reader, keys.makeSummaryPrefix()) {
+		summaryCount++
+	}
 	return cmp.Or(
 		checkCount("current files", references.fileCounts[ReferenceCurrent], state.FileCount),
 		checkCount("batch records", records.recordCount, int64(state.Head.Version-state.PrunedVersion)),
+		checkCount("batch summaries", summaryCount, int64(state.SummaryCount)),
 		checkCount("path chunks", records.chunkCount, records.expectedChunkCount),
 		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount),
 		checkCount("uploads", uploadCount, state.UploadCount),

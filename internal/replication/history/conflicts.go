@@ -59,7 +59,10 @@ func collectGuardedPaths(conditions []Condition) guardedPaths {
 
 // MayConflict reports whether BaseVersion can affect the result of the operation, or of an upload that it creates.
 func (o *Operation) MayConflict() bool {
-	guarded := collectGuardedPaths(o.Conditions)
+	var guarded guardedPaths
+	if !o.IsUnattended {
+		guarded = collectGuardedPaths(o.Conditions)
+	}
 	for index := range o.Changes {
 		change, isGuarded := &o.Changes[index], guarded.hasPath
 		if change.Kind.IsPrefix() {
@@ -84,7 +87,7 @@ type overlap struct {
 
 // isConflictChecked reports whether a write of the current operation to path may conflict.
 func (a *applier) isConflictChecked(path string) bool {
-	return !a.state.Settings.LastWriterWins && !a.guarded.hasPath(path)
+	return a.operation.IsUnattended || (!a.state.Settings.LastWriterWins && !a.guarded.hasPath(path))
 }
 
 // checkWrite precedes the change of a path from current to next, either of which may be nil. checkOverlaps completes it.

@@ -140,7 +140,7 @@ func TestTombstoneOutlivesItsFileAndItsBatchRecord(t *testing.T) {
 	r.commitEmptyBatches(RetainedRecords)
 	for _, r.time = range []int64{0, int64(TombstoneLifetime)} {
 		r.commitChanges(makePrune(r.state.Head.Version))
-		require.Equal(t, 1, r.countKeys(kv.SpaceOld))
+		require.NotNil(t, r.store.Get(keyBuilder{testAllocation}.makeTombstoneKey("d/deleted")))
 		require.Equal(t, StatusConflict, evaluatePut("d/deleted", 1))
 		require.Equal(t, StatusOK, evaluatePut("d/deleted", 2))
 		require.Equal(t, StatusOK, evaluatePut("d/other", 1))

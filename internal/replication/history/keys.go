@@ -16,6 +16,8 @@ import (
 //	SpaceOld      tagTimeSteps                              timeSteps
 //	SpaceOld      tagLineage, version                       the ballot of the pruned batches up to this version
 //	SpaceOld      tagTombstone, hash of the path            tombstone
+//	SpaceOld      tagRequest, request ID                    requestRecord
+//	SpaceOld      tagSummary, version                       batchSummary
 //	SpaceHistory  version                                   Record
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
@@ -28,6 +30,8 @@ const (
 	tagChunk     = 'c'
 	tagOldFile   = 'f'
 	tagPart      = 'p'
+	tagRequest   = 'r'
+	tagSummary   = 's'
 	tagTimeSteps = 't'
 	tagTombstone = 'd'
 	tagUpload    = 'u'

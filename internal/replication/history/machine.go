@@ -21,12 +21,7 @@ func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Eff
 	firstIndexes := indexOperations(batch.Operations)
 	m.operations.findDuplicates(reader, m.allocation, &parent, batch.Operations, firstIndexes, a.results)
 
-	for i := range batch.Operations {
-		operation := &batch.Operations[i]
-		if firstIndexes[operation.ID] == i && !a.results[i].Duplicate {
-			a.applyOperation(i, operation, parent.IsStale(operation.KnownVersion))
-		}
-	}
+	a.applyOperations(&parent, firstIndexes)
 	// Duplicates within the batch are copied last, because a later operation can still set Superseded.
 	for i := range batch.Operations {
 		operation := &batch.Operations[i]
@@ -43,6 +38,25 @@ func (m *Machine) Apply(reader kv.Reader, parent State, batch *SealedBatch) *Eff
 	a.release()
 	m.operations.appendBatch(effects.State.Head, batch.Operations)
 	return effects
+}
+
+// applyOperations evaluates each operation of the batch that is no duplicate.
+func (a *applier) applyOperations(parent *State, firstIndexes map[cluster.UniqueID]int) {
+	var repetitions [][2]int
+	for i := range a.operations {
+		switch operation := &a.operations[i]; {
+		case firstIndexes[operation.ID] != i || a.results[i].Duplicate:
+		case operation.Request.ID.IsZero() || a.state.Deleted || parent.IsStale(operation.KnownVersion):
+			a.applyOperation(i, operation, parent.IsStale(operation.KnownVersion))
+		default:
+			if first := a.applyRequest(i, operation); first != i {
+				repetitions = append(repetitions, [2]int{i, first})
+			}
+		}
+	}
+	for _, pair := range repetitions {
+		a.results[pair[0]].Superseded = a.results[pair[1]].Superseded
+	}
 }
 
 // indexOperations maps each ID to the index of its first operation.

@@ -87,6 +87,10 @@ type Operation struct {
 	BaseVersion uint64
 	// IsBaseUncertain says that BaseVersion may be too low.
 	IsBaseUncertain bool
+	// IsUnattended checks BaseVersion despite conditions and last-writer-wins, because the writer has stopped waiting,
+	// and may have saved again.
+	IsUnattended bool
+	Request      Request
 	// Author is shown in the log.
 	Author     string
 	Conditions []Condition
@@ -98,6 +102,8 @@ func (o *Operation) Code(c *codec.Codec) {
 	o.ID.Code(c)
 	fields := c.BeginTagged()
 	fields.CodeFlag(1, &o.IsBaseUncertain)
+	fields.CodeField(5, !o.Request.ID.IsZero(), func() { o.Request.Code(c) })
+	fields.CodeFlag(6, &o.IsUnattended)
 	fields.End()
 	codec.Uint(c, &o.KnownVersion)
 	codec.Uint(c, &o.BaseVersion)
@@ -109,7 +115,8 @@ func (o *Operation) Code(c *codec.Codec) {
 // GetEncodedSize returns an upper bound of the encoded size of a valid operation.
 // AssignInlineBlobs and the version fields do not change it.
 func (o *Operation) GetEncodedSize() int {
-	return 52 + len(o.Author) + sumSizes(o.Conditions, (*Condition).getEncodedSize) + sumSizes(o.Changes, (*Change).getEncodedSize)
+	return 52 + requestEncodedSize + len(o.Author) +
+		sumSizes(o.Conditions, (*Condition).getEncodedSize) + sumSizes(o.Changes, (*Change).getEncodedSize)
 }
 
 // AddsData is false for operations that must work on a full disk: deletes, prunes, aborts and settings.

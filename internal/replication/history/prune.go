@@ -50,6 +50,7 @@ func (a *applier) applyPrune(change *Change) Status {
 	if !a.isLegacy() && state.LastDeleteVersion > 0 {
 		defer a.sweepTombstones()
 	}
+	defer a.expireSummaries()
 	for workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork); a.work < workLimit; {
 		switch {
 		case state.PendingChunks > 0:
@@ -58,6 +59,7 @@ func (a *applier) applyPrune(change *Change) Status {
 			a.pruneChunk(a.getValue(key))
 			a.setValue(key, nil)
 		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version)):
+			a.summarizeRecord()
 			state.PrunedVersion++
 			a.extendLineage(state.PrunedVersion)
 			a.setValue(MakeRecordKey(a.keys.allocation, state.PrunedVersion), nil)

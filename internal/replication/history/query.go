@@ -59,6 +59,8 @@ type Query struct {
 	// WithExtents adds the extents to Parts.
 	WithExtents bool
 	Descending  bool
+	// WithSummaries extends Log to the pruned batches whose results are kept. Their operations have only an ID.
+	WithSummaries bool
 	// Time is in Unix nanoseconds.
 	Time      int64
 	Upload    cluster.UniqueID
@@ -71,7 +73,7 @@ type Query struct {
 func (q *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &q.Kind)
 	c.String(&q.Path)
-	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents, &q.WithMarkers)
+	codeFlags(c, &q.AtVersion, &q.WithoutAttributes, &q.Descending, &q.HasRange, &q.WithExtents, &q.WithSummaries, &q.WithMarkers)
 	codec.Uint(c, &q.Version)
 	if q.HasRange {
 		codec.Int(c, &q.Offset)

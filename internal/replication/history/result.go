@@ -56,6 +56,8 @@ const (
 	StatusVersionNotGranted
 	// StatusBaseUncertain replaces StatusConflict with Operation.IsBaseUncertain: the other write may have been an earlier one.
 	StatusBaseUncertain
+	// StatusCanceled: ChangeCancelRequest has ended this attempt of the request.
+	StatusCanceled
 )
 
 var statusTexts = [...]string{
@@ -81,6 +83,7 @@ var statusTexts = [...]string{
 	StatusInvalidPath:       fmt.Sprintf("a new path would be empty or longer than %d bytes", MaxPathLength),
 	StatusVersionNotGranted: "version is older than the key's grant, and the key has no access to history",
 	StatusBaseUncertain:     "members no longer know which writes preceded this one",
+	StatusCanceled:          "the attempts of the request are canceled",
 }
 
 func (s Status) String() string {
@@ -95,6 +98,8 @@ type Result struct {
 	Status Status
 	// Duplicate marks a copy of the result of an earlier operation with the same ID.
 	Duplicate bool
+	// IsRepetition, with Duplicate, marks the result of another operation with the same Request.ID.
+	IsRepetition bool
 	// Superseded means that a later operation of the same batch replaced or removed a file that this one wrote. See GetFileVersion.
 	Superseded bool
 	// PathAbsent is set with StatusConditionFailed if the condition's path has no file.
@@ -129,6 +134,7 @@ func (r *Result) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &r.FileID)
 	fields.CodeUint(2, &r.ContentVersion)
+	fields.CodeFlag(5, &r.IsRepetition)
 	fields.End()
 	codec.Uint(c, &r.Status)
 	codeFlags(c, &r.Duplicate, &r.Superseded, &r.PathAbsent, &hasContent)

@@ -58,6 +58,8 @@ type State struct {
 	PendingChunks uint32
 	// PrunedVersion is the highest version whose batch record is pruned. It is at most Horizon.
 	PrunedVersion uint64
+	// SummaryCount and SummarizedResultCount describe the summaries of the last pruned records.
+	SummaryCount, SummarizedResultCount uint64
 
 	// LastChangeVersion is the last version that changed a file.
 	LastChangeVersion uint64
@@ -83,6 +85,8 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeUint(1, &s.Format)
 	fields.CodeUint(2, &s.LastContentVersion)
 	fields.CodeUint(3, &s.TombstoneHorizon)
+	fields.CodeUint(8, &s.SummaryCount)
+	fields.CodeUint(9, &s.SummarizedResultCount)
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine"
+)
+
+// An SDK repeats a call after a lost response, possibly at another gateway, and reports only the last answer.
+// So all attempts are one write, and the answer to a repetition holds for the earlier attempts too.
+const (
+	invocationHeader = "amz-sdk-invocation-id"
+	// attemptHeader has the form "attempt=2; max=3".
+	attemptHeader = "amz-sdk-request"
+)
+
+var errReusedInvocation = &apiError{
+	http.StatusBadRequest, "IdempotentParameterMismatch", "an earlier request with this " + invocationHeader + " has stored other content",
+}
+
+// deriveRequestID returns zero for a client that does not identify its calls.
+func (r *request) deriveRequestID() cluster.UniqueID {
+	invocation := r.Header.Get(invocationHeader)
+	// A repeated CreateMultipartUpload only leaves an empty upload, which expires.
+	if invocation == "" || r.hasParameter("uploads") {
+		return cluster.UniqueID{}
+	}
+	input := make([]byte, 0, 256)
+	for _, field := range [...]string{
+		invocation, r.accessKey.ID, r.Method, r.getParameter("uploadId"), r.getParameter("partNumber"), r.Header.Get(copySourceHeader),
+	} {
+		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
+	}
+	sum := sha256.Sum256(input)
+	return cluster.ParseUniqueKey(sum[:cluster.UniqueKeyLength])
+}
+
+// parseAttempt returns 1 for a first attempt, and if text does not tell.
+func parseAttempt(text string) uint32 {
+	_, remainder, isFound := strings.Cut(text, "attempt=")
+	if !isFound {
+		return 1
+	}
+	number, _, _ := strings.Cut(remainder, ";")
+	attempt, _ := strconv.ParseUint(strings.TrimSpace(number), 10, 32)
+	return max(uint32(attempt), 1)
+}
+
+// serveWrite answers for all attempts of the call.
+func (h *handler) serveWrite(r *request, route *route) error {
+	err := r.settleAttempts(r.key, route.serve(h, r))
+	if applied, isApplied := errors.AsType[*engine.AlreadyAppliedError](err); isApplied {
+		return r.sendAppliedResult(route, applied)
+	}
+	return err
+}
+
+// settleAttempts returns the result of the whole call for key, given that of this attempt. A refusal may be the effect
+// of an earlier attempt, as if that has ended the upload or filled the quota, and an earlier attempt may still be on its way.
+func (r *request) settleAttempts(key string, err error) error {
+	if err == nil || r.attempt <= 1 || r.requestID.IsZero() || checkKey(key) != nil {
+		return err
+	}
+	if errors.As(err, new(*engine.AlreadyAppliedError)) || isRetryable(err) {
+		return err
+	}
+	if cancelErr := (*engine.Handle)(r.allocation).BeginCall().CancelAttempts(r.ctx, key); cancelErr != nil {
+		if errors.Is(cancelErr, client.ErrNoSpace) {
+			return markOutcomeUnknown(cancelErr)
+		}
+		return cancelErr
+	}
+	return err
+}
+
+func isRetryable(err error) bool {
+	status := convertError(err).status
+	return status == http.StatusInternalServerError || status == http.StatusServiceUnavailable
+}
+
+// refineUnavailability keeps a repeated write from getting 503, which would claim that no attempt was applied.
+func (r *request) refineUnavailability(err error) error {
+	if r.attempt > 1 && convertError(err).status == http.StatusServiceUnavailable {
+		return markOutcomeUnknown(err)
+	}
+	return err
+}
+
+func markOutcomeUnknown(err error) error {
+	return fmt.Errorf("%w: an earlier attempt may have been applied, and this one failed: %s", client.ErrOutcomeUnknown, err.Error())
+}
+
+func (r *request) sendAppliedResult(route *route, applied *engine.AlreadyAppliedError) error {
+	if route.name == "CopyObject" || r.isCompletion() {
+		// That attempt may have ended before enough members held the shared content.
+		err := (*engine.Handle)(r.allocation).BeginCall().ConfirmFile(r.ctx, r.key, applied.Version)
+		if err != nil && !errors.Is(err, engine.ErrFileReplaced) {
+			return err
+		}
+	}
+	switch {
+	case r.Method == http.MethodDelete:
+		r.response.WriteHeader(http.StatusNoContent, 0)
+	case r.isCompletion():
+		r.sendCompletionResult(applied.ETag, nil)
+	case route.name == "CopyObject":
+		r.sendDocument(http.StatusOK, newCopyDocument("CopyObjectResult", applied.ETag, applied.Time))
+	case route.resource == copyResource:
+		r.sendDocument(http.StatusOK, newCopyDocument("CopyPartResult", applied.ETag, applied.Time))
+	case r.verifiedBody == nil:
+		r.addETagHeader(applied.ETag)
+	case hex.EncodeToString(r.verifiedBody.actualMD5) == applied.ETag:
+		r.addWriteHeaders(applied.ETag, r.verifiedBody.checksum.name, r.verifiedBody.checksum.expected)
+	default:
+		return errReusedInvocation
+	}
+	return nil
+}
