@@ -151,3 +151,15 @@ func TestOnlyTheTemporariesOfTheGivenNamesAreRemoved(t *testing.T) {
 	RemoveTemporaries(target.Parent.Name(), []string{"file"})
 	requireOnlyFile(t, target.getPath("file"), "old")
 }
+
+func TestKnownBugWriteToAReplacedFileIsLostWithoutATrash(t *testing.T) {
+	target, _ := createTarget(t, func(string) {})
+	target.IsForced, target.ReserveTrash = true, nil
+	file, err := os.OpenFile(target.getPath("file"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, replaceErr := target.ReplaceFile(makeContent("download", nil))
+	_, err = file.WriteString("later save")
+	require.NoError(t, errors.Join(replaceErr, err, file.Close()))
+	requireOnlyFile(t, target.getPath("file"), "download")
+	t.Skip("known bug: outside a working copy, get replaces a file as mv does")
+}

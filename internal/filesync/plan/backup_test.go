@@ -103,3 +103,11 @@ func TestKilledTransferWithoutEffectIsRepeated(t *testing.T) {
 	f.ResolveIntent()
 	requireUploads(t, map[*File]Action{f: Transfer})
 }
+
+func TestKnownBugBackupWithoutRecordedContentIsAnEdit(t *testing.T) {
+	requireUploads(t, map[*File]Action{
+		saveContent(makeSyncedFile("sub/edited", 1, -2), 3, 1): Transfer,
+		saveContent(makeSyncedFile("sub/absent", -1), 0, 1):    Delete,
+	})
+	t.Skip("known bug: the backup equals a directory that a job has generated again")
+}
