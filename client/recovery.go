@@ -23,13 +23,12 @@ func (c *Client) AdoptAllocation(ctx context.Context, provisionalName, name stri
 	return engine.TranslateError(c.getControl().AdoptAllocation(ctx, api.AllocationAdoption{ProvisionalName: provisionalName, Name: name}))
 }
 
-// DiscardGroup makes the nodes erase their data of a group that the status names as unknown or unconfirmed.
-func (c *Client) DiscardGroup(ctx context.Context, id GroupID) error {
-	return engine.TranslateError(c.getControl().DiscardGroup(ctx, id))
+// DiscardGroup makes the named nodes erase their data of a group. The status must name that data as unknown or conflicting.
+func (c *Client) DiscardGroup(ctx context.Context, id GroupID, nodeNames ...string) error {
+	return engine.TranslateError(c.getControl().DiscardGroup(ctx, api.DiscardRequest{Group: id, Nodes: nodeNames}))
 }
 
-// ForceRecovery lets the cluster go on without the nodes that the controllers wait for.
-// The allocations and revocations that only those nodes know stay absent until they return.
-func (c *Client) ForceRecovery(ctx context.Context) error {
-	return engine.TranslateError(c.getControl().ForceRecovery(ctx))
+// RemoveUnlistedNode declares a node lost that a recovery of the controllers waits for, and whose name they do not know.
+func (c *Client) RemoveUnlistedNode(ctx context.Context, name string) error {
+	return engine.TranslateError(c.getControl().RemoveNode(ctx, api.RemovalRequest{Name: name, Force: true, IsUnlisted: true}))
 }

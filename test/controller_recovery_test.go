@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/client"
+	"github.com/picoleta/ostraka/internal/base/security"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/testing/clustertest"
 )
 
@@ -319,7 +321,7 @@ func TestStaleSoleSurvivorKeepsDataOfRestartedNodes(t *testing.T) {
 	c.Kill("node-0", "node-1")
 
 	c.Start("controller-1", "controller-2", "node-0", "node-1")
-	startWithVariable(t, c, "controller-0", "OSTRAKA_SOLE_SURVIVOR=true", "OSTRAKA_ACCEPT_LOST_CHANGES=true")
+	startWithVariable(t, c, "controller-0", "OSTRAKA_SOLE_SURVIVOR=true")
 	waitUntilRecovered(t, c)
 	c.WaitHealthy()
 	contents.requireReadable(t, c)
@@ -340,7 +342,7 @@ func TestOldNodeDiskDoesNotVoteAfterARestore(t *testing.T) {
 	contents["project-0"]["inline"] = makeContent("overwritten", inlineSize)
 	putFile(t, c.NewClient().Allocation("project-0"), "inline", contents["project-0"]["inline"])
 	time.Sleep(positionReportDelay)
-	// Each survey brings the nodes their peers' positions, and the next one syncs them.
+	// Each health check brings the nodes their peers' positions, and the next one syncs them.
 	c.WaitHealthy()
 	c.WaitHealthy()
 
@@ -368,37 +370,44 @@ func TestOldNodeDiskDoesNotVoteAfterARestore(t *testing.T) {
 	c.WaitHealthy()
 }
 
+// startControllers gives each controller the variables.
+func startControllers(t *testing.T, c *clustertest.Cluster, variables ...string) {
+	for _, name := range controllerNames {
+		startWithVariable(t, c, name, variables...)
+	}
+}
+
+// A member submits the second allocation, as one does that has it from another history of the controllers.
 func TestNameThatWasGivenTwiceWaitsForAnAdmin(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
-	createAllocation(t, c, "first")
-	images := copyControllerDisks(t, c)
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
 	putFile(t, createAllocation(t, c, "film"), "master.mov", []byte("original"))
-	c.Kill(slices.Concat(controllerNames, listNodeNames(10))...)
-	for _, name := range controllerNames {
-		restoreDataDirectory(t, c, name, images[name])
-	}
-	c.Start(controllerNames...)
-	waitUntilTrue(t, "the admin vouches for the old state", func() bool {
-		return c.Run("cluster", "finish-recovery", "--force").ExitCode == 0
-	})
-	// No node can acknowledge this. The finding below shows that it was applied.
-	requireExitCode(t, 5, c.Run("allocation", "create", "film"))
-	c.Start(listNodeNames(10)...)
-	waitUntilRecovered(t, c)
+	credentials, err := security.LoadCredentials(filepath.Join(c.GetProcess("node-0").DataDirectory, api.IdentityFileName))
+	require.NoError(t, err)
+	member, err := api.Connect(t.Context(), api.Config{Controllers: c.GetClientConfig().Controllers, Credentials: credentials})
+	require.NoError(t, err)
+	defer member.Close()
+	page, err := member.ListAllocations(t.Context(), api.AllocationQuery{Group: 1})
+	require.NoError(t, err)
+	original, second := page.Items[0], page.Items[0]
+	second.ID.Serial, second.CreatedAt = second.ID.Serial+1, second.CreatedAt.Add(time.Hour)
+	require.NoError(t, (&api.NodeClient{Client: member}).SubmitCatalog(t.Context(), []api.CatalogEntry{{Allocation: second}}))
 
 	finding := findFinding(c, "provisional_allocation")
 	require.NotNil(t, finding)
 	require.Equal(t, client.HealthDegraded, finding.Severity)
-	provisionalName := strings.TrimPrefix(finding.Subject, "allocation ")
-	require.ErrorIs(t, c.NewClient().AdoptAllocation(t.Context(), provisionalName, "film"), client.ErrAllocationExists)
-	c.MustRun("allocation", "adopt", provisionalName, "film-original")
+	require.Contains(t, c.Run("ls", "film").Stderr, "allocation adopt")
+	files := map[string][]byte{"master.mov": []byte("original")}
+	requireFiles(t, c, api.MakeProvisionalName(original.ID), files)
+	c.MustRun("allocation", "adopt", api.MakeProvisionalName(original.ID), "film")
+	require.ErrorIs(t, c.NewClient().AdoptAllocation(t.Context(), api.MakeProvisionalName(second.ID), "film"), client.ErrAllocationExists)
+	c.MustRun("allocation", "adopt", api.MakeProvisionalName(second.ID), "film-second")
 	c.WaitHealthy()
-	requireFiles(t, c, "film-original", map[string][]byte{"master.mov": []byte("original")})
+	requireFiles(t, c, "film", files)
 }
 
-// The test follows the rows for unconfirmed_group and unheard_node in docs/operations.md.
-func TestForcedRecoveryServesAgainOnceTheMembersReturn(t *testing.T) {
+// The test follows "The controllers wait for nodes" in docs/operations.md.
+func TestRecoveryWaitsUntilMembersReturnOrAreDeclaredLost(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	contents := fillAllocations(t, c, 1)
@@ -408,11 +417,8 @@ func TestForcedRecoveryServesAgainOnceTheMembersReturn(t *testing.T) {
 	restoreWithFiveNodes := func() {
 		c.Kill(slices.Concat(controllerNames, nodes[5:9])...)
 		c.Wipe(controllerNames...)
-		for _, name := range controllerNames {
-			startWithVariable(t, c, name, "OSTRAKA_RESTORE_FROM="+backupPath)
-		}
+		startControllers(t, c, "OSTRAKA_RESTORE_FROM="+backupPath, "OSTRAKA_TRUSTED_KEY="+c.GetClientConfig().AccessKey)
 		waitUntilTrue(t, "the status names the group", func() bool { return strings.Contains(c.Run("status").Stdout, "has not heard") })
-		c.MustRun("cluster", "finish-recovery", "--force")
 	}
 	c.Kill("node-9")
 	restoreWithFiveNodes()
@@ -420,23 +426,71 @@ func TestForcedRecoveryServesAgainOnceTheMembersReturn(t *testing.T) {
 	waitUntilTrue(t, "the group is confirmed", func() bool { return c.Run("ls", "project-0").ExitCode == 0 })
 	contents.requireReadable(t, c)
 
-	waitUntilTrue(t, "the status names the unheard node", func() bool { return findFinding(c, "unheard_node") != nil })
+	waitUntilTrue(t, "the status names the unreported node", func() bool { return findFinding(c, "unheard_node") != nil })
 	require.NotZero(t, c.Run("nodes", "remove", "node-9").ExitCode)
 	c.MustRun("nodes", "remove", "--force", "node-9")
 	require.Nil(t, findFinding(c, "unheard_node"))
 
 	restoreWithFiveNodes()
-	waitUntilTrue(t, "the status offers to discard the group", func() bool {
-		finding := findFinding(c, "unconfirmed_group")
-		if finding != nil && !strings.Contains(finding.NextStep, "discard-group") {
-			// A late node has shown further lost changes.
-			c.MustRun("cluster", "finish-recovery", "--force")
-			return false
-		}
-		return finding != nil
-	})
-	group := strings.TrimPrefix(findFinding(c, "unconfirmed_group").Subject, "group ")
-	c.MustRun("cluster", "discard-group", group, "--force")
+	c.MustRun(append([]string{"nodes", "remove", "--force"}, nodes[5:9]...)...)
+	waitUntilTrue(t, "the lost allocation is listed", func() bool { return strings.Contains(c.Run("allocation", "list").Stdout, "project-0") })
 	require.Nil(t, findFinding(c, "unconfirmed_group"))
+	c.MustRun("allocation", "delete", "--force", "project-0")
 	requireAllocationsAreGone(t, c, []string{"project-0"})
+}
+
+func TestNodeThatWasPausedDuringARecoveryIsHeardWhenItResumes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	createAllocation(t, c, "film")
+	c.WaitHealthy()
+	// The backup includes everything that the node has seen.
+	c.Pause("node-9")
+	backupPath := filepath.Join(t.TempDir(), "controllers.backup")
+	c.MustRun("cluster", "backup", backupPath)
+	c.Wipe("controller-0")
+	startWithVariable(t, c, "controller-0", "OSTRAKA_RESTORE_FROM="+backupPath)
+	waitUntilTrue(t, "the recovery ends without node-9", func() bool {
+		return c.Run("allocation", "list").ExitCode == 0 && findFinding(c, "unheard_node") != nil
+	})
+
+	c.Resume("node-9")
+	c.WaitHealthy()
+	c.Kill("node-9")
+	waitUntilTrue(t, "node-9 is down", func() bool { return !listNodesByName(c)["node-9"].Up })
+	require.Nil(t, findFinding(c, "unheard_node"))
+	c.MustRun("nodes", "remove", "node-9")
+}
+
+// The nodes confirm their certificates before the recovery learns from the others that those are replaced.
+func TestRecoveryEndsAfterFiveMountsFailedAndReturned(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	contents := fillAllocations(t, c, 1)
+	c.WaitHealthy()
+	unmounted, others := listNodeNames(5), listNodeNames(10)[5:]
+	// With five members down, no empty disk can register.
+	c.Kill(unmounted...)
+	for _, name := range unmounted {
+		directory := c.GetProcess(name).DataDirectory
+		require.NoError(t, os.Rename(directory, directory+".mounted"))
+	}
+	c.Start(unmounted...)
+	waitUntilTrue(t, "the empty nodes wait", func() bool {
+		return strings.Count(fmt.Sprint(getClusterStatus(c).Causes), "waits to register") == len(unmounted)
+	})
+	// This syncs the replaced certificates on the other nodes.
+	c.MustRun("nodes", "drain", "--cancel", others[0])
+
+	c.Wipe("controller-0")
+	c.Kill(others...)
+	for _, name := range unmounted {
+		restoreDataDirectory(t, c, name, c.GetProcess(name).DataDirectory+".mounted")
+	}
+	c.Start(append([]string{"controller-0"}, unmounted...)...)
+	waitUntilTrue(t, "the five nodes are heard", func() bool { return strings.Contains(c.Run("status").Stdout, "heard 5 of 10") })
+	c.Start(others...)
+	c.WaitHealthy()
+	contents.requireReadable(t, c)
+	assert.Zero(t, countAllLogMatches(t, c, unmounted, "the node rejoins its groups"))
 }

@@ -226,10 +226,13 @@ func TestDamagedStoreIsKeptWhileTheControllersDoNotKnowItsGroup(t *testing.T) {
 	c.Kill(c.GetManifest().GetNames()...)
 	restoreDataDirectory(t, c, "controller-0", image)
 	require.NoError(t, os.RemoveAll(filepath.Join(getStorePath(c, name), "index")))
-	c.Start("controller-0", name)
+	startWithVariable(t, c, "controller-0", "OSTRAKA_TRUSTED_KEY="+c.GetClientConfig().AccessKey)
+	c.Start(name)
+	// The controller registers no node on its old state otherwise.
+	waitUntilTrue(t, "the other nodes are declared lost", func() bool {
+		return c.Run(append([]string{"nodes", "remove", "--force"}, listNodeNames(10)[1:]...)...).ExitCode == 0
+	})
 	waitUntilTrue(t, "a pass keeps the segment", func() bool {
-		// The controller registers no node on its old state otherwise. The node's records may begin another recovery.
-		c.Run("cluster", "finish-recovery", "--force")
 		return countLogMatches(t, c, name, "is_rebuilt=true segment_count=1") > 0
 	})
 	require.Len(t, listSetAsideStores(t, c), 1)

@@ -52,8 +52,10 @@ func TestNodesKeepUnknownGroupsUntilAnAdminDecides(t *testing.T) {
 	t.Run("the group is discarded", func(t *testing.T) {
 		t.Parallel()
 		c, group := waitForUnknownGroup(t)
-		requireExitCode(t, exitUsage, c.Run("cluster", "discard-group", group))
-		c.MustRun("cluster", "discard-group", group, "--force")
+		requireExitCode(t, exitUsage, c.Run("cluster", "discard-group", group, "node-0"))
+		waitUntilTrue(t, "every node reports the group", func() bool {
+			return c.Run(append([]string{"cluster", "discard-group", "--force", group}, listNodeNames(10)...)...).ExitCode == 0
+		})
 		waitUntilTrue(t, "every node has erased that group", func() bool {
 			return countAllLogMatches(t, c, listNodeNames(10), erasedMessage) == 10
 		})

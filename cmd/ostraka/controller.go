@@ -35,6 +35,8 @@ func newControllerCommand() *cobra.Command {
 		"restore the controllers from this one, after all others have lost their data")
 	flags.StringVar(&config.RestoreFrom, "restore-from", "",
 		"`file` of 'ostraka cluster backup' from which controllers with empty data directories start")
+	flags.StringVar(&config.TrustedKeyID, "trusted-key", "",
+		"`ID` of an admin key that may remove lost nodes while fewer than 6 nodes have been heard")
 	var dashboardOptions dashboardFlags
 	dashboardOptions.addFlags(command)
 	requireFlags(command, "name", "data-dir", "secrets-file", "listen", "peers")

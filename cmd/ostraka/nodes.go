@@ -113,7 +113,7 @@ func waitForNodes(command *cobra.Command, connection *client.Client, names []str
 }
 
 func newNodesRemoveCommand() *cobra.Command {
-	var isForced bool
+	var isForced, isUnlisted bool
 	command := &cobra.Command{
 		Use:   "remove NAME...",
 		Short: "Permanently remove nodes, and revoke their certificates",
@@ -121,7 +121,13 @@ func newNodesRemoveCommand() *cobra.Command {
 			"The data of a node that is down is rebuilt from the other nodes.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
+			if isUnlisted && !isForced {
+				return newUsageError("--unlisted needs --force")
+			}
 			return useClient(command, func(connection *client.Client) error {
+				if isUnlisted {
+					return removeUnlistedNodes(command.Context(), connection, names)
+				}
 				if isForced {
 					return removeNodes(command.Context(), connection, names, true)
 				}
@@ -130,8 +136,18 @@ func newNodesRemoveCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isForced, "force", false,
-		"remove at once, even if a node has the last copy of some data, or is unheard since a recovery")
+		"declare the nodes lost, even if they have the last copy of some data, or the controllers wait for them")
+	command.Flags().BoolVar(&isUnlisted, "unlisted", false, "the nodes are among those that a recovery expects, and cannot list")
 	return command
+}
+
+func removeUnlistedNodes(ctx context.Context, connection *client.Client, names []string) error {
+	for _, name := range names {
+		if err := connection.RemoveUnlistedNode(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func removeNodes(ctx context.Context, connection *client.Client, names []string, isForced bool) error {

@@ -16,23 +16,23 @@ func newRecoveryCommands() []*cobra.Command {
 			Use: "backup FILE", Short: "Write the controllers' state, with every key's secret, to a file that only you can read",
 			Args: cobra.ExactArgs(1), RunE: backUpControllers,
 		},
-		newForcedCommand("finish-recovery", "Let the cluster go on without the nodes that the controllers wait for",
-			"allocations and revocations that only those nodes know stay absent until they return",
-			cobra.NoArgs, finishRecovery),
-		newForcedCommand("discard-group ID", "Erase the data of a group that the status names as unknown, unconfirmed or conflicting",
-			"the data cannot be recovered afterwards", cobra.ExactArgs(1), discardGroup),
+		newDiscardGroupCommand(),
 	}
 }
 
-// newForcedCommand returns a command that runs only with --force, and otherwise names its risk.
-func newForcedCommand(use, short, risk string, validate cobra.PositionalArgs, run func(*cobra.Command, []string) error) *cobra.Command {
+func newDiscardGroupCommand() *cobra.Command {
+	const risk = "the data cannot be recovered afterwards"
 	var isForced bool
-	command := &cobra.Command{Use: use, Short: short, Args: validate, RunE: func(command *cobra.Command, arguments []string) error {
-		if !isForced {
-			return newUsageError("--force is required, because %s", risk)
-		}
-		return run(command, arguments)
-	}}
+	command := &cobra.Command{
+		Use: "discard-group ID NODE...", Short: "Erase these nodes' data of a group that the status names as unknown or conflicting",
+		Args: cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if !isForced {
+				return newUsageError("--force is required, because %s", risk)
+			}
+			return discardGroup(command, arguments)
+		},
+	}
 	command.Flags().BoolVar(&isForced, forceFlag, false, "accept that "+risk)
 	return command
 }
@@ -52,17 +52,13 @@ func backUpControllers(command *cobra.Command, arguments []string) error {
 	})
 }
 
-func finishRecovery(command *cobra.Command, _ []string) error {
-	return useClient(command, func(connection *client.Client) error { return connection.ForceRecovery(command.Context()) })
-}
-
 func discardGroup(command *cobra.Command, arguments []string) error {
 	id, err := strconv.ParseUint(arguments[0], 10, 32)
 	if err != nil {
 		return newUsageError("group ID %q is not a number", arguments[0])
 	}
 	return useClient(command, func(connection *client.Client) error {
-		return connection.DiscardGroup(command.Context(), client.GroupID(id))
+		return connection.DiscardGroup(command.Context(), client.GroupID(id), arguments[1:]...)
 	})
 }
 

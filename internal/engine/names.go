@@ -88,7 +88,9 @@ func (e *Engine) sendNameOnce(ctx context.Context, entry api.Allocation) error {
 	if group == nil {
 		return errNameNotStored
 	}
-	request := &wire.NameAllocation{Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli()}
+	request := &wire.NameAllocation{
+		Allocation: entry.ID, Name: entry.Name, CreatedAt: entry.CreatedAt.UnixMilli(), PredecessorSerial: entry.PredecessorSerial,
+	}
 	results := make(chan error, cluster.MemberCount)
 	for _, member := range group.Members {
 		reply := new(wire.StatusReply)

@@ -69,6 +69,9 @@ type Group struct {
 	ID      GroupID             `json:"id"`
 	Epoch   Epoch               `json:"epoch"`
 	Members [MemberCount]Member `json:"members"`
+	// Lineage is drawn at random when the group is formed. It tells apart two groups that different histories of the controllers
+	// gave one ID. It is 0 for a group from before format 3.
+	Lineage uint64 `json:"lineage,omitempty"`
 	// Former lists replaced members. They never vote, but serve their fragments until the group is repaired.
 	Former []SlotHolder `json:"former,omitempty"`
 	// Incoming, unless its Node is 0, copies a slot that it will take in a later epoch. It answers no client.
@@ -79,9 +82,9 @@ type Group struct {
 	Joining SlotSet `json:"joining,omitempty"`
 	// Serial is the controllers' change serial at which they wrote this record.
 	Serial uint64 `json:"serial,omitempty"`
-	// Forced is zero unless a recovery of the controllers has confirmed the group with fewer than DataCount members.
+	// Forced is zero unless a recovery under an earlier release has confirmed the group with fewer than DataCount members.
 	Forced ForcedConfirmation `json:"forced,omitzero"`
-	// ConflictingNodes names the nodes that hold a slot only by a record that this recovery did not know.
+	// ConflictingNodes names the nodes that hold a slot only by a record that this recovery did not know, or in another lineage.
 	// While there are any, no node erases the group, and no slot is moved.
 	ConflictingNodes []string `json:"conflicting_nodes,omitempty"`
 }

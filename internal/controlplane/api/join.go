@@ -58,15 +58,13 @@ func LoadOrJoin(ctx context.Context, config JoinConfig) (*security.Credentials, 
 	if err != nil {
 		return nil, err
 	}
-	var previousKey []byte
 	if loadErr == nil && credentials.GetClusterID() == token.ClusterID {
-		previousKey = credentials.Self.PublicKey[:]
 		loadErr = confirmCertificate(ctx, config.Controllers, credentials, logger)
 		if !errors.Is(loadErr, ErrCertificateReplaced) {
 			return credentials, loadErr
 		}
 	}
-	if credentials, err = requestCredentials(ctx, config, token, previousKey, logger); err != nil {
+	if credentials, err = requestCredentials(ctx, config, token, logger); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s %q: %w", config.Role, config.Name, err)
 	}
 	if !errors.Is(loadErr, os.ErrNotExist) {
@@ -87,7 +85,7 @@ func confirmCertificate(ctx context.Context, controllers []string, credentials *
 }
 
 func requestCredentials(
-	ctx context.Context, config JoinConfig, token security.JoinToken, previousKey []byte, logger *slog.Logger,
+	ctx context.Context, config JoinConfig, token security.JoinToken, logger *slog.Logger,
 ) (*security.Credentials, error) {
 	transport, err := newTransport(config.Controllers, token.NewClientConfig())
 	if err != nil {
@@ -96,7 +94,6 @@ func requestCredentials(
 	defer transport.client.CloseIdleConnections()
 	privateKey := security.GeneratePrivateKey()
 	request := JoinRequest{Secret: token.Secret, Role: config.Role, Name: config.Name, PublicKey: security.GetPublicKey(privateKey)}
-	request.PreviousKey = previousKey
 	if config.ListStoreOwnerIDs != nil {
 		request.StoreOwnerIDs = config.ListStoreOwnerIDs(token.ClusterID)
 	}

@@ -53,8 +53,9 @@ type NodeClient struct {
 	// RunID is the one that the node has registered.
 	RunID cluster.RunID
 
+	diskID        uint64
 	isEmptyDisk   bool
-	keeper        *recordKeeper
+	keeper        *RecordKeeper
 	recordChanged chan struct{}
 	listCatalog   func() []CatalogEntry
 	// catalogDigests is that of the last delta.
@@ -68,6 +69,7 @@ type NodeClient struct {
 // incarnationRecord is what a Disk stores.
 type incarnationRecord struct {
 	StoreOwner
+	DiskID    uint64 `json:"disk_id,omitempty"`
 	Confirmed uint64 `json:"confirmed"`
 	// Pending is stored before it is sent, and sent again after a crash. Repeated
 	// starts therefore cannot advance an old disk past the recorded position.
@@ -104,12 +106,15 @@ func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner Store
 		if err := json.Unmarshal(stored, &record); err != nil {
 			return fmt.Errorf("decode incarnation record: %w", err)
 		}
+	} else {
+		record.DiskID = rand.Uint64() | 1
 	}
+	n.diskID = record.DiskID
 	if record.StoreOwner != owner {
 		return fmt.Errorf("%w: %s, expected %s", ErrForeignDisk, record.StoreOwner, owner)
 	}
 	if record.Pending == nil {
-		record.Pending = &DiskPosition{Incarnation: rand.Uint64() | 1, Position: node.Disk.GetSyncedPosition()}
+		record.Pending = &DiskPosition{DiskID: record.DiskID, Incarnation: rand.Uint64() | 1, Position: node.Disk.GetSyncedPosition()}
 		if err := storeRecord(node.Disk, record); err != nil {
 			return err
 		}
@@ -119,11 +124,11 @@ func (n *NodeClient) proveDisk(ctx context.Context, node NodeConfig, owner Store
 
 // registerDisk follows the storing of record.Pending, because the recovery record writes to the disk.
 func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record incarnationRecord) (err error) {
-	n.keeper, err = loadRecordKeeper(node.Disk, record.ChangeSerial)
+	n.keeper, err = LoadRecordKeeper(node.Disk, record.ChangeSerial)
 	if err != nil {
 		return err
 	}
-	n.historyPosition, n.observeDelta, n.isEmptyDisk = n.keeper.copyRecord().Progress.Position, n.recordDelta, record.Confirmed == 0
+	n.historyPosition, n.observeDelta, n.isEmptyDisk = n.keeper.CopyRecord().Progress.Position, n.recordDelta, record.Confirmed == 0
 	var reply *RegistrationReply
 	err = n.callWithRecords(ctx, func() (err error) {
 		reply, err = register(ctx, n.Client, RegisterNodeEndpoint, &NodeRegistration{
@@ -136,7 +141,7 @@ func (n *NodeClient) registerDisk(ctx context.Context, node NodeConfig, record i
 		return err
 	}
 	// The recovery record now has this incarnation. Controllers that lose it learn it from there, and so do not take this disk for an old one.
-	n.keeper.store()
+	n.keeper.Store()
 	n.LostState, n.incarnation, n.isEmptyDisk = reply.LostState, record.Pending.Incarnation, false
 	record.Confirmed, record.Pending, record.ChangeSerial = n.incarnation, nil, 0
 	return storeRecord(node.Disk, record)
@@ -165,7 +170,7 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
 	n.AnswerReportRequests(func(request *ReportRequest) NodeReport {
 		if request.SyncsRecords {
-			n.keeper.store()
+			n.keeper.Store()
 		}
 		return collectReport(request)
 	})

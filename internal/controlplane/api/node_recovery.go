@@ -17,8 +17,8 @@ const catalogPageSize = 2000
 
 // recordDelta runs before the delta's map is published, so a node never votes or erases on a map that a crash makes it forget.
 func (n *NodeClient) recordDelta(delta *MapDelta) {
-	if n.keeper.recordDelta(delta) {
-		n.keeper.store()
+	if n.keeper.RecordDelta(delta) {
+		n.keeper.Store()
 	} else {
 		wait.SendSignal(n.recordChanged)
 	}
@@ -29,10 +29,10 @@ func (n *NodeClient) recordDelta(delta *MapDelta) {
 // storeRecords runs beside the heartbeat, which a slow disk must not delay.
 func (n *NodeClient) storeRecords() {
 	for wait.ReceiveSignal(n.lifetime, n.recordChanged) {
-		n.keeper.store()
+		n.keeper.Store()
 	}
 	// Close may overtake the last signal.
-	n.keeper.store()
+	n.keeper.Store()
 }
 
 // callWithRecords repeats send after it has submitted the node's records, for as long as the controllers ask for them.
@@ -51,10 +51,11 @@ func (n *NodeClient) callWithRecords(ctx context.Context, send func() error) err
 
 // submitRecords sends the groups first, because the controllers accept the catalog entries only of a group that they know.
 func (n *NodeClient) submitRecords(ctx context.Context) error {
-	submission := RecordSubmission{RecoveryRecord: n.keeper.copyRecord(), IsEmptyDisk: n.isEmptyDisk,
-		ControllerCount: len(n.transport.addresses)}
+	submission := RecordSubmission{
+		RecoveryRecord: n.keeper.CopyRecord(), DiskID: n.diskID, IsEmptyDisk: n.isEmptyDisk, ControllerCount: len(n.transport.addresses),
+	}
 	if n.incarnation != 0 {
-		submission.Running = &DiskPosition{Incarnation: n.incarnation, Position: n.position.Load()}
+		submission.Running = &DiskPosition{DiskID: n.diskID, Incarnation: n.incarnation, Position: n.position.Load()}
 	}
 	reply, err := callUntilAnswered(ctx, n.transport, n.logger, SubmitRecordsEndpoint, &submission)
 	if err != nil {
@@ -111,7 +112,7 @@ func (n *NodeClient) ListRecordedGroups() []cluster.GroupID {
 
 // LookUpGroup asks about a group that is not in the node's map, and stores the answer.
 func (n *NodeClient) LookUpGroup(ctx context.Context, id cluster.GroupID) (*GroupVerdict, error) {
-	verdict, err := call(ctx, n.transport, LookUpGroupEndpoint, &GroupQuery{Group: id, Position: n.getPosition()})
+	verdict, err := call(ctx, n.transport, LookUpGroupEndpoint, n.keeper.MakeGroupQuery(id))
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +120,6 @@ func (n *NodeClient) LookUpGroup(ctx context.Context, id cluster.GroupID) (*Grou
 	if err := n.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	n.keeper.recordVerdict(id, verdict)
+	n.keeper.RecordVerdict(id, verdict)
 	return verdict, nil
 }

@@ -35,7 +35,7 @@ func TestNodeSubmitsOnlyTheCatalogsWhoseDigestsDiffer(t *testing.T) {
 	controller, err := newTransport([]string{server.Listener.Addr().String()}, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	require.NoError(t, err)
 	node := &NodeClient{
-		Client: &Client{transport: controller, logger: slog.Default()}, keeper: new(recordKeeper),
+		Client: &Client{transport: controller, logger: slog.Default()}, keeper: new(RecordKeeper),
 		listCatalog: func() []CatalogEntry { return []CatalogEntry{known, lost} },
 	}
 	require.ErrorIs(t, node.submitRecords(t.Context()), ErrPermission)

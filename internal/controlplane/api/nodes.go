@@ -48,6 +48,8 @@ type RemovalRequest struct {
 	Name string `json:"name"`
 	// Force accepts that data may be lost.
 	Force bool `json:"force,omitempty"`
+	// IsUnlisted declares a node lost of which a recovery knows only that it exists. It needs Force.
+	IsUnlisted bool `json:"unlisted,omitempty"`
 }
 
 // ListNodes returns the nodes in order of ID, and a removed one only until it is replaced in every group.

@@ -18,8 +18,7 @@ var (
 	SubmitCatalogEndpoint   = Endpoint[[]CatalogEntry, Empty]{Path: "/v1/recovery/catalog", IsWrite: true, Wait: 3 * time.Second}
 	ListCatalogEndpoint     = Endpoint[CatalogQuery, Page[CatalogEntry]]{Path: "/v1/groups/catalog"}
 	LookUpGroupEndpoint     = Endpoint[GroupQuery, GroupVerdict]{Path: "/v1/groups/get"}
-	DiscardGroupEndpoint    = Endpoint[cluster.GroupID, Empty]{Path: "/v1/groups/discard", IsWrite: true}
-	ForceRecoveryEndpoint   = Endpoint[Empty, Empty]{Path: "/v1/recovery/force", IsWrite: true}
+	DiscardGroupEndpoint    = Endpoint[DiscardRequest, Empty]{Path: "/v1/groups/discard", IsWrite: true}
 	AdoptAllocationEndpoint = Endpoint[AllocationAdoption, Empty]{Path: "/v1/allocations/adopt", IsWrite: true}
 )
 
@@ -68,6 +67,8 @@ type RecordSubmission struct {
 	Running *DiskPosition `json:"running,omitempty"`
 	// ControllerCount is the number of addresses that the node is configured with.
 	ControllerCount int `json:"controller_count"`
+	// DiskID is that of DiskPosition.
+	DiskID uint64 `json:"disk_id,omitempty"`
 	// IsEmptyDisk means that the node has forgotten whatever it had seen.
 	IsEmptyDisk bool `json:"is_empty_disk,omitempty"`
 	// CatalogGroups has the groups of its catalog entries. Those include the replicas of release 0.1.0, which have no record in Topology.
@@ -108,15 +109,19 @@ type CatalogQuery struct {
 type GroupQuery struct {
 	Group    cluster.GroupID `json:"group"`
 	Position HistoryPosition `json:"position"`
+	// Lineage is that of the node's record of the group, or nil if it has none.
+	Lineage *uint64 `json:"lineage,omitempty"`
 }
 
 // GroupVerdict answers a GroupQuery. It is zero if the controllers have never known the group.
 type GroupVerdict struct {
 	IsDeleted bool           `json:"deleted,omitempty"`
 	Group     *cluster.Group `json:"group,omitempty"`
+	// DeletedLineage is the lineage of a deleted group.
+	DeletedLineage uint64 `json:"deleted_lineage,omitempty"`
 	// Nodes has the entries of the group's nodes.
 	Nodes []*cluster.Node `json:"nodes,omitempty"`
-	// IsDiscarded means that an admin has given up the data of a deleted group, or the data outside the present epoch of Group.
+	// IsDiscarded means that an admin has given up this node's data of the group.
 	IsDiscarded bool `json:"discarded,omitempty"`
 	// DeletedAllocations has the group's tombstones.
 	DeletedAllocations []cluster.AllocationID `json:"deleted_allocations,omitempty"`
@@ -124,7 +129,13 @@ type GroupVerdict struct {
 
 // PermitsErasure reports whether the verdict proves that the group does not need the node's replicas.
 func (v *GroupVerdict) PermitsErasure(node cluster.NodeID) bool {
-	return v.IsDeleted || (v.Group != nil && !slices.Contains(v.Group.GetNodes(), node))
+	return v.IsDeleted || v.IsDiscarded || (v.Group != nil && !slices.Contains(v.Group.GetNodes(), node))
+}
+
+// DiscardRequest names the nodes that may erase their data of Group.
+type DiscardRequest struct {
+	Group cluster.GroupID `json:"group"`
+	Nodes []string        `json:"nodes"`
 }
 
 // AllocationAdoption replaces a provisional name.
@@ -133,7 +144,7 @@ type AllocationAdoption struct {
 	Name            string `json:"name"`
 }
 
-// FetchBackup returns the content of a backup file. This and the next three methods need an admin key.
+// FetchBackup returns the content of a backup file. This and the next two methods need an admin key.
 func (c *Client) FetchBackup(ctx context.Context) ([]byte, error) {
 	return dereference(call(ctx, c.transport, BackupEndpoint, &Empty{}))
 }
@@ -144,12 +155,7 @@ func (c *Client) AdoptAllocation(ctx context.Context, adoption AllocationAdoptio
 	return send(ctx, c.transport, AdoptAllocationEndpoint, &adoption)
 }
 
-// DiscardGroup lets the nodes erase a group that the controllers do not know, or cannot confirm.
-func (c *Client) DiscardGroup(ctx context.Context, id cluster.GroupID) error {
-	return send(ctx, c.transport, DiscardGroupEndpoint, &id)
-}
-
-// ForceRecovery lets the cluster go on without the nodes that the controllers wait for.
-func (c *Client) ForceRecovery(ctx context.Context) error {
-	return send(ctx, c.transport, ForceRecoveryEndpoint, &Empty{})
+// DiscardGroup lets nodes erase the data that they report as that of an unknown group.
+func (c *Client) DiscardGroup(ctx context.Context, request DiscardRequest) error {
+	return send(ctx, c.transport, DiscardGroupEndpoint, &request)
 }

@@ -48,6 +48,8 @@ type Progress struct {
 type Topology struct {
 	Groups        map[cluster.GroupID]*cluster.Group `json:"groups"`
 	DeletedGroups map[cluster.GroupID]bool           `json:"deleted_groups"`
+	// DeletedLineages has the lineage of each of DeletedGroups, unless that is 0.
+	DeletedLineages map[cluster.GroupID]uint64 `json:"deleted_lineages,omitempty"`
 	// Nodes includes every removed node. Up is always false.
 	Nodes map[cluster.NodeID]cluster.Node `json:"nodes"`
 	// Gateways has those that are not removed. Up is always false.
@@ -65,8 +67,8 @@ type Revocations struct {
 	ReductionCounts map[string]uint64 `json:"reduction_counts"`
 }
 
-// recordKeeper keeps a node's RecoveryRecord, and stores it. It is safe for concurrent use.
-type recordKeeper struct {
+// RecordKeeper keeps a node's RecoveryRecord, and stores it. It is safe for concurrent use.
+type RecordKeeper struct {
 	disk Disk
 	// writeMutex keeps the writes in order, and guards the next two fields. A slow disk blocks its holder, but never the holder of mutex.
 	writeMutex sync.Mutex
@@ -85,13 +87,13 @@ func (w *RecoveryRecord) getRecords() map[string]any {
 	return map[string]any{progressRecord: &w.Progress, topologyRecord: &w.Topology, revocationsRecord: &w.Revocations}
 }
 
-// loadRecordKeeper starts from changeSerial on a disk of release 0.1.0, which stored nothing else.
-func loadRecordKeeper(disk Disk, changeSerial uint64) (*recordKeeper, error) {
-	k := &recordKeeper{disk: disk, isDirty: map[string]bool{}, record: RecoveryRecord{
+// LoadRecordKeeper starts from changeSerial on a disk of release 0.1.0, which stored nothing else.
+func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
+	k := &RecordKeeper{disk: disk, isDirty: map[string]bool{}, record: RecoveryRecord{
 		Progress: Progress{Position: HistoryPosition{ChangeSerial: changeSerial}, UpgradeSerial: changeSerial},
 		Topology: Topology{
 			Groups: map[cluster.GroupID]*cluster.Group{}, DeletedGroups: map[cluster.GroupID]bool{}, Nodes: map[cluster.NodeID]cluster.Node{},
-			Gateways: map[cluster.GatewayID]cluster.Gateway{},
+			Gateways: map[cluster.GatewayID]cluster.Gateway{}, DeletedLineages: map[cluster.GroupID]uint64{},
 		},
 		Revocations: Revocations{
 			Keys: map[string]bool{}, Gateways: map[cluster.GatewayID]string{}, Certificates: map[string]bool{},
@@ -108,15 +110,16 @@ func loadRecordKeeper(disk Disk, changeSerial uint64) (*recordKeeper, error) {
 	return k, nil
 }
 
-// copyRecord shares only immutable values with the keeper.
-func (k *recordKeeper) copyRecord() RecoveryRecord {
+// CopyRecord shares only immutable values with the keeper.
+func (k *RecordKeeper) CopyRecord() RecoveryRecord {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	topology, revocations := k.record.Topology, k.record.Revocations
 	return RecoveryRecord{
 		Progress: k.record.Progress,
 		Topology: Topology{
-			maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.Nodes), maps.Clone(topology.Gateways),
+			maps.Clone(topology.Groups), maps.Clone(topology.DeletedGroups), maps.Clone(topology.DeletedLineages),
+			maps.Clone(topology.Nodes), maps.Clone(topology.Gateways),
 		},
 		Revocations: Revocations{
 			maps.Clone(revocations.Keys), maps.Clone(revocations.Gateways), maps.Clone(revocations.Certificates),
@@ -125,9 +128,9 @@ func (k *recordKeeper) copyRecord() RecoveryRecord {
 	}
 }
 
-// recordDelta reports whether a group or the cluster version has changed.
+// RecordDelta reports whether a group or the cluster version has changed.
 // The caller must then store the recovery record before the node acts on the map.
-func (k *recordKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
+func (k *RecordKeeper) RecordDelta(delta *MapDelta) (mustStore bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	previous, position := k.record.Progress.Position, delta.GetPosition()
@@ -165,7 +168,7 @@ func (k *recordKeeper) recordDelta(delta *MapDelta) (mustStore bool) {
 }
 
 // recordTopology requires the mutex.
-func (k *recordKeeper) recordTopology(nodes []*cluster.Node, groups []*cluster.Group) (hasGroupChanged bool) {
+func (k *RecordKeeper) recordTopology(nodes []*cluster.Node, groups []*cluster.Group) (hasGroupChanged bool) {
 	topology := &k.record.Topology
 	for _, node := range nodes {
 		entry := *node
@@ -180,27 +183,42 @@ func (k *recordKeeper) recordTopology(nodes []*cluster.Node, groups []*cluster.G
 	return hasGroupChanged
 }
 
-func setEntry[Key, Value comparable](k *recordKeeper, record string, entries map[Key]Value, key Key, value Value) {
+func setEntry[Key, Value comparable](k *RecordKeeper, record string, entries map[Key]Value, key Key, value Value) {
 	if known, isKnown := entries[key]; !isKnown || known != value {
 		entries[key], k.isDirty[record] = value, true
 	}
 }
 
-// recordVerdict stores the evidence on which the node erases a group.
-func (k *recordKeeper) recordVerdict(id cluster.GroupID, verdict *GroupVerdict) {
+// RecordVerdict stores the evidence on which the node erases a group.
+func (k *RecordKeeper) RecordVerdict(id cluster.GroupID, verdict *GroupVerdict) {
 	k.mutex.Lock()
 	if verdict.IsDeleted {
 		delete(k.record.Topology.Groups, id)
 		setEntry(k, topologyRecord, k.record.Topology.DeletedGroups, id, true)
+		setEntry(k, topologyRecord, k.record.Topology.DeletedLineages, id, verdict.DeletedLineage)
 	} else if verdict.Group != nil {
 		k.recordTopology(verdict.Nodes, []*cluster.Group{verdict.Group})
+	} else if verdict.IsDiscarded {
+		delete(k.record.Topology.Groups, id)
+		k.isDirty[topologyRecord] = true
 	}
 	k.mutex.Unlock()
-	k.store()
+	k.Store()
+}
+
+// MakeGroupQuery returns the question about a group that is not in the node's map.
+func (k *RecordKeeper) MakeGroupQuery(id cluster.GroupID) *GroupQuery {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	query := &GroupQuery{Group: id, Position: k.record.Progress.Position}
+	if group := k.record.Topology.Groups[id]; group != nil {
+		query.Lineage = &group.Lineage
+	}
+	return query
 }
 
 // listGroupsWith returns the groups whose latest record names the node.
-func (k *recordKeeper) listGroupsWith(node cluster.NodeID) (ids []cluster.GroupID) {
+func (k *RecordKeeper) listGroupsWith(node cluster.NodeID) (ids []cluster.GroupID) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for id, group := range k.record.Topology.Groups {
@@ -211,8 +229,8 @@ func (k *recordKeeper) listGroupsWith(node cluster.NodeID) (ids []cluster.GroupI
 	return ids
 }
 
-// store writes what has changed. It waits for no sync: the disk keeps writes in order, so no later one survives a crash without it.
-func (k *recordKeeper) store() {
+// Store writes what has changed. It waits for no sync: the disk keeps writes in order, so no later one survives a crash without it.
+func (k *RecordKeeper) Store() {
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	if k.disk.WriteRecoveryRecords(nil) != k.lastWriteEnd {
@@ -221,7 +239,7 @@ func (k *recordKeeper) store() {
 	k.lastWriteEnd = k.disk.WriteRecoveryRecords(k.takeDirtyRecords(time.Since(k.lastActivity) < activityPeriod))
 }
 
-func (k *recordKeeper) takeDirtyRecords(isActive bool) map[string][]byte {
+func (k *RecordKeeper) takeDirtyRecords(isActive bool) map[string][]byte {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	// The stored position must cover everything else that is stored.

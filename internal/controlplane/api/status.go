@@ -103,6 +103,8 @@ type NodeReport struct {
 	IsLowOnSpace bool `json:"is_low_on_space,omitempty"`
 	// Probes covers some of the nodes with which this one shares a group.
 	Probes []Probe `json:"probes,omitempty"`
+	// UnknownGroups has the groups whose data the node keeps, because nothing shows it to be dispensable.
+	UnknownGroups []cluster.GroupID `json:"unknown_groups,omitempty"`
 	// Findings has what only this node can know, such as the state of its disk.
 	Findings []Finding `json:"findings,omitempty"`
 }

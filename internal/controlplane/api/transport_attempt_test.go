@@ -33,8 +33,8 @@ func TestRefusedRepetitionOfAWriteHasAnUnknownOutcome(t *testing.T) {
 		w.WriteHeader(http.StatusForbidden)
 		assert.NoError(t, json.NewEncoder(w).Encode(NewError(ErrPermission, "access key is revoked")))
 	})
-	require.ErrorIs(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), ErrOutcomeUnknown)
-	require.ErrorIs(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), ErrPermission)
+	require.ErrorIs(t, send(t.Context(), controller, StartScrubEndpoint, &Empty{}), ErrOutcomeUnknown)
+	require.ErrorIs(t, send(t.Context(), controller, StartScrubEndpoint, &Empty{}), ErrPermission)
 }
 
 func TestReplyThatProgressesOutlastsTheAttemptTimeout(t *testing.T) {
@@ -47,7 +47,7 @@ func TestReplyThatProgressesOutlastsTheAttemptTimeout(t *testing.T) {
 		}
 		fmt.Fprint(w, "{}")
 	})
-	require.NoError(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}))
+	require.NoError(t, send(t.Context(), controller, StartScrubEndpoint, &Empty{}))
 }
 
 func TestCallLeavesASilentLeaderToWhichAnotherCallWasReferred(t *testing.T) {
@@ -72,5 +72,5 @@ func TestReferralDoesNotHideTheLeadersRefusal(t *testing.T) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		assert.NoError(t, json.NewEncoder(w).Encode(refusal))
 	})
-	require.ErrorContains(t, send(t.Context(), controller, ForceRecoveryEndpoint, &Empty{}), "node has an empty disk")
+	require.ErrorContains(t, send(t.Context(), controller, StartScrubEndpoint, &Empty{}), "node has an empty disk")
 }

@@ -41,6 +41,8 @@ type Allocation struct {
 	Name      string               `json:"name"`
 	ID        cluster.AllocationID `json:"id"`
 	CreatedAt time.Time            `json:"created_at"`
+	// PredecessorSerial is the serial of the deleted allocation that last had the name, or 0. It orders the two without a clock.
+	PredecessorSerial uint64 `json:"predecessor_serial,omitempty"`
 }
 
 // Access is a level of permission on an allocation.

@@ -27,10 +27,10 @@ func TestBuildHeader(t *testing.T) {
 }
 
 func TestClusterVersionIsWitnessedAndNeverFalls(t *testing.T) {
-	keeper, clusterMap := &recordKeeper{isDirty: map[string]bool{}}, &cluster.Map{}
+	keeper, clusterMap := &RecordKeeper{isDirty: map[string]bool{}}, &cluster.Map{}
 	for _, delta := range []*MapDelta{{ClusterVersion: 3}, {}, {ClusterVersion: 2, IsFull: true}} {
 		delta.ForNode = &NodeDelta{}
-		require.Equal(t, delta.ClusterVersion == 3, keeper.recordDelta(delta), "only a raise is stored before the map is used")
+		require.Equal(t, delta.ClusterVersion == 3, keeper.RecordDelta(delta), "only a raise is stored before the map is used")
 		require.EqualValues(t, 3, keeper.record.Progress.ClusterVersion)
 		clusterMap = mergeDelta(clusterMap, delta)
 		require.EqualValues(t, 3, clusterMap.ClusterVersion)

@@ -58,8 +58,6 @@ type JoinRequest struct {
 	PublicKey []byte          `json:"public_key"`
 	// StoreOwnerIDs, unless it is empty, must include the ID of Name. The first one owns the data directory's active store.
 	StoreOwnerIDs []uint32 `json:"store_owner_ids,omitempty"`
-	// PreviousKey is the public key of the credentials in the data directory, if it has any.
-	PreviousKey []byte `json:"previous_key,omitempty"`
 }
 
 // JoinReply has two certificates in PEM format.
@@ -70,6 +68,8 @@ type JoinReply struct {
 
 // DiskPosition is a synced log position, and the run of the node that reached it.
 type DiskPosition struct {
+	// DiskID is drawn at random when a store is created. It is 0 for a store from before format 3.
+	DiskID uint64 `json:"disk_id,omitempty"`
 	// Incarnation is random, and drawn anew for each start.
 	Incarnation uint64 `json:"incarnation"`
 	Position    uint64 `json:"position"`

@@ -77,6 +77,7 @@ func LoadBackup(path, clusterID string) (*Backup, error) {
 	return loaded, nil
 }
 
+// DecodeState also verifies the checksum of the records.
 func (b *Backup) DecodeState() (*state.State, error) {
 	decoded := state.NewState()
 	for key, value := range b.Records {

@@ -24,3 +24,5 @@ func waitUntil(t testing.TB, condition func() bool) {
 		require.True(t, time.Now().Before(deadline), "condition is still false at the deadline")
 	}
 }
+
+func getError[Result any](_ Result, err error) error { return err }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -20,4 +21,13 @@ func waitUntil(t testing.TB, condition func() bool) {
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "condition is still false at the deadline")
 	}
+}
+
+func getError[Result any](_ Result, err error) error { return err }
+
+// newShortContext is for a request that is repeated for as long as it is refused.
+func newShortContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
 }

@@ -1,8 +1,7 @@
 package membership
 
 import (
-	"slices"
-	"time"
+	"cmp"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -12,7 +11,7 @@ import (
 
 // CreateAllocation returns the existing allocation for a repeated request.
 func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (api.Allocation, error) {
-	if err := t.CheckCurrent(); err != nil {
+	if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
 		return api.Allocation{}, err
 	}
 	if existing := t.Allocations.Get(request.Name); existing != nil {
@@ -21,7 +20,7 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 		}
 		return api.Allocation{}, api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
 	}
-	if err := checkGroupRecorders(t.Base); err != nil {
+	if err := cmp.Or(recovery.CheckNameIsUncontested(request.Name, t.ListDisplaced(request.Name)), checkGroupRecorders(t.Base)); err != nil {
 		return api.Allocation{}, err
 	}
 	groupID, formed, err := t.GetPlanner().PlaceAllocation()
@@ -29,27 +28,16 @@ func CreateAllocation(t *state.Transaction, request *api.AllocationCreation) (ap
 		return api.Allocation{}, api.NewError(api.ErrTooFewNodes, "%v, and %d have registered", err, len(t.Base.Nodes))
 	}
 	if formed != nil {
+		formed.Lineage = t.DrawLineage()
 		t.Groups.Put(groupID, *formed)
 	}
 	t.Header.LastSerial++
 	allocation := api.Allocation{
-		Name: request.Name, CreatedAt: getCreationTime(t, request.Name),
+		Name: request.Name, CreatedAt: t.Now, PredecessorSerial: t.FindPredecessorSerial(request.Name),
 		ID: cluster.AllocationID{Group: groupID, CreationEpoch: t.Groups.Get(groupID).Epoch, Serial: t.Header.LastSerial},
 	}
 	t.Allocations.Put(request.Name, state.AllocationRecord{Allocation: allocation, RequestID: request.RequestID})
 	return allocation, nil
-}
-
-// getCreationTime exceeds that of each deleted allocation of the name, even if the clock has stepped back,
-// because a recovery gives the name to the later one.
-func getCreationTime(t *state.Transaction, name string) time.Time {
-	times := []time.Time{state.GetTimestamp(), t.Base.DeletedNames[name].Add(time.Millisecond)}
-	for _, tombstone := range t.Tombstones.Pending {
-		if tombstone.Name == name {
-			times = append(times, tombstone.CreatedAt.Add(time.Millisecond))
-		}
-	}
-	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 // CheckDeletionIsSafe takes the allocation's group, or nil. A lost group is deleted with its last allocation, so none may be unknown.
@@ -60,7 +48,7 @@ func CheckDeletionIsSafe(t *state.Transaction, group *cluster.Group) error {
 	if err := recovery.CheckConfirmed(&t.Header, group); err != nil || t.GetNonVotingSlots(group).Count() <= state.MaxReplacedCount {
 		return err
 	}
-	return t.CheckCurrent()
+	return recovery.AssumeAbsence.CheckTransaction(t)
 }
 
 // DeleteAllocation does nothing for an absent allocation.

@@ -8,8 +8,8 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// ReadmitNode makes the node a joining member, or cancels the handover to it, whose copy may be gone.
-func ReadmitNode(group *cluster.Group, id cluster.NodeID) {
+// readmitNode makes the node a joining member, or cancels the handover to it, whose copy may be gone.
+func readmitNode(group *cluster.Group, id cluster.NodeID) {
 	if slot, isMember := group.FindSlot(id); isMember {
 		group.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
 	} else if group.Incoming.Node == id {
@@ -17,28 +17,42 @@ func ReadmitNode(group *cluster.Group, id cluster.NodeID) {
 	}
 }
 
-// RaiseEpochs calls RaiseEpoch for each group of the node.
-func RaiseEpochs(t *state.Transaction, id cluster.NodeID, change func(*cluster.Group, cluster.NodeID)) {
+// raiseEpochs calls raiseEpoch for each group of the node.
+func raiseEpochs(t *state.Transaction, id cluster.NodeID, change func(*cluster.Group, cluster.NodeID)) {
 	for _, group := range slices.Collect(t.Groups.Scan(t.Base.GroupsByNode[id])) {
-		RaiseEpoch(t, group, id, change)
+		raiseEpoch(t, group, id, change)
 	}
 }
 
-// RaiseEpoch stores the group if change raises its epoch. It defers that while the next epoch may have been issued before.
-func RaiseEpoch(t *state.Transaction, group *cluster.Group, id cluster.NodeID, change func(*cluster.Group, cluster.NodeID)) {
+// raiseEpoch stores the group if change raises its epoch. It defers that while the next epoch may have been issued before.
+func raiseEpoch(t *state.Transaction, group *cluster.Group, id cluster.NodeID, change func(*cluster.Group, cluster.NodeID)) {
 	raised, fence := *group, state.DeferredFence{Node: id, Group: group.ID}
 	change(&raised, id)
 	switch {
 	case raised.Epoch == group.Epoch:
-	case t.Base.IsVerified() && recovery.CheckEpochMayRise(&t.Header, group) == nil:
+	case recovery.CheckEpochMayRise(t, group) == nil:
 		t.PutGroup(raised)
 	case !slices.Contains(t.Header.DeferredFences, fence):
 		t.Header.DeferredFences = append(slices.Clip(t.Header.DeferredFences), fence)
 	}
 }
 
-// IsFenceDue reports whether the epoch of the fence's group may rise now.
-func IsFenceDue(s *state.State, fence state.DeferredFence) bool {
-	group := s.Groups[fence.Group]
-	return s.IsVerified() && (group == nil || recovery.CheckEpochMayRise(&s.Header, group) == nil)
+// ApplyDeferredFences raises the epochs that may rise by now. It writes nothing if there is none.
+func ApplyDeferredFences(t *state.Transaction) {
+	fences := t.Header.DeferredFences
+	t.Header.DeferredFences = nil
+	for _, fence := range fences {
+		switch group := t.Groups.Get(fence.Group); {
+		case group == nil:
+		case recovery.CheckEpochMayRise(t, group) != nil || t.ByteCount >= state.MaxBatchBytes:
+			t.Header.DeferredFences = append(t.Header.DeferredFences, fence)
+		case t.IsRemoved(fence.Node):
+			raiseEpoch(t, group, fence.Node, readmitNode)
+		default:
+			raiseEpoch(t, group, fence.Node, (*cluster.Group).FenceProcess)
+		}
+	}
+	if len(t.Header.DeferredFences) < len(fences) {
+		t.PutHeader()
+	}
 }

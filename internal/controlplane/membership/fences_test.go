@@ -18,7 +18,7 @@ func TestCanceledDrainRaisesNoEpochOfAnUnreportedGroup(t *testing.T) {
 	group.BeginHandover()
 	s.Header.IsIncomplete, s.Header.UnreportedGroups = true, []cluster.GroupID{1}
 	statetest.ApplyTransaction(t, s, func(pending *state.Transaction) {
-		CancelDrainCopies(pending, &cluster.Node{ID: 1, State: cluster.NodeDraining})
+		cancelDrainCopies(pending, &cluster.Node{ID: 1, State: cluster.NodeDraining})
 	})
 	require.Equal(t, group.Epoch, s.Groups[1].Epoch)
 }

@@ -161,15 +161,15 @@ func (s *Step) startCopy(group *cluster.Group, target cluster.SlotHolder) {
 	s.addEvent("started to copy a slot", group, target)
 }
 
-// CancelDrainCopies keeps the slots of a draining node with it.
+// cancelDrainCopies keeps the slots of a draining node with it.
 // It leaves out a group whose next epoch may have been issued before a restore. That copy runs to its end.
-func CancelDrainCopies(t *state.Transaction, node *cluster.Node) {
-	if !isDraining(node) || t.Base.CheckVerified() != nil {
+func cancelDrainCopies(t *state.Transaction, node *cluster.Node) {
+	if !isDraining(node) {
 		return
 	}
 	for _, group := range slices.Collect(t.Groups.Scan(t.Base.GroupsByNode[node.ID])) {
 		isPredecessor := group.Incoming.Node != 0 && group.Members[group.Incoming.Slot].Node == node.ID
-		if isPredecessor && recovery.CheckEpochMayRise(&t.Header, group) == nil {
+		if isPredecessor && recovery.CheckEpochMayRise(t, group) == nil {
 			canceled := *group
 			canceled.CancelCopy()
 			t.Groups.Put(canceled.ID, canceled)

@@ -203,7 +203,7 @@ func TestLostDiskEndsAHandover(t *testing.T) {
 			pending.PutNode(cluster.Node{ID: successorID, CapacityBytes: 1, Up: true})
 			pending.Groups.Put(group.ID, group)
 		})
-		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { RaiseEpochs(pending, lost, ReadmitNode) })
+		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { raiseEpochs(pending, lost, readmitNode) })
 		require.False(t, s.Groups[1].IsHandingOver())
 		require.Equal(t, expected, s.Groups[1].Members[0])
 	}

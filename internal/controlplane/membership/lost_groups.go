@@ -22,13 +22,13 @@ func replaceGroupIfLost(t *state.Transaction, id cluster.GroupID) {
 // recreateGroup deletes lost, and gives its members a new group with the highest ID. So no ID is issued twice, and a
 // node that was down does not mistake a later group for the one whose replicas it has.
 func recreateGroup(t *state.Transaction, lost *cluster.Group) {
-	successor := cluster.Group{ID: t.Header.LastGroupID + 1, Epoch: 1}
+	successor := cluster.Group{ID: t.Header.LastGroupID + 1, Epoch: 1, Lineage: t.DrawLineage()}
 	for group := range t.Groups.Scan(t.Base.Groups) {
 		successor.ID = max(successor.ID, group.ID+1)
 	}
 	for slot, member := range lost.Members {
 		successor.Members[slot] = cluster.Member{Node: member.Node, JoinEpoch: successor.Epoch}
 	}
-	t.DeleteGroup(lost.ID)
+	t.DeleteGroup(lost.ID, lost.Lineage)
 	t.PutGroup(successor)
 }

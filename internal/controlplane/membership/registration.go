@@ -42,9 +42,9 @@ func StartIncarnation(t *state.Transaction,
 		if err := cmp.Or(checkVoteIsDispensable(t, node, isRunning), checkGroupsAreKnown(t, node)); err != nil {
 			return false, err
 		}
-		RaiseEpochs(t, node.ID, ReadmitNode)
+		raiseEpochs(t, node.ID, readmitNode)
 	} else if stored != nil && stored.Address != node.Address {
-		RaiseEpochs(t, node.ID, (*cluster.Group).FenceProcess)
+		raiseEpochs(t, node.ID, (*cluster.Group).FenceProcess)
 	}
 	recovery.KeepProvisionalProof(t, node.ID, proof)
 	t.PutNode(node)
@@ -65,7 +65,7 @@ func checkVoteIsDispensable(t *state.Transaction, node cluster.Node, isRunning f
 		nonVoting := t.GetNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
 		isLossAccepted := nonVoting.Count() > state.MaxReplacedCount
-		isKnownEmpty := !t.Header.IsIncomplete && !t.HasAllocations(group.ID)
+		isKnownEmpty := recovery.AssumeAbsence.CheckTransaction(t) == nil && !t.HasAllocations(group.ID)
 		if !isMember || nonVoting.Has(slot) || isLossAccepted || isKnownEmpty {
 			continue
 		}
@@ -87,15 +87,10 @@ func checkVoteIsDispensable(t *state.Transaction, node cluster.Node, isRunning f
 
 // checkGroupsAreKnown makes a node with lost state wait while it may vote in a group that checkVoteIsDispensable cannot see.
 func checkGroupsAreKnown(t *state.Transaction, node cluster.Node) error {
-	if !t.Header.IsIncomplete || t.Header.HasAllGroups {
+	if recovery.ReplaceDisk.CheckTransaction(t) == nil {
 		return nil
 	}
-	return NewUnknownGroupError(node.Name)
-}
-
-// NewUnknownGroupError refuses a node with lost state.
-func NewUnknownGroupError(name string) error {
 	return api.NewError(api.ErrUnavailable,
-		"node %q has an empty or old disk, and may be in a group that only unheard nodes know. Check that the disks are mounted, and "+
-			"start the nodes that are down; to give up the previous disks, run `ostraka cluster finish-recovery --force`", name)
+		"node %q has an empty or old disk, and may be in a group that only unreported nodes know. Check that the disks are mounted, "+
+			"start the nodes that are down, and run `ostraka nodes remove --force` on those whose disks are lost", node.Name)
 }

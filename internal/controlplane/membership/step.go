@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 
 // Step decides the next change of each group from one topology and one health check. It performs no I/O.
 type Step struct {
+	// Seed decides the planner's ties.
+	Seed     uint64
 	View     *state.Topology
 	Evidence *health.Check
 	// Failed marks the nodes that are removed or past the timeout, and settled those that may take slots for balance.
@@ -179,7 +182,7 @@ func (s *Step) getPlanner() *placement.Planner {
 	if s.planner == nil {
 		s.planner = state.NewPlanner(maps.Values(s.View.Nodes), maps.Values(s.View.Groups), func(id cluster.GroupID) int {
 			return s.View.AllocationCounts[id]
-		})
+		}, rand.New(rand.NewPCG(s.Seed, 0)))
 		s.planner.RestrictTargets(s.Ineligible.Volatile, s.Ineligible.LowOnSpace)
 	}
 	return s.planner
@@ -187,14 +190,15 @@ func (s *Step) getPlanner() *placement.Planner {
 
 // store skips a group that has changed since the health check, as it does when a member returns with lost state.
 func (s *Step) store(t *state.Transaction) error {
-	for id, group := range s.Updated {
+	for _, id := range slices.Sorted(maps.Keys(s.Updated)) {
+		group := s.Updated[id]
 		isChanged := func(id cluster.NodeID) bool { return t.Nodes.Get(id).State != s.View.Nodes[id].State }
 		hasFirstAllocation := s.View.AllocationCounts[id] == 0 && t.HasAllocations(id)
 		switch {
 		case t.Groups.Get(id) != s.View.Groups[id] || hasFirstAllocation || slices.ContainsFunc(group.GetNodes(), isChanged):
 		case !s.recreated[id]:
 			t.PutGroup(*group)
-		case t.CheckCurrent() == nil: // Otherwise the group may have allocations that the catalog lacks.
+		case recovery.AssumeAbsence.CheckTransaction(t) == nil: // Otherwise the group may have allocations that the catalog lacks.
 			recreateGroup(t, group)
 		}
 	}
@@ -203,12 +207,12 @@ func (s *Step) store(t *state.Transaction) error {
 
 // StoreConfirmed is store for the groups that may change. A lost change may have issued the next epoch of the others.
 func (s *Step) StoreConfirmed(t *state.Transaction) error {
-	if err := t.Base.CheckVerified(); err != nil {
+	if err := recovery.UseGroups.CheckTransaction(t); err != nil {
 		return err
 	}
 	maps.DeleteFunc(s.Updated, func(id cluster.GroupID, _ *cluster.Group) bool {
 		// A slot that moved to a conflicting node would replace the data that the node keeps.
-		return recovery.CheckEpochMayRise(&t.Header, s.View.Groups[id]) != nil || len(s.View.Groups[id].ConflictingNodes) > 0
+		return recovery.CheckEpochMayRise(t, s.View.Groups[id]) != nil || len(s.View.Groups[id].ConflictingNodes) > 0
 	})
 	s.Events = slices.DeleteFunc(s.Events, func(event Event) bool { return s.Updated[event.Group] == nil })
 	return s.store(t)

@@ -1,22 +1,44 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
 const findingProvisionalName api.FindingKind = "provisional_allocation"
 
-// MergeCatalogEntry matches by ID. A tombstone overrides everything, and of two allocations with one name, the later keeps it.
+// MergeCatalog adds the allocations and tombstones that a node has and the state lacks. Only a group's nodes speak for it.
+func MergeCatalog(t *state.Transaction, sender cluster.NodeID, entries []api.CatalogEntry) {
+	for _, entry := range entries {
+		group := t.Groups.Get(entry.ID.Group)
+		if group != nil && slices.Contains(group.GetNodes(), sender) && !slices.Contains(group.ConflictingNodes, t.Nodes.Get(sender).Name) {
+			MergeCatalogEntry(t, entry)
+		} else if entry.ID.Group > t.Header.LastGroupID {
+			// A new group must not inherit the replicas of an unknown one.
+			t.Header.LastGroupID, t.Planner = entry.ID.Group, nil
+			t.PutHeader()
+		}
+	}
+}
+
+// MergeCatalogEntry matches by ID. A tombstone overrides everything.
 func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 	if t.Tombstones.Get(entry.ID) != nil {
 		return
 	}
+	// Serials order the holders of a name within one history.
+	t.Header.LastSerial = max(t.Header.LastSerial, entry.ID.Serial)
 	stored := t.FindAllocation(entry.ID)
 	if entry.IsDeleted {
 		t.RemoveAllocation(entry.ID)
+		if stored != nil && t.Allocations.Get(cmp.Or(stored.OriginalName, stored.Name)) == nil {
+			settleName(t, cmp.Or(stored.OriginalName, stored.Name))
+		}
 		return
 	}
 	hasName := api.ValidateAllocationName(entry.Name) == nil && !entry.HasProvisionalName()
@@ -27,30 +49,59 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 	}
 	record := state.AllocationRecord{Allocation: entry.Allocation}
 	if record.CreatedAt.IsZero() {
-		record.CreatedAt = state.GetTimestamp()
+		record.CreatedAt = t.Now
 	}
-	// The holder was probably deleted, but its members offer a tombstone only once they know that its final batch is committed.
-	if holder := t.Allocations.Get(entry.Name); hasName && holder != nil && entry.CreatedAt.After(holder.CreatedAt) {
-		displaced := *holder
-		displaced.Name, displaced.OriginalName = api.MakeProvisionalName(holder.ID), holder.Name
-		t.AssignName(displaced)
-	}
-	if !hasName || t.Allocations.Get(entry.Name) != nil {
+	switch holder := t.Allocations.Get(entry.Name); {
+	case !hasName:
 		record.Name = api.MakeProvisionalName(entry.ID)
+		t.AssignName(record)
+	case holder == nil && len(t.ListDisplaced(entry.Name)) == 0:
+		t.AssignName(record)
+	default:
+		if holder != nil {
+			displaceAllocation(t, *holder)
+		}
+		displaceAllocation(t, record)
+		settleName(t, entry.Name)
 	}
-	if hasName && record.Name != entry.Name {
-		record.OriginalName = entry.Name
-	}
+}
+
+func displaceAllocation(t *state.Transaction, record state.AllocationRecord) {
+	record.Name, record.OriginalName = api.MakeProvisionalName(record.ID), record.Name
 	t.AssignName(record)
 }
 
-// RestoreOriginalNames serves an allocation that was created under the name of a deleted one, whose tombstone arrived after it.
-func RestoreOriginalNames(t *state.Transaction) {
-	for id := range t.Base.ProvisionalAllocations {
-		if stored := t.FindAllocation(id); stored != nil && stored.OriginalName != "" && t.Allocations.Get(stored.OriginalName) == nil {
-			t.RenameAllocation(stored, stored.OriginalName)
-		}
+// settleName gives a free name to the only claimant that no other has succeeded. The predecessor was deleted, but its members
+// offer a tombstone only once they know that its final batch is committed. Unrelated claimants wait for an admin.
+func settleName(t *state.Transaction, name string) {
+	claimants := t.ListDisplaced(name)
+	latest := slices.DeleteFunc(slices.Clone(claimants), func(earlier *state.AllocationRecord) bool {
+		return slices.ContainsFunc(claimants, func(later *state.AllocationRecord) bool { return later.PredecessorSerial == earlier.ID.Serial })
+	})
+	if len(latest) == 1 {
+		t.RenameAllocation(latest[0], name)
 	}
+}
+
+// CheckNameIsUncontested takes the result of ListDisplaced for a name without a holder.
+func CheckNameIsUncontested(name string, claimants []*state.AllocationRecord) error {
+	if len(claimants) < 2 {
+		return nil
+	}
+	var names []string
+	for _, claimant := range claimants {
+		names = append(names, claimant.Name)
+	}
+	return api.NewError(api.ErrUnavailable, "the allocations %s were all named %q; an admin must choose one with `ostraka allocation adopt`",
+		api.FormatNames(names), name)
+}
+
+// LookUpName returns nil for a name that is free, and an error while a lost change could make the answer wrong.
+func LookUpName(s *state.State, name string) (*state.AllocationRecord, error) {
+	if record := s.GetAllocation(name); record != nil {
+		return record, cmp.Or(CheckGroupIsConfirmed(s, record.ID.Group), UseGroups.CheckState(s))
+	}
+	return nil, cmp.Or(DenyName.CheckState(s), CheckNameIsUncontested(name, s.ListDisplaced(name)))
 }
 
 // ListProvisionalNameFindings names the allocations that wait for an adoption.
@@ -63,7 +114,7 @@ func ListProvisionalNameFindings(s *state.State) (findings []api.Finding) {
 		}
 		if record.OriginalName != "" {
 			finding.Severity = api.HealthDegraded
-			finding.Description = fmt.Sprintf("it was named %s, and another allocation has taken that name", record.OriginalName)
+			finding.Description = fmt.Sprintf("it was named %s, and so was another allocation", record.OriginalName)
 		}
 		findings = append(findings, finding)
 	}

@@ -30,7 +30,7 @@ func newUpgradedState() *state.State {
 func TestRecoveryTakesTheHighestWitnessedVersion(t *testing.T) {
 	merge := state.NewTransaction(newUpgradedState(), nil)
 	for _, version := range []wire.Version{0, 3, 2} {
-		MergePosition(merge, api.Progress{ClusterVersion: version})
+		mergePosition(merge, api.Progress{ClusterVersion: version})
 	}
 	require.EqualValues(t, 3, merge.Header.ClusterVersion)
 	require.Contains(t, merge.Writes, state.HeaderKey)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
@@ -17,12 +18,13 @@ const (
 	// FindingRecovering means that the controllers wait for nodes.
 	FindingRecovering       api.FindingKind = "controllers_recovering"
 	FindingRecovered        api.FindingKind = "controllers_recovered"
+	FindingUnreportedNode   api.FindingKind = "unheard_node"
 	FindingUnconfirmedGroup api.FindingKind = "unconfirmed_group"
 	FindingRevivedKey       api.FindingKind = "revived_admin_key"
 )
 
 // ListFindings describes what a recovery waits for, and what it has left to an admin.
-func ListFindings(s *state.State) []api.Finding {
+func ListFindings(s *state.State, now time.Time) []api.Finding {
 	findings := slices.Concat(
 		ListProvisionalNameFindings(s), listWithdrawnGrantFindings(s), listUnreportedNodeFindings(s), listConflictingGroupFindings(s),
 	)
@@ -35,7 +37,7 @@ func ListFindings(s *state.State) []api.Finding {
 	}
 	findings = slices.Concat(findings, listVerificationFindings(s), listUnconfirmedGroupFindings(s))
 	progress := s.Header.Recovery
-	if !s.Header.IsRecovering() && time.Since(progress.StartedAt) < recoveryNoticePeriod {
+	if !progress.IsActive && now.Sub(progress.StartedAt) < recoveryNoticePeriod {
 		findings = append(findings, api.Finding{
 			Kind: FindingRecovered, Severity: api.HealthHealthy, Subject: "controllers",
 			Description: fmt.Sprintf("recovered from the nodes at %s; %s", progress.StartedAt.Format(time.RFC3339), progress.DescribeKeys()),
@@ -45,52 +47,71 @@ func ListFindings(s *state.State) []api.Finding {
 	return findings
 }
 
+// lostNodeAdvice is the only way to end a wait for nodes.
+const lostNodeAdvice = "start every node on its own disk; run `ostraka nodes remove --force` only on those whose disks are lost for good"
+
 func listVerificationFindings(s *state.State) []api.Finding {
-	finding := api.Finding{
-		Kind: FindingRecovering, Severity: api.HealthUnavailable, Subject: "controllers",
-		NextStep: "start every node; to go on without those that are down, run `ostraka cluster finish-recovery --force`",
+	finding := api.Finding{Kind: FindingRecovering, Severity: api.HealthUnavailable, Subject: "controllers", NextStep: lostNodeAdvice}
+	if !UseKeys.IsPermitted(s) {
+		finding.NextStep += ", after a restart of the controllers with --trusted-key"
 	}
 	switch {
-	case s.Header.IsRecovering():
-		finding.Description = fmt.Sprintf("recovering their state from the nodes, of which they have heard %d and need %d; "+
-			"no allocation can be created, and no node can join", countHeardNodes(s), countRecoveryQuorum(s))
-	case !s.IsVerified():
+	case s.Header.Recovery.IsActive:
+		finding.Description = fmt.Sprintf("recovering their state from the nodes, of which they have heard %d of %d%s; "+
+			"allocations cannot be created or listed, and no new node can join", countHeardNodes(s), countExpectedNodes(s),
+			describeUnreportedNodes(s))
+	case !isVerified(s):
 		finding.Description = fmt.Sprintf("they have started, and wait for %d nodes to verify that their state is current",
-			s.CountRequiredVerifiers())
-	case !s.IsComplete():
-		unreported := fmt.Sprintf("more than %d nodes", CountToleratedUnreportedNodes(s))
-		if NeedsGroupRecorders(s) {
-			unreported += ", or 5 members of one group,"
-		}
+			CountRequiredVerifiers(s))
+	case s.Header.IsIncomplete:
 		finding.Severity = api.HealthDegraded
-		finding.Description = fmt.Sprintf("%s have not called with their disks since the controllers started; "+
-			"allocations cannot be created or listed, no backup can be taken, and no new node can join", unreported)
+		finding.Description = "too many nodes, or 5 members of one group, have not called with their disks since the controllers started; " +
+			"allocations cannot be created or listed, no backup can be taken, and no new node can join"
 	default:
 		return nil
 	}
 	return []api.Finding{finding}
 }
 
+func describeUnreportedNodes(s *state.State) (description string) {
+	if names := listUnreportedNodes(s); len(names) > 0 {
+		description += ", and not " + api.FormatNames(names)
+	}
+	if count := countUnlistedNodes(s); count > 0 {
+		description += "; they also expect " + api.FormatCount(count, "unlisted node")
+	}
+	return description
+}
+
 func listUnconfirmedGroupFindings(s *state.State) (findings []api.Finding) {
-	for _, group := range listUnconfirmedGroups(s) {
-		if HasHeardQuorum(s, group) && s.Header.IsRecovering() {
+	rule := newConfirmationRule(s, &s.Header)
+	for _, group := range s.Groups {
+		if s.Header.IsConfirmed(group) || rule.mayConfirm(group) {
 			continue
 		}
 		finding := api.Finding{
-			Kind: FindingUnconfirmedGroup, Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID),
-			Description: fmt.Sprintf("the recovery needs 6 members with their disks, and has not heard %v", listUnreportedMembers(s, group)),
-			NextStep:    "start every node, also those that joined later; ",
+			Kind: FindingUnconfirmedGroup, Severity: api.HealthUnavailable, Subject: fmt.Sprint("group ", group.ID), NextStep: lostNodeAdvice,
+			Description: fmt.Sprintf("the recovery needs %d members with their disks, or %d while it has heard too few nodes, and has not heard %s",
+				cluster.DataCount, earlyConfirmationCount, api.FormatNames(listUnreportedMembers(s, group))),
 		}
-		switch {
-		case HasHeardQuorum(s, group):
-			finding.Description, finding.NextStep = "its members have just been heard", "wait a few seconds for its confirmation"
-		case s.Header.Recovery.IsForced:
-			finding.NextStep += fmt.Sprintf("if 5 members are lost for good, delete its allocations with `ostraka cluster discard-group %d --force`",
-				group.ID)
-		default:
-			finding.NextStep += "to let the other groups go on meanwhile, run `ostraka cluster finish-recovery --force`"
+		if holders := listUnrecordedHolders(s, group); len(holders) > 0 {
+			finding.Description += "; a lost change under release 0.1.0 gave its data to " + api.FormatNames(holders)
+			finding.NextStep = "start the controllers on their latest disks"
 		}
 		findings = append(findings, finding)
+	}
+	return findings
+}
+
+func listUnreportedNodeFindings(s *state.State) (findings []api.Finding) {
+	for id, node := range s.Nodes {
+		if !isCollecting(&s.Header) && !node.Up && IsUnreportedSinceRecovery(s, id) {
+			findings = append(findings, api.Finding{
+				Kind: FindingUnreportedNode, Severity: api.HealthDegraded, Subject: "node " + node.Name,
+				Description: "has not been heard since the controllers' recovery, and may have changes that no other node knows",
+				NextStep:    "start it, or run `ostraka nodes remove --force " + node.Name + "` if it is lost for good",
+			})
+		}
 	}
 	return findings
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
@@ -14,30 +13,8 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// ValidateTopology checks what the rest of the controller assumes about its records.
-func ValidateTopology(topology *api.Topology) error {
-	for id, node := range topology.Nodes {
-		hasCapacity := node.CapacityBytes > 0 || node.State == cluster.NodeRemoved
-		if node.ID != id || !hasCapacity || state.ValidateLabel("name", node.Name) != nil {
-			return api.NewError(api.ErrInvalidArgument, "record of node %d has ID %d, name %.80q and capacity %d",
-				id, node.ID, node.Name, node.CapacityBytes)
-		}
-	}
-	for id, group := range topology.Groups {
-		if group == nil || group.ID != id {
-			return api.NewError(api.ErrInvalidArgument, "record of group %d is absent, or has another ID", id)
-		}
-		for _, node := range group.GetNodes() {
-			if _, isKnown := topology.Nodes[node]; !isKnown {
-				return api.NewError(api.ErrInvalidArgument, "group %d names node %d, which has no record", id, node)
-			}
-		}
-	}
-	return nil
-}
-
-// MergePosition begins a recovery for the first node that shows a lost position on each branch.
-func MergePosition(t *state.Transaction, progress api.Progress) (hasBegun bool) {
+// mergePosition begins a recovery for the first node that shows a lost position on each branch.
+func mergePosition(t *state.Transaction, progress api.Progress) (hasBegun bool) {
 	t.RaiseClusterVersion(progress.ClusterVersion)
 	position := progress.Position
 	if t.Base.IncludesPosition(position) {
@@ -105,9 +82,9 @@ func mergeRevokedKey(t *state.Transaction, id string) {
 	}
 }
 
-// MergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final,
+// mergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final,
 // and any other state is that of the latest decision.
-func MergeNodes(t *state.Transaction, sender cluster.NodeID, submission *api.RecordSubmission) {
+func mergeNodes(t *state.Transaction, sender cluster.NodeID, submission *api.RecordSubmission) {
 	isSenderAhead := !t.Base.IncludesPosition(submission.Progress.Position)
 	for id, node := range submission.Topology.Nodes {
 		stored := t.Nodes.Get(id)
@@ -144,8 +121,8 @@ func MergeNodes(t *state.Transaction, sender cluster.NodeID, submission *api.Rec
 	}
 }
 
-// MergeGateways adds unknown gateways as down, so that the status names them and an admin can remove them. It follows MergeRevocations.
-func MergeGateways(t *state.Transaction, gateways map[cluster.GatewayID]cluster.Gateway) {
+// mergeGateways adds unknown gateways as down, so that the status names them and an admin can remove them. It follows MergeRevocations.
+func mergeGateways(t *state.Transaction, gateways map[cluster.GatewayID]cluster.Gateway) {
 	for id, gateway := range gateways {
 		key := state.FormatNameKey(security.RoleGateway, gateway.Name)
 		name := *cmp.Or(t.Names.Get(key), &state.NameRecord{ID: uint32(id)})
@@ -161,9 +138,9 @@ func MergeGateways(t *state.Transaction, gateways map[cluster.GatewayID]cluster.
 	}
 }
 
-// RemoveSupersededNodes removes each node whose name has a later ID, as when a lost history never heard of it. No command can
+// removeSupersededNodes removes each node whose name has a later ID, as when a lost history never heard of it. No command can
 // name such a node. Only a finished recovery shows that it is in no group.
-func RemoveSupersededNodes(t *state.Transaction) {
+func removeSupersededNodes(t *state.Transaction) {
 	if t.Header.Recovery.IsActive {
 		return
 	}
@@ -186,18 +163,25 @@ func mergeDisk(t *state.Transaction, id cluster.NodeID, seen api.DiskPosition) {
 	case recorded == nil || seen.Serial > recorded.Serial:
 		t.Disks.Put(id, seen)
 	case seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position:
-		seen.Serial, seen.LostStateSerial = recorded.Serial, recorded.LostStateSerial
-		t.Disks.Put(id, seen)
+		advanced := *recorded
+		advanced.Position = seen.Position
+		t.Disks.Put(id, advanced)
 	}
 }
 
 // MergeGroups adopts each record that is newer than the state's. It keeps its serial, and so is unconfirmed.
-func MergeGroups(t *state.Transaction, topology *api.Topology) {
+func MergeGroups(t *state.Transaction, sender cluster.NodeID, topology *api.Topology) {
 	for id := range topology.DeletedGroups {
-		t.DeleteGroup(id)
+		if stored, lineage := t.Groups.Get(id), topology.DeletedLineages[id]; stored == nil || stored.Lineage == lineage {
+			t.DeleteGroup(id, lineage)
+		}
 	}
 	for id, group := range topology.Groups {
 		stored := t.Groups.Get(id)
+		if stored != nil && stored.Lineage != group.Lineage {
+			recordOtherLineage(t, stored, group, sender)
+			continue
+		}
 		isNewer := stored == nil || group.IsNewerThan(stored)
 		if isNewer && t.DeletedGroups.Get(id) == nil {
 			adopted := *group
@@ -218,12 +202,14 @@ func MergeGroups(t *state.Transaction, topology *api.Topology) {
 	}
 }
 
-// DemoteWhereForgotten makes the node a joining member where its own record says that it lost its slot or its state. That
-// happens if a group was confirmed without the few members that saw a later epoch. It reports false if it must wait for a confirmation.
-func DemoteWhereForgotten(t *state.Transaction, id cluster.NodeID, seenGroups map[cluster.GroupID]*cluster.Group) bool {
+// demoteWhereForgotten makes the node a joining member where its own record says that it lost its slot or its state. That
+// happens if a group was confirmed without the few members that saw a later epoch.
+// It returns the groups in which their confirmation must do that.
+func demoteWhereForgotten(t *state.Transaction, id cluster.NodeID,
+	seenGroups map[cluster.GroupID]*cluster.Group) (deferred []cluster.GroupID) {
 	for _, groupID := range slices.Sorted(maps.Keys(seenGroups)) {
 		seen, stored := seenGroups[groupID], t.Groups.Get(groupID)
-		if stored == nil {
+		if stored == nil || stored.Lineage != seen.Lineage {
 			continue
 		}
 		slot, isMember := stored.FindSlot(id)
@@ -234,83 +220,12 @@ func DemoteWhereForgotten(t *state.Transaction, id cluster.NodeID, seenGroups ma
 			continue
 		}
 		if !t.Header.IsConfirmed(stored) {
-			return false
+			deferred = append(deferred, groupID)
+			continue
 		}
 		demoted := *stored
 		demoted.AdmitMember(cluster.SlotHolder{Node: id, Slot: slot})
 		t.PutGroup(demoted)
 	}
-	return true
-}
-
-// ReplaceOutdatedCertificate lets the holder of a node's latest disk keep the name. A lost history that had itself
-// recovered the name without a public key could not list the state's certificate as replaced.
-func ReplaceOutdatedCertificate(t *state.Transaction, peer security.Peer, progress api.Progress) {
-	id := cluster.NodeID(peer.ID)
-	name, disk := t.Names.Get(state.FormatNameKey(peer.Role, peer.Name)), t.Disks.Get(id)
-	hasOtherCertificate := name != nil && name.ID == peer.ID && name.PublicKey != nil && !bytes.Equal(name.PublicKey, peer.PublicKey[:])
-	hasLatestDisk := disk != nil && disk.Incarnation == progress.Disks[id].Incarnation
-	if hasOtherCertificate && hasLatestDisk && !t.IsReplaced(peer.PublicKey[:]) && !t.Base.IncludesPosition(progress.Position) {
-		t.ReplacedKeys.Put(hex.EncodeToString(name.PublicKey), name.PublicKey)
-	}
-}
-
-// AdoptCertificate binds a name to a certificate that the authority issued in a lost history. It writes nothing after an error.
-func AdoptCertificate(t *state.Transaction, peer security.Peer) error {
-	key := state.FormatNameKey(peer.Role, peer.Name)
-	record := *cmp.Or(t.Names.Get(key), &state.NameRecord{})
-	isSameID := record.ID == peer.ID
-	if isSameID && bytes.Equal(record.PublicKey, peer.PublicKey[:]) {
-		return nil
-	}
-	hasOtherCertificate := isSameID && record.PublicKey != nil && !t.IsReplaced(record.PublicKey)
-	if record.ID > peer.ID || hasOtherCertificate || t.IsReplaced(peer.PublicKey[:]) {
-		return state.NewReplacedError(peer.Role, peer.Name)
-	}
-	for other := range t.Base.ScanJoined(peer.Role) {
-		if holder := t.Names.Get(state.FormatNameKey(peer.Role, other)); holder != nil && holder.ID == peer.ID && other != peer.Name {
-			return api.NewError(api.ErrPermission, "ID %d of %s belongs to %q; start it with an empty data directory", peer.ID, peer, other)
-		}
-	}
-	if peer.Role == security.RoleGateway && !isSameID && record.ID != 0 {
-		// A command finds only the latest gateway of a name, so nothing else could remove the earlier one.
-		earlier := cluster.Gateway{ID: cluster.GatewayID(record.ID), Name: peer.Name, IsRemoved: true}
-		t.Gateways.Put(earlier.ID, earlier)
-	}
-	record.ID, record.PublicKey = peer.ID, peer.PublicKey[:]
-	t.Names.Put(key, record)
-	if peer.Role == security.RoleNode {
-		t.Header.LastNodeID = max(t.Header.LastNodeID, cluster.NodeID(peer.ID))
-	} else {
-		t.Header.LastGatewayID = max(t.Header.LastGatewayID, cluster.GatewayID(peer.ID))
-	}
-	return nil
-}
-
-// NewReceipt records a complete submission.
-func NewReceipt(t *state.Transaction, node cluster.NodeID, submission *api.RecordSubmission) state.Receipt {
-	progress := submission.Progress
-	record := state.Receipt{
-		Node: node, RecoverySerial: t.Header.GetRecoverySerial(), IsEmptyDisk: submission.IsEmptyDisk || hasStartedEmpty(t, node, progress),
-		Groups: slices.Sorted(maps.Keys(submission.Topology.Groups)), UnseenSerial: progress.Position.ChangeSerial + 1,
-	}
-	unrecorded := slices.DeleteFunc(slices.Clone(submission.CatalogGroups), func(id cluster.GroupID) bool {
-		return submission.Topology.Groups[id] != nil
-	})
-	// Release 0.1.0 stored a serial, but neither a branch nor records. So its disks cannot name the changes that the state lacks.
-	if progress.Position.Branch == 0 {
-		progress.UpgradeSerial = progress.Position.ChangeSerial
-	}
-	if !t.Base.IncludesPosition(api.HistoryPosition{ChangeSerial: progress.UpgradeSerial}) {
-		record.UnrecordedGroups = unrecorded
-		return record
-	}
-	record.Groups = append(record.Groups, unrecorded...)
-	// A disk that dates from that release has forgotten no later record, and a node's first disk none at all.
-	// If the latter has its serial from this state, that serial says nothing about the records of a lost branch.
-	hasMissedLostBranch := progress.Disks[node].IsFirstDisk && t.Base.IncludesPosition(progress.Position)
-	if progress.UpgradeSerial != 0 || progress.Position.Branch == 0 || hasMissedLostBranch {
-		record.UnseenSerial = 0
-	}
-	return record
+	return deferred
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// A forced recovery or an incomplete state lets a node register before the peers that could show its disk to be old have been heard.
+// A recovery or an incomplete state lets a node register before the peers that could show its disk to be old have been heard.
 // In the recovery, the node gets a group only after its confirmation, and each peer's evidence of lost changes judges the proof again.
 
 // refutedIncarnation matches no process and no disk, because nodes draw odd incarnations.
@@ -23,9 +23,9 @@ func KeepProvisionalProof(t *state.Transaction, id cluster.NodeID, proof api.Sta
 	switch {
 	case isKept:
 		return
-	case t.Header.Recovery.IsActive && !hasHeardPeers(t, id):
+	case isCollecting(&t.Header) || (t.Header.Recovery.IsActive && CheckGroupsAreConfirmed(t, id) != nil):
 		kept.RecoverySerial = t.Header.GetRecoverySerial()
-	case t.Header.Recovery.IsActive || !t.Header.IsIncomplete:
+	case !t.Header.IsIncomplete:
 		return
 	}
 	if recorded := t.Disks.Get(id); recorded != nil {
@@ -52,7 +52,7 @@ func judgeProvisionalProof(t *state.Transaction, id cluster.NodeID, seen api.Dis
 	if !isEvidence || !HasLostState(&seen, kept.Proof) {
 		return
 	}
-	t.Disks.Put(id, api.DiskPosition{Incarnation: refutedIncarnation, Serial: t.GetChangeSerial()})
+	t.Disks.Put(id, api.DiskPosition{DiskID: seen.DiskID, Incarnation: refutedIncarnation, Serial: t.GetChangeSerial()})
 	t.Header.ChangeSerial = t.GetChangeSerial()
 	t.Header.ProvisionalProofs = maps.Clone(t.Header.ProvisionalProofs)
 	delete(t.Header.ProvisionalProofs, id)
@@ -68,8 +68,8 @@ func hasStartedEmpty(t *state.Transaction, id cluster.NodeID, progress api.Progr
 	return recorded != nil && recorded.Incarnation == refutedIncarnation && !progress.Disks[id].IsFirstDisk
 }
 
-// AwaitsVerdict reports whether the group's unreported members could still show the node's disk to be old.
-func AwaitsVerdict(h *state.Header, id cluster.NodeID, group *cluster.Group) bool {
+// awaitsVerdict reports whether the group's unreported members could still show the node's disk to be old.
+func awaitsVerdict(h *state.Header, id cluster.NodeID, group *cluster.Group) bool {
 	return group.Serial < h.ProvisionalProofs[id].RecoverySerial
 }
 

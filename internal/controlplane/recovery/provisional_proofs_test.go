@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 	"github.com/picoleta/ostraka/internal/testing/statetest"
 )
@@ -13,6 +14,9 @@ import (
 func TestDiskOfANodeWithoutAGroupIsNotJudgedInARecovery(t *testing.T) {
 	s := statetest.NewStateWithRemovedMember(t, 0)
 	s.Header.Recovery.IsActive = true
-	require.NoError(t, s.CheckVerified())
-	require.ErrorIs(t, CheckDiskCanBeJudged(state.NewTransaction(s, nil), cluster.MemberCount+1), state.ErrRecovering)
+	for id := range s.Nodes {
+		s.Receipts[id] = &state.Receipt{Node: id}
+	}
+	require.Equal(t, PhaseCollecting, GetPhase(s))
+	require.ErrorIs(t, CheckDiskCanBeJudged(state.NewTransaction(s, nil), cluster.MemberCount+1), api.ErrUnavailable)
 }

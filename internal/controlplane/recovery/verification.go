@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -13,104 +15,137 @@ import (
 // It is complete once the nodes that have not submitted their records cannot be the only ones to know of an acknowledged write. Only
 // then does it deny a name or issue an ID. A position alone would not do: a new name reaches its members before any map with it.
 
-const (
-	// MaxUnreportedNodes cannot be a write quorum.
-	MaxUnreportedNodes = cluster.WriteQuorum - 1
-	// unreportedNodeDivisor gives the share of a large cluster that may be unreported. Its new nodes and groups need more witnesses.
-	unreportedNodeDivisor = 4
-	// maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
-	// nodes with lost disks can join where fewer than DataCount others are left.
-	maxEmptyVerifiers = 2
-)
+// maxEmptyVerifiers bounds the verifiers without a position, which cannot contradict any state. Some count, so that
+// nodes with lost disks can join where fewer than DataCount others are left.
+const maxEmptyVerifiers = 2
 
-func isExpected(s *state.State, id cluster.NodeID) bool {
-	return s.Nodes[id] != nil && s.RemovedNodes[id] == nil
+// isVerified reports whether nodes have verified the state since this process first loaded it. The state can
+// go back only while a majority of the controllers is stopped, so a mere change of the leader needs no new verification.
+func isVerified(s *state.State) bool {
+	return s.Header.VerifiedTerm >= s.StartTerm || CountRequiredVerifiers(s) == 0
 }
 
-// CountToleratedUnreportedNodes returns the most nodes that can be unreported in a complete state.
-func CountToleratedUnreportedNodes(s *state.State) int {
-	return max(MaxUnreportedNodes, s.CountExpectedNodes()/unreportedNodeDivisor)
+// NeedsVerifiers reports whether further calls of nodes can change the phase.
+func NeedsVerifiers(s *state.State) bool { return !isVerified(s) || s.Header.IsIncomplete }
+
+// Call is what one request of a node has shown without contradicting the state.
+type Call struct {
+	Node cluster.NodeID
+	// DiskID is nil unless the request names a disk, as a registration and a submission do.
+	DiskID                               *uint64
+	IsEmptyDisk, HasPosition, HasRecords bool
 }
 
-// EvidenceSet has what a node has shown to this leader without contradicting its state.
-type EvidenceSet uint8
-
-// The kinds of evidence.
-const (
-	// EvidenceCall is any request of the node.
-	EvidenceCall EvidenceSet = 1 << iota
-	EvidencePosition
-	EvidenceRecords
-	// EvidenceEmptyDisk voids EvidenceRecords, because the node has all its records from this state.
-	EvidenceEmptyDisk
-)
-
-func (e EvidenceSet) hasOwnRecords() bool {
-	return e&(EvidenceRecords|EvidenceEmptyDisk) == EvidenceRecords
+// DescribeRegistration returns the Call of a registration.
+func DescribeRegistration(id cluster.NodeID, request *api.NodeRegistration) Call {
+	// An empty disk has any position from this state.
+	isEmptyDisk := request.Proof.Previous == 0
+	return Call{Node: id, DiskID: &request.Proof.DiskID, IsEmptyDisk: isEmptyDisk, HasPosition: !isEmptyDisk}
 }
 
-// Verifiers has the evidence of one term.
+// DescribeSubmission returns the Call of a complete submission.
+func DescribeSubmission(id cluster.NodeID, submission *api.RecordSubmission) Call {
+	isEmptyDisk := submission.IsEmptyDisk
+	return Call{Node: id, DiskID: &submission.DiskID, IsEmptyDisk: isEmptyDisk, HasPosition: !isEmptyDisk, HasRecords: true}
+}
+
+// nodeEvidence sums up the calls of one node.
+type nodeEvidence struct {
+	hasPosition bool
+	// hasRecords means that the disk which the node had before this term has submitted its records.
+	hasRecords bool
+	// otherDiskID is that of the last empty or outdated disk, or nil. Whatever that disk knows later is from this state.
+	otherDiskID *uint64
+}
+
+// Verifiers has the evidence that the leader has collected in one term. It is safe for concurrent use.
 type Verifiers struct {
 	mutex sync.Mutex
 	term  uint64
-	nodes map[cluster.NodeID]EvidenceSet
+	nodes map[cluster.NodeID]nodeEvidence
 }
 
-// AddEvidence returns all evidence of the node.
-func (v *Verifiers) AddEvidence(term uint64, id cluster.NodeID, added EvidenceSet) EvidenceSet {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+// enterTerm requires the mutex.
+func (v *Verifiers) enterTerm(term uint64) {
 	if v.term != term {
-		v.term, v.nodes = term, map[cluster.NodeID]EvidenceSet{}
+		v.term, v.nodes = term, map[cluster.NodeID]nodeEvidence{}
 	}
-	v.nodes[id] |= added
-	return v.nodes[id]
 }
 
-func (v *Verifiers) evaluateState(s *state.State) (isVerified, isComplete bool) {
-	if s.IsComplete() {
-		return true, true
-	}
+// RecordCall reports whether the verification needs the caller's records. UpdateHeader must follow.
+func (v *Verifiers) RecordCall(s *state.State, term uint64, call Call) (needsRecords bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	positionCount, emptyCount := 0, 0
+	v.enterTerm(term)
+	shown, diskID := v.nodes[call.Node], cmp.Or(s.Disks[call.Node], &api.DiskPosition{}).DiskID
+	if call.DiskID != nil {
+		diskID = *call.DiskID
+	}
+	if call.IsEmptyDisk || !isLatestDisk(s, call.Node, diskID) {
+		shown.otherDiskID = &diskID
+	}
+	isOtherDisk := shown.otherDiskID != nil && *shown.otherDiskID == diskID
+	shown.hasPosition = shown.hasPosition || call.HasPosition
+	shown.hasRecords = shown.hasRecords || (call.HasRecords && !isOtherDisk)
+	v.nodes[call.Node] = shown
+	return NeedsVerifiers(s) && !shown.hasRecords && !isOtherDisk
+}
+
+// UpdateHeader reports whether the evidence has changed h, which is a copy of the header of s or a successor.
+// Each leader records its term, for the controllers that start during it.
+func (v *Verifiers) UpdateHeader(s *state.State, h *state.Header, term uint64) (isChanged bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.enterTerm(term)
+	if (h.VerifiedTerm == term && !h.IsIncomplete) || hasBegunRecovery(s, h) || !v.verifiesState(s) {
+		return false
+	}
+	isComplete, hasAllGroups := v.evaluateCompleteness(s)
+	var unreportedGroups []cluster.GroupID
+	if !isComplete {
+		unreportedGroups = v.listUnreportedGroups(s)
+	}
+	hasAllGroups = hasAllGroups && !isComplete
+	isChanged = h.VerifiedTerm != term || isComplete || !slices.Equal(h.UnreportedGroups, unreportedGroups) || h.HasAllGroups != hasAllGroups
+	h.VerifiedTerm, h.IsIncomplete, h.UnreportedGroups, h.HasAllGroups = term, !isComplete, unreportedGroups, hasAllGroups
+	endWait(h)
+	return isChanged
+}
+
+// verifiesState and the following methods require the mutex.
+func (v *Verifiers) verifiesState(s *state.State) bool {
+	callerCount, positionCount := 0, 0
 	for id, shown := range v.nodes {
-		if shown&EvidencePosition != 0 {
+		if s.RemovedNodes[id] != nil {
+			continue
+		}
+		if callerCount++; shown.hasPosition {
 			positionCount++
 		}
-		if isExpected(s, id) && shown&EvidenceEmptyDisk != 0 && shown&EvidencePosition != 0 {
-			// It has registered, which has made its previous disk old.
-			emptyCount++
-		}
 	}
-	isVerified = s.IsVerified() || min(len(v.nodes), positionCount+maxEmptyVerifiers) >= s.CountRequiredVerifiers()
-	// A write whose other holders are empty needs DataCount of the absent nodes. A recovery counts its witnesses itself.
-	unreportedCount := v.countUnreportedNodes(s)
-	if s.Header.IsRecovering() || unreportedCount <= MaxUnreportedNodes || unreportedCount-emptyCount < cluster.DataCount {
-		return isVerified, true
-	}
-	return isVerified, unreportedCount <= CountToleratedUnreportedNodes(s) && v.hasHeardEveryGroup(s)
+	return isVerified(s) || min(callerCount, positionCount+maxEmptyVerifiers) >= CountRequiredVerifiers(s)
 }
 
-// hasAllGroups reports whether a heard node has recorded each group that has an acknowledged write.
-func (v *Verifiers) hasAllGroups(s *state.State) bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.countUnreportedNodes(s) <= CountToleratedUnreportedNodes(s)
-}
-
-// countUnreportedNodes requires the mutex.
-func (v *Verifiers) countUnreportedNodes(s *state.State) int {
-	unreportedCount := s.CountExpectedNodes()
+// evaluateCompleteness also reports whether a heard node has recorded each group that has an acknowledged write.
+func (v *Verifiers) evaluateCompleteness(s *state.State) (isComplete, hasAllGroups bool) {
+	if !NeedsVerifiers(s) {
+		return true, true
+	}
+	unreportedCount, lostCount := countExpectedNodes(s), countLostNodes(s)
 	for id, shown := range v.nodes {
-		if isExpected(s, id) && shown.hasOwnRecords() {
+		switch {
+		case !isExpected(s, id):
+		case shown.hasRecords:
 			unreportedCount--
+		case shown.otherDiskID != nil && s.Disks[id] != nil && isLatestDisk(s, id, *shown.otherDiskID):
+			// It has registered, so its previous disk has no vote.
+			unreportedCount, lostCount = unreportedCount-1, lostCount+1
 		}
 	}
-	return unreportedCount
+	hasAllGroups = unreportedCount+lostCount <= CountToleratedUnreportedNodes(s)
+	return unreportedCount <= MaxUnreportedNodes || (hasAllGroups && v.hasHeardEveryGroup(s)), hasAllGroups
 }
 
-// hasHeardEveryGroup requires the mutex.
 func (v *Verifiers) hasHeardEveryGroup(s *state.State) bool {
 	for _, group := range s.Groups {
 		if !v.hasHeardQuorum(group) {
@@ -120,11 +155,11 @@ func (v *Verifiers) hasHeardEveryGroup(s *state.State) bool {
 	return true
 }
 
-// HasHeardQuorum requires the mutex. Any DataCount members include a holder of each write, and a voter of the group's next epoch.
+// hasHeardQuorum requires DataCount members, which include a holder of each write, and a voter of the group's next epoch.
 func (v *Verifiers) hasHeardQuorum(group *cluster.Group) bool {
 	heardCount := 0
 	for _, member := range group.Members {
-		if v.nodes[member.Node].hasOwnRecords() {
+		if v.nodes[member.Node].hasRecords {
 			heardCount++
 		}
 	}
@@ -133,10 +168,8 @@ func (v *Verifiers) hasHeardQuorum(group *cluster.Group) bool {
 
 // listUnreportedGroups returns, in order, the groups of which an absent member may have a later record than any heard one.
 func (v *Verifiers) listUnreportedGroups(s *state.State) (ids []cluster.GroupID) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
 	isAbsent := func(member cluster.Member) bool {
-		return v.nodes[member.Node] == 0 && s.RemovedNodes[member.Node] == nil
+		return !v.nodes[member.Node].hasRecords && s.RemovedNodes[member.Node] == nil
 	}
 	for id, group := range s.Groups {
 		if !v.hasHeardQuorum(group) && slices.ContainsFunc(group.Members[:], isAbsent) {
@@ -145,28 +178,4 @@ func (v *Verifiers) listUnreportedGroups(s *state.State) (ids []cluster.GroupID)
 	}
 	slices.Sort(ids)
 	return ids
-}
-
-// UpdateHeader reports whether the evidence has changed h, which is a copy of the header of s or a successor.
-func (v *Verifiers) UpdateHeader(s *state.State, h *state.Header, term uint64) (isChanged bool) {
-	isVerified, isComplete := v.evaluateState(s)
-	// An earlier operation of the batch may have forced the verification.
-	if !isVerified || (h.VerifiedTerm == term && !h.IsIncomplete) {
-		return false
-	}
-	var unreportedGroups []cluster.GroupID
-	if !isComplete {
-		unreportedGroups = v.listUnreportedGroups(s)
-	} else if !h.Recovery.IsActive {
-		h.ProvisionalProofs = nil
-	}
-	hasAllGroups := !isComplete && v.hasAllGroups(s)
-	isChanged = h.VerifiedTerm != term || isComplete || !slices.Equal(h.UnreportedGroups, unreportedGroups) || h.HasAllGroups != hasAllGroups
-	h.VerifiedTerm, h.IsIncomplete, h.UnreportedGroups, h.HasAllGroups = term, !isComplete, unreportedGroups, hasAllGroups
-	return isChanged
-}
-
-// NeedsGroupRecorders reports whether a verification can leave all the holders of a write unreported.
-func NeedsGroupRecorders(s *state.State) bool {
-	return CountToleratedUnreportedNodes(s) > MaxUnreportedNodes
 }

@@ -42,7 +42,7 @@ func TestDrainThatOnlyPeersWitnessedIsRecoveredInEitherOrder(t *testing.T) {
 			var submission api.RecordSubmission
 			submission.Progress.Position = api.HistoryPosition{Branch: 1, Revision: 1}
 			submission.Topology.Nodes = map[cluster.NodeID]cluster.Node{1: entries[sender]}
-			statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { MergeNodes(pending, sender, &submission) })
+			statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { mergeNodes(pending, sender, &submission) })
 		}
 		require.Equal(t, cluster.NodeDraining, s.Nodes[1].State, "senders %v", senders)
 	}
@@ -64,25 +64,9 @@ func TestDiskOfTheFirstReleaseIsHeardOnlyIfTheStateHasItsSerial(t *testing.T) {
 		s := statetest.NewStateWithRemovedMember(t, 0)
 		s.Header.ChangeSerial, s.Groups[1].Serial = stateSerial, 0
 		submission := api.RecordSubmission{RecoveryRecord: api.RecoveryRecord{Progress: testCase.progress}, CatalogGroups: testCase.catalogGroups}
-		s.Receipts[1] = new(NewReceipt(state.NewTransaction(s, nil), 1, &submission))
-		require.Equal(t, testCase.isHeardExpected, IsHeardOn(s, 1, s.Groups[1]), name)
+		s.Receipts[1] = new(newReceipt(state.NewTransaction(s, nil), 1, &submission))
+		require.Equal(t, testCase.isHeardExpected, isHeardOn(s, 1, s.Groups[1]), name)
 	}
-}
-
-func TestRecoveredCatalogHasTheLatestNames(t *testing.T) {
-	s := statetest.NewStateWithRemovedMember(t, 0)
-	mergeName := func(serial uint64, name string) {
-		allocation := api.Allocation{ID: statetest.MakeAllocationID(serial), Name: name, CreatedAt: time.Unix(int64(serial), 0)}
-		statetest.ApplyTransaction(t, s,
-			func(pending *state.Transaction) { MergeCatalogEntry(pending, api.CatalogEntry{Allocation: allocation}) })
-	}
-	for _, serial := range []uint64{10, 11, 10} {
-		mergeName(serial, "film")
-	}
-	require.Equal(t, statetest.MakeAllocationID(11), s.GetAllocation("film").ID,
-		"the recreated allocation needs no tombstone of its predecessor")
-	mergeName(10, "adopted")
-	require.Equal(t, "adopted", s.GetAllocationByID(statetest.MakeAllocationID(10)).Name)
 }
 
 func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
@@ -91,7 +75,7 @@ func TestRecordFromAfterASerialLeapOfTheLostBranchIsUnconfirmed(t *testing.T) {
 	later := cluster.Group{Serial: uint64(time.Now().Add(time.Hour).UnixMicro())}
 	for _, serial := range []uint64{1, later.Serial} {
 		progress := api.Progress{Position: api.HistoryPosition{Branch: 1, Revision: 1, ChangeSerial: serial}}
-		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { MergePosition(pending, progress) })
+		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) { mergePosition(pending, progress) })
 	}
 	require.False(t, s.Header.IsConfirmed(&later))
 }
@@ -105,12 +89,13 @@ func TestRegisteredEmptyDisksAreNotAwaited(t *testing.T) {
 			id := cluster.NodeID(index + 1)
 			s.Nodes[id] = &cluster.Node{ID: id}
 			if index < heardCount {
-				shown.AddEvidence(1, id, EvidencePosition|EvidenceRecords)
+				shown.RecordCall(s, 1, Call{Node: id, HasPosition: true, HasRecords: true})
 			} else if index < heardCount+emptyCount {
-				shown.AddEvidence(1, id, EvidencePosition|EvidenceEmptyDisk)
+				s.Disks[id] = &api.DiskPosition{DiskID: 1}
+				shown.RecordCall(s, 1, Call{Node: id, DiskID: &s.Disks[id].DiskID, IsEmptyDisk: true})
 			}
 		}
-		_, isComplete := shown.evaluateState(s)
+		isComplete, _ := shown.evaluateCompleteness(s)
 		require.Equal(t, expected, isComplete, "absentCount %d", absentCount)
 	}
 }

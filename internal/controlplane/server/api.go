@@ -81,7 +81,6 @@ func (c *controller) newHandler() http.Handler {
 	addRoute(c, mux, api.ListCatalogEndpoint, nodes, linearizable, c.listCatalog)
 	addRoute(c, mux, api.LookUpGroupEndpoint, nodes, leaderOnly, c.lookUpGroup)
 	addRoute(c, mux, api.DiscardGroupEndpoint, admins, leaderOnly, c.discardGroup)
-	addRoute(c, mux, api.ForceRecoveryEndpoint, admins, leaderOnly, c.forceRecovery)
 	addRoute(c, mux, api.AdoptAllocationEndpoint, admins, leaderOnly, c.adoptAllocation)
 	return c.requireCompatibleBuild(mux)
 }
@@ -133,12 +132,11 @@ func encodeReply[Reply any](reply *Reply, err error) ([]byte, error) {
 	return json.Marshal(reply)
 }
 
-// diagnosticPaths has the calls with which an admin, whose key may be revoked, finds out what the controllers wait for, and ends the wait.
+// diagnosticPaths has the calls with which an admin, whose key may be revoked, finds out what the controllers wait for.
 var diagnosticPaths = map[string]bool{
 	api.GetMapEndpoint.Path: true, api.WatchMapEndpoint.Path: true, api.StatusEndpoint.Path: true, api.OverviewEndpoint.Path: true,
 	api.ListNodesEndpoint.Path: true, api.ListGatewaysEndpoint.Path: true, api.RepairStatusEndpoint.Path: true,
 	api.WaitForRepairEndpoint.Path: true, api.GetKeyEndpoint.Path: true, api.GetKeyNameEndpoint.Path: true,
-	api.ForceRecoveryEndpoint.Path: true,
 }
 
 func (c *controller) admitRequest(r *http.Request, allowed audience, level consistency) (caller, error) {
@@ -169,9 +167,8 @@ func (c *controller) admitRequest(r *http.Request, allowed audience, level consi
 	}
 	from, err := c.authenticatePeer(peer)
 	from.build, _ = api.ParseBuildHeader(r.Header) // requireCompatibleBuild has checked it.
-	mayBeRevoked := from.kind&(gateways|users) != 0 || (from.kind == admins && !diagnosticPaths[r.URL.Path])
-	if mayBeRevoked && !etcdmember.ReadState(c.mirror, recovery.HasHeardRevocations) {
-		return caller{}, state.ErrRecovering
+	if err := c.checkRevocationsAreKnown(from, r.URL.Path); err != nil {
+		return caller{}, err
 	}
 	if err == nil && from.kind&allowed == 0 {
 		err = api.NewError(api.ErrPermission, "%s may not call %s", peer, r.URL.Path)
@@ -201,4 +198,21 @@ func (c *controller) checkClientPosition(r *http.Request) error {
 		return api.NewError(api.ErrInvalidArgument, "decode header %s: %v", api.PositionHeader, err)
 	}
 	return c.mirror.Verify(r.Context(), func(s *state.State) error { return checkClientPosition(s, position) })
+}
+
+// checkRevocationsAreKnown refuses a caller that a lost change may have revoked.
+func (c *controller) checkRevocationsAreKnown(from caller, path string) error {
+	if from.kind&(gateways|users) == 0 && (from.kind != admins || diagnosticPaths[path]) {
+		return nil
+	}
+	err := etcdmember.ReadState(c.mirror, recovery.UseKeys.CheckState)
+	switch {
+	case err == nil || from.kind != admins || path != api.RemoveNodeEndpoint.Path:
+		return err
+	case from.Name == c.trustedKeyID:
+		return nil
+	default:
+		return api.NewError(api.ErrUnavailable, "too few nodes have been heard to know whether access key %s is revoked. "+
+			"Start the nodes; if they are lost, restart every controller with --trusted-key %[1]s", from.Name)
+	}
 }

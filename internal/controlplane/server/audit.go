@@ -60,8 +60,8 @@ func (c *controller) describeRequest(request any) []any {
 		return []any{"node", request.Name, "force", request.Force}
 	case *api.AllocationAdoption:
 		return []any{"allocation", request.ProvisionalName, "name", request.Name}
-	case *cluster.GroupID:
-		return []any{"group", *request}
+	case *api.DiscardRequest:
+		return []any{"group", request.Group, "nodes", request.Nodes}
 	case *string:
 		return []any{"subject", *request}
 	case *bool:

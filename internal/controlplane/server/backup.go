@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
@@ -15,7 +17,7 @@ import (
 
 func (c *controller) encodeBackup(ctx context.Context, from caller, _ *api.Empty) (*[]byte, error) {
 	// A backup of a state that may be incomplete could replace a good one.
-	if err := etcdmember.ReadState(c.mirror, (*state.State).CheckCurrent); err != nil {
+	if err := etcdmember.ReadState(c.mirror, recovery.AssumeAbsence.CheckState); err != nil {
 		return nil, err
 	}
 	content, err := c.member.ReadBackup(ctx)

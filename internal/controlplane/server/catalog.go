@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -15,16 +14,6 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
-
-// checkMayDenyNames refuses a negative answer until the cluster can have an allocation. Controllers that have lost everything
-// look like those of a new cluster, also after a few nodes with empty disks have joined them.
-func checkMayDenyNames(s *state.State) error {
-	if len(s.Nodes) == 0 || s.MayHaveLostEverything() {
-		return api.NewError(api.ErrUnavailable, "%d nodes have registered with the controllers, and an allocation needs %d",
-			len(s.Nodes), cluster.MemberCount)
-	}
-	return nil
-}
 
 func (c *controller) createAllocation(ctx context.Context, _ caller, request *api.AllocationCreation) (*api.Allocation, error) {
 	if err := api.ValidateAllocationName(request.Name); err != nil {
@@ -65,7 +54,7 @@ func (c *controller) deleteAllocation(ctx context.Context, from caller, id *clus
 func (c *controller) resolveAllocation(_ context.Context, from caller, name *string) (*api.Allocation, error) {
 	c.mirror.Mutex.RLock()
 	defer c.mirror.Mutex.RUnlock()
-	record, err := lookUpName(c.mirror.State, *name)
+	record, err := recovery.LookUpName(c.mirror.State, *name)
 	if err != nil {
 		return nil, err
 	}
@@ -79,14 +68,6 @@ func (c *controller) resolveAllocation(_ context.Context, from caller, name *str
 	return nil, api.NewError(api.ErrNotFound, "allocation %.80q", *name)
 }
 
-// lookUpName returns nil for a name that is free, and an error while a lost change could make the answer wrong.
-func lookUpName(s *state.State, name string) (*state.AllocationRecord, error) {
-	if record := s.GetAllocation(name); record != nil {
-		return record, cmp.Or(recovery.CheckGroupIsConfirmed(s, record.ID.Group), s.CheckVerified())
-	}
-	return nil, cmp.Or(checkMayDenyNames(s), s.CheckCurrent())
-}
-
 func (c *controller) listAllocations(_ context.Context, from caller, query *api.AllocationQuery) (*api.Page[api.Allocation], error) {
 	if from.kind == users {
 		query.VisibleTo = from.Name
@@ -97,14 +78,11 @@ func (c *controller) listAllocations(_ context.Context, from caller, query *api.
 	if err := checkNodeIsInGroup(s, from, query.Group); err != nil {
 		return nil, err
 	}
-	if err := checkMayDenyNames(s); err != nil {
-		return nil, err
-	}
 	// Group 0 is never confirmed, so a listing of all groups waits for the end of a recovery.
 	if err := recovery.CheckGroupIsConfirmed(s, query.Group); err != nil {
 		return nil, err
 	}
-	if err := s.CheckCurrent(); err != nil && from.kind != nodes {
+	if err := recovery.DenyName.CheckState(s); err != nil && from.kind != nodes {
 		return nil, err
 	}
 	var key *api.Key

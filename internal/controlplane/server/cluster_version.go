@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 	"github.com/picoleta/ostraka/internal/replication/wire"
@@ -22,12 +24,9 @@ const (
 	raiseDelay = 3 * time.Second
 )
 
-// mayBeOutdated is true while the state may lack a process, a later build of one, or a raise of the cluster version.
-func mayBeOutdated(s *state.State) bool { return s.CheckCurrent() != nil || s.MayHaveLostEverything() }
-
 // findSupportedVersion returns the version to which the cluster may rise if all controllers support controllerVersion.
 func findSupportedVersion(t *state.Transaction, controllerVersion wire.Version) wire.Version {
-	if mayBeOutdated(t.Base) || t.Header.IsRecovering() {
+	if recovery.RaiseVersion.CheckTransaction(t) != nil {
 		return t.Header.ClusterVersion
 	}
 	supported := controllerVersion

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,26 +30,29 @@ type Config struct {
 	SecretsPath string
 	// ReplaceAfter is how long a node may stay down before other nodes take its slots. The default is DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// TrustedKeyID names an admin key that may remove nodes while too few have been heard to show that it is not revoked.
+	// It is off by default, because a restored state accepts revoked keys. Set it only while fewer than six nodes are left:
+	// journal/recovery-without-force.md.
+	TrustedKeyID string
 	// Monitor, if set, serves the process's metrics and readiness.
 	Monitor *monitoring.Monitor
 }
 
 type controller struct {
-	secrets        *security.ControllerSecrets
-	credentials    *security.Credentials
-	logger         *slog.Logger
-	member         *etcdmember.Member
-	peers          *etcdmember.PeerPort
-	mirror         *etcdmember.Mirror
-	writer         *etcdmember.Writer
-	health         *health.Monitor
-	abandonedDisks abandonedDisks
-	scans          scanLimiter
-	verifiers      recovery.Verifiers
-	recoveryTimer  recoveryTimer
-	syncRounds     syncRounds
-	// queriedGroups maps the ID of a group to the time at which a node last looked it up.
-	queriedGroups sync.Map
+	secrets       *security.ControllerSecrets
+	credentials   *security.Credentials
+	logger        *slog.Logger
+	member        *etcdmember.Member
+	peers         *etcdmember.PeerPort
+	mirror        *etcdmember.Mirror
+	writer        *etcdmember.Writer
+	health        *health.Monitor
+	scans         scanLimiter
+	verifiers     recovery.Verifiers
+	recoveryTimer recoveryTimer
+	syncRounds    syncRounds
+	// trustedKeyID is that of Config.
+	trustedKeyID string
 	// replaceAfter is that of Config.
 	replaceAfter time.Duration
 	removalMutex sync.Mutex
@@ -69,6 +73,13 @@ func Run(ctx context.Context, config Config) error {
 	if config.ReplaceAfter < 0 {
 		return fmt.Errorf("replacement timeout %s is negative", config.ReplaceAfter)
 	}
+	if config.TrustedKeyID != "" {
+		if !security.IsAccessKeyID(config.TrustedKeyID) {
+			return errors.New("--trusted-key is not the ID of an access key")
+		}
+		config.Logger.Warn("this key can remove nodes even if it is revoked; drop --trusted-key after the recovery", "access_key",
+			config.TrustedKeyID)
+	}
 	secrets, err := security.LoadControllerSecrets(config.SecretsPath)
 	if err != nil {
 		return err
@@ -82,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 			c := &controller{
 				secrets: secrets, credentials: credentials, logger: config.Logger, member: mirror.Member, peers: peers, mirror: mirror,
 				writer: etcdmember.NewWriter(mirror, secrets.AdminKey), scans: newScanLimiter(),
-				replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter),
+				replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), trustedKeyID: config.TrustedKeyID,
 			}
 			c.health = health.NewMonitor(peers, mirror, c.writer, c.listFindings)
 			config.Monitor.SetSource(c)

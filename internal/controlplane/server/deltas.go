@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
@@ -15,7 +17,7 @@ import (
 func buildDelta(s *state.State, from caller, request *api.MapRequest) *api.MapDelta {
 	delta := &api.MapDelta{Branch: s.Header.Branch, Revision: s.Revision, ChangeSerial: s.Header.ChangeSerial}
 	// A node gets a map only once the state has everything that the node has.
-	delta.IsRecovering = s.Header.IsRecovering() && from.kind != nodes
+	delta.IsRecovering = s.Header.Recovery.IsActive && from.kind != nodes
 	if request.NeedsFullMap || !s.IncludesPosition(request.GetPosition()) {
 		delta.Replaces = new(request.GetPosition())
 	}
@@ -168,23 +170,17 @@ func (c *controller) waitForDelta(ctx context.Context, from caller, request api.
 	}
 }
 
-// checkPosition keeps a map from a process that has seen a later state. With an earlier
-// map, a node could erase groups that it has joined, vote in groups that it has left, and honour revoked keys.
+// checkPosition keeps a map from a process that has seen a later state.
 func checkPosition(s *state.State, from caller, position api.HistoryPosition) error {
 	if from.kind != nodes {
 		return checkClientPosition(s, position)
 	}
-	isAwaited := s.Header.Recovery.IsActive && s.GetReceipt(cluster.NodeID(from.ID)) == nil
-	if isAwaited || !s.IncludesPosition(position) {
-		return api.NewError(api.ErrRecordsRequired, "the controllers may lack changes that %s has seen", from.Peer)
-	}
-	return nil
+	return recovery.CheckPosition(s, recovery.Call{Node: cluster.NodeID(from.ID)}, position)
 }
 
 // checkClientPosition makes a client that has seen a later state keep it until the nodes have been heard, since it has no records to offer.
 func checkClientPosition(s *state.State, position api.HistoryPosition) error {
-	hasHeardNodes := s.IsVerified() && !s.MayHaveLostEverything()
-	if hasHeardNodes || s.IncludesPosition(position) {
+	if s.IncludesPosition(position) || recovery.ReplaceLaterMap.IsPermitted(s) {
 		return nil
 	}
 	return api.NewError(api.ErrUnavailable, "the controllers lack changes that this client has seen, and wait for the nodes")

@@ -40,12 +40,8 @@ func TestFencesAreAppliedOnceTheGroupIsHeard(t *testing.T) {
 func TestRecoveryFencesANodeThatWasRemovedWithoutItsGroup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.MemberCount)
-	c.configs[0].RestoreFrom = c.writeBackup()
-	id := c.createAllocation("film").ID.Group
-	c.wipeControllersWithout(nodes)
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: nodes[0].name, Force: true}))
-	c.restartNodes(nodes[1:]...)()
-	require.Equal(t, 1, c.fetchGroup(id).Joining.Count())
+	film, members := c.restoreBeforeFirstGroup()
+	c.declareLost(members[0])
+	c.restartNodes(members[1:]...)()
+	require.Equal(t, 1, c.fetchGroup(film.ID.Group).Joining.Count())
 }

@@ -107,10 +107,10 @@ func (c *testCluster) connectKey(key security.AccessKey, addresses ...string) (c
 	return client
 }
 
-func (c *testCluster) joinCluster(role security.Role, name, directory string) (api.Config, error) {
+func (c *testCluster) joinCluster(role security.Role, name, directory string, storeOwnerIDs ...uint32) (api.Config, error) {
 	credentials, err := api.LoadOrJoin(c.t.Context(), api.JoinConfig{
 		Controllers: c.addresses, DataDirectory: directory, Role: role, Name: name, JoinToken: c.secrets.GetJoinToken(role).Encode(),
-		Logger: discardLogger,
+		ListStoreOwnerIDs: func(string) []uint32 { return storeOwnerIDs }, Logger: discardLogger,
 	})
 	return api.Config{Controllers: c.addresses, Credentials: credentials, Logger: discardLogger}, err
 }
@@ -206,8 +206,9 @@ type testNode struct {
 	// catalog is what the node submits as its copy.
 	catalog []api.CatalogEntry
 
-	mutex  sync.Mutex
-	report api.GroupReport // for every group
+	mutex         sync.Mutex
+	report        api.GroupReport // for every group
+	unknownGroups []cluster.GroupID
 }
 
 func (c *testCluster) startNodes(count int) []*testNode {
@@ -223,7 +224,11 @@ func (c *testCluster) startNodes(count int) []*testNode {
 }
 
 func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
-	config, err := c.joinCluster(security.RoleNode, node.name, node.directory)
+	var storeOwnerIDs []uint32
+	if owner, isConfirmed, _ := api.ParseStoreOwner(node.disk.LoadIncarnationRecord()); isConfirmed {
+		storeOwnerIDs = []uint32{owner.Node}
+	}
+	config, err := c.joinCluster(security.RoleNode, node.name, node.directory, storeOwnerIDs...)
 	if err != nil {
 		return err
 	}
@@ -243,6 +248,7 @@ func (c *testCluster) startNode(ctx context.Context, node *testNode) error {
 func (n *testNode) buildReport(clusterMap *cluster.Map) (result api.NodeReport) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	result.UnknownGroups = n.unknownGroups
 	for group := range maps.Values(clusterMap.Groups) {
 		report := n.report
 		report.Group, report.Epoch = group.ID, group.Epoch

@@ -27,7 +27,7 @@ func getProcess(from caller) state.Process { return state.Process{Role: from.Rol
 
 // handleHeartbeat is a long poll of the map, whose arrival proves that the process is up.
 func (c *controller) handleHeartbeat(ctx context.Context, from caller, request *api.MapRequest) (*api.MapDelta, error) {
-	if err := c.admitPosition(ctx, from, request.GetPosition()); err != nil {
+	if err := c.admitHeartbeat(ctx, from, request.GetPosition()); err != nil {
 		return nil, err
 	}
 	if from.kind == nodes {

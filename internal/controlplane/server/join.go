@@ -37,13 +37,7 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 		return s.Names[state.FormatNameKey(security.RoleNode, request.Name)]
 	})
 	if request.Role == security.RoleNode && known != nil {
-		shown := recovery.EvidenceCall
-		// The store has seen no map since this state replaced its certificate, so the state includes its position.
-		isReplaced := slices.ContainsFunc(known.ReplacedKeys, func(key []byte) bool { return bytes.Equal(key, request.PreviousKey) })
-		if isReplaced && slices.Contains(request.StoreOwnerIDs, known.ID) {
-			shown = recovery.EvidencePosition
-		}
-		if _, err := c.addVerifier(ctx, cluster.NodeID(known.ID), shown); err != nil {
+		if _, err := c.addVerifier(ctx, recovery.Call{Node: cluster.NodeID(known.ID)}); err != nil {
 			return nil, err
 		}
 	}
@@ -58,7 +52,8 @@ func (c *controller) joinCluster(ctx context.Context, _ caller, request *api.Joi
 
 // recordJoin binds the name to the request's public key, and returns its ID.
 func (c *controller) recordJoin(t *state.Transaction, request *api.JoinRequest) (uint32, error) {
-	if err := t.CheckRecovered(); err != nil {
+	// A node with its own store needs a certificate to be heard at all, as after a start on an unmounted directory.
+	if err := recovery.ReplaceCertificate.CheckTransaction(t); err != nil && !hasOwnStore(t, request) {
 		return 0, err
 	}
 	if err := checkStoreOwner(t, request); err != nil {
@@ -85,7 +80,7 @@ func (c *controller) recordJoin(t *state.Transaction, request *api.JoinRequest) 
 		}
 	}
 	if record.ID == 0 {
-		if err := t.CheckCurrent(); err != nil {
+		if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
 			return 0, err
 		}
 		record.ID = t.AssignID(request.Role)
@@ -105,7 +100,7 @@ func (c *controller) isRunning(t *state.Transaction, p state.Process) bool {
 // A state that may be old does not judge: its nodes must be heard before any of them can join.
 func (c *controller) confirmCertificate(_ context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
 	isReplaced := etcdmember.ReadState(c.mirror, func(s *state.State) bool {
-		return s.CheckRecovered() == nil &&
+		return recovery.ReplaceCertificate.IsPermitted(s) &&
 			errors.Is(recovery.AdoptCertificate(state.NewTransaction(s, nil), from.Peer), api.ErrCertificateReplaced)
 	})
 	if isReplaced {
@@ -124,7 +119,7 @@ func checkJoined(t *state.Transaction, peer security.Peer) error {
 		return api.NewError(api.ErrUnavailable, "the controllers have no record of %s or of any node, and wait for a node that has its data",
 			peer)
 	}
-	if err := t.CheckCurrent(); err != nil {
+	if err := recovery.AssumeAbsence.CheckTransaction(t); err != nil {
 		return err
 	}
 	return recovery.AdoptCertificate(t, peer)

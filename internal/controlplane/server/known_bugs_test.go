@@ -12,39 +12,6 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-func TestKnownBugForceDeniesAnAllocationOfDownNodes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.MemberCount)
-	c.configs[0].RestoreFrom = c.writeBackup()
-	c.createAllocation("film")
-	c.wipeControllersWithout(nodes)
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	_, err := c.admin.ResolveAllocation(t.Context(), "film")
-	require.ErrorIs(t, err, api.ErrNotFound, "the bug no longer shows")
-	t.Skip("known bug: after a forced recovery, an allocation that only down nodes know is not found")
-}
-
-func TestKnownBugRevokedKeyInTheSecretsFileForcesARecovery(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(1)
-	successor := c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
-	c.configs[0].RestoreFrom = c.writeBackup()
-	require.NoError(t, successor.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
-	c.wipeControllersWithout(nodes)
-	require.NoError(t, c.admin.ForceRecovery(t.Context()), "the bug no longer shows")
-	t.Skip("known bug: a revoked key that stays in the controllers' secrets file can force a recovery")
-}
-
-func TestKnownBugForceInvalidatesAnUnmountedDisk(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	_, members := c.forceBeforeFirstGroup()
-	require.True(t, c.admitEmptyNodeByForce(members[0].name).LostState, "the bug no longer shows")
-	t.Skip("known bug: a force gives up the disk of each node that waits with an empty one, also if that disk is merely unmounted")
-}
-
 func TestKnownBugNewNodeWaitsWhileMostNodesAreDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

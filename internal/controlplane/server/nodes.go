@@ -20,50 +20,22 @@ func (c *controller) listNodes(context.Context, caller, *api.Empty) (*[]api.Node
 }
 
 func (c *controller) drainNode(ctx context.Context, _ caller, request *api.DrainRequest) (*api.Empty, error) {
-	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
-		node, err := t.FindNode(request.Name)
-		if err != nil {
-			return err
-		}
-		if node.State == cluster.NodeRemoved || node.Address == "" {
-			return api.NewError(api.ErrNotFound, "node %q was removed, or never registered", node.Name)
-		}
-		if request.Cancel {
-			membership.CancelDrainCopies(t, &node)
-			node.State = cluster.NodeActive
-		} else if otherCount := membership.CountOtherActiveNodes(t, node.ID); otherCount < cluster.MemberCount {
-			return api.NewError(api.ErrTooFewNodes, "draining node %q would leave %d active nodes, and a group needs %d: add a node first",
-				node.Name, otherCount, cluster.MemberCount)
-		} else {
-			node.State = cluster.NodeDraining
-		}
-		t.PutNode(node)
-		return nil
-	})
+	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error { return membership.DrainNode(t, request) })
 }
 
 func (c *controller) removeNode(ctx context.Context, _ caller, request *api.RemovalRequest) (*api.Empty, error) {
 	// Two concurrent removals must not each rely on the other's node.
 	c.removalMutex.Lock()
 	defer c.removalMutex.Unlock()
+	if request.IsUnlisted && !request.Force {
+		return nil, api.NewError(api.ErrInvalidArgument, "an unlisted node can be removed only with --force")
+	}
 	if !request.Force {
 		if err := c.checkRemovable(ctx, request.Name); err != nil {
 			return nil, err
 		}
 	}
-	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
-		node, err := t.FindNode(request.Name)
-		if err != nil {
-			return err
-		}
-		// A removed node that cannot reach the controllers keeps running, so its vote must end in the groups themselves.
-		if node.State != cluster.NodeRemoved {
-			membership.RaiseEpochs(t, node.ID, membership.ReadmitNode)
-		}
-		node.State, node.Up = cluster.NodeRemoved, false
-		t.PutNode(node)
-		return nil
-	})
+	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error { return membership.RemoveNode(t, request) })
 }
 
 // checkRemovable requires that the node is drained, or that it is down and each of its groups is readable without it.
@@ -75,7 +47,7 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 		return err
 	}
 	// An old state may lack the groups for which the node is indispensable, and a removal is final.
-	if err := etcdmember.ReadState(c.mirror, (*state.State).CheckCurrent); err != nil {
+	if err := etcdmember.ReadState(c.mirror, recovery.AssumeAbsence.CheckState); err != nil {
 		return err
 	}
 	c.mirror.Mutex.RLock()
@@ -88,7 +60,7 @@ func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	}
 	if hasConflict {
 		return api.NewError(api.ErrInvalidArgument,
-			"node %q keeps data that a forced recovery did not know; see `ostraka status`, or accept the loss with --force", name)
+			"node %q keeps data that conflicts with the record of a group; see `ostraka status`, or accept the loss with --force", name)
 	}
 	if isUnreported {
 		return api.NewError(api.ErrInvalidArgument,

@@ -129,7 +129,6 @@ func TestMembersWithoutARecordOfAGroupDoNotConfirmIt(t *testing.T) {
 		require.Nil(t, topology.Groups[film.ID.Group], node.name)
 	}
 
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
 	waitForForgetful()
 	require.Nil(t, forgetful[0].GetGroup(film.ID.Group), "the node must not vote on a record that may be outdated")
 }
@@ -158,13 +157,14 @@ func TestEmptyDisksAloneDoNotVerifyAState(t *testing.T) {
 	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), "film")), api.ErrUnavailable)
 }
 
-func TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord(t *testing.T) {
+func TestRemovalWhileAllMembersAreDownYieldsToTheirRecord(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
 	film, backupPath := c.createAllocation("film"), c.writeBackup()
 	c.restartWithLostState(nodes[0])
 	expected := c.fetchGroup(film.ID.Group).Members
+	c.configs[0].TrustedKeyID = c.secrets.AdminKey.ID
 	for _, node := range nodes {
 		require.NoError(t, node.Refresh(t.Context()))
 		node.Close()
@@ -173,10 +173,14 @@ func TestRecoveryThatIsForcedWhileAllMembersAreDownYieldsToTheirRecord(t *testin
 	c.configs[0].RestoreFrom = backupPath
 	c.startAllControllers()
 	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	c.declareLost(nodes[9])
+	c.requireRecoveryWaits(0)
 
-	c.restartNodes(nodes[1:]...)()
-	require.Equal(t, expected, nodes[1].GetGroup(film.ID.Group).Members)
+	c.restartNodes(nodes[1:9]...)()
+	group := nodes[1].GetGroup(film.ID.Group)
+	removedSlot, _ := group.FindSlot(nodes[9].getID())
+	expected[removedSlot].JoinEpoch = group.Members[removedSlot].JoinEpoch
+	require.Equal(t, expected, group.Members)
 }
 
 // The first recovery never learns the public key that the backup has, and so does not list it as replaced.
@@ -224,18 +228,4 @@ func TestIncompleteStateRaisesNoEpochOfAnUnreportedGroup(t *testing.T) {
 	require.False(t, c.isCurrent())
 	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: members[8].name, Force: true}))
 	require.Greater(t, c.fetchGroup(group.ID).Epoch, group.Epoch)
-}
-
-// Neither recovery hears a node, so neither can know what the other has issued.
-func TestTwoForcedRecoveriesOfOneBackupIssueDifferentGroupIDs(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(10)
-	c.configs[0].RestoreFrom = c.writeBackup()
-	forceAndCreate := func(stopped []*testNode) cluster.GroupID {
-		c.wipeControllersWithout(stopped)
-		require.NoError(t, c.admin.ForceRecovery(t.Context()))
-		return c.createAllocation("film").ID.Group
-	}
-	require.NotEqual(t, forceAndCreate(nodes), forceAndCreate(nil))
 }

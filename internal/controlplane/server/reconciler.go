@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -63,6 +64,7 @@ func (c *controller) runReconciler(ctx context.Context) error {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	view, now := etcdmember.ReadState(r.mirror, (*state.State).CopyTopology), time.Now()
 	step := r.timers.BeginStep(view, now)
+	step.Seed = rand.Uint64()
 	r.failedNodes.Store(&step.Failed)
 	if step.ShouldRebalance {
 		step.Full = r.health.Overview.ListFullNodes()
@@ -117,7 +119,8 @@ func (r *reconciler) applyStep(ctx context.Context, step *membership.Step) error
 }
 
 func (c *controller) listFindings(inputs *health.StatusInputs) []api.Finding {
-	return append(c.listMembershipFindings(inputs), etcdmember.ReadState(c.mirror, recovery.ListFindings)...)
+	findings := etcdmember.ReadState(c.mirror, func(s *state.State) []api.Finding { return recovery.ListFindings(s, time.Now()) })
+	return append(findings, c.listMembershipFindings(inputs)...)
 }
 
 // followHandovers completes the handovers that begun has started, as soon as their successors are done.

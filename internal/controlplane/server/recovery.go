@@ -2,12 +2,10 @@ package server
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/membership"
@@ -22,28 +20,18 @@ const recoveryQuietPeriod = 2 * time.Second
 
 const recoveryInterval = 200 * time.Millisecond
 
-// applyDeferredFences runs on the leader.
-func (c *controller) applyDeferredFences(ctx context.Context) error {
-	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool {
-		return slices.ContainsFunc(s.Header.DeferredFences, func(fence state.DeferredFence) bool { return membership.IsFenceDue(s, fence) })
-	}) {
+// writeIfChanged commits change only if it writes to the present state, so that a periodic step costs no round of Raft.
+func (c *controller) writeIfChanged(ctx context.Context, change func(*state.Transaction)) error {
+	isChanged := etcdmember.ReadState(c.mirror, func(s *state.State) bool {
+		trial := state.NewTransaction(s, nil)
+		change(trial)
+		return len(trial.Writes) > 0
+	})
+	if !isChanged {
 		return nil
 	}
 	return c.writer.Write(ctx, func(t *state.Transaction) error {
-		fences := t.Header.DeferredFences
-		t.Header.DeferredFences = nil
-		for _, fence := range fences {
-			switch group := t.Groups.Get(fence.Group); {
-			case group == nil:
-			case !membership.IsFenceDue(t.Base, fence) || t.ByteCount >= state.MaxBatchBytes:
-				t.Header.DeferredFences = append(t.Header.DeferredFences, fence)
-			case t.IsRemoved(fence.Node):
-				membership.RaiseEpoch(t, group, fence.Node, membership.ReadmitNode)
-			default:
-				membership.RaiseEpoch(t, group, fence.Node, (*cluster.Group).FenceProcess)
-			}
-		}
-		t.PutHeader()
+		change(t)
 		return nil
 	})
 }
@@ -76,7 +64,13 @@ func (c *controller) runRecoveries(ctx context.Context) error {
 				c.logger.Warn("cannot advance the recovery", "error", err)
 			}
 		}
-		if err := c.applyDeferredFences(ctx); err != nil && ctx.Err() == nil {
+		// The removal of a node can complete a verification without a further call.
+		if etcdmember.ReadState(c.mirror, recovery.NeedsVerifiers) {
+			if err := c.storeVerification(ctx); err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot store the verification", "error", err)
+			}
+		}
+		if err := c.writeIfChanged(ctx, membership.ApplyDeferredFences); err != nil && ctx.Err() == nil {
 			c.logger.Warn("cannot apply the deferred fences", "error", err)
 		}
 	}
@@ -89,10 +83,8 @@ func (c *controller) isRecoveryActive() bool {
 func (c *controller) advanceRecovery(ctx context.Context) error {
 	var finished *state.RecoveryProgress
 	err := c.writer.Write(ctx, func(t *state.Transaction) error {
-		wasActive := t.Header.Recovery.IsActive
-		recovery.Advance(t)
 		finished = nil
-		if wasActive && !t.Header.Recovery.IsActive {
+		if recovery.Advance(t) {
 			finished = new(t.Header.Recovery)
 		}
 		return nil
@@ -103,40 +95,7 @@ func (c *controller) advanceRecovery(ctx context.Context) error {
 	return err
 }
 
-// forceRecovery treats an unverified or incomplete state as an old one, so that its groups too wait for their members.
-func (c *controller) forceRecovery(ctx context.Context, from caller, _ *api.Empty) (*api.Empty, error) {
-	waitingNodes := c.health.Refusals.ListCauses()
-	err := c.writer.Write(ctx, func(t *state.Transaction) error {
-		if t.CheckCurrent() == nil {
-			return nil
-		}
-		// The state cannot tell a revoked key from a valid one yet. Only the controllers' operator can change the secrets file.
-		if !recovery.HasHeardRevocations(t.Base) && from.Name != c.secrets.AdminKey.ID {
-			return api.NewError(api.ErrPermission,
-				"too few nodes have been heard to know whether access key %s is revoked. Use the key of [admin] in %s, "+
-					"or put this key there on every controller, and restart them", from.Name, security.ControllerSecretsFileName)
-		}
-		if !t.Header.IsRecovering() {
-			recovery.Begin(t, 0)
-		}
-		h := &t.Header
-		h.Recovery.IsForced = h.Recovery.IsForced || h.Recovery.IsActive
-		h.VerifiedTerm, h.IsIncomplete, t.Planner = c.member.GetTerm(), false, nil
-		recovery.SkipRandomIDs(h)
-		t.PutHeader()
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	recoverySerial := etcdmember.ReadState(c.mirror, func(s *state.State) uint64 { return s.Header.GetRecoverySerial() })
-	for id := range waitingNodes {
-		c.abandonedDisks.addNode(id, recoverySerial)
-	}
-	return &api.Empty{}, c.advanceRecovery(ctx)
-}
-
-// mergeRecords adds what a node has seen to the state. Each part only moves forward, so the order of the nodes does not matter.
+// mergeRecords adds what a node has seen to the state.
 func (c *controller) mergeRecords(ctx context.Context, from caller, submission *api.RecordSubmission) (*api.MapDelta, error) {
 	if err := recovery.ValidateTopology(&submission.Topology); err != nil {
 		return nil, err
@@ -144,11 +103,7 @@ func (c *controller) mergeRecords(ctx context.Context, from caller, submission *
 	if err := state.CheckStoredVersion(max(submission.Progress.ClusterVersion, wire.MinVersion)); err != nil {
 		return nil, err
 	}
-	// A node that only verifies the state has nothing to add but its catalog.
-	isIncluded := etcdmember.ReadState(c.mirror, func(s *state.State) bool {
-		return !s.Header.Recovery.IsActive && s.IncludesPosition(submission.Progress.Position)
-	})
-	if !isIncluded {
+	if etcdmember.ReadState(c.mirror, func(s *state.State) bool { return recovery.NeedsMerge(s, cluster.NodeID(from.ID), submission) }) {
 		if err := c.storeRecords(ctx, from, submission); err != nil {
 			return nil, err
 		}
@@ -162,36 +117,21 @@ func (c *controller) mergeRecords(ctx context.Context, from caller, submission *
 	if err != nil {
 		return nil, err
 	}
-	added := recovery.EvidencePosition | recovery.EvidenceRecords
-	if submission.IsEmptyDisk {
-		added = recovery.EvidenceEmptyDisk
-	}
-	_, err = c.addVerifier(ctx, cluster.NodeID(from.ID), added)
+	_, err = c.addVerifier(ctx, recovery.DescribeSubmission(cluster.NodeID(from.ID), submission))
 	return delta, err
 }
 
 // storeRecords takes as many transactions as the revocations need.
 func (c *controller) storeRecords(ctx context.Context, from caller, submission *api.RecordSubmission) error {
-	id, isMerged, isWaiting := cluster.NodeID(from.ID), false, false
-	for !isMerged {
+	for isMerged := false; !isMerged; {
 		hasBegun := false
-		err := c.writer.Write(ctx, func(t *state.Transaction) error {
-			if err := mergeOrigin(t, from, submission, len(c.peers.Config.Peers)); err != nil {
+		err := c.writer.Write(ctx, func(t *state.Transaction) (err error) {
+			if hasBegun, err = recovery.MergeTopology(t, from.Peer, submission, len(c.peers.Config.Peers)); err != nil {
 				return err
 			}
-			hasBegun = recovery.MergePosition(t, submission.Progress)
-			recovery.MergeNodes(t, id, submission)
-			recovery.MergeGroups(t, &submission.Topology)
 			isMerged = recovery.MergeRevocations(t, &submission.Revocations, c.secrets.AdminKey.ID)
-			if !isMerged || !submission.IsComplete {
-				return nil
-			}
-			recovery.MergeGateways(t, submission.Topology.Gateways)
-			recovery.ReplaceOutdatedCertificate(t, from.Peer, submission.Progress)
-			isWaiting = !recovery.DemoteWhereForgotten(t, id, submission.Topology.Groups)
-			if !isWaiting && recovery.AdoptCertificate(t, from.Peer) == nil {
-				t.Receipts.Put(id, recovery.NewReceipt(t, id, submission))
-				recovery.RemoveSupersededNodes(t)
+			if isMerged && submission.IsComplete {
+				recovery.CompleteSubmission(t, from.Peer, submission)
 			}
 			return nil
 		})
@@ -201,9 +141,6 @@ func (c *controller) storeRecords(ctx context.Context, from caller, submission *
 		if hasBegun {
 			c.logger.Warn("the controllers lack changes that a node has seen, and recover their state from the nodes", "node", from.Name)
 		}
-	}
-	if isWaiting {
-		return state.ErrRecovering
 	}
 	c.recoveryTimer.restart()
 	return nil
@@ -232,36 +169,42 @@ func (c *controller) buildRecoveredMap(from caller, submission *api.RecordSubmis
 	return delta, nil
 }
 
-// addVerifier runs on the leader. Each leader records its term, for the controllers that start during it.
-func (c *controller) addVerifier(ctx context.Context, id cluster.NodeID, added recovery.EvidenceSet) (recovery.EvidenceSet, error) {
-	term := c.member.GetTerm()
-	shown := c.verifiers.AddEvidence(term, id, added)
-	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool { return c.verifiers.UpdateHeader(s, new(s.Header), term) }) {
-		return shown, nil
+// addVerifier runs on the leader. It reports whether the state needed the node's records before this call, so that
+// the node which verifies the state submits its names too.
+func (c *controller) addVerifier(ctx context.Context, call recovery.Call) (needsRecords bool, err error) {
+	needsRecords = etcdmember.ReadState(c.mirror, func(s *state.State) bool { return c.verifiers.RecordCall(s, c.member.GetTerm(), call) })
+	return needsRecords, c.storeVerification(ctx)
+}
+
+func (c *controller) storeVerification(ctx context.Context) error {
+	if !etcdmember.ReadState(c.mirror, func(s *state.State) bool { return c.verifiers.UpdateHeader(s, new(s.Header), c.member.GetTerm()) }) {
+		return nil
 	}
-	return shown, c.writer.Write(ctx, func(t *state.Transaction) error {
-		if c.verifiers.UpdateHeader(t.Base, &t.Header, term) {
+	return c.writer.Write(ctx, func(t *state.Transaction) error {
+		if c.verifiers.UpdateHeader(t.Base, &t.Header, c.member.GetTerm()) {
 			t.PutHeader()
 		}
 		return nil
 	})
 }
 
-// admitPosition runs on the leader, before a node's registration or heartbeat.
-func (c *controller) admitPosition(ctx context.Context, from caller, position api.HistoryPosition) error {
-	err := c.mirror.Verify(ctx, func(s *state.State) error { return checkPosition(s, from, position) })
-	if err != nil || from.kind != nodes {
+// admitNodeCall runs on the leader, before a node's registration or heartbeat.
+func (c *controller) admitNodeCall(ctx context.Context, call recovery.Call, position api.HistoryPosition) error {
+	if err := c.mirror.Verify(ctx, func(s *state.State) error { return recovery.CheckPosition(s, call, position) }); err != nil {
 		return err
 	}
-	added := recovery.EvidencePosition
-	if position == (api.HistoryPosition{}) {
-		added = recovery.EvidenceEmptyDisk
-	}
-	// The need is read first, so that the node which verifies the state submits its names too.
-	needsRecords := etcdmember.ReadState(c.mirror, func(s *state.State) bool { return !s.IsComplete() && !s.Header.IsRecovering() })
-	shown, err := c.addVerifier(ctx, cluster.NodeID(from.ID), added)
-	if err == nil && needsRecords && shown&(recovery.EvidenceRecords|recovery.EvidenceEmptyDisk) == 0 {
-		return api.NewError(api.ErrRecordsRequired, "the controllers have started, and compare their state with the records of %s", from.Peer)
+	needsRecords, err := c.addVerifier(ctx, call)
+	if err == nil && needsRecords {
+		return api.NewError(api.ErrRecordsRequired, "the controllers have started, and compare their state with the records of node %d",
+			call.Node)
 	}
 	return err
+}
+
+// admitHeartbeat runs on the leader.
+func (c *controller) admitHeartbeat(ctx context.Context, from caller, position api.HistoryPosition) error {
+	if from.kind == nodes {
+		return c.admitNodeCall(ctx, recovery.Call{Node: cluster.NodeID(from.ID), HasPosition: true}, position)
+	}
+	return c.mirror.Verify(ctx, func(s *state.State) error { return checkClientPosition(s, position) })
 }

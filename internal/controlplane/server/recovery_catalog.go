@@ -36,15 +36,7 @@ func (c *controller) listCatalog(_ context.Context, from caller, query *api.Cata
 // mergeCatalog adds the allocations and tombstones that a node has and the state lacks. Only a group's nodes speak for it.
 func (c *controller) mergeCatalog(ctx context.Context, from caller, entries *[]api.CatalogEntry) (*api.Empty, error) {
 	return &api.Empty{}, c.writer.Write(ctx, func(t *state.Transaction) error {
-		for _, entry := range *entries {
-			if group := t.Groups.Get(entry.ID.Group); group != nil && slices.Contains(group.GetNodes(), cluster.NodeID(from.ID)) {
-				recovery.MergeCatalogEntry(t, entry)
-			} else if entry.ID.Group > t.Header.LastGroupID {
-				// A new group must not inherit the replicas of an unknown one.
-				t.Header.LastGroupID, t.Planner = entry.ID.Group, nil
-				t.PutHeader()
-			}
-		}
+		recovery.MergeCatalog(t, cluster.NodeID(from.ID), *entries)
 		return nil
 	})
 }
@@ -65,7 +57,9 @@ func (c *controller) adoptAllocation(ctx context.Context, _ caller, request *api
 		case holder != nil:
 			return api.NewError(api.ErrAlreadyExists, "allocation %q", request.Name)
 		}
-		t.RenameAllocation(stored, request.Name)
+		adopted := *stored
+		adopted.PredecessorSerial = t.FindPredecessorSerial(request.Name)
+		t.RenameAllocation(&adopted, request.Name)
 		return nil
 	})
 }

@@ -208,11 +208,12 @@ func TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch(t *testing.
 	require.Greater(t, group.Members[slot].JoinEpoch, lostEpoch)
 }
 
-func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
+func TestGroupWithoutAQuorumStaysUnconfirmedUntilItsMembersAreDeclaredLost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
 	film, user := c.createAllocation("film"), c.createKey(api.KeyOptions{})
+	c.configs[0].TrustedKeyID = c.secrets.AdminKey.ID
 	rollBack := c.copyOnlyController()
 	c.createKey(api.KeyOptions{})
 	rollBack(nodes...)
@@ -222,23 +223,21 @@ func TestGroupWithoutAQuorumStaysUnconfirmedUntilDiscarded(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, getError(api.Connect(ctx, c.newKeyConfig(user, c.addresses...))), api.ErrUnavailable, "the key may be revoked")
 
-	// A deadline during an attempt would make the outcome of this write unknown.
-	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), film.ID.Group), api.ErrUnavailable)
-
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	waitForFive()
-	c.connectKey(user, c.addresses...)
+	c.declareLost(nodes[6:]...)
+	// This lookup is repeated for longer than the quiet period.
+	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrUnavailable)
 	wiped := nodes[5]
 	wiped.disk = memoryDisk{}
-	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	require.Error(t, c.startNode(ctx, wiped), "lost state would raise the epoch")
+	c.requireRegistrationWaits(wiped)
 	require.Equal(t, cluster.Epoch(1), c.fetchGroup(film.ID.Group).Epoch)
 
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), film.ID.Group))
-	require.NoError(t, c.startNode(t.Context(), wiped))
-	require.ErrorIs(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), api.ErrNotFound)
+	c.declareLost(wiped)
+	waitForFive()
+	c.connectKey(user, c.addresses...)
 	require.False(t, c.hasFinding(recovery.FindingUnconfirmedGroup))
+	require.NoError(t, getError(c.admin.ResolveAllocation(t.Context(), "film")), "only an admin deletes a lost allocation")
+	require.NoError(t, c.admin.DeleteAllocation(t.Context(), film))
+	require.True(t, c.fetchVerdict(nodes[0], film.ID.Group).IsDeleted)
 }
 
 func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
@@ -259,47 +258,6 @@ func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
 	require.False(t, c.hasFinding(recovery.FindingRevivedKey))
 }
 
-func TestOnlyAKnownFateOfAGroupPermitsItsErasure(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	node := c.startNodes(10)[0]
-	own, unknown := c.createAllocation("film").ID.Group, cluster.GroupID(77)
-	permitsErasure := func(id cluster.GroupID) bool {
-		verdict, err := node.LookUpGroup(t.Context(), id)
-		require.NoError(t, err)
-		return verdict.PermitsErasure(node.getID())
-	}
-	entry := api.CatalogEntry{Allocation: api.Allocation{ID: cluster.AllocationID{Group: unknown}}}
-	require.NoError(t, node.SubmitCatalog(t.Context(), []api.CatalogEntry{entry}))
-	require.False(t, permitsErasure(own))
-	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), unknown), api.ErrNotFound, "no node has asked about the group")
-	require.False(t, permitsErasure(unknown))
-	require.Greater(t, c.createAllocation("later").ID.Group, unknown)
-
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), own))
-	require.False(t, permitsErasure(own), "a member keeps the data of a group that is in use")
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), unknown))
-	require.True(t, permitsErasure(unknown))
-}
-
-func TestDiscardOfAGroupInUseEndsWithItsEpoch(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(10)
-	id := c.createAllocation("film").ID.Group
-	isDiscarded := func() bool {
-		verdict, err := nodes[0].LookUpGroup(t.Context(), id)
-		require.NoError(t, err)
-		return verdict.IsDiscarded
-	}
-	require.ErrorIs(t, c.admin.DiscardGroup(t.Context(), id), api.ErrInvalidArgument, "no node has asked about the group")
-	require.False(t, isDiscarded())
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
-	require.True(t, isDiscarded())
-	c.restartWithLostState(nodes[1])
-	require.False(t, isDiscarded())
-}
-
 func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 	makeEntry := func(serial uint64, name string) api.CatalogEntry {
 		return api.CatalogEntry{Allocation: api.Allocation{ID: statetest.MakeAllocationID(serial), Name: name}}
@@ -310,7 +268,7 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 	entries := []api.CatalogEntry{
 		tombstone, makeEntry(1, "project-1"), makeEntry(3, "project-1"), makeEntry(3, ""), makeEntry(4, "project-2"), makeEntry(5, ""),
 	}
-	expected := map[string]uint64{"project-1": 3, "project-2": 2, "recovered-1.1.4": 4, "recovered-1.1.5": 5}
+	expected := map[string]uint64{"project-1": 3, "recovered-1.1.2": 2, "recovered-1.1.4": 4, "recovered-1.1.5": 5}
 	var expectedDigest uint64
 	for name, serial := range expected {
 		expectedDigest ^= new(makeEntry(serial, name)).GetFingerprint()
@@ -325,14 +283,13 @@ func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 				}
 			})
 		}
-		statetest.ApplyTransaction(t, s, recovery.RestoreOriginalNames)
 		actual := map[string]uint64{}
 		for allocation := range scanAllocations(s, &api.AllocationQuery{}, nil) {
 			actual[allocation.Name] = s.GetAllocationByID(allocation.ID).ID.Serial
 		}
 		require.Equal(t, expected, actual, "seed %d", seed)
 		require.Equal(t, expectedDigest^tombstone.GetFingerprint(), s.CatalogDigests[1], "seed %d", seed)
-		require.Len(t, recovery.ListProvisionalNameFindings(s), 2, "seed %d", seed)
+		require.Len(t, recovery.ListProvisionalNameFindings(s), 3, "seed %d", seed)
 	}
 }
 

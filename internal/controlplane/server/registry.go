@@ -17,7 +17,7 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 	if err := validateRegistration(request); err != nil {
 		return nil, err
 	}
-	if err := c.admitPosition(ctx, from, request.Position); err != nil {
+	if err := c.admitNodeCall(ctx, recovery.DescribeRegistration(cluster.NodeID(from.ID), request), request.Position); err != nil {
 		return nil, err
 	}
 	node := cluster.Node{
@@ -35,9 +35,6 @@ func (c *controller) registerNode(ctx context.Context, from caller, request *api
 	isPresent, endAddressChange := c.beginAddressChange(ctx, node)
 	reply, err := etcdmember.WriteWithReply(ctx, c.writer, func(t *state.Transaction) (api.RegistrationReply, error) {
 		if err := cmp.Or(checkJoined(t, from.Peer), membership.CheckAddressChange(t, node, isPresent)); err != nil {
-			return api.RegistrationReply{}, err
-		}
-		if err := checkDiskMayBeAbandoned(t, node, request.Proof, &c.abandonedDisks); err != nil {
 			return api.RegistrationReply{}, err
 		}
 		lostState, err := membership.StartIncarnation(t, node, request.Proof, isRunning)

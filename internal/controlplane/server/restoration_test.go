@@ -78,9 +78,7 @@ func (c *testCluster) updatePositions(index int, change func(*etcdmember.Positio
 // startRestorableCluster returns three stopped controllers. The first has every change, including the allocation "kept".
 func startRestorableCluster(t *testing.T) *testCluster {
 	c := startCluster(t, 3)
-	for _, node := range c.startNodes(10) {
-		node.Close()
-	}
+	c.startNodes(10)
 	c.createAllocation("kept")
 	// A later change makes the survivor's commit index durable.
 	c.createKey(api.KeyOptions{})
@@ -132,12 +130,8 @@ func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
 	c.interruptRestoration()
 
 	c.startAllControllers()
-	waitUntil(t, func() bool {
-		status, err := c.admin.GetStatus(t.Context())
-		return err == nil && slices.ContainsFunc(status.Findings,
-			func(finding api.Finding) bool { return finding.Kind == recovery.FindingRecovering })
-	})
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
+	waitUntil(t, c.isCurrent)
+	require.True(t, c.hasFinding(recovery.FindingRecovered))
 	for _, address := range c.addresses {
 		page, err := c.connectKey(c.secrets.AdminKey, address).ListAllocations(t.Context(), api.AllocationQuery{})
 		require.NoError(t, err)
@@ -154,7 +148,7 @@ func TestInterruptedRestorationYieldsToControllersWithState(t *testing.T) {
 	c.startController(1)
 	c.startController(2)
 	majority := c.connectKey(c.secrets.AdminKey, c.addresses[1:]...)
-	require.NoError(t, majority.ForceRecovery(t.Context()), "no node runs to verify the state")
+	waitUntil(t, c.isCurrent)
 	require.NoError(t, getError(majority.CreateAllocation(t.Context(), "later")))
 
 	// The first controller's etcd is a cluster of one, without that allocation.

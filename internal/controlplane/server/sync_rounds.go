@@ -125,7 +125,7 @@ func (c *controller) updateAndSyncGrants(ctx context.Context, from caller, reque
 // checkJoinHasRecorders refuses a new node while the absent nodes could by themselves verify and complete a copy of this state.
 // Such controllers would know nothing of the new nodes, and deny their allocations.
 func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) error {
-	if err := etcdmember.ReadState(c.mirror, (*state.State).CheckRecovered); err != nil {
+	if err := etcdmember.ReadState(c.mirror, recovery.ReplaceCertificate.CheckState); err != nil {
 		return err
 	}
 	toleratedCount := etcdmember.ReadState(c.mirror, recovery.CountToleratedUnreportedNodes)
@@ -133,12 +133,11 @@ func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) err
 	return etcdmember.ReadState(c.mirror, func(s *state.State) error {
 		absentCount := -syncedCount
 		for id := range s.Nodes {
-			// An admin has decided to go on without the nodes that a forced recovery has not heard.
-			if s.RemovedNodes[id] == nil && !recovery.IsUnreportedSinceRecovery(s, id) {
+			if s.RemovedNodes[id] == nil {
 				absentCount++
 			}
 		}
-		if absentCount < max(1, s.CountRequiredVerifiers()) || syncedCount > toleratedCount {
+		if absentCount < max(1, recovery.CountRequiredVerifiers(s)) || syncedCount > toleratedCount {
 			return nil
 		}
 		return api.NewError(api.ErrUnavailable,

@@ -20,16 +20,16 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// smallestLargeClusterSize is the lowest number of nodes at which a write quorum may be unreported.
+// smallestLargeClusterSize is the lowest number of nodes of which a quarter is a write quorum.
 const smallestLargeClusterSize = 28
 
-// startNodeThatSyncsInReports returns a function that decodes a witness record as a crash would leave it.
+// startNodeThatSyncsInReports returns a function that decodes a recovery record as a crash would leave it.
 func (c *testCluster) startNodeThatSyncsInReports() (decodeSyncedRecord func(name string, record any)) {
-	config, err := c.joinCluster(security.RoleNode, "witness", c.t.TempDir())
+	config, err := c.joinCluster(security.RoleNode, "recorder", c.t.TempDir())
 	require.NoError(c.t, err)
 	disk, synced := new(memoryDisk), new(atomic.Pointer[memoryDisk])
 	client, err := api.ConnectNode(c.t.Context(), config,
-		api.NodeConfig{Address: "witness.invalid:1", FailureDomain: "witness", CapacityBytes: 1 << 30, Disk: disk})
+		api.NodeConfig{Address: "recorder.invalid:1", FailureDomain: "recorder", CapacityBytes: 1 << 30, Disk: disk})
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Client.Close)
 	synced.Store(new(disk.copyImage()))
@@ -67,7 +67,7 @@ func TestRunningNodesSyncAChangeBeforeItIsAcknowledged(t *testing.T) {
 }
 
 // The stopped nodes would verify an image of the controllers from before the join.
-func TestNewNodeWaitsUntilAnEarlierNodeCanWitnessItsJoin(t *testing.T) {
+func TestNewNodeWaitsUntilAnEarlierNodeCanRecordItsJoin(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
@@ -99,7 +99,7 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 	c.createAllocation("later")
 }
 
-func TestLargeClusterAcknowledgesNoGroupThatOnlyAQuarterHasWitnessed(t *testing.T) {
+func TestLargeClusterAcknowledgesNoGroupThatOnlyAQuarterHasRecorded(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(smallestLargeClusterSize)

@@ -20,7 +20,7 @@ import (
 )
 
 // The only member that is heard was down when a spare node replaced another member, so its record is outdated.
-func TestForcedRecoveryLeavesAGroupToItsLaterMembers(t *testing.T) {
+func TestRecoveryLeavesAGroupToItsLaterMembers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(10)
@@ -49,22 +49,14 @@ func TestForcedRecoveryLeavesAGroupToItsLaterMembers(t *testing.T) {
 			return finding.Kind == recovery.FindingUnconfirmedGroup && !strings.Contains(finding.Description, outdated.name)
 		})
 	})
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	waitForOutdated()
-
-	require.True(t, c.isCurrent())
-	require.ErrorIs(t, getError(c.admin.ResolveAllocation(newShortContext(t), "film")), api.ErrUnavailable)
-	require.NotEqual(t, id, c.createAllocation("later").ID.Group)
-
-	// The spare node shows further lost changes, which begins another recovery.
+	c.requireRecoveryWaits(1)
 	waitForSpare := c.restartNodes(spare)
 	waitUntil(t, func() bool { return c.fetchGroup(id).Members == expected })
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	waitForSpare()
-	require.ErrorIs(t, getError(spare.LookUpGroup(newShortContext(t), id)), api.ErrUnavailable, "an unconfirmed record permits no erasure")
+	require.Error(t, getError(outdated.LookUpGroup(newShortContext(t), id)), "an unconfirmed record permits no erasure")
 	require.True(t, c.hasFinding(recovery.FindingUnconfirmedGroup))
-
 	c.restartNodes(nodes[2:]...)()
+	waitForOutdated()
+	waitForSpare()
 	waitUntil(t, func() bool { return getError(c.admin.ResolveAllocation(newShortContext(t), "film")) == nil })
 	require.Equal(t, expected, c.fetchGroup(id).Members)
 }
@@ -86,7 +78,7 @@ func TestConflictingNodeGetsNoOtherSlot(t *testing.T) {
 	statetest.ApplyTransaction(t, s, func(pending *state.Transaction) {
 		pending.PutNode(moved)
 		pending.Groups.PutUnchanged(1, forced)
-		recovery.MergeGroups(pending, &api.Topology{Groups: map[cluster.GroupID]*cluster.Group{1: &later}})
+		recovery.MergeGroups(pending, 1, &api.Topology{Groups: map[cluster.GroupID]*cluster.Group{1: &later}})
 	})
 	from := caller{kind: nodes, Peer: security.Peer{ID: uint32(moved.ID), Name: moved.Name}}
 	delta := &api.MapDelta{Groups: []*cluster.Group{s.Groups[1]}}
@@ -138,7 +130,7 @@ func TestStoredConflictIsReportedAndBlocksARemoval(t *testing.T) {
 	c.restartNodes(nodes...)()
 
 	require.True(t, c.hasFinding(recovery.FindingConflictingGroup))
-	require.ErrorContains(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: spare.name}), "forced recovery")
-	require.NoError(t, c.admin.DiscardGroup(t.Context(), id))
+	require.ErrorContains(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: spare.name}), "conflicts with")
+	require.NoError(t, c.discardGroup(id, spare))
 	require.False(t, c.hasFinding(recovery.FindingConflictingGroup))
 }

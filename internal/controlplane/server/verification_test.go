@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
@@ -45,7 +44,7 @@ func (c *testCluster) requireRecoveryWaits(heardCount int) {
 }
 
 // The other nodes verify the state, and have no reason to know the name.
-func TestNameIsNotDeniedWhileAWriteQuorumIsUnreported(t *testing.T) {
+func TestNameIsNotDeniedWhileAReadQuorumIsUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(16)
@@ -53,7 +52,7 @@ func TestNameIsNotDeniedWhileAWriteQuorumIsUnreported(t *testing.T) {
 	lost := api.Allocation{Name: "lost", ID: cluster.AllocationID{Group: group.ID, CreationEpoch: group.Epoch, Serial: 1}}
 	var members, others []*testNode
 	for _, node := range nodes {
-		if _, isMember := group.FindSlot(node.getID()); isMember && len(members) < cluster.WriteQuorum {
+		if _, isMember := group.FindSlot(node.getID()); isMember && len(members) < cluster.DataCount {
 			node.catalog, members = []api.CatalogEntry{{Allocation: lost}}, append(members, node)
 		} else {
 			others = append(others, node)
@@ -74,10 +73,10 @@ func TestNameIsNotDeniedWhileAWriteQuorumIsUnreported(t *testing.T) {
 	require.False(t, c.hasFinding(recovery.FindingRecovered))
 }
 
-func TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnreported(t *testing.T) {
+func TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	nodes := c.startNodes(13)
+	nodes := c.startNodes(12)
 	id := c.createAllocation("film").ID.Group
 	group := c.fetchGroup(id)
 	members := slices.DeleteFunc(slices.Clone(nodes), func(node *testNode) bool { return !slices.Contains(group.GetNodes(), node.getID()) })
@@ -114,25 +113,15 @@ func TestStoresWithReplacedCertificatesVerifyTheState(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	nodes := c.startNodes(cluster.DataCount)
-	configs := make([]api.JoinConfig, len(nodes))
-	for index, node := range nodes {
-		id := uint32(node.getID())
-		configs[index] = api.JoinConfig{
-			Controllers: c.addresses, DataDirectory: node.directory, Role: security.RoleNode, Name: node.name, Logger: discardLogger,
-			JoinToken: c.secrets.JoinToken.Encode(), ListStoreOwnerIDs: func(string) []uint32 { return []uint32{id} },
-		}
+	for _, node := range nodes {
 		node.Close()
 	}
 	for _, node := range nodes {
 		require.NoError(t, getError(c.joinCluster(security.RoleNode, node.name, t.TempDir())))
 	}
 	c.restartControllersWithout(nil)
-	var joining errgroup.Group
-	for _, config := range configs {
-		joining.Go(func() error { return getError(api.LoadOrJoin(t.Context(), config)) })
-	}
+	c.restartNodes(nodes...)()
 	waitUntil(t, c.allowsBackup)
-	require.NoError(t, joining.Wait())
 }
 
 func TestAdminKeyChangesNothingBeforeTheRevocationsAreHeard(t *testing.T) {
@@ -145,20 +134,6 @@ func TestAdminKeyChangesNothingBeforeTheRevocationsAreHeard(t *testing.T) {
 	c.wipeControllersWithout(nodes)
 	_, err := c.connectKey(revoked, c.addresses...).CreateKey(t.Context(), api.KeyOptions{Admin: true}, nil)
 	require.ErrorIs(t, err, api.ErrUnavailable)
-}
-
-func TestOnlyTheKeyOfTheSecretsFileForcesBeforeTheRevocationsAreHeard(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.DataCount)
-	revoked := c.createKey(api.KeyOptions{Admin: true})
-	c.configs[0].RestoreFrom = c.writeBackup()
-	require.NoError(t, c.admin.RevokeKey(t.Context(), revoked.ID))
-	c.wipeControllersWithout(nodes)
-	require.ErrorIs(t, c.connectKey(revoked, c.addresses...).ForceRecovery(t.Context()), api.ErrPermission)
-	require.False(t, c.isCurrent())
-	require.NoError(t, c.admin.ForceRecovery(t.Context()))
-	waitUntil(t, c.isCurrent)
 }
 
 // The stale nodes are members of a group that they have never seen. The old state gives them serials above the group's.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/picoleta/ostraka/internal/controlplane/recovery"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -27,7 +29,7 @@ func checkBuild(s *state.State, own cluster.Build, caller state.ProcessName, bui
 	}
 	version := max(s.Header.ClusterVersion, own.MinVersion)
 	// A node must be able to show that the version is higher than an outdated state says. Its registration checks again.
-	mayBeSupported := build.MinVersion > version && mayBeOutdated(s)
+	mayBeSupported := build.MinVersion > version && !recovery.RaiseVersion.IsPermitted(s)
 	if caller.Role == security.RoleAccessKey || mayBeSupported {
 		return nil
 	}

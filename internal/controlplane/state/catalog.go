@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -26,7 +27,7 @@ func (t *Transaction) FindAllocation(id cluster.AllocationID) *AllocationRecord 
 func (t *Transaction) RemoveAllocation(id cluster.AllocationID) {
 	tombstone := tombstoneRecord{AllocationID: id}
 	if stored := t.FindAllocation(id); stored != nil {
-		tombstone.Name, tombstone.CreatedAt = cmp.Or(stored.OriginalName, stored.Name), stored.CreatedAt
+		tombstone.Name = cmp.Or(stored.OriginalName, stored.Name)
 		t.Allocations.Remove(stored.Name)
 		if t.Planner != nil && t.isPlanned(t.Groups.Get(id.Group)) {
 			t.Planner.RemoveAllocation(id.Group)
@@ -42,6 +43,9 @@ func (t *Transaction) AssignName(record AllocationRecord) {
 	}
 	t.Allocations.Put(record.Name, record)
 	t.assignedNames[record.ID], t.Planner = record.Name, nil
+	if record.OriginalName != "" {
+		t.displacedIDs.insert(record.OriginalName, record.ID, true)
+	}
 }
 
 // RenameAllocation requires that name is free.
@@ -49,4 +53,38 @@ func (t *Transaction) RenameAllocation(stored *AllocationRecord, name string) {
 	renamed := *stored
 	renamed.Name, renamed.OriginalName = name, ""
 	t.AssignName(renamed)
+}
+
+// FindPredecessorSerial returns the serial of the last deleted allocation that had name, or 0.
+func (t *Transaction) FindPredecessorSerial(name string) uint64 {
+	serial := t.Base.deletedSerials[name]
+	for _, tombstone := range t.Tombstones.Pending {
+		if tombstone.Name == name {
+			serial = max(serial, tombstone.Serial)
+		}
+	}
+	return serial
+}
+
+// ListDisplaced returns the allocations that have a provisional name in place of name.
+func (t *Transaction) ListDisplaced(name string) []*AllocationRecord {
+	ids := map[cluster.AllocationID]bool{}
+	maps.Copy(ids, t.Base.displacedIDs[name])
+	maps.Copy(ids, t.displacedIDs[name])
+	return selectDisplaced(ids, name, t.FindAllocation)
+}
+
+// ListDisplaced returns the allocations that have a provisional name in place of name.
+func (s *State) ListDisplaced(name string) []*AllocationRecord {
+	return selectDisplaced(s.displacedIDs[name], name, s.GetAllocationByID)
+}
+
+func selectDisplaced(ids map[cluster.AllocationID]bool, name string, getRecord func(cluster.AllocationID) *AllocationRecord,
+) (records []*AllocationRecord) {
+	for id := range ids {
+		if record := getRecord(id); record != nil && name != "" && record.OriginalName == name {
+			records = append(records, record)
+		}
+	}
+	return records
 }

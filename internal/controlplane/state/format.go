@@ -9,8 +9,8 @@ import (
 )
 
 // FormatVersion covers the data directory and the records in etcd: docs/formats.md.
-// Version 2 only adds fields and tables, so the records of version 1 decode unchanged.
-const FormatVersion = 2
+// Each version only adds fields and tables, so earlier records decode unchanged.
+const FormatVersion = 3
 
 // RefuseNewerFormat decodes only the format_version of a JSON record, because the other fields of a newer version may have other types.
 func RefuseNewerFormat(record []byte) error {

@@ -13,6 +13,9 @@ func (t *Transaction) stampGroup(group *cluster.Group) {
 	t.Header.LastGroupID = max(t.Header.LastGroupID, group.ID)
 }
 
+// DrawLineage returns the cluster.Group.Lineage of a new group.
+func (t *Transaction) DrawLineage() uint64 { return t.Random.Uint64() | 1 }
+
 // PutGroup stores a changed group.
 func (t *Transaction) PutGroup(group cluster.Group) {
 	t.Groups.Put(group.ID, group)
@@ -20,7 +23,7 @@ func (t *Transaction) PutGroup(group cluster.Group) {
 }
 
 // DeleteGroup leaves the evidence on which nodes erase the group's replicas.
-func (t *Transaction) DeleteGroup(id cluster.GroupID) {
+func (t *Transaction) DeleteGroup(id cluster.GroupID, lineage uint64) {
 	if t.DeletedGroups.Get(id) != nil {
 		return
 	}
@@ -34,7 +37,7 @@ func (t *Transaction) DeleteGroup(id cluster.GroupID) {
 	if t.Groups.Get(id) != nil {
 		t.Groups.Remove(id)
 	}
-	t.DeletedGroups.Put(id, id)
+	t.DeletedGroups.Put(id, DeletedGroup{ID: id, Lineage: lineage})
 	t.Header.LastGroupID = max(t.Header.LastGroupID, id)
 }
 

@@ -1,9 +1,6 @@
 package state
 
 import (
-	"math/rand/v2"
-
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 )
 
@@ -43,18 +40,13 @@ func (s *State) IncludesPosition(position api.HistoryPosition) bool {
 // continued from the same serial, in the moment before its end that no node has recorded.
 func (t *Transaction) StartBranch() {
 	t.Branches.Put(t.Header.Branch, BranchRecord{End: t.Base.GetPosition()})
-	t.Header.Branch = rand.Uint64() | 1
+	t.Header.Branch = t.Random.Uint64() | 1
 	if t.Base.Header.FormatVersion == 0 {
 		t.Header.Origin = t.Header.Branch
 	}
-	t.Header.LastSerial += rand.Uint64N(maxSerialLeap)
+	t.Header.LastSerial += t.Random.Uint64N(maxSerialLeap)
 	// Release 0.1.0 did not count the groups.
 	for id := range t.Base.Groups {
 		t.Header.LastGroupID = max(t.Header.LastGroupID, id)
 	}
-}
-
-// MayHaveLostEverything is true while the state is that of a new cluster, to which the nodes with data may have yet to call.
-func (s *State) MayHaveLostEverything() bool {
-	return s.Header.LastGroupID == 0 && len(s.Nodes) < cluster.MemberCount
 }

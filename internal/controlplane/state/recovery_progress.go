@@ -36,14 +36,28 @@ type RecoveryProgress struct {
 	BackupTime time.Time `json:"backup_time,omitzero"`
 	// IsActive is true until every group is confirmed.
 	IsActive bool `json:"is_active,omitempty"`
-	// IsForced means that only the unconfirmed groups wait.
-	IsForced bool `json:"is_forced,omitempty"`
+	// HasQuorum means that the unreported nodes are too few to be the only holders of a write, so only the unconfirmed groups wait.
+	HasQuorum bool `json:"has_quorum,omitempty"`
 	// NodeCount is the highest api.Counters.NodeCount of a lost history. It is 0 until a node has shown one.
 	NodeCount int `json:"node_count,omitempty"`
 }
 
-// IsRecovering reports whether the whole cluster waits for a recovery.
-func (h *Header) IsRecovering() bool { return h.Recovery.IsActive && !h.Recovery.IsForced }
+// Discard is an admin's permission for one process to erase its data of a group.
+type Discard struct {
+	Group cluster.GroupID `json:"group"`
+	// Epoch is 0 if the state has no record of the group.
+	Epoch       cluster.Epoch  `json:"epoch,omitempty"`
+	Node        cluster.NodeID `json:"node"`
+	Incarnation uint64         `json:"incarnation"`
+}
+
+// LostNodes has the nodes that an admin has declared lost since the state was last current.
+type LostNodes struct {
+	// RemovedCount counts those that the state lists.
+	RemovedCount int `json:"removed_count,omitempty"`
+	// UnlistedNames has the others. It is immutable.
+	UnlistedNames []string `json:"unlisted_names,omitempty"`
+}
 
 // GetRecoverySerial returns the ChangeSerial at which the last recovery began, or 0.
 func (h *Header) GetRecoverySerial() uint64 {

@@ -1,9 +1,9 @@
 package state
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -23,19 +23,36 @@ type Receipt struct {
 	Node cluster.NodeID `json:"node"`
 	// RecoverySerial identifies the recovery that got them.
 	RecoverySerial uint64 `json:"recovery_serial"`
+	DiskID         uint64 `json:"disk_id,omitempty"`
 	IsEmptyDisk    bool   `json:"is_empty_disk,omitempty"`
 	// Groups has the groups of which the node had a record or data. It had no occasion to learn of a record from UnseenSerial on.
 	Groups       []cluster.GroupID `json:"groups,omitempty"`
 	UnseenSerial uint64            `json:"unseen_serial,omitempty"`
 	// UnrecordedGroups has the groups of which it had only data, from a part of release 0.1.0's history that the state lacks.
 	UnrecordedGroups []cluster.GroupID `json:"unrecorded_groups,omitempty"`
+	// DemotedGroups has the unconfirmed groups in which its own record has ended its vote.
+	DemotedGroups []cluster.GroupID `json:"demoted_groups,omitempty"`
 }
 
-// tombstoneRecord has no Name and CreatedAt if the state never had the allocation, or an earlier release deleted it.
+// tombstoneRecord has no Name if the state never had the allocation, or an earlier release deleted it.
 type tombstoneRecord struct {
 	cluster.AllocationID
-	Name      string    `json:"name,omitempty"`
-	CreatedAt time.Time `json:"created_at,omitzero"`
+	Name string `json:"name,omitempty"`
+}
+
+// DeletedGroup is the tombstone of a group.
+type DeletedGroup struct {
+	ID      cluster.GroupID `json:"id"`
+	Lineage uint64          `json:"lineage,omitempty"`
+}
+
+// UnmarshalJSON also accepts the bare ID that format 2 stored.
+func (g *DeletedGroup) UnmarshalJSON(encoded []byte) error {
+	if json.Unmarshal(encoded, &g.ID) == nil {
+		return nil
+	}
+	type fields DeletedGroup
+	return json.Unmarshal(encoded, (*fields)(g))
 }
 
 // recoveryTables is a part of state.
@@ -43,9 +60,11 @@ type recoveryTables struct {
 	Branches      map[uint64]*BranchRecord
 	Receipts      map[cluster.NodeID]*Receipt
 	Tombstones    index[cluster.GroupID, cluster.AllocationID, *tombstoneRecord]
-	DeletedGroups map[cluster.GroupID]*cluster.GroupID
-	// DeletedNames has the latest CreatedAt among the tombstones of each name.
-	DeletedNames map[string]time.Time
+	DeletedGroups map[cluster.GroupID]*DeletedGroup
+	// deletedSerials has the highest serial among the tombstones of each name.
+	deletedSerials map[string]uint64
+	// displacedIDs has, by OriginalName, every allocation that has had a provisional name.
+	displacedIDs index[string, cluster.AllocationID, bool]
 	// CatalogDigests has the values of api.NodeDelta.CatalogDigests.
 	CatalogDigests map[cluster.GroupID]uint64
 	// ProvisionalAllocations is the subset of the allocations that have a provisional name.
@@ -56,8 +75,9 @@ func newRecoveryTables() recoveryTables {
 	return recoveryTables{
 		Branches: map[uint64]*BranchRecord{}, Receipts: map[cluster.NodeID]*Receipt{},
 		Tombstones:    index[cluster.GroupID, cluster.AllocationID, *tombstoneRecord]{},
-		DeletedGroups: map[cluster.GroupID]*cluster.GroupID{}, CatalogDigests: map[cluster.GroupID]uint64{},
-		ProvisionalAllocations: map[cluster.AllocationID]*AllocationRecord{}, DeletedNames: map[string]time.Time{},
+		DeletedGroups: map[cluster.GroupID]*DeletedGroup{}, CatalogDigests: map[cluster.GroupID]uint64{},
+		ProvisionalAllocations: map[cluster.AllocationID]*AllocationRecord{}, deletedSerials: map[string]uint64{},
+		displacedIDs: index[string, cluster.AllocationID, bool]{},
 	}
 }
 
@@ -66,11 +86,13 @@ type recoveryOverlays struct {
 	Branches      overlay[uint64, BranchRecord]
 	Receipts      overlay[cluster.NodeID, Receipt]
 	Tombstones    overlay[cluster.AllocationID, tombstoneRecord]
-	DeletedGroups overlay[cluster.GroupID, cluster.GroupID]
+	DeletedGroups overlay[cluster.GroupID, DeletedGroup]
 	// ReplacedKeys has certificates that a lost change replaced, by public key in hexadecimal. The others are in their name's record.
 	ReplacedKeys overlay[string, []byte]
 	// assignedNames has the names that this transaction has given to recovered allocations.
 	assignedNames map[cluster.AllocationID]string
+	// displacedIDs adds to that of the base.
+	displacedIDs index[string, cluster.AllocationID, bool]
 }
 
 func newRecoveryOverlays(t *Transaction) recoveryOverlays {
@@ -82,6 +104,7 @@ func newRecoveryOverlays(t *Transaction) recoveryOverlays {
 		DeletedGroups: newOverlay(t, deletedGroupTable, newMapGetter(t.Base.DeletedGroups)),
 		ReplacedKeys:  newOverlay(t, replacedKeyTable, func(string) *[]byte { return nil }),
 		assignedNames: map[cluster.AllocationID]string{},
+		displacedIDs:  index[string, cluster.AllocationID, bool]{},
 	}
 }
 
@@ -98,7 +121,7 @@ func (s *State) applyRecoveryRecord(table, name string, value []byte) error {
 	case tombstoneTable:
 		return DecodeRecord(value, s.applyTombstone)
 	case deletedGroupTable:
-		return DecodeRecord(value, func(id *cluster.GroupID) { s.DeletedGroups[*id] = id })
+		return DecodeRecord(value, func(record *DeletedGroup) { s.DeletedGroups[record.ID] = record })
 	case replacedKeyTable:
 		return DecodeRecord(value, func(key *[]byte) { s.ApplyReplacedKey(*key) })
 	default:
@@ -111,9 +134,7 @@ func (s *State) applyTombstone(record *tombstoneRecord) {
 		s.Tombstones.insert(id.Group, id, record)
 		s.toggleCatalogDigest(api.Allocation{ID: id})
 	}
-	if record.CreatedAt.After(s.DeletedNames[record.Name]) {
-		s.DeletedNames[record.Name] = record.CreatedAt
-	}
+	s.deletedSerials[record.Name] = max(s.deletedSerials[record.Name], record.Serial)
 }
 
 // toggleCatalogDigest adds an entry to its group's digest, or removes one that is in it.

@@ -47,7 +47,7 @@ type Header struct {
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// UnreportedGroups is the result of verifiers.listUnreportedGroups while IsIncomplete. It is immutable.
 	UnreportedGroups []cluster.GroupID `json:"unheard_groups,omitempty"`
-	// HasAllGroups means, while IsIncomplete, that the unreported nodes are too few to be the only witnesses of a group.
+	// HasAllGroups means, while IsIncomplete, that the unreported nodes are too few to be the only ones to know a group.
 	HasAllGroups bool `json:"has_all_groups,omitempty"`
 	// DeferredFences is immutable.
 	DeferredFences []DeferredFence `json:"deferred_fences,omitempty"`
@@ -57,8 +57,9 @@ type Header struct {
 	Recovery     RecoveryProgress `json:"recovery,omitzero"`
 	// RevivedAdminKey is a revoked key that a recovery has left valid, because it was the last admin key.
 	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
-	// DiscardedEpochs has the epoch in which an admin discarded each group's outside data, or 0 for a deleted group. It is immutable.
-	DiscardedEpochs map[cluster.GroupID]cluster.Epoch `json:"discarded_epochs,omitempty"`
+	// Discards is immutable.
+	Discards  []Discard `json:"discards,omitempty"`
+	LostNodes LostNodes `json:"lost_nodes,omitzero"`
 	// ProvisionalProofs is empty unless a recovery is active, or the state is incomplete. It is immutable.
 	ProvisionalProofs map[cluster.NodeID]ProvisionalProof `json:"provisional_proofs,omitempty"`
 }
@@ -67,7 +68,7 @@ type Header struct {
 type AllocationRecord struct {
 	api.Allocation
 	RequestID uint64 `json:"request_id"`
-	// OriginalName is set on a recovered allocation that has a provisional name because another has this one.
+	// OriginalName is set on a recovered allocation that has a provisional name because another claims this one too.
 	OriginalName string `json:"original_name,omitempty"`
 }
 
@@ -251,7 +252,7 @@ func (s *State) applyHeader(value []byte, revision int64) error {
 	if next.ClusterVersion != s.Header.ClusterVersion {
 		s.Changes.append(Change{revision: revision, IsClusterVersion: true})
 	}
-	if next.GetRecoverySerial() != s.Header.GetRecoverySerial() || next.IsRecovering() != s.Header.IsRecovering() {
+	if next.GetRecoverySerial() != s.Header.GetRecoverySerial() || next.Recovery.IsActive != s.Header.Recovery.IsActive {
 		s.Changes.append(Change{revision: revision}) // It wakes the held polls.
 	}
 	s.Header, s.HeaderRevision = next, revision
@@ -328,6 +329,7 @@ func (s *State) insertAllocation(record *AllocationRecord) {
 	delete(s.ProvisionalAllocations, record.ID)
 	if record.HasProvisionalName() {
 		s.ProvisionalAllocations[record.ID] = record
+		s.displacedIDs.insert(record.OriginalName, record.ID, true)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -19,6 +20,9 @@ const MaxBatchBytes = 2 << 20
 type Transaction struct {
 	Base   *State
 	Header Header
+	// Now and Random are all that a change may use beyond the state, so that a simulation can repeat it.
+	Now    time.Time
+	Random *rand.Rand
 	// Writes maps etcd keys to values. An empty value is a deletion.
 	Writes    map[string]string
 	ByteCount int
@@ -50,6 +54,7 @@ type overlay[Key comparable, Record any] struct {
 // NewTransaction takes a planner that describes base, or nil.
 func NewTransaction(base *State, planner *placement.Planner) *Transaction {
 	t := &Transaction{Base: base, Header: base.Header, Writes: map[string]string{}, Planner: planner}
+	t.Now, t.Random = GetTimestamp(), NewRandom()
 	t.Names = newOverlay(t, nameTable, newMapGetter(base.Names))
 	t.Nodes = newOverlay(t, nodeTable, newMapGetter(base.Nodes))
 	t.Disks = newOverlay(t, diskTable, newMapGetter(base.Disks))
@@ -166,7 +171,7 @@ func (t *Transaction) GetPlanner() *placement.Planner {
 	if t.Planner == nil {
 		isUnusable := func(group *cluster.Group) bool { return !t.isPlanned(group) }
 		groups := slices.DeleteFunc(slices.Collect(t.Groups.Scan(t.Base.Groups)), isUnusable)
-		t.Planner = NewPlanner(t.Nodes.Scan(t.Base.Nodes), slices.Values(groups), t.Base.countAllocations)
+		t.Planner = NewPlanner(t.Nodes.Scan(t.Base.Nodes), slices.Values(groups), t.Base.countAllocations, t.Random)
 		t.Planner.SkipGroupIDs(t.Header.LastGroupID)
 	}
 	t.Planner.AvoidNodes(t.FullNodes)
@@ -175,11 +180,14 @@ func (t *Transaction) GetPlanner() *placement.Planner {
 
 // NewPlanner returns a planner for nodes and groups.
 func NewPlanner(
-	nodes iter.Seq[*cluster.Node], groups iter.Seq[*cluster.Group], countAllocations func(cluster.GroupID) int,
+	nodes iter.Seq[*cluster.Node], groups iter.Seq[*cluster.Group], countAllocations func(cluster.GroupID) int, random *rand.Rand,
 ) *placement.Planner {
 	var entries []cluster.Node
 	for node := range nodes {
 		entries = append(entries, *node)
 	}
-	return placement.NewPlanner(entries, slices.Collect(groups), countAllocations, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	return placement.NewPlanner(entries, slices.Collect(groups), countAllocations, random)
 }
+
+// NewRandom returns a generator with a random seed.
+func NewRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,12 +76,13 @@ func (s *server) eraseLeftGroups(ctx context.Context) (isFinished bool) {
 	return isFinished
 }
 
-func (s *server) listUnknownGroupFindings() (findings []api.Finding) {
-	for _, id := range *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID)) {
+func (s *server) describeUnknownGroups(ids []cluster.GroupID) (findings []api.Finding) {
+	for _, id := range ids {
 		findings = append(findings, api.Finding{
 			Kind: findingUnknownGroup, Severity: api.HealthDegraded,
 			Description: fmt.Sprintf("keeps data of group %d, which the controllers do not know, or the group's members lack", id),
-			NextStep:    fmt.Sprintf("restore controllers that know it, or erase it with `ostraka cluster discard-group %d --force`", id),
+			NextStep: fmt.Sprintf("restore controllers that know it, or erase it with `ostraka cluster discard-group %d %s --force`", id,
+				s.config.Name),
 		})
 	}
 	return findings

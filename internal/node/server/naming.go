@@ -29,6 +29,7 @@ func (s *sender) serveNaming(payload []byte, responder rpc.Responder) {
 			return
 		}
 		entry := api.CatalogEntry{Allocation: api.Allocation{Name: request.Name, ID: id, CreatedAt: createdAt}}
+		entry.PredecessorSerial = request.PredecessorSerial
 		s.server.catalog.storeEntry(entry, func() { reply(wire.StatusOK) })
 	}
 	if mayQueueNaming(s, id) && !s.server.node.HasLeft(id.Group) {

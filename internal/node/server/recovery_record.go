@@ -1,6 +1,9 @@
 package server
 
-import "github.com/picoleta/ostraka/internal/base/kv"
+import (
+	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+)
 
 func makeRecoveryRecordKey(name string) []byte {
 	return append([]byte{byte(kv.SpaceNode)}, "witness/"+name...)
@@ -18,4 +21,10 @@ func (d *disk) WriteRecoveryRecords(records map[string][]byte) uint64 {
 		mutations = append(mutations, kv.Mutation{Key: makeRecoveryRecordKey(name), Value: record})
 	}
 	return uint64(d.store.Write(mutations))
+}
+
+// hasServed reports whether a registration of the store has been confirmed.
+func (d *disk) hasServed() bool {
+	_, isConfirmed, err := api.ParseStoreOwner(d.LoadIncarnationRecord())
+	return err == nil && isConfirmed
 }

@@ -27,9 +27,12 @@ func (s *server) register(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for {
+	for mayRenew := config.JoinToken != ""; ; {
 		hasBetterStore, err := s.openAndConnect(ctx)
-		if !hasBetterStore {
+		// A recovery may learn only now that a start on another directory has replaced the certificate.
+		// One renewal keeps two machines with the same name from taking turns.
+		mustRenew := mayRenew && errors.Is(err, api.ErrCertificateReplaced) && s.disk.hasServed()
+		if !hasBetterStore && !mustRenew {
 			if err == nil {
 				s.disk.store.FinishStartup()
 			}
@@ -43,6 +46,12 @@ func (s *server) register(ctx context.Context) (err error) {
 		}
 		if err := s.directory.inspectStores(ctx); err != nil {
 			return err
+		}
+		if mustRenew {
+			mayRenew = false
+			if err := s.loadCredentials(ctx); err != nil {
+				return err
+			}
 		}
 	}
 }

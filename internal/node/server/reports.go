@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,7 +44,8 @@ func (s *server) collectReport(request *api.ReportRequest) (report api.NodeRepor
 		if request.BaselineRound == 0 {
 			report.Groups = s.takeBaseline(request)
 			s.addRepairReport(&report)
-			report.Findings = append(report.Findings, s.listUnknownGroupFindings()...)
+			report.UnknownGroups = *cmp.Or(s.unknownGroups.Load(), new([]cluster.GroupID))
+			report.Findings = append(report.Findings, s.describeUnknownGroups(report.UnknownGroups)...)
 			report.Findings = append(report.Findings, s.listDiskFindings(filesErr)...)
 			report.TimerDelay = s.timerDelays.getMedian(time.Now())
 		} else {

@@ -12,6 +12,8 @@ type NameAllocation struct {
 	Name       string
 	// CreatedAt is in Unix milliseconds.
 	CreatedAt int64
+	// PredecessorSerial is the serial of the deleted allocation that last had Name, or 0.
+	PredecessorSerial uint64
 }
 
 // GetKind implements Request.
@@ -22,4 +24,5 @@ func (m *NameAllocation) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	c.String(&m.Name)
 	codec.Int(c, &m.CreatedAt)
+	codec.Uint(c, &m.PredecessorSerial)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/statetest"
 )
 
@@ -44,4 +45,34 @@ func TestRegistrationAtANewAddressFencesTheEarlierProcess(t *testing.T) {
 	group, err := registerFirstNode(t, statetest.NewStateWithRemovedMember(t, 0), "moved.invalid:1", 1, 0)
 	require.NoError(t, err)
 	require.Equal(t, cluster.Member{Node: 1, JoinEpoch: 5, HandoverEpoch: 6}, group.Members[0])
+}
+
+func TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty(t *testing.T) {
+	s, group := state.NewState(), &cluster.Group{ID: 1}
+	for slot := range group.Members {
+		group.Members[slot].Node = cluster.NodeID(slot + 1)
+	}
+	s.ApplyGroup(group)
+	checkVote := func() error {
+		return checkVoteIsDispensable(state.NewTransaction(s, nil), cluster.Node{ID: 1}, func(cluster.NodeID) bool { return false })
+	}
+	require.NoError(t, checkVote())
+	s.Header.IsIncomplete = true
+	require.ErrorIs(t, checkVote(), api.ErrUnavailable)
+}
+
+func TestLostStateEndsTheFirstDiskAlsoInARepeatedRegistration(t *testing.T) {
+	s, node := state.NewState(), cluster.Node{ID: 1, Name: "node", Build: wire.GetBuild()}
+	s.Header.ClusterVersion = wire.MinVersion
+	register := func(previous, incarnation uint64) (isFirstDisk bool) {
+		proof := api.StartupProof{Previous: previous, DiskPosition: api.DiskPosition{Incarnation: incarnation}}
+		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) {
+			require.NoError(t, getError(StartIncarnation(pending, node, proof, nil)))
+		})
+		return s.Disks[node.ID].IsFirstDisk
+	}
+	require.True(t, register(0, 1), "first start")
+	require.True(t, register(1, 2), "restart")
+	require.False(t, register(0, 3), "empty disk")
+	require.False(t, register(0, 3), "repetition")
 }

@@ -3,28 +3,18 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// A recovery ends without the nodes that are down, and those may have groups or memberships that the recovered state lacks.
+// A node is in conflict with a group if it holds a slot by a record from which the stored one does not descend: that of another
+// lineage, or one that a forced recovery of an earlier release overrode. It keeps its data until an admin discards that.
 
-// The findings about data that the state lacks.
-const (
-	// FindingUnreportedNode names a node that has been down since a recovery began.
-	FindingUnreportedNode   api.FindingKind = "unheard_node"
-	FindingConflictingGroup api.FindingKind = "conflicting_group"
-)
-
-// IsUnreportedSinceRecovery reports whether a known node has neither submitted its records nor registered since the last recovery began.
-func IsUnreportedSinceRecovery(s *state.State, id cluster.NodeID) bool {
-	recoverySerial, disk := s.Header.GetRecoverySerial(), s.Disks[id]
-	hasRegistered := disk != nil && disk.Serial >= recoverySerial
-	isKnown := s.Nodes[id] != nil && s.RemovedNodes[id] == nil
-	return recoverySerial != 0 && isKnown && !hasRegistered && !IsHeard(s, id)
-}
+// FindingConflictingGroup names such nodes.
+const FindingConflictingGroup api.FindingKind = "conflicting_group"
 
 // listSlotHolders returns the members, the former members and the incoming node.
 func listSlotHolders(group *cluster.Group) []cluster.SlotHolder {
@@ -38,7 +28,7 @@ func listSlotHolders(group *cluster.Group) []cluster.SlotHolder {
 	return holders
 }
 
-// HasConflict reports whether the node keeps data of a group by a record that a forced recovery did not know.
+// HasConflict reports whether the node keeps data of a group by a record that conflicts with the stored one.
 func HasConflict(s *state.State, name string) bool {
 	for _, group := range s.Groups {
 		if slices.Contains(group.ConflictingNodes, name) {
@@ -65,30 +55,30 @@ func recordConflict(t *state.Transaction, superseded *cluster.Group) {
 	}
 }
 
-func listUnreportedNodeFindings(s *state.State) (findings []api.Finding) {
-	for id, node := range s.Nodes {
-		if !s.Header.IsRecovering() && !node.Up && IsUnreportedSinceRecovery(s, id) {
+func listConflictingGroupFindings(s *state.State) (findings []api.Finding) {
+	for id, group := range s.Groups {
+		if len(group.ConflictingNodes) > 0 {
 			findings = append(findings, api.Finding{
-				Kind: FindingUnreportedNode, Severity: api.HealthDegraded, Subject: "node " + node.Name,
-				Description: "has not been heard since the controllers' recovery, so allocations may be missing until it returns",
-				NextStep:    "start it, or run `ostraka nodes remove --force " + node.Name + "` if it is lost for good",
+				Kind: FindingConflictingGroup, Severity: api.HealthDegraded, Subject: fmt.Sprint("group ", id),
+				Description: "another history of the controllers gave it other members, so writes may be missing; that data is kept on " +
+					api.FormatNames(group.ConflictingNodes),
+				NextStep: fmt.Sprintf("keep those nodes; only if the group's files are complete or dispensable, "+
+					"erase that data with `ostraka cluster discard-group %d %s --force`", id, strings.Join(group.ConflictingNodes, " ")),
 			})
 		}
 	}
 	return findings
 }
 
-func listConflictingGroupFindings(s *state.State) (findings []api.Finding) {
-	for id, group := range s.Groups {
-		if len(group.ConflictingNodes) > 0 {
-			findings = append(findings, api.Finding{
-				Kind: FindingConflictingGroup, Severity: api.HealthDegraded, Subject: fmt.Sprint("group ", id),
-				Description: "a forced recovery confirmed outdated members, so later writes may be missing; the group's data is kept on " +
-					api.FormatNames(group.ConflictingNodes),
-				NextStep: fmt.Sprintf("keep those nodes; only if the group's files are complete or dispensable, "+
-					"erase that data with `ostraka cluster discard-group %d --force`", id),
-			})
-		}
+// recordOtherLineage adds the sender to the conflicting nodes of stored, if it holds a slot in another group with that ID.
+func recordOtherLineage(t *state.Transaction, stored, other *cluster.Group, sender cluster.NodeID) {
+	if !slices.Contains(other.GetNodes(), sender) {
+		return
 	}
-	return findings
+	if name := t.Nodes.Get(sender).Name; !slices.Contains(stored.ConflictingNodes, name) {
+		group := *stored
+		group.ConflictingNodes = append(slices.Clip(group.ConflictingNodes), name)
+		t.Groups.PutUnchanged(group.ID, group)
+		t.Planner = nil
+	}
 }

@@ -1,10 +1,11 @@
-package server
+package recovery
 
 import (
 	"encoding/hex"
 	"maps"
 	"slices"
 
+	"github.com/picoleta/ostraka/internal/base/security"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
@@ -13,7 +14,7 @@ import (
 // with an empty data directory may call before it, and gets an ID that belongs to another.
 
 // mergeOrigin makes a state that began empty continue the node's history, and withdraws what that state has issued.
-func mergeOrigin(t *state.Transaction, from caller, submission *api.RecordSubmission, controllerCount int) error {
+func mergeOrigin(t *state.Transaction, from security.Peer, submission *api.RecordSubmission, controllerCount int) error {
 	progress := submission.Progress
 	if progress.Origin == t.Header.Origin || t.Base.IncludesPosition(progress.Position) {
 		return nil
@@ -22,12 +23,12 @@ func mergeOrigin(t *state.Transaction, from caller, submission *api.RecordSubmis
 	if controllerCount == 1 && submission.ControllerCount > 1 {
 		return api.NewError(api.ErrUnavailable,
 			"%s has %d addresses in --controllers, and this controller began empty with only itself in --peers; correct either flag",
-			from.Peer, submission.ControllerCount)
+			from, submission.ControllerCount)
 	}
 	if t.Header.LastGroupID != 0 {
 		return api.NewError(api.ErrUnavailable,
 			"%s and the controllers belong to two clusters that were started from the same secrets; empty the data directories of the wrong one",
-			from.Peer)
+			from)
 	}
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(t.Base.Names)), slices.Collect(maps.Keys(t.Names.Pending))) {
 		if record := t.Names.Get(key); record != nil {

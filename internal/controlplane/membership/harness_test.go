@@ -63,3 +63,5 @@ func (s *statusScenario) stopNodes(first, last cluster.NodeID) {
 		delete(s.reports.Reports, id)
 	}
 }
+
+func getError[Result any](_ Result, err error) error { return err }

@@ -1,3 +1,0 @@
-package health
-
-func getError[Result any](_ Result, err error) error { return err }

@@ -1,3 +1,0 @@
-package membership
-
-func getError[Result any](_ Result, err error) error { return err }
