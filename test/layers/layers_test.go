@@ -26,6 +26,8 @@ var (
 	packageNamePattern = regexp.MustCompile("`([a-z0-9/]+)`")
 	// clockFunctions are those of package time that read or wait for the real clock.
 	clockFunctions = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+	// controlStateMachines are in a higher layer than the others, because they share their types with the API.
+	controlStateMachines = []string{"internal/controlplane/recovery", "internal/controlplane/membership"}
 	// ioPackages, and the packages below them, are those of the standard library that reach the operating system.
 	ioPackages = []string{"os", "net", "syscall", "io/fs", "io/ioutil", "path/filepath", "crypto/rand", "crypto/tls", "database", "plugin"}
 	// pureModules are the dependencies that only compute.
@@ -127,7 +129,7 @@ func TestPackagesImportNoHigherLayer(t *testing.T) {
 func TestStateMachinesStartNoGoroutineAndReadNoClock(t *testing.T) {
 	table, fileCount := readLayerTable(t), 0
 	for name, file := range parseSourceFiles(t) {
-		if table[path.Dir(name)].name != stateMachineLayer {
+		if table[path.Dir(name)].name != stateMachineLayer && !slices.Contains(controlStateMachines, path.Dir(name)) {
 			continue
 		}
 		fileCount++

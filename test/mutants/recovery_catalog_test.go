@@ -4,32 +4,61 @@ package mutants
 
 const (
 	historyFile            = "controlplane/state/history.go"
-	controllerRecoveryFile = "controlplane/recovery/recovery.go"
+	controllerRecoveryFile = "controlplane/recovery/confirmation.go"
+	groupConfirmationFile  = "controlplane/recovery/confirmation.go"
+	recoveryQuorumFile     = "controlplane/recovery/quorum.go"
+	phaseFile              = "controlplane/recovery/phase.go"
+	verdictFile            = "controlplane/recovery/verdicts.go"
 	verificationFile       = "controlplane/recovery/verification.go"
 	mergeFile              = "controlplane/recovery/merge.go"
 
-	oldControllerTest = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
-	oldNodeDiskTest   = "internal/controlplane/server.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
-	confirmationTest  = "internal/controlplane/server.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
+	oldControllerTest     = "internal/controlplane/server.TestOldControllerRecoversAlthoughItsOwnWritesPassTheLostOnes"
+	recoverySchedulesTest = "test/model/controllers.TestRecoverySchedules"
+	lineageTest           = "internal/controlplane/recovery.TestGroupOfAnotherLineageNeitherReplacesNorLosesData"
+	oldNodeDiskTest       = "internal/controlplane/server.TestOldNodeDiskWaitsForItsPeersAndThenRejoins"
+	confirmationTest      = "internal/controlplane/server.TestGroupIsConfirmedBySixMembersAndDemotesOneThatSawALaterEpoch"
 )
 
 var _ = registerMutants([]mutant{
 	{"history-by-counters", oldControllerTest, []edit{{historyFile, "position.Branch == s.Header.Branch", "true"}}},
-	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "rand.Uint64N(maxSerialLeap)", "0"}}},
+	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "t.Random.Uint64N(maxSerialLeap)", "0"}}},
 	{"recovery-drops-names", "internal/controlplane/api.TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds", []edit{
 		{"controlplane/api/map_cache.go", "c.allocations.expireAll()", "c.allocations.clear()"},
 	}},
 	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.RevokeKey(stored)", "_ = stored"}}},
-	{"disk-judged-unverified", oldNodeDiskTest, []edit{{controllerRecoveryFile, "t.Base.CheckVerified()", "error(nil)"}}},
-	{"witnessed-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
-	{"five-members-confirm", confirmationTest, []edit{
-		{controllerRecoveryFile, "group)) <= cluster.MemberCount-cluster.DataCount", "group)) <= cluster.MemberCount-5"},
+	{"disk-judged-unverified", oldNodeDiskTest, []edit{{groupConfirmationFile, "return UseGroups.CheckTransaction(t)", "return nil"}}},
+	{"recorded-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
+	{"five-members-confirm", "internal/controlplane/recovery.TestConfirmationNeedsMoreMembersWhileMoreNodesAreUnreported", []edit{
+		{groupConfirmationFile, "heardCount >= cluster.DataCount", "heardCount >= 5"},
 	}},
-	{"write-quorum-unheard", "internal/controlplane/server.TestNameIsNotDeniedWhileAWriteQuorumIsUnreported", []edit{
-		{verificationFile, "cluster.WriteQuorum - 1", "cluster.WriteQuorum"},
+	{"unreported-group-is-confirmed", recoverySchedulesTest, []edit{
+		{groupConfirmationFile, "heardCount >= earlyConfirmationCount", "true"},
 	}},
-	{"recovery-quorum-is-six", "internal/controlplane/server.TestRecoveryConfirmsNothingWhileAWriteQuorumIsUnreported", []edit{
-		{controllerRecoveryFile, "s.CountExpectedNodes()-MaxUnreportedNodes", "0"},
+	{"incomplete-state-denies-names", recoverySchedulesTest, []edit{{phaseFile, "| ReplaceCertificate,", "| ReplaceCertificate | DenyName,"}}},
+	{"recovery-without-quorum-denies-names", recoverySchedulesTest,
+		[]edit{{phaseFile, "| ReplaceLaterMap,", "| ReplaceLaterMap | DenyName,"}}},
+	{"empty-disk-needs-no-voters", recoverySchedulesTest, []edit{
+		{"controlplane/membership/registration.go", "voterCount < cluster.DataCount", "false"},
+	}},
+	{"empty-disk-on-incomplete-state", "internal/controlplane/server.TestDeclaredLossInvalidatesNoOtherNodesUnmountedDisk", []edit{
+		{phaseFile, "| ReplaceCertificate,", "| ReplaceCertificate | ReplaceDisk,"},
+	}},
+	{"other-disk-is-heard", "internal/controlplane/recovery.TestOnlyTheLatestDiskOfANodeIsHeard", []edit{
+		{recoveryQuorumFile, "s.Disks[id].DiskID == diskID", "true"},
+	}},
+	{"lineages-are-merged", lineageTest, []edit{{mergeFile, "stored.Lineage != group.Lineage", "false"}}},
+	{"other-lineage-is-erased", lineageTest, []edit{{verdictFile, "*query.Lineage == lineage", "true"}}},
+	{"discard-without-report", "internal/controlplane/server.TestDiscardNeedsAReportAndEndsWithTheEpochOrTheProcess", []edit{
+		{"controlplane/server/group_records.go", " || !slices.Contains(reports[id].UnknownGroups, request.Group)", ""},
+	}},
+	{"any-claimant-keeps-the-name", "internal/controlplane/recovery.TestNoClockDecidesBetweenUnrelatedHoldersOfAName", []edit{
+		{"controlplane/recovery/catalog.go", "len(latest) == 1", "len(latest) >= 1"},
+	}},
+	{"read-quorum-unreported", "internal/controlplane/server.TestNameIsNotDeniedWhileAReadQuorumIsUnreported", []edit{
+		{recoveryQuorumFile, "cluster.DataCount - 1", "cluster.DataCount"},
+	}},
+	{"recovery-quorum-is-six", "internal/controlplane/server.TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported", []edit{
+		{groupConfirmationFile, "earlyConfirmationCount = 8", "earlyConfirmationCount = 6"},
 	}},
 	{"epoch-issued-twice", confirmationTest, []edit{{controllerRecoveryFile, "confirmed.Epoch += RestoredEpochGap", "confirmed.Epoch++"}}},
 	{"forgotten-member-votes", confirmationTest, []edit{{mergeFile, "t.PutGroup(demoted)", ""}}},

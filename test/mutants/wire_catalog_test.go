@@ -27,7 +27,8 @@ const (
 var _ = registerMutants([]mutant{
 	{"version-ignores-down-node", raiseTest,
 		[]edit{{"controlplane/state/versions.go", "if node.State != cluster.NodeRemoved {", "if node.Up {"}}},
-	{"version-rises-on-outdated-state", raiseTest, []edit{{clusterVersionFile, "mayBeOutdated(t.Base) || ", ""}}},
+	{"version-rises-on-outdated-state", raiseTest,
+		[]edit{{clusterVersionFile, "CheckTransaction(t) != nil", "CheckTransaction(t) != nil && false"}}},
 	{"version-ignores-old-controller", raiseTest, []edit{{clusterVersionFile, "slices.Min(versions)", "slices.Max(versions)"}}},
 	{"version-unchecked-at-registration", "internal/controlplane/server.TestRaiseAndRegistrationInOneBatchExcludeEachOther", []edit{
 		{"controlplane/membership/registration.go", "node.Build, t.Header.ClusterVersion)", "node.Build, t.Base.Header.ClusterVersion)"},

@@ -74,7 +74,7 @@ func TestDiscardedConflictDoesNotReturn(t *testing.T) {
 // The other group has a higher epoch, and gives node 1 another slot.
 func TestGroupOfAnotherLineageNeitherReplacesNorLosesData(t *testing.T) {
 	s := statetest.NewStateWithRemovedMember(t, 0)
-	s.Nodes[1].Name = "first"
+	s.Header.FormatVersion, s.Nodes[1].Name = state.FormatVersion, "first"
 	expected, other := s.Groups[1].Members, *s.Groups[1]
 	other.Lineage, other.Epoch, other.Members[0], other.Members[1] = 7, other.Epoch+1, other.Members[1], other.Members[0]
 	query := &api.GroupQuery{Group: 1, Lineage: &other.Lineage}

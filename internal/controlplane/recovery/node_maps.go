@@ -32,6 +32,9 @@ func CompleteNodeDelta(s *state.State, delta *api.MapDelta, from security.Peer) 
 	}
 	maps.DeleteFunc(extra.CatalogDigests, func(group cluster.GroupID, _ uint64) bool { return isWithheld(s.Groups[group]) })
 	// No map of an unfinished recovery lowers the count that a node has recorded.
-	extra.Counters.NodeCount = countExpectedNodes(s) + len(s.RemovedNodes)
+	extra.Counters.NodeCount = len(s.Nodes)
+	if s.Header.Recovery.IsActive {
+		extra.Counters.NodeCount = max(len(s.Nodes), s.Header.Recovery.NodeCount)
+	}
 	delta.ForNode = extra
 }
