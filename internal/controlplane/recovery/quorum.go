@@ -17,7 +17,6 @@ const (
 	// of the other disks are lost or old.
 	MaxUnreportedNodes = cluster.DataCount - 1
 	// unreportedNodeDivisor gives the share of a large cluster that a verification may leave unreported.
-	// More nodes than that record each new node and group.
 	unreportedNodeDivisor = 4
 	// maxIDLeap leaves 32 bits room for over 1,000 leaps.
 	maxIDLeap = 2_000_000
@@ -59,14 +58,15 @@ func countLostNodes(s *state.State) int {
 // CountRequiredVerifiers returns how many nodes it takes to verify the state, or to know its revocations.
 func CountRequiredVerifiers(s *state.State) int { return min(cluster.DataCount, countExpectedNodes(s)) }
 
-// CountToleratedUnreportedNodes returns the most nodes that can be unreported in a complete state.
+// CountToleratedUnreportedNodes returns the most nodes that a verification may leave unreported, if it has heard each group.
+// More than these record a new group, and at least its first write quorum does.
 func CountToleratedUnreportedNodes(s *state.State) int {
-	return max(MaxUnreportedNodes, countExpectedNodes(s)/unreportedNodeDivisor)
+	return max(cluster.WriteQuorum-1, countExpectedNodes(s)/unreportedNodeDivisor)
 }
 
 // NeedsGroupRecorders reports whether a verification can leave all the holders of a write unreported.
 func NeedsGroupRecorders(s *state.State) bool {
-	return CountToleratedUnreportedNodes(s) > MaxUnreportedNodes
+	return CountToleratedUnreportedNodes(s) >= cluster.WriteQuorum
 }
 
 // isLatestDisk reports whether the state knows of no disk that the node has registered after that of diskID.

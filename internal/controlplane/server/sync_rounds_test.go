@@ -16,7 +16,6 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/api"
 	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
 	"github.com/picoleta/ostraka/internal/controlplane/health"
-	"github.com/picoleta/ostraka/internal/controlplane/recovery"
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
@@ -142,7 +141,7 @@ func TestNewLeaderAcknowledgesNoChangeBeforeTheNodesHaveCalled(t *testing.T) {
 		c.health = health.NewMonitor(c.peers, c.mirror, nil, nil)
 		c.mirror.State.ApplyNode(&cluster.Node{ID: 1, Up: true})
 		// A verification can leave all of these unreported.
-		for id := cluster.NodeID(2); id < 2+recovery.MaxUnreportedNodes; id++ {
+		for id := cluster.NodeID(2); id < 1+cluster.WriteQuorum; id++ {
 			c.mirror.State.ApplyNode(&cluster.Node{ID: id, Up: true})
 			c.health.Overview.RecordHeartbeat(state.Process{Role: security.RoleNode, ID: uint32(id)}, &api.MapRequest{})
 		}
