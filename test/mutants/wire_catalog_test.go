@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 	{"version-unchecked-at-registration", "internal/controlplane/server.TestRaiseAndRegistrationInOneBatchExcludeEachOther", []edit{
 		{"controlplane/membership/registration.go", "node.Build, t.Header.ClusterVersion)", "node.Build, t.Base.Header.ClusterVersion)"},
 	}},
-	{"version-lost-in-recovery", "internal/controlplane/recovery.TestRecoveryTakesTheHighestWitnessedVersion", []edit{
+	{"version-lost-in-recovery", "internal/controlplane/recovery.TestRecoveryTakesTheHighestRecordedVersion", []edit{
 		{"controlplane/recovery/merge.go", "t.RaiseClusterVersion(progress.ClusterVersion)", ""},
 	}},
 	{"version-of-early-request-not-negotiated", "internal/transport/rpc.TestConnectionUsesTheHighestCommonVersion", []edit{

@@ -26,7 +26,7 @@ const (
 	ErrSuperseded ErrorCode = "superseded"
 	// ErrRecordsRequired means that the controllers may lack changes that this node has seen, and that it must submit its
 	// RecoveryRecord first.
-	ErrRecordsRequired ErrorCode = "witness required"
+	ErrRecordsRequired ErrorCode = "records required"
 	// ErrCertificateReplaced means that the caller's name has since obtained another certificate.
 	ErrCertificateReplaced ErrorCode = "certificate replaced"
 )

@@ -14,7 +14,7 @@ import (
 // The calls that back up the controllers, and that recover their state from the nodes.
 var (
 	BackupEndpoint          = Endpoint[Empty, []byte]{Path: "/v1/cluster/backup", Wait: 30 * time.Second}
-	SubmitRecordsEndpoint   = Endpoint[RecordSubmission, MapDelta]{Path: "/v1/recovery/witness", IsWrite: true, Wait: 3 * time.Second}
+	SubmitRecordsEndpoint   = Endpoint[RecordSubmission, MapDelta]{Path: "/v1/recovery/records", IsWrite: true, Wait: 3 * time.Second}
 	SubmitCatalogEndpoint   = Endpoint[[]CatalogEntry, Empty]{Path: "/v1/recovery/catalog", IsWrite: true, Wait: 3 * time.Second}
 	ListCatalogEndpoint     = Endpoint[CatalogQuery, Page[CatalogEntry]]{Path: "/v1/groups/catalog"}
 	LookUpGroupEndpoint     = Endpoint[GroupQuery, GroupVerdict]{Path: "/v1/groups/get"}

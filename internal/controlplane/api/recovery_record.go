@@ -103,7 +103,7 @@ func LoadRecordKeeper(disk Disk, changeSerial uint64) (*RecordKeeper, error) {
 	for name, record := range k.record.getRecords() {
 		if stored := disk.LoadRecoveryRecord(name); stored != nil {
 			if err := json.Unmarshal(stored, record); err != nil {
-				return nil, fmt.Errorf("decode witness record %q: %w", name, err)
+				return nil, fmt.Errorf("decode recovery record %q: %w", name, err)
 			}
 		}
 	}

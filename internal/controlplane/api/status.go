@@ -22,7 +22,7 @@ type ReportRequest struct {
 	// IncludesTails asks a first round for GroupReport.TailDigest.
 	IncludesTails bool `json:"includes_tails,omitempty"`
 	// SyncsRecords makes the node write its RecoveryRecord before the sync of the report.
-	SyncsRecords bool `json:"stores_witness,omitempty"`
+	SyncsRecords bool `json:"syncs_records,omitempty"`
 	// BaselineRound is the first round, if this is the second.
 	BaselineRound uint64 `json:"baseline_round,omitempty"`
 	// Targets has the highest version of each allocation that any member listed as active.

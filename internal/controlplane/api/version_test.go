@@ -26,7 +26,7 @@ func TestBuildHeader(t *testing.T) {
 	}
 }
 
-func TestClusterVersionIsWitnessedAndNeverFalls(t *testing.T) {
+func TestClusterVersionIsRecordedAndNeverFalls(t *testing.T) {
 	keeper, clusterMap := &RecordKeeper{isDirty: map[string]bool{}}, &cluster.Map{}
 	for _, delta := range []*MapDelta{{ClusterVersion: 3}, {}, {ClusterVersion: 2, IsFull: true}} {
 		delta.ForNode = &NodeDelta{}

@@ -36,7 +36,7 @@ func MergeCatalogEntry(t *state.Transaction, entry api.CatalogEntry) {
 	stored := t.FindAllocation(entry.ID)
 	if entry.IsDeleted {
 		t.RemoveAllocation(entry.ID)
-		if stored != nil && t.Allocations.Get(cmp.Or(stored.OriginalName, stored.Name)) == nil {
+		if stored != nil {
 			settleName(t, cmp.Or(stored.OriginalName, stored.Name))
 		}
 		return
@@ -78,22 +78,22 @@ func settleName(t *state.Transaction, name string) {
 	latest := slices.DeleteFunc(slices.Clone(claimants), func(earlier *state.AllocationRecord) bool {
 		return slices.ContainsFunc(claimants, func(later *state.AllocationRecord) bool { return later.PredecessorSerial == earlier.ID.Serial })
 	})
-	if len(latest) == 1 {
+	if len(latest) == 1 && t.Allocations.Get(name) == nil {
 		t.RenameAllocation(latest[0], name)
 	}
 }
 
 // CheckNameIsUncontested takes the result of ListDisplaced for a name without a holder.
 func CheckNameIsUncontested(name string, claimants []*state.AllocationRecord) error {
-	if len(claimants) < 2 {
+	if len(claimants) == 0 {
 		return nil
 	}
 	var names []string
 	for _, claimant := range claimants {
 		names = append(names, claimant.Name)
 	}
-	return api.NewError(api.ErrUnavailable, "the allocations %s were all named %q; an admin must choose one with `ostraka allocation adopt`",
-		api.FormatNames(names), name)
+	return api.NewError(api.ErrUnavailable, "several allocations were named %q; an admin must run `ostraka allocation adopt` on %s",
+		name, api.FormatNames(names))
 }
 
 // LookUpName returns nil for a name that is free, and an error while a lost change could make the answer wrong.

@@ -27,7 +27,7 @@ func newUpgradedState() *state.State {
 	return s
 }
 
-func TestRecoveryTakesTheHighestWitnessedVersion(t *testing.T) {
+func TestRecoveryTakesTheHighestRecordedVersion(t *testing.T) {
 	merge := state.NewTransaction(newUpgradedState(), nil)
 	for _, version := range []wire.Version{0, 3, 2} {
 		mergePosition(merge, api.Progress{ClusterVersion: version})

@@ -72,6 +72,10 @@ func Advance(t *state.Transaction) (hasEnded bool) {
 			hasEnded = false
 		}
 	}
+	// The tombstone of a whole group may have removed a claimant.
+	for _, record := range t.Base.ProvisionalAllocations {
+		settleName(t, record.OriginalName)
+	}
 	if hasEnded {
 		progress.IsActive = false
 		endWait(&t.Header)

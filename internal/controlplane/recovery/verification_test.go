@@ -27,7 +27,7 @@ func TestRevocationsAreMergedInTransactionsOfBoundedSize(t *testing.T) {
 	require.Equal(t, len(revocations.Keys), s.Keys.Len())
 }
 
-func TestDrainThatOnlyPeersWitnessedIsRecoveredInEitherOrder(t *testing.T) {
+func TestDrainThatOnlyPeersRecordedIsRecoveredInEitherOrder(t *testing.T) {
 	for _, senders := range [][]cluster.NodeID{{1, 2}, {2, 1}} {
 		s, lost := statetest.NewStateWithRemovedMember(t, 0), statetest.NewStateWithRemovedMember(t, 0)
 		s.Header.Recovery.IsActive = true

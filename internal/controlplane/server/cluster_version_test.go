@@ -84,7 +84,7 @@ func TestWhichBuildsAreServed(t *testing.T) {
 		"this client is release future (wire versions 3 to 4), and the controller that it has called is release old (wire version 2)")
 
 	s.Header.Recovery.IsActive = true
-	require.NoError(t, checkBuild(s, newBuild, node, futureBuild), "the node may have witnessed version 3")
+	require.NoError(t, checkBuild(s, newBuild, node, futureBuild), "the node may have recorded version 3")
 
 	s.Header.ClusterVersion = 3
 	require.NoError(t, checkBuild(s, newBuild, client, oldBuild), "a raise must not fail the requests of a client")

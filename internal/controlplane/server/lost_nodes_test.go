@@ -91,8 +91,10 @@ func TestDeclaredLossInvalidatesNoOtherNodesUnmountedDisk(t *testing.T) {
 	c.restartNodes(intact...)()
 	for _, member := range intact {
 		require.False(t, member.LostState, member.name)
+		group := c.fetchGroup(film.ID.Group)
+		slot, _ := group.FindSlot(member.getID())
+		require.Equal(t, cluster.Member{Node: member.getID(), JoinEpoch: film.ID.CreationEpoch}, group.Members[slot])
 	}
-	require.Equal(t, len(lost), c.fetchGroup(film.ID.Group).Joining.Count())
 }
 
 // The certificates are replaced by starts on unmounted directories, and the other nodes tell the recovery so.

@@ -51,6 +51,9 @@ func (c *testCluster) loseFirstGroup() (film api.Allocation, members []*testNode
 	waitUntil(c.t, func() bool { return c.countNodesUp() == len(members) })
 	rollBack := c.copyOnlyController()
 	film = c.createAllocation("film")
+	for _, member := range members {
+		member.catalog = []api.CatalogEntry{{Allocation: film}}
+	}
 	rollBack(members...)
 	c.restartNodes(stale...)()
 	return film, members

@@ -120,7 +120,7 @@ func (c *testCluster) interruptRestoration() {
 	member.Close()
 }
 
-func TestInterruptedRestorationResumesWithoutWitnessedPositions(t *testing.T) {
+func TestInterruptedRestorationResumesWithoutObservedPositions(t *testing.T) {
 	t.Parallel()
 	c := startRestorableCluster(t)
 	c.updatePositions(0, func(own *etcdmember.Positions) { clear(own.Observed) })

@@ -89,11 +89,11 @@ func TestLargeClusterIsCompleteOnceEachGroupHasSixHeardMembers(t *testing.T) {
 	members, others := splitMembers(nodes, c.fetchGroup(c.createAllocation("film").ID.Group))
 	c.restartControllersWithout(nodes)
 	c.restartNodes(slices.Concat(members[5:], others[2:])...)()
-	require.False(t, c.isCurrent(), "7 nodes are unheard, of which 5 are members")
+	require.False(t, c.isCurrent(), "7 nodes are unreported, of which 5 are members")
 
 	c.restartControllersWithout(slices.Concat(members[5:], others[2:]))
 	c.restartNodes(slices.Concat(members[4:], others[4:])...)()
-	require.False(t, c.isCurrent(), "8 nodes are unheard, which is more than a quarter")
+	require.False(t, c.isCurrent(), "8 nodes are unreported, which is more than a quarter")
 	c.restartNodes(others[3])()
 	c.createAllocation("later")
 }

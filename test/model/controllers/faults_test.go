@@ -3,6 +3,7 @@ package controllers
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -33,11 +34,7 @@ func (s *simulation) damageDisks() {
 		}
 	case 1:
 		for _, n := range s.chooseNodes(3) {
-			if n.image != nil && n.latest != nil && n.image.incarnation != n.latest.incarnation {
-				s.recordEvent("restored an old disk", n.id)
-				n.stopProcess()
-				n.mounted, n.latest, n.image, n.hasOldDisk = n.image, n.image, nil, true
-			}
+			n.restoreImage()
 		}
 	default:
 		for _, n := range s.chooseNodes(cluster.WriteQuorum) {
@@ -111,10 +108,7 @@ func (s *simulation) failController() {
 		}
 	}
 	if s.random.IntN(2) == 0 {
-		s.recordEvent("stopped all nodes")
-		for _, n := range s.nodes {
-			n.stopProcess()
-		}
+		s.stopAllNodes()
 	}
 }
 
@@ -123,4 +117,67 @@ func withoutRestart(restarted *state.State) *state.State {
 	copied := *restarted
 	copied.StartTerm = 0
 	return &copied
+}
+
+// hideLaterChanges makes the controller and some members forget that a group has moved on, and starts those that remember it last.
+func (s *simulation) hideLaterChanges() {
+	s.restoreMounts()
+	s.runAllNodes()
+	s.copyController()
+	s.createAllocation()
+	id := chooseElement(s, s.allocations[:]).ID.Group
+	if id == 0 {
+		return
+	}
+	members := s.shuffleMembers(id)
+	replaced, forgetful := members[:s.random.IntN(5)], members[4:4+s.random.IntN(3)]
+	for _, n := range forgetful {
+		n.stopProcess()
+		n.image = n.mounted.copyImage()
+		n.callLeader()
+	}
+	s.recordEvent("stopped", listIDs(replaced))
+	for _, n := range replaced {
+		n.stopProcess()
+	}
+	s.moveSlots()
+	s.moveSlots()
+	s.createAllocation()
+	s.writeAllGroups()
+
+	s.failController()
+	s.stopAllNodes()
+	for _, n := range forgetful {
+		n.restoreImage()
+	}
+	late := s.shuffleMembers(id)[:4+s.random.IntN(7)]
+	early := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(late, n) && !n.hasOldDisk })
+	s.recordEvent("ran", listIDs(early))
+	for range 3 {
+		s.runNodes(early)
+	}
+	s.writeAllGroups()
+}
+
+func (s *simulation) shuffleMembers(id cluster.GroupID) (members []*node) {
+	for _, slot := range s.random.Perm(cluster.MemberCount) {
+		members = append(members, s.getNode(s.histories[id].group.Members[slot].Node))
+	}
+	return members
+}
+
+// restoreImage does nothing unless the node has restarted since its image was taken.
+func (n *node) restoreImage() {
+	if n.image != nil && n.latest != nil && n.image.incarnation != n.latest.incarnation {
+		n.recordEvent("restored an old disk", n.id)
+		n.stopProcess()
+		n.mounted, n.latest, n.image, n.hasOldDisk = n.image, n.image, nil, true
+	}
+}
+
+func (s *simulation) stopAllNodes() {
+	s.recordEvent("stopped all nodes")
+	for _, n := range s.nodes {
+		n.stopProcess()
+	}
 }

@@ -57,7 +57,7 @@ func runSchedule(t *testing.T, seed uint64) *simulation {
 	steps := []func(){
 		s.createAllocation, s.createAllocation, s.createAllocation, s.deleteAllocation, s.writeAllGroups, s.writeAllGroups,
 		s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.runSomeNodes, s.moveSlots, s.moveSlots, s.restoreMounts,
-		s.drainNode, s.stopNodes, s.damageDisks, s.declareLosses, s.copyController, s.failController, s.failController,
+		s.drainNode, s.stopNodes, s.damageDisks, s.declareLosses, s.copyController, s.failController, s.hideLaterChanges,
 	}
 	for range stepCount {
 		s.now = s.now.Add(time.Second)
