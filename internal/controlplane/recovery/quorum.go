@@ -82,7 +82,7 @@ func isHeard(s *state.State, id cluster.NodeID) bool {
 
 func countHeardNodes(s *state.State) (heardCount int) {
 	for id := range s.Receipts {
-		if isHeard(s, id) && isExpected(s, id) {
+		if isHeard(s, id) && s.RemovedNodes[id] == nil {
 			heardCount++
 		}
 	}
