@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.RevokeKey(stored)", "_ = stored"}}},
 	{"disk-judged-unverified", oldNodeDiskTest, []edit{{groupConfirmationFile, "return UseGroups.CheckTransaction(t)", "return nil"}}},
-	{"recorded-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, " || seen.Serial > recorded.Serial", ""}}},
+	{"recorded-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, "seen.Serial > recorded.Serial || ", ""}}},
 	{"five-members-confirm", "internal/controlplane/recovery.TestConfirmationNeedsMoreMembersWhileMoreNodesAreUnreported", []edit{
 		{groupConfirmationFile, "heardCount >= cluster.DataCount", "heardCount >= 5"},
 	}},
@@ -45,6 +45,10 @@ var _ = registerMutants([]mutant{
 	}},
 	{"other-disk-is-heard", "internal/controlplane/recovery.TestOnlyTheLatestDiskOfANodeIsHeard", []edit{
 		{recoveryQuorumFile, "s.Disks[id].DiskID == diskID", "true"},
+	}},
+	{"refutation-invalidates-the-later-disk", "internal/controlplane/recovery.TestLaterStateOfAProvisionallyRegisteredDiskStaysValid", []edit{
+		{"controlplane/recovery/provisional_proofs.go", "seen.RefutedIncarnation = recorded.Incarnation",
+			"seen.Incarnation = invalidIncarnation"},
 	}},
 	{"lineages-are-merged", lineageTest, []edit{{mergeFile, "stored.Lineage != group.Lineage", "false"}}},
 	{"other-lineage-is-erased", lineageTest, []edit{{verdictFile, "*query.Lineage == lineage", "true"}}},

@@ -192,13 +192,14 @@ func setEntry[Key, Value comparable](k *RecordKeeper, record string, entries map
 // RecordVerdict stores the evidence on which the node erases a group.
 func (k *RecordKeeper) RecordVerdict(id cluster.GroupID, verdict *GroupVerdict) {
 	k.mutex.Lock()
-	if verdict.IsDeleted {
+	switch {
+	case verdict.IsDeleted:
 		delete(k.record.Topology.Groups, id)
 		setEntry(k, topologyRecord, k.record.Topology.DeletedGroups, id, true)
 		setEntry(k, topologyRecord, k.record.Topology.DeletedLineages, id, verdict.DeletedLineage)
-	} else if verdict.Group != nil {
+	case verdict.Group != nil:
 		k.recordTopology(verdict.Nodes, []*cluster.Group{verdict.Group})
-	} else if verdict.IsDiscarded {
+	case verdict.IsDiscarded:
 		delete(k.record.Topology.Groups, id)
 		k.isDirty[topologyRecord] = true
 	}

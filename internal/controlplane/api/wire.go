@@ -79,6 +79,8 @@ type DiskPosition struct {
 	IsFirstDisk bool `json:"is_first_disk,omitempty"`
 	// LostStateSerial is the Serial of the node's last registration with lost state, or 0.
 	LostStateSerial uint64 `json:"lost_state_serial,omitempty"`
+	// RefutedIncarnation, unless it is 0, registered on an old state, and is not the latest whatever its Serial.
+	RefutedIncarnation uint64 `json:"refuted_incarnation,omitempty"`
 }
 
 // StartupProof is a node's claim that its disk is current.

@@ -160,7 +160,11 @@ func mergeDisk(t *state.Transaction, id cluster.NodeID, seen api.DiskPosition) {
 	recorded := t.Disks.Get(id)
 	switch {
 	case t.Nodes.Get(id) == nil:
-	case recorded == nil || seen.Serial > recorded.Serial:
+	case recorded == nil:
+		t.Disks.Put(id, seen)
+	case seen.Incarnation == recorded.RefutedIncarnation:
+	case seen.Serial > recorded.Serial || seen.RefutedIncarnation == recorded.Incarnation:
+		seen.RefutedIncarnation = cmp.Or(seen.RefutedIncarnation, recorded.RefutedIncarnation)
 		t.Disks.Put(id, seen)
 	case seen.Incarnation == recorded.Incarnation && seen.Position > recorded.Position:
 		advanced := *recorded

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -12,28 +13,28 @@ import (
 // A recovery or an incomplete state lets a node register before the peers that could show its disk to be old have been heard.
 // In the recovery, the node gets a group only after its confirmation, and each peer's evidence of lost changes judges the proof again.
 
-// refutedIncarnation matches no process and no disk, because nodes draw odd incarnations.
-const refutedIncarnation = 2
+// invalidIncarnation matches no process and no disk, because nodes draw odd incarnations.
+const invalidIncarnation = 2
 
 // KeepProvisionalProof precedes the update of the disk's record. A proof of lost state is kept too,
 // because it has ended the node's vote only in the groups that the state knows.
 func KeepProvisionalProof(t *state.Transaction, id cluster.NodeID, proof api.StartupProof) {
-	_, isKept := t.Header.ProvisionalProofs[id]
-	kept := state.ProvisionalProof{Proof: proof}
+	kept, isKept := t.Header.ProvisionalProofs[id]
+	first := state.ProvisionalProof{Proof: proof, RecordedSerial: cmp.Or(t.Disks.Get(id), &api.DiskPosition{}).Serial}
 	switch {
 	case isKept:
-		return
+		kept.LaterIncarnations = append(slices.Clip(kept.LaterIncarnations), proof.Incarnation)
 	case isCollecting(&t.Header) || (t.Header.Recovery.IsActive && CheckGroupsAreConfirmed(t, id) != nil):
+		kept = first
 		kept.RecoverySerial = t.Header.GetRecoverySerial()
-	case !t.Header.IsIncomplete:
+	case t.Header.IsIncomplete:
+		kept = first
+	default:
 		return
 	}
-	if recorded := t.Disks.Get(id); recorded != nil {
-		kept.RecordedSerial = recorded.Serial
-	}
-	proofs := map[cluster.NodeID]state.ProvisionalProof{id: kept}
+	proofs := map[cluster.NodeID]state.ProvisionalProof{}
 	maps.Copy(proofs, t.Header.ProvisionalProofs)
-	t.Header.ProvisionalProofs = proofs
+	proofs[id], t.Header.ProvisionalProofs = kept, proofs
 }
 
 // assignProofsToRecovery follows the start of a recovery.
@@ -49,10 +50,20 @@ func assignProofsToRecovery(h *state.Header) {
 func judgeProvisionalProof(t *state.Transaction, id cluster.NodeID, seen api.DiskPosition) {
 	kept, isKept := t.Header.ProvisionalProofs[id]
 	isEvidence := isKept && seen.Serial >= kept.RecordedSerial && seen.Serial < kept.RecoverySerial
-	if !isEvidence || !HasLostState(&seen, kept.Proof) {
+	isOwnIncarnation := seen.Incarnation == kept.Proof.Incarnation || slices.Contains(kept.LaterIncarnations, seen.Incarnation)
+	if !isEvidence || isOwnIncarnation || !HasLostState(&seen, kept.Proof) {
 		return
 	}
-	t.Disks.Put(id, api.DiskPosition{DiskID: seen.DiskID, Incarnation: refutedIncarnation, Serial: t.GetChangeSerial()})
+	// The state may be an image from between the registration and seen, so the disk that was seen must stay valid.
+	switch recorded := t.Disks.Get(id); {
+	case recorded == nil:
+	case recorded.LostStateSerial <= kept.RecordedSerial:
+		seen.RefutedIncarnation = recorded.Incarnation
+		t.Disks.Put(id, seen)
+	case recorded.LostStateSerial != seen.LostStateSerial:
+		// Each disk has lost its vote in the groups that only the other knows.
+		t.Disks.Put(id, api.DiskPosition{DiskID: seen.DiskID, Incarnation: invalidIncarnation, Serial: t.GetChangeSerial()})
+	}
 	t.Header.ChangeSerial = t.GetChangeSerial()
 	t.Header.ProvisionalProofs = maps.Clone(t.Header.ProvisionalProofs)
 	delete(t.Header.ProvisionalProofs, id)
@@ -65,7 +76,7 @@ func hasStartedEmpty(t *state.Transaction, id cluster.NodeID, progress api.Progr
 	}
 	// A refutation has dropped the proof.
 	recorded := t.Disks.Get(id)
-	return recorded != nil && recorded.Incarnation == refutedIncarnation && !progress.Disks[id].IsFirstDisk
+	return recorded != nil && recorded.Incarnation == invalidIncarnation && !progress.Disks[id].IsFirstDisk
 }
 
 // awaitsVerdict reports whether the group's unreported members could still show the node's disk to be old.

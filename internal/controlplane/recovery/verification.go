@@ -135,8 +135,8 @@ func (v *Verifiers) evaluateCompleteness(s *state.State) (isComplete, hasAllGrou
 	for id, shown := range v.nodes {
 		switch {
 		case s.Nodes[id] == nil && isHeard(s, id) && countUnlistedNodes(s) > 0:
-// A disk of release 0.1.0 has no record of its own node.
-unreportedCount--
+			// A disk of release 0.1.0 has no record of its own node.
+			unreportedCount--
 		case !isExpected(s, id):
 		case shown.hasRecords:
 			unreportedCount--

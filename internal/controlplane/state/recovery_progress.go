@@ -17,6 +17,8 @@ type DeferredFence struct {
 // ProvisionalProof is that of a node's first registration on such a state.
 type ProvisionalProof struct {
 	Proof api.StartupProof `json:"proof"`
+	// LaterIncarnations has those of the node's further registrations. It is immutable.
+	LaterIncarnations []uint64 `json:"later_incarnations,omitempty"`
 	// The evidence that counts has a serial from RecordedSerial, which the proof was judged by, up to RecoverySerial.
 	// The latter is 0 until a recovery begins.
 	RecordedSerial uint64 `json:"recorded_serial"`
