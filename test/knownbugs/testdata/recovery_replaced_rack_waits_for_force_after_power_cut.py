@@ -39,8 +39,8 @@ with start_cluster(nodes=21) as cluster:
     for index in range(4):
         exit_codes[f"put film-{index}"] = cluster.run_cli("put", "-", f"film-{index}/second", stdin=b"content").returncode
     if up_count != 21:
-        cluster.require_cli("cluster", "finish-recovery", "--force")
-        print("after the force:", cluster.run_cli("status", "--wait-healthy", "--timeout", "30s").stdout.decode())
+        cluster.require_cli("nodes", "remove", "--force", *(f"node-{index}" for index in EMPTIED_NODES[:2]))
+        print("after the removal:", cluster.run_cli("status", "--wait-healthy", "--timeout", "30s").stdout.decode())
     for index in range(4):
         check_promise(cluster.run_cli("get", f"film-{index}/file", "-").stdout == b"content", f"film-{index}/file is unreadable")
     check_promise(up_count == 21 and not any(exit_codes.values()), f"nodes_up={up_count}, expected 21; exit codes={exit_codes}")
