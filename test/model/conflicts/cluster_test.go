@@ -1,0 +1,174 @@
+package conflicts
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	memberCount = 10
+	readQuorum  = 6
+	writeQuorum = 7
+	allSlots    = 1<<memberCount - 1
+)
+
+// variant switches one part of the rule off.
+type variant struct{ keepsUndoneVersions, ignoresHistories, trustsShortLogs, trustsOldDisks bool }
+
+type batch struct {
+	createdAt int
+}
+
+// chain is a history. Its length is its version.
+type chain []*batch
+
+func (c chain) countCommon(other chain) (count int) {
+	for count < min(len(c), len(other)) && c[count] == other[count] {
+		count++
+	}
+	return count
+}
+
+type logEntry struct{ time, accepted, certified, committed int }
+
+type member struct {
+	promised             int
+	history              chain
+	certified, committed int
+	log                  []logEntry
+}
+
+func (m *member) extendLog(now int) {
+	m.log = append(m.log, logEntry{time: now, accepted: len(m.history), certified: max(m.certified, m.committed), committed: m.committed})
+}
+
+// term is one ballot. acceptors and certifiers have the slots that replied, for each version.
+type term struct {
+	ballot                int
+	history               chain
+	acceptors, certifiers map[int]uint
+}
+
+// findDecidable returns the highest version that the term's replies decide, together with those of furtherSlots.
+func (t *term) findDecidable(furtherSlots uint) int {
+	for version := len(t.history); version > 0; version-- {
+		if t.acceptors[version]|furtherSlots == allSlots || bits.OnesCount(t.certifiers[version]|furtherSlots) >= writeQuorum {
+			return version
+		}
+	}
+	return 0
+}
+
+type cluster struct {
+	variant
+	random  *rand.Rand
+	members [memberCount]member
+	terms   []*term
+	decided chain
+	// decidedVersions has the length of decided at each time. The present time is its length.
+	decidedVersions []int
+}
+
+func newCluster(seed uint64, rule variant) *cluster {
+	c := &cluster{variant: rule, random: rand.New(rand.NewPCG(seed, 0))}
+	for slot := range c.members {
+		c.members[slot].extendLog(0)
+	}
+	c.startTerm()
+	c.decidedVersions = []int{0}
+	return c
+}
+
+func (c *cluster) getTime() int { return len(c.decidedVersions) }
+
+func (c *cluster) drawSlots(minCount int) []int {
+	return c.random.Perm(memberCount)[:minCount+c.random.IntN(memberCount+1-minCount)]
+}
+
+// startTerm keeps what an earlier ballot has decided or may still decide, and any further part of one voter's history.
+func (c *cluster) startTerm() {
+	next := &term{ballot: len(c.terms) + 1, history: c.decided, acceptors: map[int]uint{}, certifiers: map[int]uint{}}
+	voters := c.drawSlots(writeQuorum)
+	for _, slot := range voters {
+		c.members[slot].promised = next.ballot
+	}
+	for _, earlier := range c.terms {
+		var unfenced uint
+		for slot := range c.members {
+			if c.members[slot].promised <= earlier.ballot {
+				unfenced |= 1 << slot
+			}
+		}
+		if version := earlier.findDecidable(unfenced); version > len(next.history) {
+			next.history = earlier.history[:version]
+		}
+	}
+	if held := c.members[voters[0]].history; held.countCommon(next.history) == len(next.history) {
+		next.history = held[:len(next.history)+c.random.IntN(len(held)-len(next.history)+1)]
+	}
+	next.history = slices.Clone(next.history)
+	c.terms = append(c.terms, next)
+}
+
+// deliverHistory sends the term's history, and possibly its certificate, to some members.
+func (c *cluster) deliverHistory(t *term, withCertificate bool) {
+	for _, slot := range c.drawSlots(1) {
+		m := &c.members[slot]
+		commonVersion := m.history.countCommon(t.history)
+		if m.promised > t.ballot || commonVersion < m.committed {
+			continue
+		}
+		for index := 0; index < len(m.log) && !c.keepsUndoneVersions; index++ {
+			entry := &m.log[index]
+			entry.accepted, entry.certified = min(entry.accepted, commonVersion), min(entry.certified, commonVersion)
+		}
+		m.promised, m.history, m.certified = t.ballot, t.history, min(m.certified, commonVersion)
+		for version := range len(t.history) + 1 {
+			t.acceptors[version] |= 1 << slot
+			if withCertificate {
+				t.certifiers[version], m.certified = t.certifiers[version]|1<<slot, version
+			}
+		}
+		m.extendLog(c.getTime())
+	}
+	if version := t.findDecidable(0); version > len(c.decided) {
+		c.decided = t.history[:version]
+	}
+}
+
+func (c *cluster) commitHistory() {
+	for _, slot := range c.drawSlots(1) {
+		m := &c.members[slot]
+		m.committed = m.history.countCommon(c.decided)
+		m.extendLog(c.getTime())
+	}
+}
+
+// restartMembers erases their logs. Slot 0 also loses its history, undetected.
+func (c *cluster) restartMembers() {
+	for _, slot := range c.drawSlots(1) {
+		m := &c.members[slot]
+		if m.log = nil; slot == 0 {
+			*m = member{promised: m.promised}
+		}
+		m.extendLog(c.getTime())
+	}
+}
+
+func (c *cluster) runStep() {
+	t := c.terms[max(len(c.terms)-1-c.random.IntN(4)/3, 0)]
+	switch draw := c.random.IntN(20); {
+	case draw < 6:
+		t.history = append(slices.Clip(t.history), &batch{createdAt: c.getTime()})
+	case draw < 14:
+		c.deliverHistory(t, draw%2 == 0)
+	case draw < 16:
+		c.commitHistory()
+	case draw < 19:
+		c.startTerm()
+	default:
+		c.restartMembers()
+	}
+	c.decidedVersions = append(c.decidedVersions, len(c.decided))
+}

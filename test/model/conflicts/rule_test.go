@@ -1,0 +1,115 @@
+package conflicts
+
+import (
+	"errors"
+	"flag"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var scheduleCount = flag.Uint64("schedules", 10_000, "number of random schedules of each variant")
+
+const stepCount = 60
+
+var (
+	errFalseConflict  = errors.New("base version omits a batch that was acknowledged before the write began")
+	errMissedConflict = errors.New("base version includes a batch that was created after the write began")
+)
+
+// findEntry returns the member's state at instant, or false with its earliest state.
+func (m *member) findEntry(instant int) (logEntry, bool) {
+	for _, entry := range slices.Backward(m.log) {
+		if entry.time <= instant {
+			return entry, true
+		}
+	}
+	return m.log[0], false
+}
+
+// findBase is the rule. The reporters have committed no more than decidedVersion of known.
+func (c *cluster) findBase(startedAt int, reporters []int, known chain, decidedVersion int) (version int, isUncertain bool) {
+	var accepted, certified []int
+	provenVersion, possibleVersion := 0, 0
+	for _, slot := range reporters {
+		m := &c.members[slot]
+		entry, isExact := m.findEntry(startedAt)
+		accepted, certified = append(accepted, entry.accepted), append(certified, entry.certified)
+		// Hashes show a common version only from decidedVersion on.
+		commonVersion := m.history.countCommon(known)
+		if commonVersion < decidedVersion {
+			commonVersion = m.committed
+		}
+		if c.ignoresHistories {
+			commonVersion = len(known)
+		}
+		possibleVersion = max(possibleVersion, min(entry.accepted, max(commonVersion, decidedVersion)))
+		if isExact || c.trustsShortLogs {
+			provenVersion = max(provenVersion, min(entry.accepted, commonVersion))
+		}
+	}
+	slices.Sort(accepted)
+	slices.Sort(certified)
+	slack := 1
+	if c.trustsOldDisks {
+		slack = 0
+	}
+	bound := min(max(accepted[slack], certified[memberCount-writeQuorum+slack]), possibleVersion)
+	return min(bound, provenVersion), provenVersion < bound
+}
+
+// checkWrite applies the rule to a write of a random age. It reports whether the base version was certain.
+func (c *cluster) checkWrite() (isCertain bool, err error) {
+	known, reporters, decidedVersion := c.terms[len(c.terms)-1].history, c.drawSlots(readQuorum), 0
+	for _, slot := range reporters {
+		decidedVersion = max(decidedVersion, c.members[slot].committed)
+	}
+	startedAt := max(c.getTime()-1-c.random.IntN(12), 0)
+	switch version, isUncertain := c.findBase(startedAt, reporters, known, decidedVersion); {
+	case version > 0 && known[version-1].createdAt > startedAt:
+		return false, errMissedConflict
+	case !isUncertain && version < c.decidedVersions[startedAt]:
+		return false, errFalseConflict
+	default:
+		return !isUncertain, nil
+	}
+}
+
+// runSchedules returns the first violation, and the number of checks before it that had a certain base version.
+func runSchedules(t *testing.T, rule variant) (certainCount uint64, err error) {
+	for seed := range *scheduleCount {
+		c := newCluster(seed, rule)
+		for range stepCount {
+			c.runStep()
+			isCertain, err := c.checkWrite()
+			if err != nil {
+				t.Logf("seed %d, time %d: %v", seed, c.getTime(), err)
+				return certainCount, err
+			}
+			if isCertain {
+				certainCount++
+			}
+		}
+	}
+	return certainCount, nil
+}
+
+func TestBaseVersionIsExactOrUncertain(t *testing.T) {
+	certainCount, err := runSchedules(t, variant{})
+	require.NoError(t, err)
+	t.Logf("%d of %d base versions are certain", certainCount, *scheduleCount*stepCount)
+	require.Greater(t, certainCount, *scheduleCount*stepCount*3/4)
+}
+
+func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
+	for rule, expected := range map[variant]error{
+		{keepsUndoneVersions: true}: errMissedConflict,
+		{ignoresHistories: true}:    errMissedConflict,
+		{trustsShortLogs: true}:     errMissedConflict,
+		{trustsOldDisks: true}:      errFalseConflict,
+	} {
+		_, err := runSchedules(t, rule)
+		require.ErrorIs(t, err, expected, "%+v", rule)
+	}
+}
