@@ -126,13 +126,11 @@ func (b *Batch) RequireAllocationVersion(version uint64) {
 func (b *Batch) Commit(ctx context.Context) (uint64, error) {
 	call := b.allocation.beginCall()
 	m, err := b.endBatch()
-	if err == nil {
-		m.Base, err = call.FinishBase(ctx, b.refreshTracker())
-	}
 	if err != nil {
 		call.Abort(&m.Mutation, err)
 		return 0, b.allocation.wrapError("commit batch in", "", err)
 	}
+	m.Base = b.refreshTracker().FinishBase()
 	result, err := call.Commit(ctx, &m.Mutation)
 	return result.GetFileVersion(), b.allocation.wrapError("commit batch in", "", err)
 }

@@ -50,9 +50,9 @@ func (a *Allocation) BeginWrite(ctx context.Context) (*Allocation, error) {
 }
 
 // WithStartTime returns a handle whose writes, and BeginWrite, count as having begun at startedAt, which may precede Open.
-// startedAt must come from time.Now in this process. Each write then costs up to three further reads.
+// startedAt must come from time.Now in this process. The handle costs one read, in the background.
 func (a *Allocation) WithStartTime(startedAt time.Time) *Allocation {
-	return (*Allocation)(a.getHandle().WithStartTime(startedAt))
+	return (*Allocation)(a.getHandle().TrackStartTime(startedAt))
 }
 
 // Delete removes a file, and returns the new version of the allocation.

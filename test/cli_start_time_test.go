@@ -13,7 +13,7 @@ import (
 
 // checkSaveDuringConnectionIsKept delays each command's connection by a configuration file that is a named pipe.
 func checkSaveDuringConnectionIsKept(p *copyPair) {
-	// A command finds its start by the members' clocks, which can err by the duration of one round.
+	// The members date a command's start too late by the travel time of a request.
 	const saveDelay = 3 * time.Second
 	config, err := os.ReadFile(p.cluster.GetManifest().Config)
 	require.NoError(p, err)

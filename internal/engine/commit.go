@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/controlplane/api"
@@ -25,8 +23,7 @@ type Mutation struct {
 	payloads [][]byte
 	// blobs belong to Base.allocation.
 	blobs []*transfer.StagedBlob
-	// Base is zero if the coordinator fixes the base version.
-	Base BaseVersion
+	Base  BaseVersion
 	// allocation is the target of the latest commit attempt.
 	allocation cluster.AllocationID
 }
@@ -50,13 +47,15 @@ func (m *Mutation) AddChange(change history.Change) {
 // Commit returns a result with StatusOK, or a zero result and an error.
 func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, err error) {
 	m.Operation.Author = c.author
-	m.Base.lowerTo(c.base)
+	if base := c.getBase(); base.hasVersion() {
+		m.Base = base
+	} else if m.Base.startedAt.IsZero() {
+		m.Base.startedAt = c.getStartTime()
+	}
 	switch err = m.Operation.Validate(); {
 	case err != nil:
 		err = MakeInvalidError("%v", err)
-	case m.Base.pendingRead != nil:
-		result, err = c.commitToEstimate(ctx, m)
-	case m.Base != (BaseVersion{}):
+	case m.Base.hasVersion():
 		result, err = c.commitToBase(ctx, m)
 	default:
 		result, err = c.commitToName(ctx, m)
@@ -69,23 +68,14 @@ func (c Call) Commit(ctx context.Context, m *Mutation) (result history.Result, e
 	return result, nil
 }
 
-// commitToName commits a mutation without a base version. The coordinator assigns one, unless the name lookup was slow.
+// commitToName commits a mutation without a base version. Its coordinator derives one from the start time.
 func (c Call) commitToName(ctx context.Context, m *Mutation) (result history.Result, err error) {
-	startedAt := c.getStartTime()
 	err = c.runResolved(ctx, api.AccessWrite, func(id cluster.AllocationID) (err error) {
-		// The reads that precede a copy may take any time.
-		isDelayed := time.Since(startedAt) > maxBaseDelay || slices.ContainsFunc(m.Operation.Changes, isCopy)
-		if isDelayed && m.Operation.MayConflict() {
-			result, err = c.commitAfterDelay(ctx, m, startedAt)
-		} else {
-			result, err = c.CommitTo(ctx, id, m)
-		}
+		result, err = c.CommitTo(ctx, id, m)
 		return err
 	})
 	return result, err
 }
-
-func isCopy(change history.Change) bool { return change.Kind == history.ChangeCopy }
 
 // commitToBase does not follow the name to a later allocation, in which the base version has no meaning.
 func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Result, err error) {
@@ -93,9 +83,6 @@ func (c Call) commitToBase(ctx context.Context, m *Mutation) (result history.Res
 		err = c.engine.control.AuthorizeKey(ctx, c.key, m.Base.allocation, api.AccessWrite)
 	}
 	if err = cmp.Or(c.checkWritable(), err); err == nil {
-		err = c.backdateByFileTimes(ctx, m)
-	}
-	if err == nil {
 		result, err = c.CommitTo(ctx, m.Base.allocation, m)
 	}
 	if errors.Is(err, ErrAllocationNotFound) {
@@ -111,8 +98,8 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 	}
 	m.allocation, m.Operation.Author = id, c.author
 	write := m.makeWrite()
-	if !write.Submission.BaseVersionFixed && m.Operation.MayConflict() {
-		write.Backdate = c.makeBackdater(ctx, id, m.Operation)
+	if !m.Base.startedAt.IsZero() {
+		write.Submission.InitStartTime(c.engine.convertToElapsed(m.Base.startedAt))
 	}
 	result, err := c.commitWrite(ctx, c.engine.router, write)
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
@@ -128,7 +115,8 @@ func (c Call) CommitTo(ctx context.Context, id cluster.AllocationID, m *Mutation
 func (m *Mutation) makeWrite() router.Write {
 	submission := coordinator.Submission{Operation: m.Operation, Payloads: m.payloads}
 	if m.Base.allocation == m.allocation {
-		submission.Operation.BaseVersion, submission.BaseVersionFixed = m.Base.version, true
+		submission.Operation.BaseVersion, submission.BaseVersionFixed = m.Base.found.Version, true
+		submission.Operation.IsBaseUncertain = m.Base.found.IsUncertain
 	}
 	return router.Write{Allocation: m.allocation, Submission: submission, FinalChanges: &m.Operation.Changes}
 }

@@ -24,7 +24,7 @@ func (c Call) ResolveCurrentName(ctx context.Context) (api.Allocation, error) {
 		if err != nil {
 			return api.Allocation{}, err
 		}
-		if entry, err := c.engine.ResolveName(ctx, c.name); err != nil || entry.ID == result.Base.allocation {
+		if entry, err := c.engine.ResolveName(ctx, c.name); err != nil || entry.ID == result.allocation {
 			return entry, err
 		}
 	}

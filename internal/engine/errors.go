@@ -105,6 +105,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusNotEmpty:          ErrAllocationNotEmpty,
 	history.StatusQuotaExceeded:     ErrQuotaExceeded,
 	history.StatusBlobAborted:       fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBlobAborted),
+	history.StatusBaseUncertain:     fmt.Errorf("%w: %s", ErrUnavailable, history.StatusBaseUncertain),
 	history.StatusVersionPruned:     ErrVersionPruned,
 	history.StatusVersionNotGranted: errVersionNotGranted,
 	history.StatusTooManyFiles:      ErrTooManyFiles,

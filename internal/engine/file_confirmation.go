@@ -35,7 +35,7 @@ func (c Call) confirmExtents(ctx context.Context, path string, version uint64) e
 	file := result.Answer.File
 	now := c.engine.env.Clock.GetElapsed()
 	request := coordinator.ConfirmationRequest{
-		Allocation: result.Base.allocation, Shared: file.Extents, Timeout: max(c.deadline.GetTime(now)-now, deadline.Timeout/8),
+		Allocation: result.allocation, Shared: file.Extents, Timeout: max(c.deadline.GetTime(now)-now, deadline.Timeout/8),
 	}
 	cancel := func() {}
 	_, err = wait.ForCallback(ctx, func(done func(cluster.Epoch, error)) {

@@ -21,6 +21,8 @@ type Handle struct {
 	base BaseVersion
 	// startedAt is zero unless the handle comes from WithStartTime.
 	startedAt time.Time
+	// tracker is nil unless the handle comes from TrackStartTime.
+	tracker *BaseTracker
 	// requestDeadline is nil unless the handle comes from NewRequestHandle.
 	requestDeadline *deadline.Deadline
 }

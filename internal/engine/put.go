@@ -34,9 +34,8 @@ type AttributeFunc func(history.Content) ([]history.Attribute, error)
 type PreparedBody struct {
 	Content    history.Content
 	Attributes []history.Attribute
-	// Base is zero if the body was complete before its write needed a base version.
-	Base    BaseVersion
-	payload []byte
+	Base       BaseVersion
+	payload    []byte
 	// ownsPayload is false if the caller may modify payload after the write.
 	ownsPayload bool
 	blobs       []*transfer.StagedBlob
@@ -71,11 +70,8 @@ func (c Call) ReceiveBody(ctx context.Context, path string, stream Stream, getAt
 	if err != nil {
 		return PreparedBody{}, err
 	}
-	body.Base, err = c.FinishBase(ctx, tracker)
-	if err != nil {
-		c.AbortBody(&body, err)
-	}
-	return body, err
+	body.Base = tracker.FinishBase()
+	return body, nil
 }
 
 // PrepareBody reads stream to its end. It keeps a small body in memory if reserveInline agrees, and stages any other.

@@ -13,9 +13,8 @@ import (
 
 // ReadResult is the result of a quorum read.
 type ReadResult struct {
-	Answer *history.Answer
-	// Base is that of a write which began with the read.
-	Base BaseVersion
+	Answer     *history.Answer
+	allocation cluster.AllocationID
 	// Data is the content of a file that is one inline blob, if it was requested.
 	Data []byte
 	// IsDataShared means that Data is in the cache, and must not be modified.
@@ -52,7 +51,7 @@ func (c Call) ReadAllocation(ctx context.Context, id cluster.AllocationID, optio
 	if read.Answer.Deleted {
 		return ReadResult{}, ErrAllocationNotFound
 	}
-	result := ReadResult{Answer: &read.Answer, Base: BaseVersion{allocation: id, version: read.BaseVersion}, Data: read.Data}
+	result := ReadResult{Answer: &read.Answer, allocation: id, Data: read.Data}
 	switch blob, isInline := read.Answer.GetInlineBlob(); {
 	case !isInline || !options.WithData:
 	case blob.ID == cached.ID:
@@ -81,7 +80,7 @@ func (c Call) RunRead(ctx context.Context, options coordinator.ReadOptions) (*hi
 // StartDownload fetches length bytes of the file in result. offset counts from the first of its extents.
 func (h *Handle) StartDownload(ctx context.Context, result *ReadResult, offset, length int64, mayStopEarly bool) *transfer.Download {
 	extents := history.SliceExtents(result.Answer.File.Extents, offset, length)
-	return transfer.NewDownload(ctx, h.engine.env, result.Base.allocation, extents, mayStopEarly)
+	return transfer.NewDownload(ctx, h.engine.env, result.allocation, extents, mayStopEarly)
 }
 
 // DownloadExtent returns the bytes of one extent of the allocation id, in a new buffer.

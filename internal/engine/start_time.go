@@ -7,6 +7,38 @@ import (
 	"github.com/picoleta/ostraka/internal/base/wait"
 )
 
+// WithStartTime returns a handle whose writes count as having begun at startedAt, also if a lookup has delayed their calls.
+// startedAt must not precede the true start, or a write that was acknowledged in between is a conflict.
+func (h *Handle) WithStartTime(startedAt time.Time) *Handle {
+	started := *h
+	if !startedAt.Equal(h.startedAt) {
+		started.startedAt, started.tracker = startedAt, nil
+	}
+	return &started
+}
+
+// TrackStartTime is WithStartTime for a handle that may outlast the members' logs. It reads the base version in the background.
+func (h *Handle) TrackStartTime(startedAt time.Time) *Handle {
+	tracked := h.WithStartTime(startedAt)
+	if tracked.tracker == nil {
+		tracked.tracker = h.WithStartTime(startedAt).TrackBatch()
+	}
+	return tracked
+}
+
+func (h *Handle) getStartTime() time.Time {
+	if h.startedAt.IsZero() {
+		return time.Now()
+	}
+	return h.startedAt
+}
+
+// convertToElapsed reads the engine's clock last, so that a pause makes the result later. That cannot cause a false conflict.
+func (e *Engine) convertToElapsed(instant time.Time) time.Duration {
+	age := max(time.Since(instant), 0)
+	return e.env.Clock.GetElapsed() - age
+}
+
 // BeginWriteCall is BeginCall for a write that may wait before it takes its base version. The write counts as having begun now,
 // or at the handle's earlier start time.
 func (h *Handle) BeginWriteCall() Call { return h.WithStartTime(h.getStartTime()).BeginCall() }
@@ -31,7 +63,7 @@ func (c Call) ReadGroupTime(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	now, err := wait.ForCallback(ctx, func(done func(int64, error)) {
-		c.engine.router.GetCoordinator(entry.ID).ReadGroupTime(c.engine.env.Clock.GetElapsed(), done)
+		c.engine.router.GetCoordinator(entry.ID).ReadGroupTime(done)
 	})
 	return time.Unix(0, now), err
 }

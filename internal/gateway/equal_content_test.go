@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
@@ -86,7 +85,6 @@ func testEqualMD5HidesNoConflict(f *fixture) {
 			begun, err := (*engine.Handle)(allocation).BeginCall().BeginWrite(f.ctx, "")
 			require.NoError(f, err)
 			putFile(path, concurrentContent)
-			time.Sleep(30 * time.Millisecond) // Only a write of over 25 ms compares bytes.
 			require.ErrorIs(f, write((*client.Allocation)(begun), path), expected, path)
 			f.requireContent(path, []byte(concurrentContent))
 		}

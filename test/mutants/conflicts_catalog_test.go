@@ -4,10 +4,14 @@ package mutants
 
 const (
 	acknowledgementsFile = "replication/replica/acknowledgements.go"
-	baseBoundFile        = "replication/coordinator/base_bound.go"
-	baseTrackerFile      = "replication/coordinator/base.go"
+	baseRuleFile         = "replication/coordinator/base_rule.go"
+	termBaseFile         = "replication/coordinator/base.go"
 	groupClockFile       = "replication/coordinator/group_clock.go"
+	tombstonesFile       = "replication/history/tombstones.go"
 
+	lostEvidenceTest  = "internal/node/node.TestWriteWhoseEvidenceIsGoneReplacesNoFile"
+	delayedWriteTest  = "internal/node/node.TestDelayedWriteConflictsWithOneThatWasUndecidedAtItsStart"
+	tombstoneTest     = "internal/replication/history.TestTombstoneOutlivesItsFileAndItsBatchRecord"
 	travelTimeTest    = "internal/node/node.TestOnlyTravelTimesHideAConflict"
 	stalledHolderTest = "internal/node/node.TestWriteConflictsWithOneThatWaitsForAQuorum"
 )
@@ -15,26 +19,40 @@ const (
 var _ = registerMutants([]mutant{
 	// A write conflicts with each one that was not acknowledged when it arrived.
 	{"base-includes-kept-batches", simulatorTest, []edit{
-		{baseTrackerFile, "min(s.confirmedBase, s.arrival.getVersion())", "min(s.confirmedBase)"},
+		{baseRuleFile, "reporters.Count() < cluster.DataCount", "true"},
 	}},
 	{"unsynced-batch-counts-as-acknowledged", travelTimeTest, []edit{
-		{"node/node/write.go", "written.DeferAcknowledgement(previous)", "_ = previous"},
+		{"node/node/write.go", "written.DeferReply()", ""},
 	}},
-	{"yield-before-base-version", travelTimeTest, []edit{{baseTrackerFile, "t.awaitedGroup == nil ||", "true ||"}}},
 	{"fast-path-beside-a-down-member", travelTimeTest, []edit{{chainFile, "health.down|health.slow != 0,", "false,"}}},
 	{
 		"abandoned-batch-counts-as-acknowledged", stalledHolderTest, []edit{
 			{"replication/coordinator/coordinator.go", "c.announceAbandonment(c.term)", ""},
 		},
 	},
+	{"base-ignores-the-age", simulatorTest, []edit{{baseRuleFile, "wire.GetAge(report.sentAt, startedAt)", "0"}}},
+	{"term-ignores-the-age", simulatorTest, []edit{{termBaseFile, "e.decisions.FindEntry(startedAt)", "e.decisions.FindEntry(never)"}}},
+	{"base-trusts-a-short-log", lostEvidenceTest, []edit{{baseRuleFile, "if isExact {", "if _ = isExact; true {"}}},
+	{"log-keeps-undone-versions", "TestBaseVersionOfUndoneBatchHidesNoConflict", []edit{
+		{tailFile, "r.replies.retractVersions(version - 1)", ""},
+	}},
+	{"base-ignores-hashes", "TestKeptBatchDoesNotInheritTheRepliesToAnUndoneOne", []edit{
+		{baseRuleFile, "if slices.Contains(h.hashes, hash) {", "if _ = hash; true {"},
+	}},
+	{"stalled-batch-counts-as-acknowledged", delayedWriteTest, []edit{{"node/node/write.go", "entry.replica.RecordLateDecision(late)", ""}}},
+	{"prune-keeps-no-tombstone", tombstoneTest, []edit{{tombstonesFile, "base < a.getTombstoneVersion(path)", "false"}}},
+	{"expired-tombstone-is-no-conflict", tombstoneTest, []edit{{tombstonesFile, "base < a.state.TombstoneHorizon || ", ""}}},
+	{"equal-etag-is-equal-content", "internal/replication/history.TestOnlyAnEquivalentFinalFileExcusesAnOverlap", []edit{
+		{"replication/history/conflicts.go", "f.HasSameContent(other) && ", ""},
+	}},
 
 	// A write never conflicts with one that was acknowledged before it began.
-	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseBoundFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
+	{"base-trusts-one-old-disk", "TestOldDiskCausesNoConflict", []edit{{baseRuleFile, "toleratedOldDisks = 1", "toleratedOldDisks = 0"}}},
 	{"base-ignores-certificates", simulatorTest, []edit{
-		{acknowledgementsFile, "max(r.header.Certificate.Version, r.GetCommitted().Version)", "0"},
+		{acknowledgementsFile, "max(r.header.Certificate.Version, committed)", "0"},
 	}},
 	{"fast-path-above-its-limit", "TestFastPathEndsAtItsLimit", []edit{{chainFile, "!entry.batch.NeedsCertificate && ", ""}}},
-	{"base-uses-earlier-replies", simulatorTest, []edit{{baseTrackerFile, "last == nil || last.asked != 0", "last == nil"}}},
+	{"uncertain-base-is-a-conflict", lostEvidenceTest, []edit{{baseRuleFile, "IsUncertain: provenVersion < bound, ", ""}}},
 
 	// Reads and times.
 	{"listing-has-an-old-version", "TestCurrentVersionIncludesAWriteToAnotherPrefix", []edit{

@@ -14,7 +14,7 @@ const (
 
 var _ = registerMutants([]mutant{
 	// A write applies at most once, and a definite error is true.
-	{"router-ignores-repeated-copy", simulatorTest, []edit{{routerHomeFile, "s.IsRepeated(), true", "false, true"}}},
+	{"router-ignores-repeated-copy", simulatorTest, []edit{{routerHomeFile, "s.IsRepeated()", "false"}}},
 	{"router-refreshes-known-version", simulatorTest, []edit{{routerWriteFile, "if !w.hasUnresolvedCopy {", "if true {"}}},
 	{"router-leaves-known-version-open", simulatorTest, []edit{
 		{routerWriteFile, "s.KnownVersionFixed = w.hasUnresolvedCopy", "s.KnownVersionFixed = false"},
@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{routerWriteFile, "w.hasUnresolvedCopy || ended.HasUnresolvedCopy", "ended.HasUnresolvedCopy"},
 	}},
 	{"router-repeats-stale-copy", simulatorTest, []edit{{routerWriteFile, "case isStale && w.hasUnresolvedCopy:", "case false:"}}},
-	{"home-hides-exposed-copy", simulatorTest, []edit{{routerHomeFile, "s.MayBeApplied(), s.Base", "false, s.Base"}}},
+	{"home-hides-exposed-copy", simulatorTest, []edit{{routerHomeFile, "s.MayBeApplied()", "false"}}},
 	{"bypassed-copy-is-resolved", simulatorTest, []edit{{routerRemoteFile, "errBypassed, HasUnresolvedCopy: true", "errBypassed"}}},
 	{"lost-reply-is-resolved", simulatorTest, []edit{{routerRemoteFile, "!errors.Is(err, wire.ErrNotSent)", "false"}}},
 	{"canceled-copy-is-resolved", simulatorTest, []edit{{routerRemoteFile, "w.cancelCause, HasUnresolvedCopy: true", "w.cancelCause"}}},
@@ -32,9 +32,11 @@ var _ = registerMutants([]mutant{
 	}},
 
 	// A write that moves keeps its beginning.
-	{"router-drops-base-version", simulatorTest, []edit{{routerWriteFile, "if ended.IsBaseVersionFixed {", "if false {"}}},
-	{"router-keeps-unconfirmed-base", simulatorTest, []edit{{routerWriteFile, "if ended.IsBaseVersionFixed {", "if true {"}}},
-	{"new-id-drops-base-version", simulatorTest, []edit{{routerWriteFile, ", BaseVersionFixed: s.BaseVersionFixed}", "}"}}},
+	{"home-ignores-the-age", simulatorTest, []edit{{routerHomeFile, " - request.Age", ""}}},
+	{"new-id-drops-start-time", simulatorTest, []edit{{routerWriteFile, "s.InitStartTime(w.startedAt)", ""}}},
+	{"new-id-drops-base-version", "internal/engine/router.TestRepeatedWriteKeepsItsStartTimeAndBaseVersion", []edit{
+		{routerWriteFile, ", BaseVersionFixed: s.BaseVersionFixed}", "}"},
+	}},
 
 	// A write succeeds if its origin has a quorum, and otherwise ends in time.
 	{"silent-home-keeps-write", simulatorTest, []edit{

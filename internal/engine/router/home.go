@@ -64,10 +64,7 @@ func (r *Router) ServeWrite(request *wire.WriteRequest, reply func(codec.Value))
 		BaseVersionFixed: request.BaseVersionFixed, Timeout: request.Timeout,
 		Displaced: request.Displaced, FailsWithoutQuorum: request.FailsWithoutQuorum,
 	}
-	if !request.BaseVersionFixed && request.Operation.MayConflict() {
-		// The origin has read a base version by then.
-		submission.BaseDeadline = r.getElapsed() + maxBaseWait
-	}
+	submission.InitStartTime(r.getElapsed() - request.Age)
 	target := r.coordinators.getEntry(allocation)
 	sendReply := func(ended wire.Attempt) {
 		isCongested := ended.Err == nil && target.GetPendingBytes() >= congestedBytes
@@ -111,12 +108,9 @@ func (r *Router) submitToCoordinator(target *entry, s *coordinator.Submission, d
 
 // makeAttempt describes a submission that has ended.
 func makeAttempt(s *coordinator.Submission, result history.Result, err error) wire.Attempt {
-	ended := wire.Attempt{Result: result, Err: err, Holder: s.Holder, BaseVersion: s.Operation.BaseVersion}
+	ended := wire.Attempt{Result: result, Err: err, Holder: s.Holder, HasUnresolvedCopy: s.IsRepeated()}
 	if err != nil {
-		ended.HasUnresolvedCopy, ended.IsBaseVersionFixed = s.MayBeApplied(), s.BaseVersionFixed
-		return ended
+		ended.HasUnresolvedCopy = s.MayBeApplied()
 	}
-	// A decision proves that the ballot which gave the base version still stood.
-	ended.HasUnresolvedCopy, ended.IsBaseVersionFixed = s.IsRepeated(), true
 	return ended
 }

@@ -47,6 +47,7 @@ func (w *routedWrite) forwardWrite(home wire.Home) {
 		Allocation: w.Allocation, Operation: s.Operation, Payloads: s.Payloads, ConfirmedEpoch: s.ConfirmedEpoch,
 		BaseVersionFixed: s.BaseVersionFixed, Timeout: s.Timeout, Displaced: s.Displaced, FailsWithoutQuorum: s.FailsWithoutQuorum,
 	}
+	request.Age = max(wire.GetAge(a.sentAt, w.startedAt), 0)
 	// The version of an operation that members may hold is final.
 	request.MayRefuseVersion = !w.hasUnresolvedCopy && !w.isVersionRefused
 	r.callHome(home, class, request, &a.reply, a.receiveReply)
@@ -87,9 +88,6 @@ func (a *remoteAttempt) checkHome() {
 		a.silentCheckCount++
 	}
 	now := r.getElapsed()
-	if w := a.write; w.needsBase && !w.isBaseRequested && (a.silentCheckCount > 0 || now-a.sentAt >= baseReadDelay) {
-		w.readBaseVersion(func() {})
-	}
 	// A node writes so rarely that its connections to gateways are usually closed.
 	isSilent := a.silentCheckCount >= a.peer.getSilenceLimit(now, r.config.Self.Node != 0)
 	if progressAt := r.getProgressTime(a.home, a.sentAt+checkInterval); progressAt != 0 && now-progressAt < maxProbeLatency {

@@ -62,7 +62,7 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, env: config.Environment, backlog: limiter.NewLimiter[cluster.AllocationID](maxBacklogBytes)}
 	r.delay.clock = r.env.Clock
-	options := coordinator.Options{Home: config.Self, YieldsToHolder: true, SkipsUndoneVersions: true}
+	options := coordinator.Options{Home: config.Self, YieldsToHolder: true}
 	if r.isGoClient() {
 		// Others may have written meanwhile. A copy under the lost ballot would fix a known version that is
 		// stale by now, and its repetition would have an unknown outcome. A home is nearly always the only writer.

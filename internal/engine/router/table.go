@@ -20,7 +20,6 @@ type entry struct {
 	// versionExpiresAt is the elapsed time from which the known version is too old to forward.
 	versionExpiresAt atomic.Int64
 	isRecentlyUsed   atomic.Bool
-	knownVersions    versionSamples
 }
 
 // holderHint says that another coordinator is writing. home is zero if that one takes no forwarded writes.

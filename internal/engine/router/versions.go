@@ -11,10 +11,8 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// A home that is bypassed returns neither a base version nor a result. The origin gets both from the members.
+// A home that is bypassed returns no result. The origin gets it from the members.
 const (
-	// baseReadDelay applies while the home answers other requests. A silent home gets only checkInterval.
-	baseReadDelay = 4 * checkInterval
 	// maxKnownVersionAge is far below the default retention, so the log still has the batches above a forwarded known version.
 	maxKnownVersionAge = 10 * time.Minute
 	// refreshTimeout bounds the delay at an origin that reaches its home, but not the members.
@@ -23,39 +21,12 @@ const (
 
 var errResultPruned = errors.New("members no longer have the result of an earlier attempt")
 
-// readBaseVersion gives the later attempts a base version from now. Their own would include the writes that complete meanwhile.
-func (w *routedWrite) readBaseVersion(done func()) {
-	w.isBaseRequested = true
-	w.entry.ReadBaseVersion(func(baseVersion uint64) {
-		if baseVersion != history.NoBaseVersion {
-			w.recordKnownVersion()
-		}
-		w.events.Run(func() {
-			w.originBase = min(w.originBase, baseVersion)
-			w.hasTimelyBase = w.hasTimelyBase || (baseVersion != history.NoBaseVersion && w.router.getElapsed() <= w.baseDeadline)
-			done()
-		})
-	})
-}
-
-// applyOriginBase precedes each attempt, because a coordinator owns the submission during one.
-func (w *routedWrite) applyOriginBase() {
-	s := &w.Submission
-	if w.needsBase && w.originBase != history.NoBaseVersion && (!s.BaseVersionFixed || w.originBase < s.Operation.BaseVersion) {
-		s.Operation.BaseVersion, s.BaseVersionFixed = w.originBase, true
-	}
-}
-
 func (w *routedWrite) recordKnownVersion() {
-	// The clock is read last, so that the sample's time is not too early.
-	version := w.entry.GetKnownVersion()
-	now := w.router.getElapsed()
-	w.entry.knownVersions.addSample(versionSample{version: version, knownAt: now})
-	w.entry.versionExpiresAt.Store(int64(now + maxKnownVersionAge))
+	w.entry.versionExpiresAt.Store(int64(w.router.getElapsed() + maxKnownVersionAge))
 }
 
 func (w *routedWrite) needsVersionRefresh(now time.Duration) bool {
-	return !w.isBaseRequested && !w.hasUnresolvedCopy && int64(now) >= w.entry.versionExpiresAt.Load() &&
+	return !w.isVersionRefreshed && !w.hasUnresolvedCopy && int64(now) >= w.entry.versionExpiresAt.Load() &&
 		w.chooseRoute(now).home != w.router.config.Self
 }
 
@@ -68,9 +39,14 @@ func (w *routedWrite) refreshKnownVersion() {
 			w.confirmContent()
 		}
 	})
-	w.interruptStep = resume
+	w.interruptStep, w.isVersionRefreshed = resume, true
 	w.router.env.Clock.AfterFunc(refreshTimeout, func() { w.events.Run(resume) })
-	w.readBaseVersion(resume)
+	w.entry.RefreshKnownVersion(func(err error) {
+		if err == nil {
+			w.recordKnownVersion()
+		}
+		w.events.Run(resume)
+	})
 }
 
 // searchLog finds the result of an unresolved copy, in the batches from version on, after a later copy was decided as stale.

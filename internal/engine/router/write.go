@@ -35,7 +35,7 @@ var errNoCoordinator = fmt.Errorf("%w: no coordinator reached a quorum within %v
 // Write is one operation with its data.
 type Write struct {
 	Allocation cluster.AllocationID
-	// Submission has a valid operation, its payloads and possibly its base version. The router sets the rest.
+	// Submission has a valid operation, its payloads and possibly its start time or base version. The router sets the rest.
 	Submission coordinator.Submission
 	// Deadline is the elapsed time after which no further attempt begins. If it is 0, it is RefusalTimeout from now.
 	// A coordinator that makes progress keeps a write beyond it.
@@ -44,8 +44,6 @@ type Write struct {
 	RetryDeadline time.Duration
 	// Confirm is required for an operation with staged or shared content, and precedes each attempt.
 	Confirm Confirmer
-	// Backdate, if set, replaces a base version that took longer than maxBaseWait.
-	Backdate Backdater
 	// FinalChanges, if set, receives the changes of a decided operation, with any inline blob IDs that this process last assigned.
 	FinalChanges *[]history.Change
 }
@@ -78,14 +76,10 @@ type routedWrite struct {
 	// firstBypassAt is 0 until a home has not answered.
 	firstBypassAt time.Duration
 	// hasYielded means that the members have named another holder to this process's own coordinator.
-	hasYielded bool
-	// needsBase is false if the caller supplied the base version. originBase is history.NoBaseVersion until it is read.
-	needsBase, isBaseRequested bool
-	originBase                 uint64
-	// hasTimelyBase means that the base version was found by baseDeadline, or is backdated.
-	// isBaseRefused means that this process's coordinator has returned the write for lack of one.
-	hasTimelyBase, isBaseRefused bool
-	baseDeadline                 time.Duration
+	hasYielded         bool
+	isVersionRefreshed bool
+	// startedAt is the elapsed time at which the write began. Every coordinator derives the base version from it.
+	startedAt time.Duration
 }
 
 // Commit calls done once, possibly before it returns. A result is decided, and its status is neither StatusStale nor
@@ -96,8 +90,7 @@ func (r *Router) Commit(write Write, done func(history.Result, error)) (cancel f
 	r.recordActivity(now)
 	w := &routedWrite{Write: write, router: r, entry: r.coordinators.getEntry(write.Allocation), done: done}
 	w.Deadline = cmp.Or(w.Deadline, now+RefusalTimeout)
-	w.needsBase, w.originBase = !w.Submission.BaseVersionFixed, history.NoBaseVersion
-	w.baseDeadline = now + maxBaseWait
+	w.startedAt = w.Submission.InitStartTime(now)
 	w.assignID()
 	w.events.Run(w.confirmContent)
 	return w.cancelWrite
@@ -116,6 +109,7 @@ func (w *routedWrite) cancelWrite(cause error) {
 func (w *routedWrite) assignID() {
 	s := &w.Submission
 	*s = coordinator.Submission{Operation: s.Operation, Payloads: s.Payloads, BaseVersionFixed: s.BaseVersionFixed}
+	s.InitStartTime(w.startedAt)
 	s.Operation.ID = w.router.env.IDs.NewID()
 	w.hasUnresolvedCopy, w.isVersionRefused = false, false
 }
@@ -128,10 +122,6 @@ func (w *routedWrite) getTimeout(now time.Duration) time.Duration {
 func (w *routedWrite) confirmContent() {
 	if w.needsVersionRefresh(w.router.getElapsed()) {
 		w.refreshKnownVersion()
-		return
-	}
-	if now := w.router.getElapsed(); w.needsBackdating(now) {
-		w.backdateBase(now)
 		return
 	}
 	if w.Confirm == nil {
@@ -159,7 +149,6 @@ func (w *routedWrite) confirmContent() {
 func (w *routedWrite) startAttempt() {
 	now, s := w.router.getElapsed(), &w.Submission
 	chosen := w.chooseRoute(now)
-	w.applyOriginBase()
 	w.attemptCount, w.attemptStartedAt = w.attemptCount+1, now
 	if !w.hasUnresolvedCopy {
 		s.Operation.KnownVersion = w.entry.GetKnownVersion()
@@ -181,38 +170,18 @@ func (w *routedWrite) submitLocally() {
 			w.endAttempt(self, makeAttempt(s, history.Result{}, w.cancelCause))
 		}
 	}
-	s.BaseDeadline = 0
-	if w.lacksTimelyBase() {
-		s.BaseDeadline = w.baseDeadline
-	}
-	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) {
-		w.events.Run(func() {
-			w.hasTimelyBase = w.hasTimelyBase || s.HasTimelyBase
-			w.endAttempt(self, ended)
-		})
-	})
+	w.router.submitToCoordinator(w.entry, s, func(ended wire.Attempt) { w.events.Run(func() { w.endAttempt(self, ended) }) })
 }
 
 // endAttempt ends the write, or begins its next attempt.
 func (w *routedWrite) endAttempt(home wire.Home, ended wire.Attempt) {
 	now := w.router.getElapsed()
 	w.hasUnresolvedCopy = w.hasUnresolvedCopy || ended.HasUnresolvedCopy
-	if ended.IsBaseVersionFixed {
-		w.Submission.Operation.BaseVersion, w.Submission.BaseVersionFixed = ended.BaseVersion, true
-		w.hasTimelyBase = w.hasTimelyBase || now <= w.baseDeadline
-	}
 	w.extendDeadline(home, ended, now-w.attemptStartedAt)
 	switch err := ended.Err; {
 	case err == nil:
 		w.recordKnownVersion()
 		w.handleResult(home, ended.Result, now)
-	case errors.Is(err, coordinator.ErrBaseLate):
-		if now-w.attemptStartedAt >= minSlowAttempt {
-			// The attempt has waited for a ballot, so a quorum has just answered.
-			w.Deadline = max(w.Deadline, now+RefusalTimeout-minAttemptTimeout)
-		}
-		w.isBaseRefused = true
-		w.retryWrite(now)
 	case errors.Is(err, wire.ErrVersionBehind), errors.Is(err, wire.ErrUnconfirmed):
 		w.isVersionRefused = true
 		w.retryWrite(now)

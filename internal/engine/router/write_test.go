@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -67,28 +67,41 @@ func TestStaleResultAfterAnEarlierCopyIsUnknown(t *testing.T) {
 	b.requireRequestCounts(1, 1, 0)
 }
 
-func TestRepeatedWriteKeepsItsFirstBaseVersion(t *testing.T) {
-	for name, first := range map[string]wire.Attempt{
-		"lost ballot": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}, BaseVersionFixed: true},
-			history.Result{}, wire.ErrContended),
-		"full batch": makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}},
-			history.Result{Status: history.StatusBatchFull}, nil),
-	} {
-		b := newTestbed(t)
-		b.gateways[0].replies = []wire.WriteReply{{Attempt: first}}
-		b.requireCommit()
-		require.True(t, b.gateways[0].requests[1].BaseVersionFixed, name)
-		require.EqualValues(t, 40, b.getOperation(0, 1).BaseVersion, name)
+func TestRepeatedWriteKeepsItsStartTimeAndBaseVersion(t *testing.T) {
+	const latency = 10 * time.Millisecond
+	for _, first := range []wire.Attempt{{Err: wire.ErrContended}, {Result: history.Result{Status: history.StatusBatchFull}}} {
+		b, write := newTestbed(t), makeTestWrite()
+		write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = 40, true
+		b.gateways[0] = fakeGateway{writeLatency: latency, replies: []wire.WriteReply{{Attempt: first}}}
+		_, err := b.commitWrite(write)
+		require.NoError(t, err)
+		require.Equal(t, wire.GetAge(latency, 0), b.getRequest(0, 1).Age)
+		require.True(t, b.getRequest(0, 1).BaseVersionFixed)
+		require.EqualValues(t, 40, b.getOperation(0, 1).BaseVersion)
 	}
 }
 
-// A base version from a ballot that was already lost may precede acknowledged writes, and would cause a false conflict.
-func TestUnconfirmedBaseVersionIsNotKept(t *testing.T) {
-	b := newTestbed(t)
-	first := makeAttempt(&coordinator.Submission{Operation: history.Operation{BaseVersion: 40}}, history.Result{}, wire.ErrContended)
-	b.gateways[0].replies = []wire.WriteReply{{Attempt: first}}
-	b.requireCommit()
-	require.False(t, b.gateways[0].requests[1].BaseVersionFixed)
+func TestHomeFindsTheConflictOfADelayedWrite(t *testing.T) {
+	for _, hasLateMap := range []bool{false, true} {
+		b := newTestbed(t)
+		otherWriter, request := b.attachMembers(b.router.config.Self), makeTestRequest()
+		directory := b.router.env.Directory
+		var reply *wire.WriteReply
+		serveWrite := func() { b.router.ServeWrite(request, func(value codec.Value) { reply = value.(*wire.WriteReply) }) }
+		if hasLateMap {
+			b.router.env.Directory = b
+			serveWrite()
+		}
+		b.clock.Advance(time.Second)
+		otherWriter.Put("file", "later")
+		if b.router.env.Directory = directory; !hasLateMap {
+			request.Age = time.Second
+			serveWrite()
+		}
+		require.True(t, b.clock.AdvanceUntil(time.Second, func() bool { return reply != nil }))
+		require.NoError(t, reply.Err)
+		require.Equal(t, history.StatusConflict, reply.Result.Status)
+	}
 }
 
 func TestReportedCongestionLastsForItsPeriodAndOneAllocation(t *testing.T) {

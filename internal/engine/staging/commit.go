@@ -72,35 +72,42 @@ func (s *Stager) Commit(r Router, write router.Write, done func(history.Result, 
 	}
 	w := &confirmedWrite{Write: write, env: s.env, router: r, staged: staged, done: done}
 	w.Confirm = w.startConfirmation
-	if hasSharedContent {
-		w.readAllocation(history.Query{Kind: history.QueryState}, &w.events, w.handleState)
-	} else {
+	startedAt, stateQuery := w.Submission.InitStartTime(s.env.Clock.GetElapsed()), history.Query{Kind: history.QueryState}
+	switch {
+	case !hasSharedContent:
 		w.events.Run(w.commitOperation)
+	case w.Submission.BaseVersionFixed:
+		w.readAllocation(stateQuery, &w.events, w.handleState)
+	default:
+		r.GetCoordinator(w.Allocation).ReadWithBase(stateQuery, startedAt, makeReadHandler(&w.events, w.handleState))
 	}
 	return w.cancelWrite
 }
 
 // readAllocation runs handle as one of events. Its result has StatusOK, or says that the file or the upload is absent.
 func (w *confirmedWrite) readAllocation(query history.Query, events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) {
-	w.router.GetCoordinator(w.Allocation).Read(coordinator.ReadOptions{Query: query}, func(result *coordinator.ReadResult, err error) {
+	w.router.GetCoordinator(w.Allocation).Read(coordinator.ReadOptions{Query: query}, makeReadHandler(events, handle))
+}
+
+func makeReadHandler(events *taskqueue.Serial, handle func(*coordinator.ReadResult, error)) func(*coordinator.ReadResult, error) {
+	return func(result *coordinator.ReadResult, err error) {
 		expected := []history.Status{history.StatusOK, history.StatusNotFound, history.StatusNoSuchUpload}
 		if err == nil && !slices.Contains(expected, result.Answer.Status) {
 			err = StatusError(result.Answer.Status)
 		}
 		events.Run(func() { handle(result, err) })
-	})
+	}
 }
 
-// handleState gives the write a base version if it has none, because the confirmation delays its arrival at the coordinator.
+// handleState gives the write a base version if it has none, because the confirmation may outlast the members' logs.
 func (w *confirmedWrite) handleState(state *coordinator.ReadResult, err error) {
 	if err = cmp.Or(w.cancelCause, err); err != nil {
 		w.endWrite(history.Result{}, err)
 		return
 	}
 	w.decided = &state.Answer.State.Head
-	s, base := &w.Submission, min(state.BaseVersion, state.Answer.Version)
-	if !s.BaseVersionFixed || base < s.Operation.BaseVersion {
-		s.Operation.BaseVersion, s.BaseVersionFixed = base, true
+	if s := &w.Submission; !s.BaseVersionFixed && !state.Base.IsUncertain {
+		s.Operation.BaseVersion, s.BaseVersionFixed = state.Base.Version, true
 	}
 	w.commitOperation()
 }

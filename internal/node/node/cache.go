@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/node/inventory"
@@ -31,6 +32,9 @@ type cacheEntry struct {
 	// parkedReads is in order of deadline.
 	parkedReads    []pendingRead
 	isTimerPending bool
+	// changedAt is an elapsed time after which the replica has acknowledged nothing.
+	changedAt       time.Duration
+	isExpiryPending bool
 	// deferredWrites is in order of arrival. Unless it is empty, one task of the disk queue serves it.
 	deferredWrites []*deferredRequest
 	// deferredDecision is the highest version for which commitWithoutWait has added to deferredWrites.
@@ -56,6 +60,8 @@ type cacheShard struct {
 	ring    []*cacheEntry
 	// cursor is the index in ring of the last candidate for eviction.
 	cursor int
+	// evictedChangeAt is the latest changedAt of an evicted entry.
+	evictedChangeAt time.Duration
 }
 
 func newReplicaCache(capacity int) *replicaCache {
@@ -94,7 +100,7 @@ func (s *cacheShard) getEntry(allocation cluster.AllocationID, capacity int) *ca
 		entry.isReferenced = true
 		return entry
 	}
-	entry := &cacheEntry{allocation: allocation}
+	entry := &cacheEntry{allocation: allocation, changedAt: s.evictedChangeAt}
 	s.entries[allocation] = entry
 	// The ring exceeds capacity only if all of its entries are in use.
 	if len(s.ring) >= capacity && s.evictEntry() {
@@ -118,7 +124,9 @@ func (s *cacheShard) evictEntry() bool {
 			continue
 		}
 		isIdle := len(entry.parkedReads) == 0 && len(entry.deferredWrites) == 0
-		entry.isEvicted = isIdle
+		if entry.isEvicted = isIdle; isIdle {
+			s.evictedChangeAt = max(s.evictedChangeAt, entry.changedAt)
+		}
 		entry.mutex.Unlock()
 		if isIdle {
 			delete(s.entries, entry.allocation)

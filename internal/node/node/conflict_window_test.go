@@ -153,12 +153,96 @@ func TestUncontendedWriteSendsNoProbe(t *testing.T) {
 	require.Equal(t, 5*cluster.MemberCount, c.RequestCounts[wire.KindAccept])
 }
 
+func readWithBase(t *testing.T, c *nodetest.Cluster, client *nodetest.Client, startedAt time.Duration) (result *coordinator.ReadResult) {
+	client.Coordinator.ReadWithBase(fileQuery, startedAt, func(read *coordinator.ReadResult, err error) {
+		require.NoError(t, err)
+		result = read
+	})
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool { return result != nil }))
+	return result
+}
+
 func TestBaseVersionOfAReadLeavesOutTheWriteThatItWaitsFor(t *testing.T) {
-	c, writer := startCluster(t)
-	writer.Put("file", "base")
-	startTimedWrite(t, writer, writer.MakePut("file", "concurrent"))
-	c.Clock.Advance(oneWayDelay)
-	result := c.NewClient(writer.Allocation).Read(fileQuery)
-	require.Equal(t, "concurrent", string(result.Data))
-	require.EqualValues(t, 1, result.BaseVersion)
+	for _, pausedNodes := range [][]cluster.NodeID{nil, {1, 2, 3, 4}, {7, 8, 9, 10}} {
+		c, writer := startCluster(t)
+		writer.Put("file", "base")
+		for _, id := range pausedNodes {
+			c.Nodes[id].Pause()
+			c.Clock.AfterFunc(1500*time.Millisecond, c.Nodes[id].Resume)
+		}
+		startTimedWrite(t, writer, writer.MakePut("file", "concurrent"))
+		c.Clock.Advance(oneWayDelay + time.Duration(len(pausedNodes))*time.Millisecond)
+		result := readWithBase(t, c, c.NewClient(writer.Allocation), c.Clock.GetElapsed())
+		require.EqualValues(t, 2, result.Answer.File.Version)
+		require.EqualValues(t, 1, result.Base.Version, "paused nodes %v", pausedNodes)
+		require.False(t, result.Base.IsUncertain)
+	}
+}
+
+// commitDelayedPut returns the status of a put that began at startedAt.
+func commitDelayedPut(t *testing.T, c *nodetest.Cluster, client *nodetest.Client, path string, startedAt time.Duration) history.Status {
+	put := client.MakePut(path, "delayed")
+	put.InitStartTime(startedAt)
+	write := startTimedWrite(t, client, put)
+	waitForWrites(t, c, write, write)
+	return write.status
+}
+
+// The first write is on six members when the second begins, and is acknowledged while the second waits for a lookup.
+func TestDelayedWriteConflictsWithOneThatWasUndecidedAtItsStart(t *testing.T) {
+	runForEachPairOfWriters(t, func(t *testing.T, c *nodetest.Cluster, writers [2]*nodetest.Client, submission *coordinator.Submission) {
+		for id := cluster.NodeID(7); id <= 10; id++ {
+			c.Nodes[id].Pause()
+		}
+		c.Clock.AfterFunc(time.Second, c.Nodes[7].Resume)
+		first := startTimedWrite(t, writers[0], submission)
+		waitForWrites(t, c, first, first)
+		c.Clock.Advance(time.Minute)
+		require.Equal(t, history.StatusOK, first.status)
+		require.Equal(t, history.StatusConflict, commitDelayedPut(t, c, writers[1], "file", first.startedAt+300*time.Millisecond))
+		require.Equal(t, history.StatusOK, commitDelayedPut(t, c, writers[1], "file", first.endedAt))
+	})
+}
+
+// lateClock has a wall time that is a minute behind.
+type lateClock struct{ wire.Clock }
+
+func (c lateClock) GetWallTime() time.Time { return c.Clock.GetWallTime().Add(-time.Minute) }
+
+func TestClockSkewHidesNoConflictOfDelayedWrite(t *testing.T) {
+	for _, slowClockCount := range []cluster.NodeID{3, 6} {
+		c, writer := startCluster(t)
+		for id := cluster.NodeID(1); id <= slowClockCount; id++ {
+			c.Nodes[id].Environment.Clock = lateClock{c.Nodes[id].Environment.Clock}
+		}
+		c.Clock.Advance(2 * time.Minute)
+		writer.Put("earlier", "earlier")
+		delayed, startedAt := c.NewClient(writer.Allocation), c.Clock.GetElapsed()
+		c.Clock.Advance(time.Second)
+		writer.Put("file", "concurrent")
+		require.Equal(t, history.StatusConflict, commitDelayedPut(t, c, delayed, "file", startedAt))
+		require.Equal(t, history.StatusOK, commitDelayedPut(t, c, delayed, "earlier", startedAt))
+	}
+}
+
+func TestWriteWhoseEvidenceIsGoneReplacesNoFile(t *testing.T) {
+	for name, loseEvidence := range map[string]func(*nodetest.Cluster, *nodetest.Client){
+		"restart": func(c *nodetest.Cluster, _ *nodetest.Client) { c.RestartNodes(1, 2, 3, 4, 5, 6, 7, 8, 9, 10) },
+		"expiry": func(c *nodetest.Cluster, writer *nodetest.Client) {
+			for range 100 {
+				writer.Put("other", "other")
+			}
+			c.Clock.Advance(2*wire.TimelineDuration + time.Second)
+		},
+	} {
+		c, writer := startCluster(t)
+		delayed, startedAt := c.NewClient(writer.Allocation), c.Clock.GetElapsed()
+		c.Clock.Advance(time.Second)
+		writer.Put("file", "concurrent")
+		loseEvidence(c, writer)
+		require.True(t, readWithBase(t, c, delayed, startedAt).Base.IsUncertain, name)
+		require.Equal(t, history.StatusBaseUncertain, commitDelayedPut(t, c, delayed, "file", startedAt), name)
+		require.Equal(t, history.StatusOK, commitDelayedPut(t, c, delayed, "new", startedAt), name)
+		require.Equal(t, history.StatusOK, commitDelayedPut(t, c, delayed, "file", c.Clock.GetElapsed()), name)
+	}
 }

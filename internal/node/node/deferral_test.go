@@ -278,7 +278,7 @@ func TestDeferredReadReportsItsArrivalAndAnswersFromOneLaterState(t *testing.T) 
 	disk.runTasks()
 	reply := m.requireFile(open, "second")
 	require.Equal(t, fragment, reply.Fragment)
-	require.Equal(t, []uint64{1, 1, 2}, []uint64{reply.Committed, reply.Acknowledged.Accepted, reply.AnswerVersion})
+	require.Equal(t, []uint64{1, 2}, []uint64{reply.Committed, reply.AnswerVersion})
 }
 
 func TestDeferredReadIsRefusedInAnotherSlot(t *testing.T) {

@@ -114,7 +114,8 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 	if !isMember {
 		return wire.StatusNotMember
 	}
-	if entry.replica == nil {
+	wasLoaded := entry.replica != nil
+	if !wasLoaded {
 		entry.replica = replica.TryLoadReplica(n.store, entry.allocation, membership.Slot)
 	}
 	if entry.replica == nil {
@@ -136,6 +137,10 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 		n.repairer.ObserveSlotChange(entry.allocation)
 	}
 	entry.replica.RaisePromiseToEpoch(group.Epoch)
+	if !wasLoaded {
+		entry.replica.StartReplyLog(max(n.startedAt, entry.changedAt))
+	}
+	n.recordReplies(entry)
 	// A change of slot rewrites the replica, also while it loads.
 	entry.group, entry.summary = group, inventory.Summarize(entry.replica.GetHeader())
 	n.repairer.ObserveReplica(entry.allocation, &entry.summary)
@@ -145,6 +150,7 @@ func (n *Node) applyMembership(entry *cacheEntry, group *cluster.Group, a attemp
 
 // unlockReplica first acts on what has changed under the lock.
 func (n *Node) unlockReplica(entry *cacheEntry) {
+	n.recordReplies(entry)
 	if len(entry.parkedReads) > 0 && entry.replica.GetCommitted().Version != entry.summary.Committed.Version {
 		n.answerParkedReads(entry)
 	}

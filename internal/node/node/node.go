@@ -44,6 +44,7 @@ type Config struct {
 type Node struct {
 	id           cluster.NodeID
 	runID        cluster.RunID
+	startedAt    time.Duration
 	env          *wire.Environment
 	store        kv.Store
 	diskQueue    DiskQueue
@@ -72,6 +73,7 @@ func Start(config Config) *Node {
 		store: config.Store,
 		cache: newReplicaCache(cmp.Or(config.CacheCapacity, defaultCacheCapacity)),
 
+		startedAt:    config.Environment.Clock.GetElapsed(),
 		writeLatency: cmp.Or(config.WriteLatency, new(latency.Histogram)),
 		diskQueue:    config.DiskQueue,
 	}

@@ -25,6 +25,8 @@ type pendingRead struct {
 	responder Responder
 	// slot is the member's at BeginRead.
 	slot cluster.Slot
+	// arrivedAt is set only for a request with WithLog.
+	arrivedAt time.Duration
 	// deadline ends the wait for a commit.
 	deadline time.Duration
 }
@@ -43,6 +45,9 @@ func (n *Node) finishRead(entry *cacheEntry, read pendingRead, a attempt) (isFin
 	if read.request.WithAnswer && read.reply.Status == wire.StatusOK && read.request.Query.ScansOldFiles(&entry.replica.GetHeader().State) {
 		n.serveVersionedListing(read)
 		return false
+	}
+	if read.request.WithLog {
+		read.reply.Log = new(entry.replica.GetReplyLog(read.arrivedAt, read.request.LogAge))
 	}
 	var err error
 	if a.tryLocked(entry, func() { err = entry.replica.FinishRead(read.request, read.reply) }) {
@@ -107,6 +112,9 @@ func (n *Node) serveRead(sender Sender, request *wire.Read, responder Responder,
 	reply := entry.replica.BeginRead(request)
 	reply.RunID = n.runID
 	read := pendingRead{request: request, reply: reply, responder: responder, slot: entry.replica.GetHeader().Slot}
+	if request.WithLog {
+		read.arrivedAt = n.env.Clock.GetElapsed()
+	}
 	if reply.Status == wire.StatusOK && request.GetAwaitedVersion(reply) > reply.Committed && len(entry.parkedReads) < maxParkedReads {
 		read.deadline = n.env.Clock.GetElapsed() + parkTimeout
 		entry.parkedReads = append(entry.parkedReads, read)

@@ -29,7 +29,6 @@ func (n *Node) serveWrite(
 		return status
 	}
 	written := entry.replica
-	previous := written.GetStoredAcknowledgements()
 	if entry.hasEarlierWrite(a) && isOrdered(request) {
 		n.unlockReplica(entry)
 		return statusDeferred
@@ -39,12 +38,12 @@ func (n *Node) serveWrite(
 		n.unlockReplica(entry)
 		return statusDeferred
 	}
-	written.DeferAcknowledgement(previous)
+	written.DeferReply()
 	position := written.GetSyncPosition()
 	n.unlockReplica(entry)
 	n.collector.ObserveSpaceLevel()
 	n.store.AfterSync(position, func() {
-		written.ReleaseAcknowledgements(position)
+		written.ReleaseReplies(position, n.env.Clock.GetElapsed)
 		responder.Reply(reply)
 		now := n.env.Clock.GetElapsed()
 		if isFromHolder {
@@ -75,6 +74,7 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if reply.Promised == request.Ballot {
 			entry.holder.recordPromise(request.Home, now)
+			reply.Log = entry.replica.GetReplyLog(now, request.LogAge)
 		}
 		return reply, false
 	})
@@ -83,8 +83,9 @@ func (n *Node) servePrepare(request *wire.Prepare, responder Responder, a attemp
 // serveAccept starts a catch-up if the member is behind. The coordinator
 // retries, so the member counts toward its quorum a round trip later.
 func (n *Node) serveAccept(request *wire.Accept, responder Responder, a attempt) wire.Status {
-	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, _ time.Duration) (codec.Value, bool) {
+	return n.serveBallot(request, request.Ballot, responder, a, func(entry *cacheEntry, now time.Duration) (codec.Value, bool) {
 		reply := entry.replica.Accept(request)
+		reply.Elapsed = now
 		reply.WallTime, reply.RunID = n.env.Clock.GetWallTime().UnixNano(), n.runID
 		if hasOperations(reply) && !request.Recovery {
 			// The sender may be a node, which coordinates its clients' writes when there is no gateway.
@@ -149,6 +150,9 @@ func (n *Node) serveCommit(request *wire.Commit, responder Responder, a attempt)
 		return statusDeferred
 	}
 	entry.replica.RecordAbandonment(request.Abandoned)
+	if late := request.Late; late != nil && late.RunID == n.runID && late.Time <= n.env.Clock.GetElapsed() {
+		entry.replica.RecordLateDecision(late)
+	}
 	if request.Missed != 0 {
 		n.repairer.ReportMissed(request.Allocation, entry.group, entry.replica.GetHeader().Slot, request.Missed)
 	}

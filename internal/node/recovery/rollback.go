@@ -147,7 +147,7 @@ func (r *Recoverer) runRecoveryWithOptions(allocation cluster.AllocationID, opti
 	if isRunning {
 		return
 	}
-	options.SkipsUndoneVersions, options.RecoveryPreemptionLimit = true, recoveryBallotLimit
+	options.RecoveryPreemptionLimit = recoveryBallotLimit
 	coordinator := coordinator.NewCoordinator(r.Environment, allocation, options)
 	startedAt := r.Environment.Clock.GetElapsed()
 	coordinator.Recover(func(err error) {

@@ -9,157 +9,130 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// A write's base version is the highest one that may have been acknowledged when the write arrived. It has two sources:
-//
-//   - The term knows what it has decided. That is exact, but right only while the ballot stands. A batch of a lost ballot
-//     is never decided, so this value goes into the term's batches, and is discarded with the term.
-//   - The members' replies give a baseBound, which holds under any ballot and at any later coordinator.
-//
-// Replies to Prepare and Accept carry the bound's input, so an uncontended write sends nothing for it.
+// Each term finds the base version of a write anew from its start time, so no version outlives the history that it refers to.
+// That is right only while the ballot stands, but no batch that is created after its loss is decided.
 
-// stallProbeInterval paces the probes of a coordinator whose writes make no progress.
-const stallProbeInterval = 50 * time.Millisecond
+const (
+	// stallProbeInterval paces the probes of a coordinator whose writes make no progress.
+	stallProbeInterval = 50 * time.Millisecond
+	// homeLogMargin covers the writes that reach a new home after its Prepare, because they have waited for the previous home.
+	homeLogMargin = 2 * time.Second
+)
 
 // probeQuery costs a member nothing, because the request asks for no answer.
 var probeQuery = history.Query{Kind: history.QueryFile, Path: "/"}
 
-// arrivalGroup holds the bound of the submissions that arrived between two requests to members.
-type arrivalGroup struct {
-	baseBound
-	serial          uint64
-	submissionCount int
-	// asked members have been sent a request since the group's last submission arrived.
-	asked cluster.SlotSet
-	// boundAt is when the group first had a bound, or never.
-	boundAt time.Duration
+// baseEvidence is what a term knows of past acknowledgements. Prepare supplies it, so a healthy write sends nothing for it.
+type baseEvidence struct {
+	// reports cover the time before firstDecisionAt. Their members have promised the ballot, and so acknowledge no earlier one again.
+	reports    baseReports
+	recovered  knownHistory
+	preparedAt time.Duration
+	// isDelayed means that the reports are those of a slow Prepare.
+	isDelayed bool
+	// decisions has the term's own, as Committed.
+	decisions       wire.Timeline
+	firstDecisionAt time.Duration
 }
 
-// baseTracker has the arrival groups of a coordinator's pending submissions.
-type baseTracker struct {
-	// groups ascends by serial. A group has every report of the later ones.
-	groups     []*arrivalGroup
-	lastSerial uint64
-	// probed members owe the reply to a probe.
-	probed         cluster.SlotSet
-	lastStallProbe time.Duration
-}
-
-// getLastGroup returns nil if there is no group.
-func (b *baseTracker) getLastGroup() *arrivalGroup {
-	if len(b.groups) == 0 {
-		return nil
+func (p *recoveryPlan) describeHistory() knownHistory {
+	known := knownHistory{decidedVersion: p.base.Version, lastVersion: p.base.Version, hashes: []history.Hash{p.base.Hash}}
+	for _, kept := range p.kept {
+		known.lastVersion, known.hashes = kept.batch.Version, append(known.hashes, kept.batch.Hash)
 	}
-	return b.groups[len(b.groups)-1]
+	return known
 }
 
-// addSubmission starts to find the base version of s.
-func (b *baseTracker) addSubmission(s *Submission) {
-	s.confirmedBase, s.termBase, s.arrival = history.NoBaseVersion, history.NoBaseVersion, nil
-	if s.BaseVersionFixed {
-		s.confirmedBase = s.Operation.BaseVersion
+func (e *baseEvidence) recordDecision(now time.Duration, version uint64) {
+	if e.decisions.CountEntries() == 0 {
+		e.firstDecisionAt = now
 	}
-	isCheckDisabled := s.BaseVersionFixed && s.Operation.BaseVersion == history.NoBaseVersion
-	if s.isRecovery || isCheckDisabled {
+	e.decisions.AddEntry(now, wire.Acknowledgements{Committed: version})
+	if now-e.firstDecisionAt > wire.TimelineDuration {
+		e.reports = nil
+	}
+}
+
+func (e *baseEvidence) hasDecidedBy(instant time.Duration) bool {
+	return e.decisions.CountEntries() > 0 && e.firstDecisionAt <= instant
+}
+
+func (e *baseEvidence) findBase(startedAt time.Duration) Base {
+	if !e.hasDecidedBy(startedAt) && len(e.reports) >= cluster.DataCount {
+		return e.reports.findBase(startedAt, e.recovered)
+	}
+	if e.hasDecidedBy(startedAt) {
+		if decided, isExact := e.decisions.FindEntry(startedAt); isExact {
+			return Base{Version: decided.Committed, isSettled: true}
+		}
+	}
+	return Base{IsUncertain: true}
+}
+
+// resolveBase gives s its base version in the active term t, once. It returns false if s needs the reports of a later Prepare.
+func (t *term) resolveBase(s *Submission) bool {
+	if s.BaseVersionFixed || s.isRecovery || s.baseTerm == t.number {
+		return true
+	}
+	base := t.evidence.findBase(s.startedAt)
+	mayImprove := base.IsUncertain || (!base.isSettled && t.evidence.isDelayed)
+	if mayImprove && s.firstTerm > t.number && s.startedAt < t.evidence.preparedAt && s.Operation.MayConflict() {
+		return false
+	}
+	s.baseTerm, s.Operation.BaseVersion, s.Operation.IsBaseUncertain = t.number, base.Version, base.IsUncertain
+	return true
+}
+
+// getLogAge returns how far back the members' logs must reach for the queued writes.
+func (c *Coordinator) getLogAge() (age time.Duration) {
+	for _, s := range c.queue {
+		if !s.BaseVersionFixed {
+			age = max(age, c.now-s.startedAt)
+		}
+	}
+	if !c.options.Home.IsZero() {
+		return age + homeLogMargin
+	}
+	return age + maxReportWait
+}
+
+// shouldAwaitReports reports whether a term that has its verdict should wait for logs which may correct a base version.
+// It asks all members again, because a slow Prepare may have waited in their sockets, or have preceded an abandonment.
+func (c *Coordinator) shouldAwaitReports(t *term) bool {
+	p := t.prepare
+	if p.reportDeadline == 0 {
+		wasSlow := p.quorumAt-p.startedAt > maxReportDelay
+		recovered := p.plan.describeHistory()
+		index := slices.IndexFunc(c.queue, func(s *Submission) bool {
+			if s.BaseVersionFixed || !s.Operation.MayConflict() {
+				return false
+			}
+			base := t.evidence.reports.findBase(s.startedAt, recovered)
+			return base.IsUncertain || (!base.isSettled && c.now-s.startedAt > maxReportDelay)
+		})
+		if t.evidence.isDelayed = index < 0 && wasSlow; index < 0 {
+			return false
+		}
+		p.reportDeadline = min(c.now, p.quorumAt+briefVoteWait) + getReportWait(c.now-c.queue[index].startedAt)
+		slots := cluster.AllSlots
+		if !wasSlow {
+			slots, p.promptReporters = slots&^p.getAnswered(), p.voting
+		}
+		c.sendProbes(t, slots, &wire.Read{Allocation: c.allocation, Query: probeQuery, WithLog: true, LogAge: c.getLogAge()})
+	}
+	return mayGainReport(c.env.Transport, t.group, p.promptReporters, t.probed) && !c.waitUntil(p.reportDeadline)
+}
+
+// probeIfStalled lets an active term without progress learn that it is fenced. It then abandons its undecided batches.
+func (c *Coordinator) probeIfStalled() {
+	t, oldest := c.term, c.findOldestSubmission()
+	if t == nil || !t.isActive() || oldest == nil || oldest.isRecovery {
 		return
 	}
-	if last := b.getLastGroup(); last == nil || last.asked != 0 {
-		b.lastSerial++
-		b.groups = append(b.groups, &arrivalGroup{serial: b.lastSerial, boundAt: never})
-	}
-	s.arrival = b.getLastGroup()
-	s.arrival.submissionCount++
-}
-
-// removeSubmission leaves in s the base version that a later attempt may keep.
-func (b *baseTracker) removeSubmission(s *Submission) {
-	group := s.arrival
-	if group == nil {
-		return
-	}
-	if version := min(s.confirmedBase, group.getVersion()); version != history.NoBaseVersion {
-		s.Operation.BaseVersion, s.BaseVersionFixed = version, true
-	}
-	s.arrival, s.HasTimelyBase = nil, group.boundAt <= s.BaseDeadline
-	group.submissionCount--
-	if group.submissionCount == 0 {
-		b.groups = slices.DeleteFunc(b.groups, func(other *arrivalGroup) bool { return other == group })
-	}
-}
-
-// recordRequest returns the serial of the last group that the reply of slot will inform.
-func (b *baseTracker) recordRequest(slot cluster.Slot) uint64 {
-	if last := b.getLastGroup(); last != nil {
-		last.asked.Add(slot)
-	}
-	return b.lastSerial
-}
-
-func (b *baseTracker) addReport(
-	serial uint64, members *cluster.Group, slot cluster.Slot, promised cluster.Ballot, report wire.Acknowledgements,
-) {
-	for _, group := range slices.Backward(b.groups) {
-		if group.serial > serial {
-			continue
-		}
-		isNew := group.addReport(members, slot, promised, report)
-		if !isNew {
-			// The earlier groups already have this report, or a lower one.
-			return
-		}
-	}
-}
-
-// recordBoundTimes follows each event that may have added a report.
-func (b *baseTracker) recordBoundTimes(now time.Duration) {
-	for _, group := range slices.Backward(b.groups) {
-		if group.boundAt != never {
-			return
-		}
-		if group.hasQuorum() {
-			group.boundAt = now
-		}
-	}
-}
-
-// isBaseLate reports whether neither the members nor t had given s a base version by its BaseDeadline.
-func (s *Submission) isBaseLate(t *term) bool {
-	return s.BaseDeadline != 0 && s.arrival != nil && min(s.arrival.boundAt, max(s.submittedAt, t.firstBatchAt)) > s.BaseDeadline
-}
-
-// assignBaseVersion sets the base version of a copy of the operation that enters a batch of the present term.
-func (s *Submission) assignBaseVersion() {
-	if s.arrival != nil {
-		s.confirmedBase = min(s.confirmedBase, s.arrival.getVersion())
-		s.Operation.BaseVersion = min(s.confirmedBase, s.termBase)
-	}
-}
-
-// sendProbes asks members for their Acknowledgements when no Prepare or Accept does so in time.
-func (c *Coordinator) sendProbes() {
-	last := c.bases.getLastGroup()
-	if last == nil {
-		return
-	}
-	var slots cluster.SlotSet
-	if c.term == nil || !c.term.isEstablished() {
-		slots = cluster.AllSlots &^ last.asked
-	}
-	// A stalled term learns from a probe that it is fenced, and a stalled Prepare that the holder has abandoned its batches.
-	if c.waitUntil(max(c.findOldestSubmission().submittedAt, c.progressAt, c.bases.lastStallProbe) + stallProbeInterval) {
-		c.bases.lastStallProbe = c.now
+	if c.waitUntil(max(oldest.submittedAt, c.progressAt, t.lastProbeAt) + stallProbeInterval) {
+		t.lastProbeAt = c.now
 		c.wakeAt = min(c.wakeAt, c.now+stallProbeInterval)
-		slots |= c.getIdleMembers()
-	}
-	slots &^= c.bases.probed
-	if slots == 0 {
-		return
-	}
-	group := c.env.Directory.GetGroup(c.allocation.Group)
-	if group == nil || group.Epoch < c.getRequiredEpoch() {
-		return
-	}
-	for slot := range (slots &^ getGroupHealth(c.env.Transport, group).down).All() {
-		c.sendProbe(group, slot)
+		c.sendProbes(t, c.getIdleMembers(), &wire.Read{Allocation: c.allocation, Query: probeQuery})
 	}
 }
 
@@ -180,38 +153,26 @@ func (c *Coordinator) getIdleMembers() cluster.SlotSet {
 	return idle
 }
 
-func (c *Coordinator) sendProbe(group *cluster.Group, slot cluster.Slot) {
-	c.bases.probed.Add(slot)
-	serial, reply := c.bases.recordRequest(slot), new(wire.ReadReply)
-	request := &wire.Read{Allocation: c.allocation, Query: probeQuery}
-	c.env.Transport.Call(group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
-		c.beginEvent()
-		defer c.endEvent()
-		c.bases.probed.Remove(slot)
-		if wire.GetReplyError(reply.Status, err) != nil {
-			return
-		}
-		c.bases.addReport(serial, group, slot, reply.Promised, reply.Acknowledged)
-		if t := c.term; t != nil && t.isActive() && t.ballot.Epoch == group.Epoch && t.ballot.IsBelow(reply.Promised) {
-			c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
-		}
-	})
-}
-
-// yieldWithBaseVersions is yieldTerm after a brief wait for the bound of the submissions that are pending now.
-// One that leaves for another coordinator without it would get a base version that includes the winner's write.
-func (c *Coordinator) yieldWithBaseVersions(t *term) {
-	if t.yieldAt == 0 {
-		t.yieldAt, t.awaitedGroup = c.now+briefVoteWait, c.bases.getLastGroup()
+func (c *Coordinator) sendProbes(t *term, slots cluster.SlotSet, request *wire.Read) {
+	for slot := range (slots &^ (t.probed | getGroupHealth(c.env.Transport, t.group).down)).All() {
+		t.probed.Add(slot)
+		sentAt, reply := c.now, new(wire.ReadReply)
+		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
+			c.beginEvent()
+			defer c.endEvent()
+			t.probed.Remove(slot)
+			switch {
+			case c.term != t || wire.GetReplyError(reply.Status, err) != nil:
+			case reply.Promised == t.ballot:
+				if !t.isActive() {
+					t.prepare.promptReporters.Add(slot)
+				}
+				t.evidence.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: c.now})
+			case t.isActive() && t.ballot.IsBelow(reply.Promised):
+				c.observeRefusal(t, slot, wire.StatusPreempted, reply.Promised)
+			}
+		})
 	}
-	if t.awaitedGroup == nil || c.isBoundFinal(t, t.awaitedGroup) || c.waitUntil(t.yieldAt) {
-		c.yieldTerm()
-	}
-}
-
-// isBoundFinal reports whether no prompt reply can lower the bound of group further.
-func (c *Coordinator) isBoundFinal(t *term, group *arrivalGroup) bool {
-	return group.getVersion() <= c.GetKnownVersion() || selectHealthy(c.env.Transport, t.group, cluster.AllSlots&^group.reporters) == 0
 }
 
 // announceAbandonment tells the members that the term's undecided batches were not acknowledged, whoever holds them.
@@ -222,6 +183,19 @@ func (c *Coordinator) announceAbandonment(t *term) {
 	abandonment := &wire.Abandonment{Ballot: t.ballot, Version: t.getAcknowledgedVersion()}
 	request := &wire.Commit{Allocation: c.allocation, Decided: t.decided, Abandoned: abandonment}
 	for slot := range (cluster.AllSlots &^ getGroupHealth(c.env.Transport, t.group).down).All() {
+		c.env.Transport.Send(t.group.Members[slot].Node, wire.ClassForeground, request)
+	}
+}
+
+// announceLateDecision tells the members when a stalled term has decided their batches.
+// By their replies alone, those might have been acknowledged before the writes that began meanwhile.
+func (c *Coordinator) announceLateDecision(t *term, decided history.Head) {
+	for slot := range t.getAcceptors(decided.Version).All() {
+		m := &t.members[slot]
+		late := &wire.LateDecision{
+			Ballot: t.ballot, Version: t.getAcknowledgedVersion(), RunID: t.witnesses[slot], Time: m.memberTime + wire.GetAge(c.now, m.repliedAt),
+		}
+		request := &wire.Commit{Allocation: c.allocation, Decided: decided, Late: late}
 		c.env.Transport.Send(t.group.Members[slot].Node, wire.ClassForeground, request)
 	}
 }

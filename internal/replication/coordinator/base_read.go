@@ -2,63 +2,78 @@ package coordinator
 
 import (
 	"cmp"
+	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/taskqueue"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// baseReader lets concurrent writes share the reads of their base versions. Only the tasks of events use it.
-type baseReader struct {
-	events    taskqueue.Serial
-	isReading bool
-	// waiters arrived after the present read began, so they need the next one.
-	waiters []func(baseVersion uint64)
+// maxBaseReads bounds the reads of one ReadWithBase.
+const maxBaseReads = 4
+
+// ReadWithBase is Read that also sets ReadResult.Base, for a write that began at the elapsed time startedAt.
+// A write needs it if it may outlast the members' logs.
+func (c *Coordinator) ReadWithBase(query history.Query, startedAt time.Duration, done func(*ReadResult, error)) {
+	c.readBase(ReadOptions{Query: query, writeStartedAt: &startedAt}, 1, done)
 }
 
-// ReadBaseVersion calls done once with the base version of a write that began before the call, or with
-// history.NoBaseVersion if no quorum answers. It also brings GetKnownVersion up to date.
-func (c *Coordinator) ReadBaseVersion(done func(baseVersion uint64)) {
-	if c.env.Directory.GetGroup(c.allocation.Group) == nil {
-		done(history.NoBaseVersion)
-		return
-	}
-	c.baseReader.events.Run(func() {
-		c.baseReader.waiters = append(c.baseReader.waiters, done)
-		c.startBaseRead()
+func (c *Coordinator) readBase(options ReadOptions, readCount int, done func(*ReadResult, error)) {
+	c.Read(options, func(result *ReadResult, err error) {
+		// A write may have been decided during a delay. Only the members that lacked it at first can show that.
+		isDelayed := readCount == 1 && c.env.Clock.GetElapsed()-*options.writeStartedAt > maxReportDelay
+		if err == nil && readCount < maxBaseReads && (result.Base.IsUncertain || (isDelayed && !result.Base.isSettled)) {
+			options.asksAllMembers = true
+			c.readBase(options, readCount+1, done)
+			return
+		}
+		done(result, err)
 	})
 }
 
-func (c *Coordinator) startBaseRead() {
-	r, waiters := &c.baseReader, c.baseReader.waiters
-	if r.isReading || len(waiters) == 0 {
-		return
-	}
-	r.isReading, r.waiters = true, nil
-	c.Read(ReadOptions{Query: probeQuery, minimizesBase: true}, func(result *ReadResult, err error) {
-		baseVersion := uint64(history.NoBaseVersion)
-		if err == nil {
-			baseVersion = result.BaseVersion
-		}
-		r.events.Run(func() {
-			r.isReading = false
-			c.startBaseRead()
-		})
-		for _, done := range waiters {
-			done(baseVersion)
-		}
-	})
+func (r *quorumRead) findBase(version uint64) Base {
+	return r.reports.findBase(*r.options.writeStartedAt, knownHistory{decidedVersion: version, lastVersion: version})
 }
 
-// shouldAwaitBaseReports reports whether a prompt reply may lower the base version of a read that has its quorum.
+// shouldAwaitBaseReports reports whether a prompt reply may correct the base version of a read that has its quorum.
 func (r *quorumRead) shouldAwaitBaseReports() bool {
-	if !r.options.minimizesBase || r.phase != phaseQuorum || r.base.getVersion() <= r.rule.decidedVersion {
+	if !r.options.asksAllMembers || r.phase != phaseQuorum {
 		return false
 	}
 	env := r.coordinator.env
 	now := env.Clock.GetElapsed()
-	// The further members get as long again as the first K took.
-	r.baseDeadline = cmp.Or(r.baseDeadline, now+min(max(now-r.startedAt, briefVoteWait), maxHedgeInterval))
-	awaited := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
-	return now < r.baseDeadline && selectHealthy(env.Transport, r.group, awaited) != 0
+	r.baseDeadline = cmp.Or(r.baseDeadline, now+getReportWait(now-*r.options.writeStartedAt))
+	pending := cluster.AllSlots &^ (r.rule.replied | r.errors.FindFailed(nil))
+	return now < r.baseDeadline && mayGainReport(env.Transport, r.group, r.rule.replied, pending)
+}
+
+// versionRefresh lets concurrent writes share one read.
+type versionRefresh struct {
+	mutex   sync.Mutex
+	waiters []func(error)
+}
+
+// RefreshKnownVersion calls done once, after a read has brought GetKnownVersion up to date or has failed.
+func (c *Coordinator) RefreshKnownVersion(done func(error)) {
+	if c.env.Directory.GetGroup(c.allocation.Group) == nil {
+		done(makeStaleMapError(c.allocation))
+		return
+	}
+	r := &c.refresh
+	r.mutex.Lock()
+	r.waiters = append(r.waiters, done)
+	isFirst := len(r.waiters) == 1
+	r.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	c.Read(ReadOptions{Query: probeQuery}, func(_ *ReadResult, err error) {
+		r.mutex.Lock()
+		waiters := r.waiters
+		r.waiters = nil
+		r.mutex.Unlock()
+		for _, waiter := range waiters {
+			waiter(err)
+		}
+	})
 }

@@ -46,18 +46,21 @@ func TestFastPathEndsAtItsLimit(t *testing.T) {
 	write.requireApplied()
 }
 
-func TestContendedWriteLeavesWithItsBaseVersion(t *testing.T) {
+func TestContendedWriteConflictsWithTheWinnerAtItsNextCoordinator(t *testing.T) {
 	s := newScenario(t)
 	loser := s.decideWrite(allMembers, "x", "base")
-	s.startWrite("012345", "x", "winner")
-	submission := makePut("x", "loser")
+	winner, winningWrite := s.startWrite("012345", "x", "winner")
+	submission := s.beginSlowPut(loser)
 	submission.PreemptionLimit = 1
 	write := loser.submit(submission)
 	loser.deliver(wire.KindAccept, allMembers)
-
 	require.ErrorIs(t, write.err, wire.ErrContended)
-	require.True(t, submission.BaseVersionFixed)
-	require.EqualValues(t, 1, submission.Operation.BaseVersion)
+
+	winner.run(allMembers)
+	winningWrite.requireApplied()
+	write = loser.submit(submission)
+	loser.run(allMembers)
+	write.requireStatus(history.StatusConflict)
 }
 
 func TestCurrentVersionIncludesAWriteToAnotherPrefix(t *testing.T) {

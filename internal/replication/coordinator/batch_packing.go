@@ -108,7 +108,7 @@ func (p *batchPacking) isExcludedByWrites(s *Submission, writes *pathWrites) boo
 		return false
 	}
 	if len(operation.Conditions) == 0 {
-		isChecked := s.arrival != nil && p.term.conflictVersion > p.term.settingsVersion
+		isChecked := operation.BaseVersion != history.NoBaseVersion && p.term.conflictVersion > p.term.settingsVersion
 		return isChecked && (change.Kind == history.ChangeDelete || !writes.mayHaveETag(change.Content.ETag))
 	}
 	return slices.ContainsFunc(operation.Conditions, func(condition history.Condition) bool {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -83,7 +82,7 @@ func (c *Coordinator) advanceChain(t *term) {
 		// No other coordinator competes.
 		c.endTerm()
 	case isFinished:
-		c.yieldWithBaseVersions(t)
+		c.yieldTerm()
 	case !hasQuorum && isDrained, isDrained && len(c.queue) > 0:
 		// What still waits needs the fresh evidence of a Prepare.
 		c.endTerm()
@@ -154,7 +153,6 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 			// Every copy of the operation will be above a decided version, unlike a tentative one.
 			s.Operation.KnownVersion, s.KnownVersionFixed = t.decided.Version, true
 		}
-		s.assignBaseVersion()
 		fragments = encodeInlineBlobs(fragments, s, c.env.IDs)
 		batch.Operations[i] = s.Operation
 	}
@@ -164,24 +162,18 @@ func (c *Coordinator) appendBatch(t *term, health groupHealth) bool {
 	}
 	entry.submissions, t.undone = slices.Concat(writes, recoveries), nil
 	c.extendCertifiable(t)
-	if t.head.Version < t.lastUndoneVersion {
-		// The Accept that undoes a tail must fill all its versions, or the next recovery would not find them.
-		// That lengthens no tail, so the limits of the pipeline do not apply.
-		c.appendBatch(t, health)
-	}
 	return true
 }
 
 // dequeueSubmissions takes one batch from the queue. It stops at a submission that needs a later term.
 func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, recoveries []*Submission) {
 	lacksSpace := t.lowSpace != 0 && (t.lowSpace|health.getUnresponsive()).Count() > toleratedCount
-	t.firstBatchAt = cmp.Or(t.firstBatchAt, c.now)
 	takenCount, byteCount := 0, 0
 	packing := batchPacking{term: t}
 	var deferred []*Submission
 	for _, s := range c.queue {
 		needsSpace := lacksSpace && !s.isRecovery && s.Operation.AddsData() && !s.MayBeApplied()
-		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || t.mustDelaySubmission(s) ||
+		if ((s.isRecovery || needsSpace) && s.firstTerm > t.number) || (!s.isRecovery && t.needsEmptyBatch()) || !t.resolveBase(s) ||
 			len(writes) == history.MaxBatchOperations || (len(writes) > 0 && byteCount+s.byteCount > targetBatchBytes) {
 			break
 		}
@@ -198,8 +190,6 @@ func (c *Coordinator) dequeueSubmissions(t *term, health groupHealth) (writes, r
 				c.env.Directory.RequestRefresh()
 			}
 			c.completeSubmission(s, history.Result{}, wire.ErrUnconfirmed)
-		case s.isBaseLate(t):
-			c.completeSubmission(s, history.Result{}, ErrBaseLate)
 		case packing.tryAddOperation(s):
 			writes = append(writes, s)
 			byteCount += s.byteCount
@@ -240,8 +230,12 @@ func (c *Coordinator) decideBatches(t *term) {
 		return
 	}
 	last := undecided[len(undecided)-1]
+	if c.now-max(undecided[0].createdAt, t.decidedAt) > max(stallProbeInterval, 2*t.decisionTime) {
+		c.announceLateDecision(t, last.batch.GetHead())
+	}
 	t.decided = last.batch.GetHead()
 	t.decidedAt = c.now
+	t.evidence.recordDecision(c.now, t.decided.Version)
 	t.recordDecisionTime(c.now - last.createdAt)
 	c.ObserveVersion(t.decided.Version)
 	c.progressAt = max(c.progressAt, last.createdAt)
@@ -253,8 +247,6 @@ func (c *Coordinator) decideBatches(t *term) {
 			if s == nil {
 				continue
 			}
-			// The decision proves that the ballot stood when the term gave the base version.
-			s.confirmedBase = min(s.confirmedBase, s.termBase)
 			switch {
 			case s.isRecovery:
 				c.completeSubmission(s, history.Result{}, nil)

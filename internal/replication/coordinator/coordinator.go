@@ -41,8 +41,6 @@ type Options struct {
 	Home wire.Home
 	// YieldsToHolder ends writes with wire.ErrContended while the members name another home. A recovery never yields.
 	YieldsToHolder bool
-	// SkipsUndoneVersions gives empty batches the versions that a recovery rolls back.
-	SkipsUndoneVersions bool
 	// MaxIdleTime, unless 0, makes a write take a new ballot if the present one has been idle for longer.
 	MaxIdleTime time.Duration
 }
@@ -58,7 +56,7 @@ type Coordinator struct {
 	options      Options
 	id           uint64
 	knownVersion atomic.Uint64
-	baseReader   baseReader
+	refresh      versionRefresh
 
 	mutex sync.Mutex
 	// now is the time of the event that is being handled.
@@ -67,7 +65,6 @@ type Coordinator struct {
 	queue []*Submission
 	// pendingCount and pendingBytes cover all submissions that have not ended.
 	pendingCount, pendingBytes int
-	bases                      baseTracker
 	// shortestTimeout is at most the timeout of each pending submission.
 	shortestTimeout time.Duration
 	// term is nil while the coordinator has no ballot.
@@ -143,9 +140,11 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 		c.failSubmission(s, wire.ErrOverloaded)
 		return
 	}
-	c.bases.addSubmission(s)
+	s.InitStartTime(c.now)
+	s.baseTerm = 0
 	if t := c.term; t != nil && t.isActive() {
-		s.termBase = t.getAcknowledgedVersion()
+		// The write may wait in the queue for longer than the evidence lasts.
+		t.resolveBase(s)
 	}
 	if s.HasShortBackoff && c.term == nil {
 		c.backoffUntil = min(c.backoffUntil, c.now+c.getShortBackoff())
@@ -202,9 +201,8 @@ func (c *Coordinator) beginEvent() {
 
 func (c *Coordinator) endEvent() {
 	c.wakeAt = never
-	c.bases.recordBoundTimes(c.now)
 	c.advance()
-	c.sendProbes()
+	c.probeIfStalled()
 	c.updateTimer()
 	completions := c.completions
 	c.completions = nil

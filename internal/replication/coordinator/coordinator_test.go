@@ -405,6 +405,9 @@ func TestWriteThatLosesItsFirstBallotConflictsWithTheWinner(t *testing.T) {
 			s := newScenario(t)
 			loser, winner := s.newClient(), s.newClient()
 			losingWrite, winningWrite := loser.put("x", "loser"), winner.put("x", "winner")
+			s.startLogClock(loser)
+			// The overlap exceeds the travel time of a request in run.
+			loser.advanceClock(2 * retryInterval)
 			if isRejected {
 				winner.deliver(wire.KindPrepare, "012345")
 			}

@@ -39,7 +39,7 @@ func TestGroupTimeIgnoresThreeWrongClocks(t *testing.T) {
 	for slots, clockError := range map[string]time.Duration{"012345": -time.Hour, firstSeven: -time.Hour, allMembers: time.Hour} {
 		client := newScenario(t).newClient()
 		var actual int64
-		client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
+		client.ReadGroupTime(func(groupTime int64, _ error) { actual = groupTime })
 		for index, message := range client.takeMessages(wire.KindFetchTime, slots) {
 			reply := message.reply.(*wire.FetchTimeReply)
 			reply.WallTime = correctTime
@@ -57,7 +57,7 @@ func TestGroupTimeIsNoEarlierThanMedianOfAnyQuorum(t *testing.T) {
 	const correctTime, slowClockCount = int64(24 * time.Hour), 6
 	client := newScenario(t).newClient()
 	var actual int64
-	client.ReadGroupTime(0, func(groupTime int64, _ error) { actual = groupTime })
+	client.ReadGroupTime(func(groupTime int64, _ error) { actual = groupTime })
 	for index, message := range client.takeMessages(wire.KindFetchTime, allMembers) {
 		reply := message.reply.(*wire.FetchTimeReply)
 		reply.WallTime = correctTime

@@ -12,19 +12,19 @@ import (
 // timeRead samples the members' clocks. Only the tasks of events use it.
 type timeRead struct {
 	*Coordinator
-	instant, startedAt time.Duration
-	events             taskqueue.Serial
-	clock              groupClock
-	pending            cluster.SlotSet
-	errors             SlotErrors
+	startedAt time.Duration
+	events    taskqueue.Serial
+	clock     groupClock
+	pending   cluster.SlotSet
+	errors    SlotErrors
 	// done is nil once the read has ended.
 	done func(int64, error)
 }
 
-// ReadGroupTime calls done once, with the latest wall time that the members' clocks may have shown at the elapsed time instant.
-// A batch with a later time was created after instant, whatever the wall clock of this process says.
-func (c *Coordinator) ReadGroupTime(instant time.Duration, done func(unixNanoseconds int64, err error)) {
-	r := &timeRead{Coordinator: c, instant: instant, startedAt: c.env.Clock.GetElapsed(), done: done}
+// ReadGroupTime calls done once, with the latest wall time that the members' clocks may have shown at the call.
+// A batch with a later time was created after the call, whatever the wall clock of this process says.
+func (c *Coordinator) ReadGroupTime(done func(unixNanoseconds int64, err error)) {
+	r := &timeRead{Coordinator: c, startedAt: c.env.Clock.GetElapsed(), done: done}
 	r.events.Run(r.askMembers)
 }
 
@@ -78,7 +78,7 @@ func (r *timeRead) hasFasterClock() bool {
 // among seven. Among ten, it is at least the median of any write quorum, which dates a batch.
 func (r *timeRead) endWithSamples() {
 	offsets := r.clock.sortOffsets(&r.clock.maxOffsets)
-	r.endRead(offsets[max(toleratedCount, len(offsets)-1-toleratedCount)]+int64(r.instant), nil)
+	r.endRead(offsets[max(toleratedCount, len(offsets)-1-toleratedCount)]+int64(r.startedAt), nil)
 }
 
 func (r *timeRead) endRead(unixNanoseconds int64, err error) {

@@ -36,6 +36,9 @@ type preparation struct {
 	startedAt, retryAt time.Duration
 	// quorumAt is when WriteQuorum members had answered, or never.
 	quorumAt time.Duration
+	// reportDeadline, unless 0, ends the wait of shouldAwaitReports.
+	reportDeadline  time.Duration
+	promptReporters cluster.SlotSet
 	// plan and planError are the verdict on the present votes.
 	plan      *recoveryPlan
 	planError error
@@ -60,6 +63,7 @@ func (c *Coordinator) startTerm() bool {
 	c.termCount++
 	c.runs.readMap(c.env.Directory, group)
 	c.term = &term{number: c.termCount, ballot: c.highestBallot, group: group, prepare: &preparation{startedAt: c.now, quorumAt: never}}
+	c.term.evidence.preparedAt = c.now
 	return true
 }
 
@@ -78,8 +82,8 @@ func (c *Coordinator) advancePrepare(t *term) {
 		c.yieldToHolder(p.holder)
 	case hasEnoughReplies && t.fenced != 0:
 		c.prepareLatency, c.progressAt = c.now-p.startedAt, c.getPrepareProgress(p)
-		c.yieldWithBaseVersions(t)
-	case p.plan != nil && !c.shouldAwaitVotes(t):
+		c.yieldTerm()
+	case p.plan != nil && !c.shouldAwaitVotes(t) && !c.shouldAwaitReports(t):
 		c.prepareLatency, c.progressAt = p.quorumAt-p.startedAt, c.getPrepareProgress(p)
 		c.activateTerm(t)
 	case hasEnoughReplies && c.isBlockedByHeldMinority(t):
@@ -191,12 +195,12 @@ func (c *Coordinator) sendPrepares(t *term) {
 	p.pending |= slots
 	request := c.makePrepare(t)
 	for slot := range slots.All() {
-		serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.PrepareReply)
+		sentAt, reply := c.now, new(wire.PrepareReply)
 		c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 			c.beginEvent()
 			defer c.endEvent()
 			if err == nil {
-				c.bases.addReport(serial, t.group, slot, reply.Promised, reply.Acknowledged)
+				t.evidence.reports.addReport(baseReport{slot: slot, log: new(reply.Log), sentAt: sentAt, receivedAt: c.now})
 				t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 			}
 			if c.term == t && !t.isActive() {
@@ -209,6 +213,7 @@ func (c *Coordinator) sendPrepares(t *term) {
 
 func (c *Coordinator) makePrepare(t *term) *wire.Prepare {
 	request := &wire.Prepare{Allocation: c.allocation, Ballot: t.ballot, Home: c.options.Home, YieldsToHolder: c.options.YieldsToHolder}
+	request.LogAge = c.getLogAge()
 	for _, s := range c.queue {
 		request.YieldsToHolder = request.YieldsToHolder && !s.isRecovery
 		request.Displaced = cmp.Or(request.Displaced, s.Displaced)
@@ -269,16 +274,7 @@ func (c *Coordinator) activateTerm(t *term) {
 		// An interrupted recovery has recorded these rollbacks already.
 		t.undone = slices.DeleteFunc(t.undone, func(id cluster.UniqueID) bool { return slices.Contains(kept.batch.Undone, id) })
 	}
-	if c.options.SkipsUndoneVersions {
-		t.lastUndoneVersion = plan.lastUndoneVersion
-	}
-	for _, s := range c.queue {
-		s.termBase = t.head.Version
-		if s.firstTerm <= t.number {
-			// The kept chain has every write that was acknowledged before Prepare was sent.
-			s.confirmedBase = min(s.confirmedBase, s.termBase)
-		}
-	}
+	t.evidence.recovered = plan.describeHistory()
 	if t.hasPipelineCapacity() && !c.appendBatch(t, getGroupHealth(c.env.Transport, t.group)) {
 		c.endTerm()
 	}

@@ -29,9 +29,9 @@ type ReadOptions struct {
 	// WithCurrentVersion makes Answer.Version include every acknowledged write. Otherwise it includes only those that change the
 	// answer. The read then waits for the undecided writes to other paths too, but not for those that follow its first replies.
 	WithCurrentVersion bool
-	// minimizesBase briefly awaits every healthy member while BaseVersion may be undecided. With only K replies,
-	// it can be the version of a batch with so few holders that a recovery finds none, and lets another write take it.
-	minimizesBase bool
+	// writeStartedAt is set by ReadWithBase. asksAllMembers also waits briefly for each responsive one.
+	writeStartedAt *time.Duration
+	asksAllMembers bool
 }
 
 // ReadResult is a decided answer that is no older than any write acknowledged before the read began.
@@ -39,9 +39,8 @@ type ReadResult struct {
 	Answer history.Answer
 	// Data is nil unless ReadOptions.WithData applied.
 	Data []byte
-	// BaseVersion is that of a write which began just before the read. Unlike Answer.Version, it holds
-	// for every path, and leaves out the writes that were acknowledged only while the read waited.
-	BaseVersion uint64
+	// Base is set by ReadWithBase. It is decided, and holds for the paths whose current state the query reads.
+	Base Base
 }
 
 // Read calls done once, within a few seconds.
@@ -52,7 +51,7 @@ func (c *Coordinator) Read(options ReadOptions, done func(*ReadResult, error)) {
 func (c *Coordinator) startRead(options ReadOptions, startedAt time.Duration, minEpoch cluster.Epoch, done func(*ReadResult, error)) {
 	r := &quorumRead{coordinator: c, options: options, startedAt: startedAt, done: done, interval: c.env.Transport.GetHedgeDelay()}
 	r.minEpoch = max(minEpoch, c.allocation.CreationEpoch)
-	if options.minimizesBase {
+	if options.asksAllMembers {
 		r.spareCount = cluster.MemberCount - cluster.DataCount
 	} else if c.env.Transport.ShouldSendSpares() {
 		r.spareCount = spareCount
@@ -99,7 +98,7 @@ type quorumRead struct {
 	mutex    sync.Mutex
 	minEpoch cluster.Epoch
 	rule     readRule
-	base     baseBound
+	reports  baseReports
 	phase    readPhase
 	// asked members are not asked again until the phase changes or the timer fires. pending members owe a reply to this phase.
 	asked, pending cluster.SlotSet
@@ -118,7 +117,7 @@ type quorumRead struct {
 	lastSentAt time.Duration
 	contacted  cluster.SlotSet
 	recovery   recoverySchedule
-	// baseDeadline, unless 0, ends the wait of ReadOptions.minimizesBase.
+	// baseDeadline, unless 0, ends the wait of ReadOptions.asksAllMembers.
 	baseDeadline time.Duration
 	// conclusion is set once, and runs after the mutex is released.
 	conclusion  func()
@@ -211,6 +210,11 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 		CachedBlob:         r.options.CachedBlob,
 		WithCurrentVersion: r.options.WithCurrentVersion,
 	}
+	var sentAt time.Duration
+	if startedAt := r.options.writeStartedAt; startedAt != nil {
+		sentAt = r.coordinator.env.Clock.GetElapsed()
+		request.WithLog, request.LogAge = true, sentAt-*startedAt+maxReportDelay
+	}
 	if r.rule.leadership != nil {
 		request.Decided = &r.rule.leadership.decided
 	}
@@ -231,7 +235,7 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 			r.pending.Remove(slot)
 		}
 		if r.conclusion == nil {
-			r.handleReply(slot, reply, err)
+			r.handleReply(slot, sentAt, reply, err)
 		}
 	})
 	if !r.contacted.Has(slot) {
@@ -240,7 +244,7 @@ func (r *quorumRead) askMember(slot cluster.Slot) {
 	}
 }
 
-func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err error) {
+func (r *quorumRead) handleReply(slot cluster.Slot, sentAt time.Duration, reply *wire.ReadReply, err error) {
 	// A Read has no epoch, so the node cannot tell that its map is old.
 	if err == nil && reply.Status == wire.StatusOK && isEarlierMembership(r.group, slot, reply.Promised) {
 		reply.Status = wire.StatusNotReady
@@ -260,8 +264,16 @@ func (r *quorumRead) handleReply(slot cluster.Slot, reply *wire.ReadReply, err e
 	}
 	if reply.Status == wire.StatusOK {
 		r.rule.addReply(slot, reply)
-		r.base.addReport(r.group, slot, reply.Promised, reply.Acknowledged)
+		if reply.Log != nil {
+			r.reports.addReport(baseReport{slot: slot, log: reply.Log, sentAt: sentAt, receivedAt: r.coordinator.env.Clock.GetElapsed()})
+		}
 	}
+}
+
+// isEarlierMembership reports whether promised comes from a superseded process, or from a node that lacks the map
+// which gave it slot. Either may lack acknowledged writes.
+func isEarlierMembership(group *cluster.Group, slot cluster.Slot, promised cluster.Ballot) bool {
+	return promised.Epoch != 0 && promised.Epoch < group.Members[slot].GetStartEpoch()
 }
 
 func (r *quorumRead) restartOnNewerMap() {
@@ -279,7 +291,9 @@ func (r *quorumRead) adoptAnswer(reply *wire.ReadReply) {
 		return
 	}
 	r.coordinator.ObserveVersion(reply.AnswerVersion)
-	r.result.BaseVersion = r.base.getVersion()
+	if r.options.writeStartedAt != nil {
+		r.result.Base = r.findBase(reply.AnswerVersion)
+	}
 	if blob, inline := r.result.Answer.GetInlineBlob(); !inline || !r.options.WithData || blob.ID == r.options.CachedBlob {
 		r.conclusion = func() { r.done(&r.result, nil) }
 		return

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -27,16 +26,4 @@ func TestReadmittedNodesWithAnOldMapDoNotCountForARead(t *testing.T) {
 	read := client.get("x")
 	client.askOnly("012789")
 	require.False(t, read.isDone, "none of these six has the acknowledged write")
-}
-
-func TestReadmittedNodeWithAnOldMapDoesNotCountForABaseVersion(t *testing.T) {
-	group := &cluster.Group{Epoch: 3}
-	group.Members[0].JoinEpoch = 3
-	var bound baseBound
-	for slot := range cluster.Slot(cluster.DataCount) {
-		bound.addReport(group, slot, cluster.Ballot{Epoch: 2}, wire.Acknowledgements{IsValid: true})
-	}
-	require.Equal(t, uint64(history.NoBaseVersion), bound.getVersion())
-	bound.addReport(group, 0, cluster.Ballot{Epoch: 3}, wire.Acknowledgements{IsValid: true})
-	require.Zero(t, bound.getVersion())
 }

@@ -128,8 +128,6 @@ type recoveryPlan struct {
 	// covered is the version of the covered prefix.
 	covered uint64
 	undone  []cluster.UniqueID
-	// lastUndoneVersion is the highest version in undone, or 0.
-	lastUndoneVersion uint64
 }
 
 type keptBatch struct {
@@ -303,7 +301,6 @@ func (p *recoveryPlan) listUndone(votes []*vote) {
 			isKept := index < uint64(len(p.kept)) && p.kept[index].batch.Hash == held.batch.Hash
 			if !isKept && !slices.Contains(p.undone, held.batch.ID) {
 				p.undone = append(p.undone, held.batch.ID)
-				p.lastUndoneVersion = max(p.lastUndoneVersion, held.batch.Version)
 			}
 		}
 	}

@@ -36,6 +36,8 @@ type scenario struct {
 	members  map[cluster.NodeID]*testMember
 	random   *rand.Rand
 	wallTime time.Time
+	// logClock, unless nil, dates the members' logs. Otherwise every reply precedes every write.
+	logClock wire.Clock
 }
 
 type testMember struct {
@@ -60,6 +62,24 @@ func newScenario(t *testing.T) *scenario {
 		s.installMember(slot, cluster.NodeID(slot+1))
 	}
 	return s
+}
+
+// recordReplies extends the members' logs, and returns the present time of their clock.
+func (s *scenario) recordReplies() (now time.Duration) {
+	recordedAt := -time.Minute
+	if s.logClock != nil {
+		now, recordedAt = s.logClock.GetElapsed(), s.logClock.GetElapsed()
+	}
+	for _, member := range s.members {
+		member.replica.RecordReplies(func() time.Duration { return recordedAt })
+	}
+	return now
+}
+
+// startLogClock dates the members' further replies by the clock of origin.
+func (s *scenario) startLogClock(origin *testClient) {
+	s.recordReplies()
+	s.logClock = origin
 }
 
 func parseSlots(digits string) (slots cluster.SlotSet) {
@@ -304,9 +324,14 @@ func (c *testClient) deliverMessage(message *testMessage) {
 	}
 	t, member := c.scenario.t, c.scenario.members[message.node]
 	var reply codec.Value
+	defer c.scenario.recordReplies()
 	switch message.kind {
 	case wire.KindPrepare:
-		reply = member.replica.Prepare(decodeRequest[wire.Prepare](t, message))
+		request := decodeRequest[wire.Prepare](t, message)
+		prepared := member.replica.Prepare(request)
+		if reply = prepared; prepared.Promised == request.Ballot {
+			prepared.Log = member.replica.GetReplyLog(c.scenario.recordReplies(), request.LogAge)
+		}
 		member.store.Sync()
 	case wire.KindAccept:
 		reply = member.replica.Accept(decodeRequest[wire.Accept](t, message))
@@ -329,7 +354,9 @@ func (c *testClient) deliverMessage(message *testMessage) {
 		}
 		readReply := member.replica.BeginRead(request)
 		_ = member.replica.FinishRead(request, readReply) // The reply then has no fragment.
-		reply = readReply
+		if reply = readReply; request.WithLog {
+			readReply.Log = new(member.replica.GetReplyLog(c.scenario.recordReplies(), request.LogAge))
+		}
 	case wire.KindInspect:
 		// A scenario copies history itself, so no relay may begin.
 		reply = &wire.InspectReply{Status: wire.StatusNotReady}

@@ -64,12 +64,11 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 	// The callback holds versions and counters, not entries, so a hung member does not retain fragments.
 	first, last, certified := t.head.Version+1-uint64(len(request.Batches)), t.head.Version, t.certifiable
 	lastDelivery := entries[len(entries)-1].delivery
-	serial, sentAt, reply := c.bases.recordRequest(slot), c.now, new(wire.AcceptReply)
+	sentAt, reply := c.now, new(wire.AcceptReply)
 	c.env.Transport.Call(t.group.Members[slot].Node, wire.ClassForeground, request, reply, func(err error) {
 		c.beginEvent()
 		defer c.endEvent()
 		if err == nil {
-			c.bases.addReport(serial, t.group, slot, reply.Promised, reply.Acknowledged)
 			t.clock.addSample(slot, reply.WallTime, sentAt, c.now)
 		}
 		if isPermanentlyRejected(reply.Status, err) {
@@ -78,6 +77,7 @@ func (c *Coordinator) sendAccept(t *term, slot cluster.Slot, entries []*chainEnt
 		if !c.handleAcceptReply(t, slot, certified, reply, err) {
 			return
 		}
+		m.memberTime, m.repliedAt = reply.Elapsed, c.now
 		m.accepted = max(m.accepted, last)
 		for _, entry := range t.getUndecided() {
 			if index := entry.batch.Version - first; entry.batch.Version >= first && index < uint64(len(reply.Outcomes)) {
@@ -123,7 +123,7 @@ func (c *Coordinator) handleAcceptReply(t *term, slot cluster.Slot, certified ui
 		c.observeRefusal(t, slot, reply.Status, reply.Promised)
 	}
 	if err == nil && reply.Status == wire.StatusBehind {
-		m.recordCatchUp(reply.Acknowledged.Certified, c.now)
+		m.recordCatchUp(reply.Committed, c.now)
 		c.startRelayIfStuck(t, slot)
 	}
 	if !m.failed {

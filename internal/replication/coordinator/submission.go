@@ -10,9 +10,6 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// ErrBaseLate ends a submission that has missed its BaseDeadline. An origin repeats a write after any wire.ErrVersionBehind.
-var ErrBaseLate = fmt.Errorf("%w: the write got its base version too late", wire.ErrVersionBehind)
-
 // Submission is one write. The coordinator owns it from Submit until it calls done or Withdraw returns.
 type Submission struct {
 	// Operation must be valid and have its ID. The coordinator assigns its inline blob IDs.
@@ -23,13 +20,9 @@ type Submission struct {
 	ConfirmedEpoch cluster.Epoch
 	// KnownVersionFixed says that Operation.KnownVersion is final. Otherwise the coordinator sets it, and then the flag.
 	KnownVersionFixed bool
-	// BaseVersionFixed says that Operation.BaseVersion includes every write that was acknowledged before this one began.
-	// The coordinator may lower the version. It sets both fields when the submission ends, if it has such a version by then.
+	// BaseVersionFixed says that Operation.BaseVersion comes from ReadWithBase, or is history.NoBaseVersion.
+	// Otherwise the coordinator derives it from the start time.
 	BaseVersionFixed bool
-	// BaseDeadline, unless 0, is the elapsed time after which the coordinator's base version could hide complete writes of others.
-	BaseDeadline time.Duration
-	// HasTimelyBase is an output. It means that the members had given Operation.BaseVersion by BaseDeadline.
-	HasTimelyBase bool
 	// PreemptionLimit, unless 0, ends the submission with ErrContended after that many lost ballots.
 	PreemptionLimit int
 	// HasShortBackoff keeps the backoff within a few round trips, for a coordinator that the others are expected to yield to.
@@ -52,15 +45,23 @@ type Submission struct {
 	// firstTerm is the first term whose Prepare was sent after the submission arrived.
 	firstTerm       uint64
 	preemptionCount int
-	// arrival is nil for a submission that needs no base version.
-	arrival *arrivalGroup
-	// confirmedBase is a base version under any ballot, and termBase one under the present ballot.
-	// Each is history.NoBaseVersion until known.
-	confirmedBase, termBase uint64
+	// startedAt is the elapsed time at which the write began, if hasStartTime is set.
+	startedAt    time.Duration
+	hasStartTime bool
+	// baseTerm is the term that has set Operation.BaseVersion.
+	baseTerm uint64
 	// deliveries has one element for each batch that the operation entered.
 	deliveries []*delivery
 	// settledCopyCount replaces deliveries, which the coordinator still changes, when the submission ends.
 	settledCopyCount int
+}
+
+// InitStartTime makes the write begin at the elapsed time startedAt, unless it has a start time. It returns the one that holds.
+func (s *Submission) InitStartTime(startedAt time.Duration) time.Duration {
+	if !s.hasStartTime {
+		s.startedAt, s.hasStartTime = startedAt, true
+	}
+	return s.startedAt
 }
 
 // delivery counts the Accepts of one batch that a member may have stored.
@@ -93,7 +94,6 @@ func (s *Submission) IsRepeated() bool { return s.countCopies() > 1 }
 // endSubmission detaches s from the coordinator's state, so that its caller owns it again.
 func (c *Coordinator) endSubmission(s *Submission) {
 	s.settledCopyCount, s.deliveries, s.done = s.countCopies(), nil, nil
-	c.bases.removeSubmission(s)
 	c.pendingCount--
 	c.pendingBytes -= s.byteCount
 }

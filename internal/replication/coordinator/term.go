@@ -37,8 +37,6 @@ type term struct {
 	// decided.Version <= certifiable <= head.Version.
 	head, decided history.Head
 	decidedAt     time.Duration
-	// firstBatchAt is 0 until the term first takes submissions from the queue.
-	firstBatchAt time.Duration
 	// certifiable is the version up to which each batch has had its fragments on W members.
 	certifiable uint64
 	// fastPathLimit is the last version that is kept from an earlier ballot, or needs no certificate.
@@ -48,16 +46,15 @@ type term struct {
 	// conflictVersion is the last batch of the term with a conflict, and settingsVersion the last that may change the settings.
 	conflictVersion, settingsVersion uint64
 	// undone is the rollback record, until that batch takes it.
-	undone []cluster.UniqueID
-	// No write takes a version up to lastUndoneVersion, which another write may have as its base version.
-	lastUndoneVersion uint64
-	members           [cluster.MemberCount]memberProgress
+	undone  []cluster.UniqueID
+	members [cluster.MemberCount]memberProgress
 	// decisionTime is the moving average of the time from a batch's creation to its decision.
 	decisionTime time.Duration
 	clock        groupClock
-	// yieldAt, unless 0, ends the wait of a fenced term for the bound of awaitedGroup.
-	yieldAt      time.Duration
-	awaitedGroup *arrivalGroup
+	evidence     baseEvidence
+	// probed members owe the reply to a probe.
+	probed      cluster.SlotSet
+	lastProbeAt time.Duration
 }
 
 // chainEntry is a batch that the term sends.
@@ -92,6 +89,8 @@ type memberProgress struct {
 	isBehind       bool
 	catchUpVersion uint64
 	caughtUpAt     time.Duration
+	// memberTime was on the member's monotonic clock before its last reply to an Accept, which arrived at repliedAt.
+	memberTime, repliedAt time.Duration
 	// relayAt is the earliest start of a historyRelay to the member.
 	relayAt time.Duration
 }
@@ -108,15 +107,7 @@ func (t *term) getAcknowledgedVersion() uint64 { return max(t.decided.Version, t
 
 // needsEmptyBatch reports whether the next batch must have no write. Only its commit makes a backlogged member take fragments again.
 func (t *term) needsEmptyBatch() bool {
-	return t.head.Version < t.lastUndoneVersion || (t.isBacklogged && t.head.Version < t.recoveryVersion)
-}
-
-// mustDelaySubmission reports whether s needs a later batch than the next. A recovery ends with the last version that it undoes.
-func (t *term) mustDelaySubmission(s *Submission) bool {
-	if s.isRecovery {
-		return t.head.Version+1 < t.lastUndoneVersion
-	}
-	return t.needsEmptyBatch()
+	return t.isBacklogged && t.head.Version < t.recoveryVersion
 }
 
 // recordDecisionTime at most doubles the average, so that one pause does not slow the next batches.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,67 +10,113 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-func TestBaseVersionOfUndoneBatchHidesNoConflict(t *testing.T) {
-	s := newScenario(t)
-	s.startWrite("01234", "crashed", "content")
+// beginSlowPut returns a put of "x" that origin has begun a second ago.
+func (s *scenario) beginSlowPut(origin *testClient) *Submission {
+	s.startLogClock(origin)
 	slow := makePut("x", "slow")
-	slow.Operation.BaseVersion, slow.BaseVersionFixed = 1, true
+	slow.InitStartTime(origin.now)
+	origin.advanceClock(time.Second)
+	return slow
+}
 
+func (s *scenario) putConcurrently() {
 	other := s.newClient()
-	other.options.SkipsUndoneVersions = true
 	concurrent := other.put("x", "concurrent")
 	other.run(allMembers)
 	concurrent.requireApplied()
-
-	write := other.submit(slow)
-	other.run(allMembers)
-	write.requireStatus(history.StatusConflict)
 }
 
-func TestRecoveryFillsEachVersionThatItUndoes(t *testing.T) {
-	s := newScenario(t)
-	crashed := s.decideWrite(allMembers, "decided", "content")
-	crashed.put("second", "content")
-	crashed.put("third", "content")
-	crashed.deliver(wire.KindAccept, "01234")
+func TestBaseVersionOfUndoneBatchHidesNoConflict(t *testing.T) {
+	for _, readsBase := range []bool{false, true} {
+		s := newScenario(t)
+		s.startWrite("01234", "crashed", "content")
+		origin := s.newClient()
+		slow := s.beginSlowPut(origin)
+		s.putConcurrently()
+		if readsBase {
+			origin.fixBaseVersion(slow, "012345")
+		}
 
-	member, isRecovered := s.newClient(), false
-	member.options.SkipsUndoneVersions = true
-	member.Recover(func(err error) { isRecovered = err == nil })
-	member.run(allMembers)
-	require.True(t, isRecovered)
-	require.EqualValues(t, 3, member.GetKnownVersion())
+		write := origin.submit(slow)
+		origin.run(allMembers)
+		write.requireStatus(history.StatusConflict)
+	}
 }
 
-// commitAfterUnseenBatch returns a write whose base version is read from readSlots while slots 0 and 1 hold a crashed writer's batch.
+func TestInterruptedRecoveryHidesNoConflict(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		s := newScenario(t)
+		crashed := s.decideWrite(allMembers, "decided", "content")
+		crashed.put("second", "content")
+		crashed.put("third", "content")
+		crashed.deliver(wire.KindAccept, "01234")
+		origin := s.newClient()
+		slow := s.beginSlowPut(origin)
+		origin.fixBaseVersion(slow, "012345")
+
+		member := s.newClient()
+		member.Recover(func(error) {})
+		member.prepare(allMembers)
+		member.deliver(wire.KindAccept, "01234")
+		if !isInterrupted {
+			member.run(allMembers)
+		}
+		s.putConcurrently()
+
+		write := origin.submit(slow)
+		origin.run(allMembers)
+		write.requireStatus(history.StatusConflict)
+	}
+}
+
+// fixBaseVersion reads the base version of a put of "x" from slots.
+func (c *testClient) fixBaseVersion(slow *Submission, slots string) {
+	c.ReadWithBase(history.Query{Kind: history.QueryFile, Path: "x"}, slow.startedAt, func(result *ReadResult, err error) {
+		require.NoError(c.scenario.t, err)
+		slow.Operation.BaseVersion, slow.BaseVersionFixed = result.Base.Version, !result.Base.IsUncertain
+	})
+	c.run(slots)
+	require.True(c.scenario.t, slow.BaseVersionFixed)
+}
+
+// Slots 0 and 1 hold a crashed writer's certified batch when the slow write begins.
 // An overlapping write reaches neither holder, and takes that batch's version.
-func commitAfterUnseenBatch(t *testing.T, readSlots string) *testWrite {
+func TestBaseVersionOfUnseenBatchHidesNoConflict(t *testing.T) {
+	for _, readSlots := range []string{"", "012345", allMembers} {
+		s := newScenario(t)
+		crashed := s.newClient()
+		crashed.putEmpty("crashed")
+		crashed.prepare(allMembers)
+		crashed.deliver(wire.KindAccept, "01")
+		origin := s.newClient()
+		slow := s.beginSlowPut(origin)
+		if readSlots != "" {
+			origin.fixBaseVersion(slow, readSlots)
+		}
+
+		s.decideWrite(lastSeven, "x", "concurrent")
+		write := origin.submit(slow)
+		origin.run("01234567")
+		write.requireStatus(history.StatusConflict)
+	}
+}
+
+// Among seven members, three certificates may belong to an acknowledged write. Only the hashes show that it is not the kept one.
+func TestKeptBatchDoesNotInheritTheRepliesToAnUndoneOne(t *testing.T) {
 	s := newScenario(t)
 	crashed := s.newClient()
 	crashed.putEmpty("crashed")
 	crashed.prepare(allMembers)
-	crashed.deliver(wire.KindAccept, "01")
+	crashed.deliver(wire.KindAccept, "012")
+	origin, other := s.newClient(), s.newClient()
+	slow := s.beginSlowPut(origin)
+	other.putEmpty("x")
+	other.prepare(lastSeven)
+	other.deliver(wire.KindAccept, lastSeven)
 
-	origin, slow := s.newClient(), makePut("x", "slow")
-	origin.ReadBaseVersion(func(version uint64) { slow.Operation.BaseVersion, slow.BaseVersionFixed = version, true })
-	origin.deliver(wire.KindRead, "012345")
-	origin.run(readSlots)
-	require.True(t, slow.BaseVersionFixed)
-
-	s.decideWrite(lastSeven, "x", "concurrent").run(allMembers)
 	write := origin.submit(slow)
-	origin.run(allMembers)
-	return write
-}
-
-func TestBaseReadExcludesBatchWithFewHolders(t *testing.T) {
-	commitAfterUnseenBatch(t, allMembers).requireStatus(history.StatusConflict)
-}
-
-// Two certificates among six replies may belong to an acknowledged write: journal/bugs/reused-base-version.md.
-func TestKnownBugBaseVersionOfUnseenBatchHidesConflict(t *testing.T) {
-	commitAfterUnseenBatch(t, "012345").requireStatus(history.StatusOK)
-	t.Skip("known bug: a write that reached too few members replaces a concurrent one that has reused the number of its base version")
+	origin.run(firstSeven)
+	write.requireStatus(history.StatusConflict)
 }
 
 // The members see the same requests as for a write that began after the other's acknowledgement. So they do for an SDK's repetition.

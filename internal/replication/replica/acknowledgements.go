@@ -2,7 +2,8 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
@@ -10,15 +11,21 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
-// replyTracker knows which of a replica's tentative batches cannot have been acknowledged.
-// It is not stored: without it, a member reports its whole tail, which can only hide a conflict.
+// replyTracker knows which batches a replica had acknowledged at each recent instant. It is not stored.
 type replyTracker struct {
+	abandonment wire.Abandonment
+	fastPath    fastPathLimit
+
+	// mutex guards the following fields, because replies are sent without the replica's lock.
+	mutex sync.Mutex
+	// stored and isVoting are the results of getStoredAcknowledgements at the last RecordReplies.
+	// They change only under both locks.
+	stored   wire.Acknowledgements
+	isVoting bool
 	// unsent has one element for each write whose reply waits for its sync, in order.
 	unsent []unsentReply
-	// sentPosition is the highest kv.Position whose reply may have been sent.
-	sentPosition atomic.Uint64
-	abandonment  wire.Abandonment
-	fastPath     fastPathLimit
+	// sent is empty unless isVoting is set.
+	sent wire.Timeline
 }
 
 // fastPathLimit is the Accept.FastPathLimit of ballot for the history that ends with head.
@@ -41,64 +48,135 @@ type unsentReply struct {
 	previous wire.Acknowledgements
 }
 
-func (t *replyTracker) getUnsent() []unsentReply {
-	unsent, sentPosition := t.unsent, kv.Position(t.sentPosition.Load())
-	for len(unsent) > 0 && unsent[0].position <= sentPosition {
-		unsent = unsent[1:]
-	}
-	return unsent
-}
-
-// GetStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
-func (r *Replica) GetStoredAcknowledgements() wire.Acknowledgements {
-	if r.isJoining() || r.header.Installing {
-		return wire.Acknowledgements{}
-	}
-	head := r.GetHead()
-	stored := wire.Acknowledgements{
-		IsValid: true, Accepted: head.Version, Certified: max(r.header.Certificate.Version, r.GetCommitted().Version),
-	}
-	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
-		stored.Accepted = min(head.Version, max(limit.version, r.GetCommitted().Version))
-	}
-	return stored
-}
-
-// getAcknowledgements leaves out the replies that are not sent yet, and those to an abandoned ballot.
-func (r *Replica) getAcknowledgements() wire.Acknowledgements {
-	sent := r.GetStoredAcknowledgements()
-	if unsent := r.replies.getUnsent(); len(unsent) > 0 {
-		sent.LimitVersions(unsent[0].previous.Accepted, unsent[0].previous.Certified)
-	}
+// getStoredAcknowledgements returns what the member will have acknowledged once all its writes are synced.
+func (r *Replica) getStoredAcknowledgements() (stored wire.Acknowledgements, isVoting bool) {
+	head, committed := r.GetHead(), r.GetCommitted().Version
+	stored = wire.Acknowledgements{Accepted: head.Version, Certified: max(r.header.Certificate.Version, committed), Committed: committed}
 	// Each Accept and Certify stores a certificate, so its ballot is the highest that the member has acknowledged.
+	if limit := &r.replies.fastPath; limit.ballot == r.header.Certificate.Ballot && limit.head == head {
+		stored.Accepted = min(head.Version, max(limit.version, committed))
+	}
 	if abandonment := &r.replies.abandonment; abandonment.Ballot == r.header.Certificate.Ballot {
-		version := max(abandonment.Version, r.GetCommitted().Version)
-		sent.LimitVersions(version, version)
+		version := max(abandonment.Version, committed)
+		stored.LimitVersions(version, version)
 	}
-	return sent
+	return stored, !r.isJoining() && !r.header.Installing
 }
 
-// DeferAcknowledgement records that the reply to the last write waits for its sync.
-// previous is the result of GetStoredAcknowledgements before that write.
-func (r *Replica) DeferAcknowledgement(previous wire.Acknowledgements) {
+// StartReplyLog begins the log of a replica that has just been loaded, and has not changed since the elapsed time unchangedSince.
+func (r *Replica) StartReplyLog(unchangedSince time.Duration) {
+	r.RecordReplies(func() time.Duration { return unchangedSince })
+}
+
+// RecordReplies must follow each use of the replica that may have changed it. It returns the length of a log that it has extended, or 0.
+func (r *Replica) RecordReplies(getElapsed func() time.Duration) (entryCount int) {
 	t := &r.replies
-	t.unsent = slices.Delete(t.unsent, 0, len(t.unsent)-len(t.getUnsent()))
-	if !previous.IsValid {
-		// A member that has just been admitted answers for its predecessor's replies too.
-		t.unsent = nil
-	} else if previous != r.GetStoredAcknowledgements() {
-		t.unsent = append(t.unsent, unsentReply{position: r.syncPosition, previous: previous})
+	stored, isVoting := r.getStoredAcknowledgements()
+	if stored == t.stored && isVoting == t.isVoting {
+		return 0
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isVoting != t.isVoting {
+		// A member that has just been admitted answers for its predecessor's replies too, but does not know their times.
+		t.unsent, t.sent = nil, wire.Timeline{}
+	}
+	t.stored, t.isVoting = stored, isVoting
+	t.extendLog(getElapsed())
+	return t.sent.CountEntries()
+}
+
+func (t *replyTracker) extendLog(now time.Duration) {
+	sent := t.stored
+	if len(t.unsent) > 0 {
+		sent.LimitVersions(t.unsent[0].previous.Accepted, t.unsent[0].previous.Certified)
+	}
+	if t.isVoting {
+		t.sent.AddEntry(now, sent)
 	}
 }
 
-// ReleaseAcknowledgements must precede each reply that waited for the sync of position. It needs no lock.
-func (r *Replica) ReleaseAcknowledgements(position kv.Position) {
-	cluster.RaiseAtomic(&r.replies.sentPosition, uint64(position))
+// DeferReply records that the reply to the last write waits for its sync. It must precede RecordReplies.
+func (r *Replica) DeferReply() {
+	t := &r.replies
+	if stored, _ := r.getStoredAcknowledgements(); stored != t.stored {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.unsent = append(t.unsent, unsentReply{position: r.syncPosition, previous: t.stored})
+	}
+}
+
+// ReleaseReplies must precede each reply that waited for the sync of position. It does not need the replica's lock.
+func (r *Replica) ReleaseReplies(position kv.Position, getElapsed func() time.Duration) {
+	t := &r.replies
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.unsent) > 0 && t.unsent[0].position <= position {
+		t.unsent = slices.DeleteFunc(t.unsent, func(reply unsentReply) bool { return reply.position <= position })
+		t.extendLog(getElapsed())
+	}
+}
+
+// GetReplyLog returns the log for a request that arrived at the elapsed time arrivedAt, back to age before then.
+func (r *Replica) GetReplyLog(arrivedAt, age time.Duration) wire.ReplyLog {
+	t := &r.replies
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isVoting {
+		return wire.ReplyLog{}
+	}
+	log := wire.ReplyLog{Entries: t.sent.CopyEntries(arrivedAt, age), Committed: r.GetCommitted().Version}
+	if last := log.Entries[len(log.Entries)-1]; last.Acknowledgements != t.stored {
+		log.Entries = append(log.Entries, wire.TimelineEntry{Time: max(last.Time, time.Nanosecond), Acknowledgements: t.stored})
+	}
+	for index := range r.tail {
+		log.Tail = append(log.Tail, r.tail[index].batch.Hash)
+	}
+	return log
+}
+
+// retractVersions removes the versions above version, which were not decided, from all that the member has acknowledged.
+func (t *replyTracker) retractVersions(version uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sent.LimitVersions(version)
+	t.stored.LimitVersions(version, version)
+	for index := range t.unsent {
+		t.unsent[index].previous.LimitVersions(version, version)
+	}
+}
+
+// DropRepliesBefore shortens the log to what has held since instant, and returns its length.
+func (r *Replica) DropRepliesBefore(instant time.Duration) (entryCount int) {
+	t := &r.replies
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sent.DropEntriesBefore(instant)
+	return t.sent.CountEntries()
+}
+
+// clearLog makes the next RecordReplies begin a new log.
+func (t *replyTracker) clearLog() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isVoting, t.unsent, t.sent = false, nil, wire.Timeline{}
 }
 
 // RecordAbandonment keeps the abandonment of the highest ballot. abandonment may be nil.
 func (r *Replica) RecordAbandonment(abandonment *wire.Abandonment) {
 	if abandonment != nil && r.replies.abandonment.Ballot.IsBelow(abandonment.Ballot) {
 		r.replies.abandonment = *abandonment
+		if abandonment.Ballot == r.header.Certificate.Ballot {
+			r.replies.retractVersions(max(abandonment.Version, r.GetCommitted().Version))
+		}
+	}
+}
+
+// RecordLateDecision postpones the member's replies for the decided batches in its log, to the time of their decision.
+func (r *Replica) RecordLateDecision(late *wire.LateDecision) {
+	if t := &r.replies; late.Ballot == r.header.Certificate.Ballot {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.sent.LimitVersionsBefore(late.Version, late.Time)
 	}
 }

@@ -15,7 +15,7 @@ const historyPageBytes = 256 << 10
 // BeginRead reports the committed version, and the tentative batches that would change the answer.
 // The caller first handles Decided, and may wait for Read.GetAwaitedVersion before FinishRead.
 func (r *Replica) BeginRead(request *wire.Read) *wire.ReadReply {
-	reply := &wire.ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version, Acknowledged: r.getAcknowledgements()}
+	reply := &wire.ReadReply{Promised: r.header.Promised, Committed: r.GetCommitted().Version}
 	switch {
 	case request.Query.Validate() != nil:
 		reply.Status = wire.StatusInvalid

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -66,6 +67,8 @@ type Replica struct {
 	allocation cluster.AllocationID
 	headerKey  []byte
 	joinEpoch  cluster.Epoch
+	// startEpoch is the one in which this node took its slot.
+	startEpoch cluster.Epoch
 	machine    *history.Machine
 	header     Header
 	// promiseBound replaces a lower promise in the stored header. See appendHeader.
@@ -157,9 +160,15 @@ func ScanReplicasFrom(reader kv.Reader, start cluster.AllocationID) iter.Seq2[cl
 func (r *Replica) SetMembership(membership Membership) {
 	if membership.Slot != r.header.Slot {
 		r.changeSlot(membership.Slot)
+		r.replies.clearLog()
+	}
+	if startEpoch := max(membership.JoinEpoch, membership.HandoverEpoch); startEpoch != r.startEpoch {
+		r.startEpoch = startEpoch
+		// Another node has sent the slot's earlier replies.
+		r.DropRepliesBefore(math.MaxInt64)
 	}
 	r.joinEpoch = membership.JoinEpoch
-	r.RaisePromiseToEpoch(max(membership.JoinEpoch, membership.HandoverEpoch))
+	r.RaisePromiseToEpoch(r.startEpoch)
 }
 
 // RaisePromiseToEpoch fences the ballots of earlier epochs, as a Prepare would.

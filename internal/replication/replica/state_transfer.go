@@ -270,6 +270,7 @@ func (r *Replica) FinishStateTransfer() error {
 func (r *Replica) Erase() {
 	// A crash in between leaves an incomplete replica, which must not answer.
 	r.header, r.tail = Header{Slot: r.header.Slot, Installing: true}, nil
+	r.replies.clearLog()
 	t := r.beginTransaction()
 	r.setEarlierSlots(t, 0)
 	t.deleteKey(makeCollectionKey(r.allocation, tagDivergence))

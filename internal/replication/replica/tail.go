@@ -107,6 +107,7 @@ func (r *Replica) undoTail(t *transaction, version uint64) {
 	}
 	r.tail = slices.Delete(r.tail, keptCount, len(r.tail))
 	r.header.Certificate.Version = min(r.header.Certificate.Version, version-1)
+	r.replies.retractVersions(version - 1)
 }
 
 // commitTail commits the tail up to head if head is in it, and reports whether it did.

@@ -12,14 +12,13 @@ import (
 
 // RefusePrepare returns the reply of a member that names holder, and changes nothing.
 func (r *Replica) RefusePrepare(holder wire.Home) *wire.PrepareReply {
-	return &wire.PrepareReply{Status: wire.StatusHeld, Holder: holder, Promised: r.header.Promised, Acknowledged: r.getAcknowledgements()}
+	return &wire.PrepareReply{Status: wire.StatusHeld, Holder: holder, Promised: r.header.Promised}
 }
 
 // Prepare raises the promise, and returns what a recovery needs.
 func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 	reply := &wire.PrepareReply{Status: r.raisePromise(request.Ballot), LowSpace: r.isLowOnSpace(), IsBacklogged: r.isBacklogged()}
 	reply.Promised = r.header.Promised
-	reply.Acknowledged = r.getAcknowledgements()
 	if reply.Status != wire.StatusOK {
 		return reply
 	}
@@ -46,7 +45,7 @@ func (r *Replica) Prepare(request *wire.Prepare) *wire.PrepareReply {
 
 // Accept appends batches with their fragments, and stores the certificate.
 func (r *Replica) Accept(request *wire.Accept) *wire.AcceptReply {
-	reply := &wire.AcceptReply{LowSpace: r.isLowOnSpace(), Acknowledged: r.getAcknowledgements()}
+	reply := &wire.AcceptReply{LowSpace: r.isLowOnSpace(), Committed: r.GetCommitted().Version}
 	batches, valid := r.parseAccept(request)
 	// A sender with an old map may have sent the fragments of another slot. It must learn of the newer epoch.
 	if !valid && !request.Ballot.IsBelow(r.header.Promised) {

@@ -1,28 +1,68 @@
 package wire
 
 import (
+	"sort"
+	"time"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
+	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
-// Acknowledgements summarizes the replies to Accept and Certify that a member had sent when a request arrived.
+// Acknowledgements summarizes the replies to Accept and Certify that a member had sent by some instant.
 // If the member contributed to the decision of a version before then, the field of that decision's path is at least that version.
 type Acknowledgements struct {
-	// IsValid is false for a member that does not vote.
-	IsValid             bool
 	Accepted, Certified uint64
-}
-
-// Code implements codec.Value.
-func (a *Acknowledgements) Code(c *codec.Codec) {
-	c.Bool(&a.IsValid)
-	codec.Uint(c, &a.Accepted)
-	codec.Uint(c, &a.Certified)
+	// Committed was known to be decided.
+	Committed uint64
 }
 
 // LimitVersions lowers Accepted and Certified to at most the given versions.
 func (a *Acknowledgements) LimitVersions(accepted, certified uint64) {
 	a.Accepted, a.Certified = min(a.Accepted, accepted), min(a.Certified, certified)
+}
+
+// GetAge returns the time since startedAt, for use on the monotonic clock of another process.
+// It is a thousandth short, so that a different rate of that clock cannot date a write before its start.
+func GetAge(now, startedAt time.Duration) time.Duration {
+	age := now - startedAt
+	return age - age/1000
+}
+
+// ReplyLog is the recent part of a member's Timeline. That of a member which does not vote is empty.
+type ReplyLog struct {
+	// Entries have times relative to the arrival of the request. The last also counts the replies that wait for their sync.
+	Entries []TimelineEntry
+	// Committed and Tail are the member's present history. Every version in Entries names a batch of that history.
+	Committed uint64
+	Tail      []history.Hash
+}
+
+// FindEntry returns the member's state at age before the arrival of the request. The log must not be empty.
+// If it begins after that instant, FindEntry returns the earliest state and false.
+func (l *ReplyLog) FindEntry(age time.Duration) (_ Acknowledgements, isExact bool) {
+	return findEntry(l.Entries, -age)
+}
+
+func findEntry(entries []TimelineEntry, instant time.Duration) (_ Acknowledgements, isExact bool) {
+	count := countEntriesUpTo(entries, instant)
+	return entries[max(count, 1)-1].Acknowledgements, count > 0
+}
+
+func countEntriesUpTo(entries []TimelineEntry, instant time.Duration) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].Time > instant })
+}
+
+// Code implements codec.Value.
+func (l *ReplyLog) Code(c *codec.Codec) {
+	codec.Slice(c, &l.Entries, func(entry *TimelineEntry, c *codec.Codec) {
+		codec.Int(c, &entry.Time)
+		codec.Uint(c, &entry.Accepted)
+		codec.Uint(c, &entry.Certified)
+		codec.Uint(c, &entry.Committed)
+	})
+	codec.Uint(c, &l.Committed)
+	codec.Slice(c, &l.Tail, (*history.Hash).Code)
 }
 
 // Abandonment says that no version above Version was or will be declared decided under Ballot or a lower one.
@@ -35,4 +75,21 @@ type Abandonment struct {
 func (a *Abandonment) Code(c *codec.Codec) {
 	a.Ballot.Code(c)
 	codec.Uint(c, &a.Version)
+}
+
+// LateDecision says that no version above Version was declared decided under Ballot or a lower one before Time.
+// Time is on the monotonic clock of the receiver's run RunID.
+type LateDecision struct {
+	Ballot  cluster.Ballot
+	Version uint64
+	RunID   cluster.RunID
+	Time    time.Duration
+}
+
+// Code implements codec.Value.
+func (d *LateDecision) Code(c *codec.Codec) {
+	d.Ballot.Code(c)
+	codec.Uint(c, &d.Version)
+	d.RunID.Code(c)
+	codec.Int(c, &d.Time)
 }

@@ -35,6 +35,8 @@ type WriteRequest struct {
 	Allocation cluster.AllocationID
 	// MayRefuseVersion lets the home answer ErrVersionBehind.
 	MayRefuseVersion bool
+	// Age is the time since the write began.
+	Age time.Duration
 
 	Operation          history.Operation
 	Payloads           [][]byte
@@ -55,6 +57,7 @@ func (m *WriteRequest) Code(c *codec.Codec) {
 	m.Displaced.Code(c)
 	c.Bool(&m.FailsWithoutQuorum)
 	codec.Int(c, &m.Timeout)
+	codec.Int(c, &m.Age)
 	c.Bool(&m.BaseVersionFixed)
 	m.Operation.Code(c)
 	codec.LimitedSlice(c, &m.Payloads, uint64(len(m.Operation.Changes)), codeBytes)
@@ -74,6 +77,9 @@ func (h *WriteHeader) Code(c *codec.Codec) {
 func (m *WriteRequest) validate() error {
 	if err := m.Operation.Validate(); err != nil {
 		return err
+	}
+	if m.Age < 0 {
+		return fmt.Errorf("age %v is negative", m.Age)
 	}
 	if m.Operation.ID.IsZero() {
 		return errors.New("operation ID is zero")
@@ -133,10 +139,6 @@ type Attempt struct {
 	Holder Home
 	// HasUnresolvedCopy means that members may hold a copy of the operation that Result does not describe.
 	HasUnresolvedCopy bool
-	// BaseVersion, if IsBaseVersionFixed, includes every write that was acknowledged before the operation arrived.
-	// Later attempts keep it, because their own would include concurrent writes, and overwrite those without a conflict.
-	BaseVersion        uint64
-	IsBaseVersionFixed bool
 }
 
 // WriteReply answers WriteRequest.
@@ -156,8 +158,6 @@ func (r *WriteReply) Code(c *codec.Codec) {
 	c.Bool(&r.IsCongested)
 	r.Holder.Code(c)
 	c.Bool(&r.HasUnresolvedCopy)
-	codec.Uint(c, &r.BaseVersion)
-	c.Bool(&r.IsBaseVersionFixed)
 	code := getErrorCode(r.Err)
 	codec.Uint(c, &code)
 	switch {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -20,6 +22,9 @@ type Read struct {
 	// WithFragment asks for the fragment of a file that is one inline blob, unless that blob is CachedBlob.
 	WithFragment bool
 	CachedBlob   cluster.UniqueID
+	// WithLog asks for ReadReply.Log, back to LogAge.
+	WithLog bool
+	LogAge  time.Duration
 }
 
 // GetKind implements Request.
@@ -38,6 +43,8 @@ func (m *Read) Code(c *codec.Codec) {
 	c.Bool(&m.WithAnswer)
 	c.Bool(&m.WithFragment)
 	m.CachedBlob.Code(c)
+	c.Bool(&m.WithLog)
+	codec.Int(c, &m.LogAge)
 }
 
 // GetAwaitedVersion returns the version that a member should commit before it finishes reply.
@@ -65,10 +72,9 @@ func (b *TentativeBatch) Code(c *codec.Codec) {
 // ReadReply answers Read. The fields up to Tentative are the member's state when the request
 // arrived. The others may be later, and count as a second reply of the same member.
 type ReadReply struct {
-	Status       Status
-	Promised     cluster.Ballot
-	Committed    uint64
-	Acknowledged Acknowledgements
+	Status    Status
+	Promised  cluster.Ballot
+	Committed uint64
 	// RunID is set by the member's node.
 	RunID cluster.RunID
 	// Tentative lists the batches of the tail that change the query's answer.
@@ -81,6 +87,8 @@ type ReadReply struct {
 	// Blob is that of Fragment, or the request's CachedBlob if the answer names it.
 	Blob     cluster.UniqueID
 	Fragment []byte
+	// Log is set by the member's node.
+	Log *ReplyLog
 }
 
 // Code implements codec.Value.
@@ -88,13 +96,13 @@ func (r *ReadReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	r.Promised.Code(c)
 	codec.Uint(c, &r.Committed)
-	r.Acknowledged.Code(c)
 	r.RunID.Code(c)
 	codec.Slice(c, &r.Tentative, (*TentativeBatch).Code)
 	codec.Uint(c, &r.AnswerVersion)
 	c.Bytes(&r.Answer)
 	r.Blob.Code(c)
 	c.Bytes(&r.Fragment)
+	codec.Optional(c, &r.Log, (*ReplyLog).Code)
 }
 
 // FetchHistory asks for the committed batches above version After.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -50,6 +52,8 @@ type Prepare struct {
 	// YieldsToHolder asks for StatusHeld while the member hears from another home, unless that one is Displaced.
 	YieldsToHolder bool
 	Displaced      Home
+	// LogAge is how far back PrepareReply.Log should reach.
+	LogAge time.Duration
 }
 
 // GetKind implements Request.
@@ -65,6 +69,7 @@ func (m *Prepare) Code(c *codec.Codec) {
 	m.Home.Code(c)
 	c.Bool(&m.YieldsToHolder)
 	m.Displaced.Code(c)
+	codec.Int(c, &m.LogAge)
 }
 
 // PrepareReply answers Prepare. The tail has its fragments, so a recovery needs no further round.
@@ -76,8 +81,8 @@ type PrepareReply struct {
 	IsBacklogged bool
 	// Holder is set with StatusHeld.
 	Holder Home
-	// Acknowledged is set also with StatusPreempted and StatusHeld.
-	Acknowledged Acknowledgements
+	// Log is set by the member's node.
+	Log ReplyLog
 	// WallTime is the member's clock in Unix nanoseconds. Its node sets it, and RunID.
 	WallTime    int64
 	RunID       cluster.RunID
@@ -97,7 +102,7 @@ func (r *PrepareReply) Code(c *codec.Codec) {
 	c.Bool(&r.LowSpace)
 	c.Bool(&r.IsBacklogged)
 	r.Holder.Code(c)
-	r.Acknowledged.Code(c)
+	r.Log.Code(c)
 	codec.Int(c, &r.WallTime)
 	r.RunID.Code(c)
 	r.Committed.Code(c)
@@ -169,12 +174,14 @@ type AcceptReply struct {
 	Status Status
 	// Promised is set with StatusPreempted and StatusSuperseded.
 	Promised cluster.Ballot
-	LowSpace bool
-	// Acknowledged and WallTime are as in a PrepareReply, and answer only an Accept. Acknowledged leaves out this reply.
-	Acknowledged Acknowledgements
-	WallTime     int64
+	// Committed is the member's version with StatusBehind.
+	Committed uint64
+	LowSpace  bool
+	WallTime  int64
 	// RunID is set by the member's node.
 	RunID cluster.RunID
+	// Elapsed is the member's monotonic time when an Accept arrived.
+	Elapsed time.Duration
 	// Outcomes has one element for each batch of an Accept.
 	Outcomes []history.Outcome
 	// NeedsMember is not encoded. It tells the node that the sender lacks the rights to deliver a batch that its recovery kept.
@@ -186,11 +193,12 @@ func (r *AcceptReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Status)
 	if r.Status != StatusOK {
 		r.Promised.Code(c)
+		codec.Uint(c, &r.Committed)
 	}
 	c.Bool(&r.LowSpace)
-	r.Acknowledged.Code(c)
 	codec.Int(c, &r.WallTime)
 	r.RunID.Code(c)
+	codec.Int(c, &r.Elapsed)
 	codec.Slice(c, &r.Outcomes, (*history.Outcome).Code)
 }
 
@@ -202,6 +210,8 @@ type Commit struct {
 	Missed cluster.SlotSet
 	// Abandoned is set if the coordinator gives up a ballot with undecided batches.
 	Abandoned *Abandonment
+	// Late is set if the decision followed the member's reply only after a delay.
+	Late *LateDecision
 }
 
 // GetKind implements Request.
@@ -216,6 +226,7 @@ func (m *Commit) Code(c *codec.Codec) {
 	m.Decided.Code(c)
 	codec.Uint(c, &m.Missed)
 	codec.Optional(c, &m.Abandoned, (*Abandonment).Code)
+	codec.Optional(c, &m.Late, (*LateDecision).Code)
 }
 
 // Recover asks a member to run a recovery, for a reader that has no write grant.

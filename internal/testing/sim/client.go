@@ -36,7 +36,7 @@ func (c *client) submitWrite(o *operation, done func(history.Result, error)) (ca
 		c.sim.logf("%s submits %v: %v %q", c.name, submission.Operation.ID, submission.Operation.Changes[0].Kind,
 			submission.Operation.Changes[0].Path)
 	}
-	a := c.beginAttempt(o)
+	a := c.beginAttempt(o, submission.BaseVersionFixed)
 	c.coordinator.Submit(&submission, func(result history.Result, err error) {
 		c.endAttempt(a)
 		c.pendingCount--

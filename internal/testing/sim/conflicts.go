@@ -3,9 +3,9 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/codec"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
@@ -21,12 +21,13 @@ type attempt struct {
 	ballot       cluster.Ballot
 	knownVersion uint64
 	epoch        cluster.Epoch
-	// witnesses are the voting members whose replies to later requests have reached the coordinator.
-	witnesses cluster.SlotSet
-	states    [cluster.MemberCount]memberState
-	// predecessors are the forwarded attempts at the same routed write that had returned to its origin before this one began.
-	predecessors         []*attempt
-	isEnded, isForwarded bool
+	// witnesses are the voting members whose replies to a later Prepare of witnessBallot have reached the coordinator.
+	witnesses     cluster.SlotSet
+	witnessBallot cluster.Ballot
+	states        [cluster.MemberCount]memberState
+	// hasFixedBase means that an earlier read has found the base version.
+	hasFixedBase bool
+	isForwarded  bool
 }
 
 // memberState is the last version that a member holds, and the last for which it holds a certificate.
@@ -35,13 +36,17 @@ type memberState struct{ held, certified uint64 }
 // witnessedCall is a request whose reply shows to attempts what was not acknowledged when they began.
 type witnessedCall struct {
 	attempts []*attempt
+	ballot   cluster.Ballot
+	// model is nil unless the request carries an age. Its travel time then makes a write seem to have begun later.
+	model  *allocationModel
+	sentAt time.Duration
 	// state is the highest that the member had between the request's arrival and its reply.
 	state memberState
 }
 
-func (c *client) beginAttempt(o *operation) *attempt {
+func (c *client) beginAttempt(o *operation, hasFixedBase bool) *attempt {
 	a := &attempt{
-		model: c.model, operation: o, epoch: c.GetGroup(c.model.id.Group).Epoch,
+		model: c.model, operation: o, hasFixedBase: hasFixedBase, epoch: c.GetGroup(c.model.id.Group).Epoch,
 		ballot: c.ballots[c.model.id.Serial], knownVersion: c.coordinator.GetKnownVersion(),
 	}
 	c.attempts = append(c.attempts, a)
@@ -49,30 +54,57 @@ func (c *client) beginAttempt(o *operation) *attempt {
 }
 
 func (p *process) endAttempt(ended *attempt) {
-	ended.isEnded = true
 	p.attempts = slices.DeleteFunc(p.attempts, func(a *attempt) bool { return a == ended })
 }
 
-// listInformedAttempts returns the attempts whose base version the reply to request must lower.
+// delayedRequest is one with an age, which its receiver has evaluated by endedAt.
+type delayedRequest struct{ delay, endedAt time.Duration }
+
+// witnessRequest finds the attempts whose base version the reply to request must lower.
 // A node's recoveries have another coordinator than its router, and name no home.
-func (p *process) listInformedAttempts(request wire.Request) (informed []*attempt) {
-	var allocation cluster.AllocationID
-	var isInformative bool
+func (p *process) witnessRequest(request wire.Request) witnessedCall {
+	witness := witnessedCall{sentAt: p.GetElapsed()}
 	switch m := request.(type) {
 	case *wire.Prepare:
-		allocation, isInformative = m.Allocation, m.Home == p.home
-	case *wire.Accept:
-		allocation, isInformative = m.Allocation, m.Home == p.home
+		witness.model, witness.ballot = p.sim.getModel(m.Allocation), m.Ballot
+		for _, a := range p.attempts {
+			if m.Home == p.home && a.model == witness.model {
+				witness.attempts = append(witness.attempts, a)
+			}
+		}
+	case *wire.WriteRequest:
+		witness.model = p.sim.getModel(m.Allocation)
 	case *wire.Read:
-		// An origin reads the path of the probes too, but with an answer, and for no attempt of its coordinator.
-		allocation, isInformative = m.Allocation, !slices.Contains(paths, m.Query.Path) && m.Query.Kind == history.QueryFile && !m.WithAnswer
-	}
-	for _, a := range p.attempts {
-		if isInformative && a.model.id == allocation {
-			informed = append(informed, a)
+		if m.WithLog {
+			witness.model = p.sim.getModel(m.Allocation)
 		}
 	}
-	return informed
+	return witness
+}
+
+// recordDelay keeps only the requests that no later one exceeds, so their delays descend.
+func (c *call) recordDelay() {
+	if m := c.witness.model; m != nil {
+		now := m.sim.clock.GetElapsed()
+		latest := delayedRequest{delay: now - c.witness.sentAt, endedAt: now}
+		m.delays = append(slices.DeleteFunc(m.delays, func(other delayedRequest) bool { return other.delay <= latest.delay }), latest)
+	}
+}
+
+// checkBaseAge requires that the batch at the base version of copied existed when o began. The tolerance covers
+// the forwarding and the request for the log, the rates of the two receivers' clocks, and the resolution of the log.
+func (m *allocationModel) checkBaseAge(o *operation, copied *history.Operation, batch *history.SealedBatch) {
+	if o == nil || copied.BaseVersion == 0 || copied.BaseVersion >= batch.Version {
+		return
+	}
+	tolerance := (m.sim.clock.GetElapsed()-o.startTime)/500 + time.Millisecond
+	if index := slices.IndexFunc(m.delays, func(request delayedRequest) bool { return request.endedAt >= o.startTime }); index >= 0 {
+		tolerance += 2 * m.delays[index].delay
+	}
+	if delay := m.sendTimes[m.findAncestor(batch.GetHead(), copied.BaseVersion).Hash] - o.startTime; delay > tolerance {
+		m.sim.failf("lost update: operation %v has base version %d, which was sent %v after it began; the tolerance is %v",
+			copied.ID, copied.BaseVersion, delay, tolerance)
+	}
 }
 
 func (c *call) recordMemberState() {
@@ -88,29 +120,14 @@ func (c *call) recordMemberState() {
 // recordWitness runs when the reply reaches the coordinator.
 func (c *call) recordWitness() {
 	for _, a := range c.witness.attempts {
-		slot, isMember := c.group.epochs[a.epoch].FindSlot(c.target.id)
-		// A node that lacks the map which gave it the slot may answer for an earlier membership.
-		if read, isRead := c.reply.(*wire.ReadReply); isRead && read.Promised.Epoch < c.group.epochs[a.epoch].Members[slot].GetStartEpoch() {
-			continue
+		if a.witnessBallot.IsBelow(c.witness.ballot) {
+			a.witnessBallot, a.witnesses = c.witness.ballot, 0
 		}
-		if isMember && !a.isEnded && !a.witnesses.Has(slot) && isVotingReply(c.reply) {
+		slot, isMember := c.group.epochs[c.witness.ballot.Epoch].FindSlot(c.target.id)
+		if isMember && a.witnessBallot == c.witness.ballot && !a.witnesses.Has(slot) && c.reply.(*wire.PrepareReply).Status == wire.StatusOK {
 			a.witnesses.Add(slot)
 			a.states[slot] = c.witness.state
 		}
-	}
-}
-
-func isVotingReply(reply codec.Value) bool {
-	switch m := reply.(type) {
-	case *wire.PrepareReply:
-		isRejection := m.Status == wire.StatusPreempted || m.Status == wire.StatusHeld
-		return m.Status == wire.StatusOK || (isRejection && m.Acknowledged.IsValid)
-	case *wire.AcceptReply:
-		return m.Acknowledged.IsValid
-	case *wire.ReadReply:
-		return m.Status == wire.StatusOK
-	default:
-		return false
 	}
 }
 
@@ -127,10 +144,15 @@ func (a *attempt) isProvenUnacknowledged(version uint64) bool {
 
 // checkNewBatch requires that no operation of a batch, which p has just created, can silently replace an overlapping write.
 func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, decided history.Head) {
+	if m.sendTimes == nil {
+		m.sendTimes = map[history.Hash]time.Duration{}
+	}
+	m.sendTimes[batch.Hash] = m.sim.clock.GetElapsed()
 	for index := range batch.Operations {
 		copied := &batch.Operations[index]
 		o := m.findOperation(copied)
 		m.observeCopy(p, copied)
+		m.checkBaseAge(o, copied, batch)
 		// A home may have several attempts at one operation. The copy must be right for one of them.
 		var violations []error
 		for _, a := range p.attempts {
@@ -150,20 +172,13 @@ func (m *allocationModel) checkNewBatch(p *process, batch *history.SealedBatch, 
 func (a *attempt) findLostUpdate(batch *history.SealedBatch, base uint64) error {
 	// The coordinator's own ballot has created the batch at base, and had not decided it when the attempt began.
 	isOwnBatch := base > 0 && base < batch.Version && a.model.findBallot(batch, base) == a.ballot && a.ballot == batch.Ballot
-	if base >= batch.Version || (isOwnBatch && base > a.knownVersion) {
+	if base >= batch.Version || (isOwnBatch && !a.hasFixedBase && base > a.knownVersion) {
 		return errors.New("which its coordinator had not decided when it arrived")
 	}
-	hasProof := func(other *attempt) bool {
-		return other.epoch == a.model.group.getGroup().Epoch && other.isProvenUnacknowledged(base)
-	}
-	switch {
-	case hasProof(a):
+	if a.witnessBallot == batch.Ballot && !a.hasFixedBase && a.isProvenUnacknowledged(base) {
 		return errors.New("although members showed that it was not acknowledged")
-	case slices.ContainsFunc(a.predecessors, hasProof):
-		return errors.New("although members showed to an earlier attempt that it was not acknowledged")
-	default:
-		return nil
 	}
+	return nil
 }
 
 // findBallot returns the ballot that created the ancestor of batch at version.
@@ -173,10 +188,10 @@ func (m *allocationModel) findBallot(batch *history.SealedBatch, version uint64)
 
 // checkBaseVersion requires that an evaluated operation cannot conflict with a version that was declared before it began.
 // Two undetected old disks may cause such a conflict, which refuses a write and loses none.
-func (m *allocationModel) checkBaseVersion(o *operation, baseVersion uint64) {
-	if baseVersion < o.declaredAtStart && (m.group.amnesiacs&m.group.lossSlots).Count() < 2 {
+func (m *allocationModel) checkBaseVersion(o *operation, decided *history.Operation) {
+	if decided.BaseVersion < o.declaredAtStart && !decided.IsBaseUncertain && (m.group.amnesiacs&m.group.lossSlots).Count() < 2 {
 		m.sim.failf("false conflict: operation %v has base version %d, but began after version %d was declared decided",
-			o.submission.Operation.ID, baseVersion, o.declaredAtStart)
+			o.submission.Operation.ID, decided.BaseVersion, o.declaredAtStart)
 	}
 }
 

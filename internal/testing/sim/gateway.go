@@ -94,9 +94,9 @@ func (c *call) serveForwardedRequest(payload []byte) {
 	s, home := c.server.sim, c.server.newRoutedClient(c.forwarded.model)
 	write := home.model.routedWrites[request.Operation.Author]
 	s.markIf(write.isEnded, markForwardedAfterEnd)
-	served := home.beginAttempt(write.operation)
-	served.predecessors = c.forwarded.predecessors
-	c.observeReturn = func() { write.recordReturn(c.forwarded, served) }
+	served := home.beginAttempt(write.operation, request.BaseVersionFixed)
+	c.recordDelay()
+	c.observeReturn = func() { write.recordReturn(c.forwarded) }
 	home.router.ServeWrite(request, func(reply codec.Value) {
 		home.endAttempt(served)
 		s.markIf(!reply.(*wire.WriteReply).Holder.IsZero(), markHolderNamed)

@@ -8,6 +8,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/testing/memstore"
+	"time"
 )
 
 // maxTailLength is the most that coordinators leave tentative, however often their recoveries fail.
@@ -16,6 +17,10 @@ const maxTailLength = 8
 // allocationModel is the sequential specification of one allocation: a single,
 // fault-free copy of the state machine that applies the decided batches in order.
 type allocationModel struct {
+	// sendTimes has the first Accept of each batch, and delays the slowest requests with an age.
+	sendTimes map[history.Hash]time.Duration
+	delays    []delayedRequest
+
 	sim     *simulation
 	group   *placementGroup
 	id      cluster.AllocationID

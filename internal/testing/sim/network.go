@@ -52,7 +52,7 @@ func (p *process) Call(to cluster.NodeID, _ wire.TrafficClass, request wire.Requ
 
 func (p *process) callMachine(target *machine, request wire.Request, reply codec.Value, done func(error)) {
 	c := &call{sender: p, target: target, group: p.findRequestGroup(request, target), kind: request.GetKind(), reply: reply, done: done}
-	c.vote, c.witness.attempts = p.sim.observeRequest(p, target.id, request), p.listInformedAttempts(request)
+	c.vote, c.witness = p.sim.observeRequest(p, target.id, request), p.witnessRequest(request)
 	if write, isWrite := request.(*wire.WriteRequest); isWrite {
 		c.forwarded = p.observeForwarding(write, target)
 	}
@@ -203,6 +203,9 @@ func (c *call) Reply(reply codec.Value) {
 	s.observeReply(c, reply)
 	c.recordMemberState()
 	s.observeStop(c, reply)
+	if c.forwarded == nil {
+		c.recordDelay()
+	}
 	if c.done == nil || c.sender.isDead {
 		return
 	}

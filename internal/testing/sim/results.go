@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -26,6 +27,7 @@ type operation struct {
 	writtenPaths, targetPaths uint
 	// startedAt and acknowledgedAt are values of simulation.eventCount. acknowledgedAt is 0 until then.
 	startedAt, acknowledgedAt int
+	startTime                 time.Duration
 	// declaredAtStart is allocationModel.declared at startedAt.
 	declaredAtStart uint64
 	// creation is the operation that created the upload which this one completes, or nil.
@@ -65,7 +67,7 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 		s.failf("operation %v was reported as not applied, and is decided at version %d", decided.ID, result.Version)
 	case o.result == nil:
 		o.result = &result
-		m.checkBaseVersion(o, decided.BaseVersion)
+		m.checkBaseVersion(o, decided)
 		if result.Status == history.StatusOK {
 			m.checkCompletion(o)
 			m.applied = append(m.applied, o)
@@ -197,9 +199,9 @@ func (m *allocationModel) checkReadResult(options *coordinator.ReadOptions, minV
 	if answer.Version > m.declared {
 		s.failf("read of %q returns version %d, which is not decided", query.Path, answer.Version)
 	}
-	if result.BaseVersion < minVersion || (options.WithCurrentVersion && answer.Version < minVersion) {
-		s.failf("read of %q reports version %d and base version %d, but began after version %d was declared decided",
-			query.Path, answer.Version, result.BaseVersion, minVersion)
+	if options.WithCurrentVersion && answer.Version < minVersion {
+		s.failf("read of %q reports version %d, but began after version %d was declared decided",
+			query.Path, answer.Version, minVersion)
 	}
 	// An answer may have a lower version if no later batch changes it.
 	version := &m.versions[max(answer.Version, minVersion)]

@@ -21,16 +21,12 @@ type routedWrite struct {
 	operation *operation
 	// current is the attempt that the origin waits for, or nil.
 	current *attempt
-	// returned has the forwarded attempts whose reply the origin has used.
-	returned []*attempt
-	// baseVersion is the lowest that an attempt has begun with, or history.NoBaseVersion.
-	baseVersion uint64
-	isEnded     bool
+	isEnded bool
 }
 
 // commitWrite passes write to the client's router, and checks the result as that of o. done may be nil.
 func (c *client) commitWrite(o *operation, write router.Write, done func(history.Result, error)) (cancel func(error)) {
-	s, w := c.sim, &routedWrite{origin: c, operation: o, baseVersion: history.NoBaseVersion}
+	s, w := c.sim, &routedWrite{origin: c, operation: o}
 	author := write.Submission.Operation.Author + o.submission.Operation.ID.String()
 	write.Allocation, write.Submission.Operation.Author, write.Confirm = c.model.id, author, w.observeConfirmations(write.Confirm)
 	write.Submission.Operation.Changes = slices.Clone(write.Submission.Operation.Changes)
@@ -67,9 +63,7 @@ func (w *routedWrite) observeConfirmations(confirm router.Confirmer) router.Conf
 		w.endCurrentAttempt()
 		beginAttempt := func(err error) {
 			if err == nil {
-				w.checkBaseVersionKept(submission)
-				w.current = w.origin.beginAttempt(w.operation)
-				w.current.predecessors = slices.Clip(w.returned)
+				w.current = w.origin.beginAttempt(w.operation, submission.BaseVersionFixed)
 			}
 			done(err)
 		}
@@ -79,18 +73,6 @@ func (w *routedWrite) observeConfirmations(confirm router.Confirmer) router.Conf
 		beginAttempt(nil)
 		return func() {}
 	}
-}
-
-// checkBaseVersionKept covers local attempts, whose witnesses do not count later, because the time of their end is not visible.
-func (w *routedWrite) checkBaseVersionKept(submission *coordinator.Submission) {
-	version := uint64(history.NoBaseVersion)
-	if submission.BaseVersionFixed {
-		version = submission.Operation.BaseVersion
-	}
-	if version > w.baseVersion {
-		w.origin.sim.failf("lost update: routed write %v gives up its base version %d", w.operation.submission.Operation.ID, w.baseVersion)
-	}
-	w.baseVersion = version
 }
 
 func (w *routedWrite) endCurrentAttempt() {
@@ -113,11 +95,11 @@ func (p *process) observeForwarding(request *wire.WriteRequest, target *machine)
 	return a
 }
 
-// recordReturn runs when the reply of served, which is the home's side of forwarded, reaches the origin.
-func (w *routedWrite) recordReturn(forwarded, served *attempt) {
+// recordReturn runs when the reply to forwarded reaches the origin.
+func (w *routedWrite) recordReturn(forwarded *attempt) {
 	w.origin.sim.markIf(w.current != forwarded, markLateHomeReply)
 	if w.current == forwarded {
-		w.current, w.returned = nil, append(w.returned, served)
+		w.current = nil
 	}
 }
 

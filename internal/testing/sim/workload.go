@@ -25,6 +25,7 @@ func (c *client) newOperation(changes ...history.Change) *operation {
 		o.addChange(change)
 	}
 	c.model.operations[o.submission.Operation.ID] = o
+	o.startTime = o.submission.InitStartTime(c.GetElapsed())
 	return o
 }
 

@@ -26,6 +26,7 @@ func TestConflictCheckCoversWholeWrite(t *testing.T) {
 		"equal-md5": testEqualMD5, "pruned-write-and-deletion": testPrunedWriteAndDeletion, "no-read-quorum": testNoReadQuorum,
 		"pruned-start": testPrunedStart, "delayed-copy": testDelayedCopy, "delayed-put": testDelayedPut,
 		"deletion-beyond-log": testDeletionBeyondRetainedLog, "forwarded-pruned-deletion": testPrunedDeletionWithoutReadQuorum,
+		"clock-step": testClockStep,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, clienttest.NewFixture(t, c, name)) })
 	}
@@ -46,38 +47,31 @@ func testSlowLookup(t *testing.T, f *clienttest.Fixture) {
 	require.NoError(t, err)
 }
 
+// The origin cannot read a base version, so its home finds one from the write's age.
 func testNoReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	origin := (*engine.Handle)(f.OpenOtherHandle())
 	origin.DisconnectHalfOfNodes()
 	origin.ForwardAllWrites()
-	openWithAge := func(age time.Duration) *client.Allocation {
-		return (*client.Allocation)(origin.WithStartTime(time.Now().Add(-age)))
-	}
-	const lookupTime = 50 * time.Millisecond
+	f.PutFile("earlier", []byte("earlier"))
+	delayed := (*client.Allocation)(origin.WithStartTime(time.Now()))
+	time.Sleep(2 * time.Second)
 	f.PutFile("concurrent", []byte("concurrent"))
-	_, err := openWithAge(lookupTime).PutBytes(t.Context(), "concurrent", []byte("content"), client.PutOptions{})
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	f.RequireFile("concurrent", []byte("concurrent"))
-
-	// A stall of the machine can make a write too old for an estimate.
-	require.Eventually(t, func() bool {
-		_, bytesError := openWithAge(lookupTime).PutBytes(t.Context(), "bytes", []byte("content"), client.PutOptions{})
-		_, streamError := openWithAge(lookupTime).Put(t.Context(), "stream", strings.NewReader("content"), client.PutOptions{})
-		return bytesError == nil && streamError == nil
-	}, time.Minute, time.Millisecond)
-	_, err = openWithAge(2*time.Second).PutBytes(t.Context(), "slow", []byte("content"), client.PutOptions{})
-	require.ErrorIs(t, err, client.ErrUnavailable)
 	slowOptions := client.PutOptions{BeforeCommit: func(*client.Content) error {
 		time.Sleep(200 * time.Millisecond)
 		return nil
 	}}
-	_, err = openWithAge(0).Put(t.Context(), "slow", strings.NewReader("content"), slowOptions)
-	require.ErrorIs(t, err, client.ErrUnavailable)
-
-	ctx := engine.WithCommitCheck(t.Context(), func() (engine.Caller, error) {
-		return engine.Caller{}, errors.New("a copy was submitted with an estimate")
-	})
-	_, err = openWithAge(lookupTime).Copy(ctx, "bytes", "copy", client.CopyOptions{})
+	for path, expected := range map[string]error{"earlier": nil, "new": nil, "concurrent": client.ErrConcurrentWrite} {
+		for _, options := range []client.PutOptions{{}, slowOptions} {
+			// A stall of the machine can fail the forwarding.
+			err := client.ErrUnavailable
+			for attempt := 0; attempt < 10 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
+				_, err = delayed.PutBytes(t.Context(), path, []byte("content"), options)
+			}
+			require.ErrorIs(t, err, expected, path)
+		}
+	}
+	f.RequireFile("concurrent", []byte("concurrent"))
+	_, err := delayed.Copy(t.Context(), "new", "copy", client.CopyOptions{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 }
 
@@ -201,7 +195,7 @@ func testPrunedDeletionWithoutReadQuorum(t *testing.T, f *clienttest.Fixture) {
 	origin.ForwardAllWrites()
 	// A stall of the machine can fail the forwarding.
 	err := client.ErrUnavailable
-	for attempt := 0; attempt < 1 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
+	for attempt := 0; attempt < 10 && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)); attempt++ {
 		path := fmt.Sprint("file-", attempt)
 		ctx := engine.WithCommitCheck(t.Context(), func() (engine.Caller, error) {
 			f.PutFile(path, []byte("concurrent"))
@@ -212,20 +206,17 @@ func testPrunedDeletionWithoutReadQuorum(t *testing.T, f *clienttest.Fixture) {
 		delayed := (*client.Allocation)(origin.WithStartTime(time.Now().Add(-50 * time.Millisecond)))
 		_, err = delayed.PutBytes(ctx, path, []byte("delayed"), client.PutOptions{})
 	}
-	require.Error(t, err)
+	require.ErrorIs(t, err, client.ErrConcurrentWrite)
 }
 
-func TestKnownBugClockStepCausesFalseConflict(t *testing.T) {
-	t.Parallel()
-	f := clienttest.NewFixture(t, clustertest.Start(t, clustertest.Options{Controllers: 1}), "film")
+func testClockStep(t *testing.T, f *clienttest.Fixture) {
 	f.PutFile("file", []byte("acknowledged"))
 	origin := (*engine.Handle)(f.OpenOtherHandle())
 	origin.StepMemberClocksBack(time.Minute)
 	delayed := (*client.Allocation)(origin.WithStartTime(time.Now()))
 	time.Sleep(50 * time.Millisecond)
 	_, err := delayed.PutBytes(t.Context(), "file", []byte("later"), client.PutOptions{})
-	require.ErrorIs(t, err, client.ErrConcurrentWrite, "if the put succeeds, the bug is fixed")
-	t.Skip("known bug: after the members' clocks step back, a delayed write conflicts with one that was acknowledged before it")
+	require.NoError(t, err)
 }
 
 // pruneHistory returns once the tombstones of all earlier deletions are pruned.
