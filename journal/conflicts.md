@@ -1,6 +1,6 @@
 # Conflicts, times and reported versions
 
-Status: current
+Status: superseded in part by [conflict-rule.md](conflict-rule.md)
 
 Supersedes "One overlap stays undetectable" in [local-cluster.md](local-cluster.md).
 

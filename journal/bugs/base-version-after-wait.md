@@ -1,6 +1,6 @@
 # A write that waited at its coordinator replaced later saves
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Found by the fault test, in the episode `controllers-drain`, by the rule on long overlaps.
 

@@ -1,6 +1,6 @@
 # A batch recreates a file whose deletion has no record
 
-Status: open
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Known as the remainder of [an earlier fix](pruned-deletions.md), and shown by `TestKnownBugBatchMissesDeletionBeyondRetainedLog`, which a model wrote.
 

@@ -1,6 +1,6 @@
 # Content with an equal MD5 hid the conflict of a copy or a batch
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Known from reading the [fix for puts](hidden-conflicts.md), and then reproduced by the test below.
 

@@ -1,6 +1,6 @@
 # A pruned tombstone or an MD5 collision hid a conflict
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Found by an independent test of the core, by a model (`core_slow_put_recreates_deleted_file`, `core_equal_md5_hides_conflict`).
 

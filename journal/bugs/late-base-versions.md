@@ -1,6 +1,6 @@
 # Writes lost their conflict check during a wait
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Found by an independent test of the core, the S3 gateway and the clients, by a model (`core_bypassed_write_misses_conflict`, `s3_put_misses_conflict_during_name_lookup`, `client_large_put_misses_conflict_during_name_lookup`, `s3_slow_put_overwrites_file_of_recreated_bucket`).
 

@@ -1,6 +1,6 @@
 # Two safety fixes stopped partitioned gateways
 
-Status: current
+Status: superseded in part by [conflict-rule.md](../conflict-rule.md)
 
 Found by independent tests of those fixes, by a model. The previous release passes both scripts.
 

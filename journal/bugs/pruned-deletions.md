@@ -1,6 +1,6 @@
 # Uploads and batches missed a pruned deletion
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Found by an independent test of the S3 gateway, by a model (`s3_multipart_upload_misses_pruned_deletion`).
 

@@ -1,6 +1,6 @@
 # A write took the number of another write's base version
 
-Status: current
+Status: superseded by [conflict-rule.md](../conflict-rule.md)
 
 Found by [a model check](../model-check-of-fixes.md) and by reading, both by a model. No run of real processes has shown it.
 

@@ -1,0 +1,60 @@
+# One conflict rule
+
+Status: current
+
+Supersedes the base versions of [conflicts.md](conflicts.md), and the entries in `bugs/` on late and reused base versions, pruned deletions and equal MD5s.
+
+## The problem
+
+The members decided a conflict from three incomplete facts: a version number, an MD5, and a deleted file that lasted only for the retention.
+Clients made up for each. They searched the log, downloaded both files, inserted changes, and lowered a late base version by the members' wall clocks.
+Seven tests of known bugs remained. A script also showed a plain `put` replacing a save that it had overlapped for 1.5 s:
+the wall clocks gave the time at which a batch was created, and the rule needs the time at which it was acknowledged.
+
+## When a write began
+
+| Option | Verdict |
+|---|---|
+| Keep the version, and add its batch's hash | Not built. Members may hold different batches at one version, so the base needs a set of hashes in every reply. It does nothing for a write that waits for a lookup |
+| Put the write's age into the batch, and let each member compare it with its commit times | Not possible. Members commit at different times, so their results would differ |
+| **Members log what they have acknowledged, by their monotonic clocks. A write carries its age, and each ballot derives the base version anew** | Chosen |
+
+[conflicts.md](conflicts.md) had rejected the last option, because a member whose clock stops makes an old write look new. That costs a refusal, and the wall clocks that came instead cost lost updates.
+
+The log arrives with the replies to `Prepare`, and a standing ballot needs only its own decisions, so a healthy save sends nothing for it. Since no version moves between ballots,
+these parts went: backdating, estimated bases, the deadlines of 25 and 500 ms, the origin's read beside a hung home, the wait of a fenced coordinator, and the empty batches of a recovery.
+
+What each part prevents, from the model's variant or the mutant without it:
+
+| Part | Without it |
+|---|---|
+| An undone batch leaves the log | A write that took its version counts as earlier. The model finds it in its 3rd schedule |
+| The hashes of a member's tail must match the ballot's history | The same, through a member that missed the rollback. 14th schedule |
+| A log that begins after the write's start proves nothing | A restart hides a conflict. 1st schedule |
+| Slack for one old disk | A false conflict. 5th schedule |
+| A stalled coordinator announces the time of its decision | See below |
+
+The whole rule passed 500,000 schedules with 30 million checks. 96% of those had a certain base version, although every twentieth step restarts members.
+
+**A wrong guess:** that ten logs would always show a batch to be undecided. A deletion's `Accept` carries its certificate, and six certificates plus the slack for an old disk look like a decision.
+So do six acceptances among seven replies. Dropping the slack for members that are the batch's witnesses would be exact, but needs all four of the others to answer.
+Only the deciding coordinator knows in every case. After a stall it now tells each member when it decided, in that member's own clock.
+
+**Missing evidence.** If every holder has restarted since the write began, a conflict would be false for most overwrites, and a success could lose one.
+The write goes ahead with the version that is proven, and the members report what would be a conflict as unavailable. New files and conditional writes still succeed.
+Thinning old entries was rejected for the same reason: it would hide conflicts in proportion to the delay.
+
+## Pruned deletions
+
+| Option | Verdict |
+|---|---|
+| Refuse each write below the horizon | [Tried before](bugs/batch-beyond-retained-log.md): false conflicts for new files with a short retention |
+| A fixed table of hash buckets | Not built. It needs no expiry, but the deletion of 100,000 files would fill it |
+| **A key of 8 hash bytes for each pruned deletion, for 30 days** | Chosen. It is smaller than the keys that the prune removes, so full members can store it |
+
+Each prune sweeps a run of these keys from a position that the parent's hash selects, so the expiry needs neither an index nor a cursor. An idle allocation keeps them.
+
+## Equal content
+
+Members compare the final file of each path, by SHA-256 or by extents. One SHA-256 over a large file would limit an upload to one core,
+so each stripe is hashed by the goroutine that encodes it, and the digests are combined.
