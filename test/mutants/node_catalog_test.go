@@ -18,6 +18,9 @@ var _ = registerMutants([]mutant{
 	{"release-accepts-any-pruned-batch", "internal/node/repair.TestPrunedHistoryReleasesOnlyItsOwnLineage", []edit{
 		{"node/rebuild/release.go", "record.GetBallot() == reply.PrunedBallot", "record != nil"},
 	}},
+	{"lineage-run-ends-late", simulatorTest, []edit{
+		{"replication/history/lineage.go", "a.setValue(a.keys.makeLineageKey(version),", "a.setValue(a.keys.makeLineageKey(version+1),"},
+	}},
 	{"scrub-trusts-one-peer", "internal/node/repair.TestEachScrubReplacesContentThatThreeMembersHaveWrong", []edit{
 		{"node/scrub/content_comparison.go", "= cluster.MemberCount - cluster.WriteQuorum", "= 1"},
 	}},

@@ -35,6 +35,7 @@ func (g *placementGroup) waitUntilConverged() {
 		}
 		g.clock.Advance(minPollInterval + elapsed/4)
 	}
+	g.checkLineages()
 	g.logf("converged")
 }
 

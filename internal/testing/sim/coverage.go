@@ -102,6 +102,8 @@ const (
 	markSuccessorLost
 	markFourLostDuringHandover
 	markReplicaErased
+	markPrunedAncestorProven
+	markPrunedForkRefused
 	markReturnInAnotherSlot
 	markDetectedOldDisk
 	markUndetectedOldDisk
@@ -220,6 +222,8 @@ var markNames = [markCount]string{
 	markSuccessorRestarted:        "successor restarts during a handover",
 	markSuccessorLost:             "successor loses its disk",
 	markFourLostDuringHandover:    "four members lost during a handover",
+	markPrunedAncestorProven:      "lineage proves a pruned batch",
+	markPrunedForkRefused:         "lineage refuses another batch of a pruned version",
 	markReplicaErased:             "node erases a group that it has left",
 	markReturnInAnotherSlot:       "node returns in another slot",
 	markDetectedOldDisk:           "old disk, detected",
