@@ -22,7 +22,11 @@ func TestLineageKeepsTheLastRunsOfEachEpoch(t *testing.T) {
 			ballots = append(ballots, ballot)
 		}
 	}
-	require.Equal(t, 2*shortRunCount+maxLineageRuns+1, r.countKeys(kv.SpaceOld))
+	keyCount := 0
+	for range kv.ScanPrefix(r.store, keyBuilder{testAllocation}.makeLineagePrefix()) {
+		keyCount++
+	}
+	require.Equal(t, 2*shortRunCount+maxLineageRuns+1, keyCount)
 	for version := uint64(1); version <= r.state.PrunedVersion; version++ {
 		expected := ballots[version]
 		if version > shortRunCount {
