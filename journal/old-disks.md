@@ -39,6 +39,19 @@ The rules were added to [the model](../test/model/README.md#witnesses) first. Ea
 The first long search failed after 374,987 schedules: two originals beside their copies, one replaced process and three members that had missed a write were a read quorum for a client with the old map.
 None of those seven processes had any later message, so no rule can help. It is an assumption, like three old disks among exactly seven holders.
 
+With handovers, the search twice found a blocked read, and no wrong one: a member reverted to an undone tail that was longer than the committed history, and too few witnesses were left to refute it.
+The product's member drops that tail when it catches up, which the model's last check does not wait for. That variant therefore has no reversion after its final phase.
+
+## What the simulator showed
+
+It now has two members whose old disks go undetected. Of 40,000 schedules with one group and 4,000 with three, none lost a decided batch or gave a stale read. Twelve failed otherwise:
+
+| Schedules | Failure | Outcome |
+|---|---|---|
+| 10 | A false conflict. The bound of a base version has slack for one old disk | Allowed beside two old disks. More slack would hide real conflicts in every healthy cluster. |
+| 1 | A machine stayed isolated after its slot was handed over | A defect of the simulator; fixed. |
+| 1 | The successor of a joining member had version 0, and its predecessor version 1 | Open. The predecessor had just changed its slot, and apparently converted its replica after it had listed none. Neither voted. |
+
 ## Cost
 
 - 41 bytes in each batch, and 4 in each reply to `Prepare`, `Accept` and `Read`. A healthy save has no further round.

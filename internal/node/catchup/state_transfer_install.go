@@ -49,6 +49,13 @@ func (r *Replicator) requestStateTransfer(allocation cluster.AllocationID, reque
 	}
 }
 
+// ExpediteStateTransfer exempts the installation of a replica from the throttle. It may be called with the replica locked.
+func (r *Replicator) ExpediteStateTransfer(allocation cluster.AllocationID) {
+	if request, _ := r.getStateTransferRequest(allocation); !request.isUrgent {
+		r.requestStateTransfer(allocation, stateTransferRequest{peer: request.peer, isUrgent: true})
+	}
+}
+
 func (r *Replicator) getStateTransferRequest(allocation cluster.AllocationID) (request stateTransferRequest, isPending bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

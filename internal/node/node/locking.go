@@ -77,6 +77,10 @@ func (n *Node) lockReplica(allocation cluster.AllocationID, epoch cluster.Epoch,
 		n.env.Directory.RequestRefresh()
 		return nil, wire.StatusNotMember
 	}
+	if status == wire.StatusOK && entry.replica.GetHeader().Installing {
+		// The sender's quorum may need this member, which answers nothing until then.
+		n.repairer.ExpediteStateTransfer(allocation)
+	}
 	return entry, status
 }
 

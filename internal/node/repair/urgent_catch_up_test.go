@@ -1,12 +1,14 @@
 package repair_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 )
 
@@ -37,4 +39,26 @@ func TestKnownBugUrgentCatchUpIsNotThrottled(t *testing.T) {
 	require.Greater(t, measureCatchUp(0.05, false), 2*measureCatchUp(4, false))
 	require.Equal(t, measureCatchUp(4, true), measureCatchUp(0.05, true), "the bug no longer shows: delete this test and its known issue")
 	t.Skip("known bug: a catch-up that a client awaits ignores the repair throttle under foreground load")
+}
+
+// An installing member refuses Prepare, so no Accept shows it that a write waits.
+func TestRequestExpeditesAThrottledStateTransfer(t *testing.T) {
+	c, client := startCluster(t)
+	pruneWithoutNode(c, client)
+	for index := range 1000 {
+		submission := client.MakePut(fmt.Sprint("padded", index), "content")
+		submission.Operation.Changes[0].Attributes = []history.Attribute{{Key: "padding", Value: fmt.Sprintf("%5000d", index)}}
+		client.RequireApplied(submission)
+	}
+	c.Clock.Advance(2 * time.Second)
+	c.RepairOptions.FixedShare = 0.001
+	c.RestartNodes(10)
+	require.True(t, c.Clock.AdvanceUntil(time.Minute, func() bool {
+		getRepairer(c, 10).Throttle.ObserveRequest()
+		return c.Nodes[10].Node.IsReady() && getRepairer(c, 10).Inventory.GetEntry(client.Allocation).IsInstalling
+	}))
+	c.KillNodes(1, 2, 3)
+	startTime := c.Clock.GetElapsed()
+	client.Put("file", "content")
+	require.Less(t, c.Clock.GetElapsed()-startTime, time.Second)
 }
