@@ -25,6 +25,8 @@ type Condition struct {
 	IfFileID uint64
 	// IfContentVersion, unless 0, requires a file with this FileInfo.ContentVersion.
 	IfContentVersion uint64
+	// IfLocked requires that a lock in the same allocation is still held, or fails with ErrLockLost. The conflict check still applies.
+	IfLocked *Lock
 }
 
 func (c Condition) namesFile() bool { return c.IfFileID != 0 || c.IfContentVersion != 0 }
@@ -86,6 +88,10 @@ func (m *mutation) addCondition(path string, condition Condition) {
 	add(condition.IfVersion != 0, history.Condition{Kind: history.ConditionVersion, Version: condition.IfVersion})
 	add(condition.namesFile(),
 		history.Condition{Kind: history.ConditionFile, FileID: condition.IfFileID, ContentVersion: condition.IfContentVersion})
+	if condition.IfLocked != nil {
+		isHeld, _ := condition.IfLocked.lock.GetCondition()
+		m.AddCondition(isHeld)
+	}
 	if condition.IfETag != "" {
 		etag, isValid := history.ParseETag(condition.IfETag)
 		if !isValid {

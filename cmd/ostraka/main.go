@@ -63,7 +63,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 conflict,
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
 
 	addCommandGroup(root, "Files", newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(),
-		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand())
+		newRemoveCommand(), newMoveCommand(), newCopyCommand(), newLogCommand(), newRestoreCommand(), newMountCommand(), newLocksCommand())
 	addCommandGroup(root, "Administration", newAllocationCommand(), newKeyCommand(), newStatusCommand(),
 		newNodesCommand(), newGatewaysCommand(), newRepairCommand(), newScrubCommand(), newBenchCommand())
 	addCommandGroup(root, "Servers", newDevCommand(), newClusterCommand(), newControllerCommand(), newNodeCommand(), newGatewayCommand())

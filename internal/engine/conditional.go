@@ -8,13 +8,9 @@ import (
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
-	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine/staging"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/wire"
 )
-
-const commitRetryInterval = 100 * time.Millisecond
 
 // AddCondition appends a precondition.
 func (m *Mutation) AddCondition(condition history.Condition) {
@@ -63,12 +59,12 @@ func (c Call) CommitConditional(ctx context.Context, id cluster.AllocationID, m 
 	write := m.makeWrite()
 	write.Submission.Operation.BaseVersion, write.Submission.BaseVersionFixed = history.NoBaseVersion, true
 	write.RetryDeadline = c.engine.env.Clock.GetElapsed() + timeout
-	result, err := c.commitWrite(ctx, c.engine.router, write)
+	var result history.Result
 	// The router does not repeat the read that precedes a write with shared content.
-	for errors.Is(err, wire.ErrUnavailable) && c.engine.env.Clock.GetElapsed() < write.RetryDeadline {
-		wait.Sleep(ctx, commitRetryInterval)
+	err := RepeatWhileUnavailable(ctx, timeout, func() (err error) {
 		result, err = c.BeginCall().commitWrite(ctx, c.engine.router, write)
-	}
+		return err
+	})
 	if status, isStatus := errors.AsType[staging.StatusError](err); isStatus {
 		return result, ConvertStatus(history.Status(status))
 	}

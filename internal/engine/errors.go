@@ -25,6 +25,8 @@ var (
 	ErrConditionFailed    error = &causeError{ErrConflict, "conflict: condition failed"}
 	ErrPathAbsent         error = &causeError{ErrConditionFailed, "conflict: condition failed: path has no file"}
 	ErrConcurrentWrite    error = &causeError{ErrConflict, "conflict: concurrent write to the same path"}
+	ErrLocked             error = &causeError{ErrConflict, "conflict: another owner has locked the file"}
+	ErrLockLost           error = &causeError{ErrConflict, "conflict: the lock is no longer held"}
 	ErrAllocationExists   error = &causeError{ErrConflict, "allocation already exists"}
 	ErrAllocationNotEmpty error = &causeError{ErrConflict, "allocation is not empty"}
 	ErrAllocationNotFound error = &causeError{ErrNotFound, "allocation not found"}
@@ -101,6 +103,7 @@ var statusErrors = map[history.Status]error{
 	history.StatusNotFound:          ErrNotFound,
 	history.StatusConditionFailed:   ErrConditionFailed,
 	history.StatusConflict:          ErrConcurrentWrite,
+	history.StatusLocked:            ErrLocked,
 	history.StatusDeleted:           ErrAllocationNotFound,
 	history.StatusNotEmpty:          ErrAllocationNotEmpty,
 	history.StatusQuotaExceeded:     ErrQuotaExceeded,
@@ -137,7 +140,9 @@ func convertResult(operation *history.Operation, result *history.Result) error {
 	}
 	switch index := int(result.Index); {
 	case result.Status == history.StatusConditionFailed && index < len(operation.Conditions):
-		path = operation.Conditions[index].Path
+		if path = operation.Conditions[index].Path; operation.Conditions[index].Kind == history.ConditionLease {
+			err = ErrLockLost
+		}
 	case (result.Status == history.StatusNotFound || result.Status == history.StatusConflict) && index < len(operation.Changes):
 		change := &operation.Changes[index]
 		path = change.Path

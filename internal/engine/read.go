@@ -21,6 +21,9 @@ type ReadResult struct {
 	IsDataShared bool
 }
 
+// GetAllocation returns the ID that was read.
+func (r *ReadResult) GetAllocation() cluster.AllocationID { return r.allocation }
+
 // Read returns an error only if there is no answer. The caller checks the answer's status.
 func (c Call) Read(ctx context.Context, access api.Access, options coordinator.ReadOptions) (result ReadResult, err error) {
 	if query := &options.Query; c.version != nil && (query.Kind == history.QueryFile || query.Kind == history.QueryList) {

@@ -25,7 +25,7 @@ func (f *fileSystem) lookUpAllocation(ctx context.Context, root *node, name stri
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	child := root.children[name]
-	if child == nil || child.volume.id != v.id {
+	if child == nil || child.volume.Allocation != v.Allocation {
 		child = f.addNode(v, root, name, f.makeImplicitDirectory(""))
 	}
 	f.fillEntry(child, out, true)

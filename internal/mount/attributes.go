@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -75,7 +76,7 @@ func (n *node) getInode() uint64 {
 	if n.volume == nil {
 		return fuse.FUSE_ROOT_ID
 	}
-	return n.entry.fileID ^ n.volume.inodeMask
+	return cmp.Or(n.volume.shownIDs[n.entry.fileID].fileID, n.entry.fileID) ^ n.volume.inodeMask
 }
 
 func (n *node) getSize() int64 {
@@ -246,7 +247,7 @@ func (f *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, 
 	return f.serveRequest(interrupted, header, func(ctx context.Context, n *node) (err error) {
 		state := new(history.State)
 		if n.volume != nil {
-			if state, err = n.volume.readState(ctx); err != nil {
+			if state, err = n.volume.ReadState(ctx); err != nil {
 				return err
 			}
 		}

@@ -122,5 +122,5 @@ func (f *fileSystem) refuseNameChange(v *volume, threadID uint32, conflictPath, 
 func (f *fileSystem) reportConflict(v *volume, conflictPath, copyName string) {
 	f.metrics.conflictCount.Add(1)
 	f.config.Logger.Warn("conflict: the file has changed since this program read it, and was left as it is",
-		"path", v.handle.GetName()+"/"+conflictPath, "conflict_copy", copyName)
+		"path", v.Handle.GetName()+"/"+conflictPath, "conflict_copy", copyName)
 }

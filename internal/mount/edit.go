@@ -13,7 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 // edit is the unsaved changes of a file. node.lock guards it.
-// Changes of shared, size, modTime, attributes and isOutdated need the mutex too.
+// Changes of shared, size, modTime, attributes, writers and isOutdated need the mutex too.
 type edit struct {
 	draft      *content.Draft
 	shared     sharedContent
@@ -43,6 +44,8 @@ type edit struct {
 	// isOutdated means that a writer has not seen the version that the edit would replace.
 	isOutdated  bool
 	appendTimer *time.Timer
+	// isFenced means that a writer has lost a lock, so the edit is never saved. Only the mutex guards it.
+	isFenced bool
 	// writeFailure is the error of a write that the cluster or the cache disk refused. The edit is then incomplete, and is never saved.
 	writeFailure error
 	// hasFailed means that a save has failed since the last change. unsavedPath is the file in which a failed save left the content.
@@ -88,8 +91,14 @@ func (f *fileSystem) modifyFile(ctx context.Context, n *node, h *fileHandle, cha
 		return err
 	}
 	defer n.releaseLock()
-	if n.edit == nil {
-		f.runLocked(func() { f.beginEdit(n, h.opener) })
+	var isFenced bool
+	f.runLocked(func() {
+		if isFenced = h.isFenced; !isFenced && n.edit == nil {
+			f.beginEdit(n, h.opener)
+		}
+	})
+	if isFenced {
+		return engine.ErrLockLost
 	}
 	e := n.edit
 	err := change.apply(ctx, e)

@@ -13,7 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 const (

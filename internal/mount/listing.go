@@ -113,7 +113,7 @@ func (f *fileSystem) listFiles(ctx context.Context, directory *node, l *listing)
 	query := history.Query{Kind: history.QueryList, Delimiter: "/", WithMarkers: true, Limit: listingPageSize}
 	f.runLocked(func() { query.Path = directory.getPath() })
 	query.StartAfter = query.Path + l.startAfter
-	result, err := v.readQuorum(ctx, coordinator.ReadOptions{Query: query})
+	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query})
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -126,13 +126,13 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 	if !strings.HasSuffix(path, "/") {
 		query.FallbackSuffix = posixattr.LinkSuffix
 	}
-	result, err := v.readQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
+	result, err := v.ReadQuorum(ctx, coordinator.ReadOptions{Query: query, WithData: withData})
 	if err != nil {
 		return entry{}, err
 	}
 	answer := result.Answer
 	if blob, isInline := answer.GetInlineBlob(); isInline && result.Data != nil {
-		f.cache.AddBlob(v.id, blob, result.Data)
+		f.cache.AddBlob(v.Allocation, blob, result.Data)
 	}
 	candidates := answer.Entries
 	if answer.File != nil {
@@ -141,7 +141,7 @@ func (f *fileSystem) readPath(ctx context.Context, v *volume, path string, withD
 	for i := 0; i < len(candidates) && !found.isPresent(); i++ {
 		if candidate := f.convertEntry(&candidates[i]); candidates[i].Path == strings.TrimSuffix(path, "/")+candidate.suffix {
 			found = candidate
-			found.content = content.NewVersion(v.makeSource(answer.Version), candidates[i].File.Extents)
+			found.content = content.NewVersion(v.MakeSource(answer.Version), candidates[i].File.Extents)
 		}
 	}
 	found.version, found.readAt = answer.Version, startedAt
@@ -236,7 +236,7 @@ func (n *node) adoptVersion(found *entry) {
 		e.draft.ReplacePrefix(n.entry.size, found.content)
 		e.shared, e.size = sharedContent{version: found.content}, e.draft.GetSize()
 	}
-	n.entry = *found
+	n.entry, n.hasOutdatedPages = *found, true
 }
 
 // refreshNode reads the name of n again, unless n has lost it.

@@ -13,7 +13,7 @@ import (
 type metrics struct {
 	lookupLatency, saveLatency                 latency.Histogram
 	conflictCount, failedSaveCount, errorCount atomic.Uint64
-	readBytes, writtenBytes                    atomic.Uint64
+	lostLockCount, readBytes, writtenBytes     atomic.Uint64
 }
 
 func recordDuration(histogram *latency.Histogram, startedAt time.Time) {
@@ -29,6 +29,7 @@ func (f *fileSystem) WriteMetrics(w monitoring.Writer) {
 	w.WriteCounter("mount_conflicts_total", "Saves, renames and deletions that were refused as conflicts.", m.conflictCount.Load())
 	w.WriteCounter("mount_failed_saves_total", "Saves that failed for another cause.", m.failedSaveCount.Load())
 	w.WriteCounter("mount_errors_total", "Requests that the cluster or the cache disk failed.", m.errorCount.Load())
+	w.WriteCounter("mount_lost_locks_total", "Locks of this mount that another owner has broken.", m.lostLockCount.Load())
 	w.WriteCounter("mount_read_bytes_total", "Bytes that the kernel has read.", m.readBytes.Load())
 	w.WriteCounter("mount_written_bytes_total", "Bytes that the kernel has written.", m.writtenBytes.Load())
 	w.WriteGauge("mount_cache_memory_bytes", "Stored content in memory.", float64(f.cache.GetMemorySize()))

@@ -211,7 +211,7 @@ func (f *fileSystem) deleteFile(ctx context.Context, parent, n *node, header *fu
 		if !errors.Is(err, engine.ErrConditionFailed) {
 			return err
 		}
-		if state, err := v.readState(ctx); err != nil {
+		if state, err := v.ReadState(ctx); err != nil {
 			return err
 		} else if !state.Settings.LastWriterWins {
 			return f.refuseNameChange(v, header.Pid, path, "")

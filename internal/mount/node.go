@@ -34,6 +34,8 @@ type node struct {
 	removalVersion uint64
 	// isUnlinked means that this mount has removed the file, so its changes are never saved.
 	isUnlinked bool
+	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.
+	hasOutdatedPages bool
 	// failure is reported to every handle that has written, from then on.
 	failure error
 	// copiedStamp is the content that a refused rename has kept as a conflict copy.

@@ -7,19 +7,21 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	opener     process
-	isWritable bool
-	readAhead  content.ReadAhead
+	node                   *node
+	opener                 process
+	isReadable, isWritable bool
+	readAhead              content.ReadAhead
 
 	// fileSystem.mutex guards the fields below.
 
@@ -29,6 +31,9 @@ type fileHandle struct {
 	// Some editors save through such a handle, so it applies if they truncate the file.
 	unreadBase stamp
 	hasWritten bool
+	flockType  uint32
+	// isFenced means that the opener has lost a lock while the handle was open.
+	isFenced bool
 }
 
 func (f *fileSystem) getHandle(id uint64) *fileHandle {
@@ -113,7 +118,7 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.I
 
 // makeHandle needs the mutex.
 func makeHandle(n *node, opener process) *fileHandle {
-	h := &fileHandle{opener: opener, base: n.entry.stamp}
+	h := &fileHandle{node: n, opener: opener, base: n.entry.stamp}
 	if n.entry.isStored() {
 		h.base = cmp.Or(n.volume.bases.findBase(n.getPath(), opener), h.base)
 	}
@@ -123,15 +128,12 @@ func makeHandle(n *node, opener process) *fileHandle {
 // addHandle needs the mutex.
 func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.OpenOut) *fileHandle {
 	h := makeHandle(n, opener)
-	h.isWritable = getAccessMask(flags)&fuse.W_OK != 0
+	h.isReadable, h.isWritable = getAccessMask(flags)&fuse.R_OK != 0, getAccessMask(flags)&fuse.W_OK != 0
 	f.lastID++
 	out.Fh, f.fileHandles[f.lastID], n.handles = f.lastID, h, append(n.handles, h)
 	// Without cached pages, the mount learns whether the opener reads the version that it has not seen.
 	if !h.isWritable || h.base == n.entry.stamp {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-	}
-	if !h.isWritable {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	// Direct writes save a copy. They ignore O_SYNC, and update other handles' pages only since Linux 6.6, which has this capability.
 	isCoherent := f.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
@@ -145,6 +147,7 @@ func (f *fileSystem) addHandle(n *node, opener process, flags uint32, out *fuse.
 func (f *fileSystem) removeHandle(n *node, id uint64) {
 	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == f.fileHandles[id] })
 	delete(f.fileHandles, id)
+	maps.DeleteFunc(n.volume.shownIDs, func(_ uint64, shown shownID) bool { return len(shown.node.handles) == 0 })
 	n.releaseSavedContent()
 }
 
@@ -171,7 +174,7 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 				return err
 			}
 		}
-		created.content = content.NewVersion(parent.volume.makeSource(unprunedVersion), nil)
+		created.content = content.NewVersion(parent.volume.MakeSource(unprunedVersion), nil)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		n := f.addNode(parent.volume, parent, name, created)
@@ -192,6 +195,10 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // releaseHandle saves what no close has saved, once the file has no writable handle.
 func (f *fileSystem) releaseHandle(n *node, id uint64) {
+	h := f.getHandle(id)
+	if err := f.releaseLocks(f.lifetime, n, wholeFile, func(l *ownedLock) bool { return l.handle == h }); err != nil {
+		f.config.Logger.Warn("release of a lock failed", "path", f.describeNode(n), "error", err)
+	}
 	var isAbandoned bool
 	f.runLocked(func() {
 		f.removeHandle(n, id)

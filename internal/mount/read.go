@@ -8,7 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 func clipBuffer(buffer []byte, offset, fileSize int64) []byte {
@@ -31,8 +32,12 @@ func (f *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer [
 func (f *fileSystem) readFile(ctx context.Context, n *node, h *fileHandle, buffer []byte, offset int64) ([]byte, error) {
 	for {
 		var version *content.Version
-		var hasEdit bool
-		if f.runLocked(func() { version, hasEdit, h.unreadBase = n.entry.content, n.edit != nil, stamp{} }); !hasEdit {
+		var hasEdit, isFenced bool
+		f.runLocked(func() { version, hasEdit, isFenced, h.unreadBase = n.entry.content, n.edit != nil, h.isFenced, stamp{} })
+		if isFenced {
+			return nil, engine.ErrLockLost
+		}
+		if !hasEdit {
 			buffer = clipBuffer(buffer, offset, version.GetSize())
 			h.readAhead.RecordRead(version, offset, int64(len(buffer)))
 			return buffer, version.ReadAt(ctx, buffer, offset)

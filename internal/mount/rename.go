@@ -110,7 +110,7 @@ func (f *fileSystem) renameFile(ctx context.Context, r *rename, oldName string) 
 
 // resolveRenameConflict returns nil if the allocation lets the last writer win.
 func (f *fileSystem) resolveRenameConflict(ctx context.Context, r *rename, conflictPath string, isTarget bool) error {
-	state, err := r.source.volume.readState(ctx)
+	state, err := r.source.volume.ReadState(ctx)
 	if err != nil || state.Settings.LastWriterWins {
 		r.checksBases = false
 		return err

@@ -18,16 +18,20 @@ const (
 	// interruptDelay is how long a request ignores signals. Few programs expect EINTR from a file, so only an outage causes it.
 	interruptDelay     = time.Second
 	signalPollInterval = 100 * time.Millisecond
+	// waitingLockOpcode is FUSE_SETLKW, which programs do interrupt.
+	waitingLockOpcode = 33
 	// errOutdatedNode makes the kernel look up the paths of a system call again, and repeat it once.
 	errOutdatedNode = syscall.ESTALE
 )
 
-// errorNumbers has the error number of each cause that is not EIO. The first match counts.
+// errorNumbers has the error number of each cause. The first match counts, and the default is EIO.
 var errorNumbers = []struct {
 	cause  error
 	number syscall.Errno
 }{
 	{context.Canceled, syscall.EINTR},
+	{errNoLock, syscall.ENOLCK},
+	{engine.ErrLockLost, syscall.EIO},
 	{engine.ErrQuotaExceeded, syscall.EDQUOT},
 	{engine.ErrNoSpace, syscall.ENOSPC},
 	{syscall.ENOSPC, syscall.ENOSPC},
@@ -47,11 +51,15 @@ func (f *fileSystem) serveRequest(
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	threadID, n := header.Pid, f.getNode(header.NodeId)
-	defer time.AfterFunc(interruptDelay, func() {
+	delay := interruptDelay
+	if header.Opcode == waitingLockOpcode {
+		delay = signalPollInterval
+	}
+	defer time.AfterFunc(delay, func() {
 		waitForInterruption(ctx, interrupted, threadID)
 		cancel()
 	}).Stop()
-	err := handle(ctx, n)
+	err := handle(withSender(ctx, func() process { return f.threads.findProcess(header) }), n)
 	if number, isNumber := err.(syscall.Errno); isNumber || err == nil { //nolint:errorlint // A wrapped number is the cache disk's.
 		return fuse.Status(number)
 	}
@@ -67,6 +75,18 @@ func (f *fileSystem) serveRequest(
 func waitForInterruption(ctx context.Context, interrupted <-chan struct{}, threadID uint32) {
 	for isWaiting := wait.ReceiveSignal(ctx, interrupted); isWaiting && !hasInterruptingSignal(threadID); {
 		isWaiting = wait.Sleep(ctx, signalPollInterval)
+	}
+}
+
+// runInBackground returns the result of action, which continues if ctx ends first.
+func runInBackground(ctx context.Context, action func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- action() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -86,5 +106,5 @@ func (f *fileSystem) describeNode(n *node) string {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return n.volume.handle.GetName() + "/" + n.getPath()
+	return n.volume.Handle.GetName() + "/" + n.getPath()
 }

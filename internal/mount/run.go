@@ -65,7 +65,10 @@ func Run(ctx context.Context, connection *client.Client, config Config) error {
 		case <-time.After(closeTimeout):
 		}
 	}
-	return errors.Join(err, f.finishEdits(cancel))
+	err = errors.Join(err, f.finishEdits(cancel))
+	cancel()
+	f.releaseAllLocks()
+	return err
 }
 
 func makeMountOptions(config *Config) *fuse.MountOptions {

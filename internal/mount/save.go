@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/wait"
 	"github.com/picoleta/ostraka/internal/engine"
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine/content"
 	"github.com/picoleta/ostraka/internal/posixattr"
 	"github.com/picoleta/ostraka/internal/replication/history"
 )
@@ -22,18 +23,17 @@ import (
 const (
 	// maxSavedMemoryBytes bounds the inline content that an open file keeps from its own saves, before it reads their blob IDs.
 	maxSavedMemoryBytes = 4 << 20
-	// maxAppendBackoff bounds the random delay of an append that has lost against another mount's twice.
-	maxAppendBackoff = 10 * time.Millisecond
 )
 
 // Flush runs at each close of a descriptor, also of a shell's or a child's copy. So it saves only for a process that has written.
 func (f *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	return f.serveRequest(interrupted, &in.InHeader, func(ctx context.Context, n *node) error {
-		h := f.getHandle(in.Fh)
-		if !h.isWritable {
-			return nil
+		var saveErr error
+		if h := f.getHandle(in.Fh); h.isWritable {
+			saveErr = f.saveFile(ctx, n, h, new(f.threads.findProcess(&in.InHeader)))
 		}
-		return f.saveFile(ctx, n, h, new(f.threads.findProcess(&in.InHeader)))
+		isOwned := func(l *ownedLock) bool { return l.key.isByteRange && l.key.owner == in.LockOwner }
+		return cmp.Or(saveErr, f.releaseLocks(ctx, n, wholeFile, isOwned))
 	})
 }
 
@@ -45,30 +45,31 @@ func (f *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.S
 
 // saveFile saves the edit of n, if it has one that writer has changed. A nil writer matches any edit.
 // It also reports an earlier failure to h, unless that is nil. If ctx ends first, the save continues.
-func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, writer *process) (err error) {
+func (f *fileSystem) saveFile(ctx context.Context, n *node, h *fileHandle, writer *process) error {
+	var failure error
+	needsSave := func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if h != nil && h.hasWritten {
+			failure = n.failure
+		}
+		return n.edit != nil && (writer == nil || n.edit.writers[*writer])
+	}
+	// The first check spares a child process the wait for its parent's save.
+	if !needsSave() {
+		return failure
+	}
 	if err := n.acquireLock(ctx); err != nil {
 		return err
 	}
-	if n.edit == nil || (writer != nil && !n.edit.writers[*writer]) {
-		defer n.releaseLock()
-		f.runLocked(func() {
-			if h != nil && h.hasWritten {
-				err = n.failure
-			}
-		})
-		return err
+	if !needsSave() {
+		n.releaseLock()
+		return failure
 	}
-	done := make(chan error, 1)
-	go func() {
+	return runInBackground(ctx, func() error {
 		defer n.releaseLock()
-		done <- f.saveEdit(n)
-	}()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+		return f.saveEdit(n)
+	})
 }
 
 // publishAppends saves e, unless a close has. After a failure it tries again later.
@@ -114,14 +115,19 @@ func (f *fileSystem) dropEdit(n *node) {
 
 // saveEdit commits the edit of n. After a failure it leaves the content in the cache directory. The caller holds the lock of n.
 func (f *fileSystem) saveEdit(n *node) (err error) {
-	var isUnlinked bool
-	if f.runLocked(func() { isUnlinked = n.isUnlinked }); isUnlinked {
+	var isUnlinked, isFenced bool
+	if f.runLocked(func() { isUnlinked, isFenced = n.isUnlinked, n.edit.isFenced }); isUnlinked {
 		return nil
 	}
 	defer recordDuration(&f.metrics.saveLatency, time.Now())
 	e := n.edit
-	if err = e.writeFailure; err == nil {
-		err = f.commitEdit(f.lifetime, n)
+	if err = e.writeFailure; isFenced {
+		err = engine.ErrLockLost
+	} else if err == nil {
+		err = f.commitEdit(withSender(f.lifetime, func() process { return e.saver }), n)
+	}
+	if errors.Is(err, engine.ErrLockLost) {
+		f.runLocked(func() { e.isFenced = true })
 	}
 	if err == nil {
 		f.runLocked(func() { err = n.failure })
@@ -140,13 +146,13 @@ func (f *fileSystem) saveEdit(n *node) (err error) {
 // commitEdit stores the edit of n under its name, or else as a conflict copy.
 func (f *fileSystem) commitEdit(ctx context.Context, n *node) error {
 	e := n.edit
-	if !e.isOutdated {
+	if !e.isOutdated || e.size == 0 && n.entry.size == 0 {
 		if err := f.commitIfUnchanged(ctx, n); !errors.Is(err, engine.ErrConditionFailed) {
 			return err
 		}
 	}
 	f.runLocked(func() { e.shared, e.isAppend, e.isOutdated = sharedContent{}, false, true })
-	state, err := n.volume.readState(ctx)
+	state, err := n.volume.ReadState(ctx)
 	if err != nil {
 		return err
 	}
@@ -169,21 +175,24 @@ func (f *fileSystem) commitIfUnchanged(ctx context.Context, n *node) error {
 		case e.shared.source != nil:
 			f.runLocked(func() { e.shared = sharedContent{} })
 			continue
-		case !e.isAppend:
+		case !e.isAppend && e.size > 0:
 			return err
 		case attemptCount > 1 && time.Now().After(deadline):
 			return fmt.Errorf("%w: other appends preceded each of %d attempts", engine.ErrUnavailable, attemptCount)
 		case attemptCount > 1:
-			wait.Sleep(ctx, rand.N(maxAppendBackoff))
+			wait.Sleep(ctx, rand.N(content.MaxAppendBackoff))
 		}
 		current, readErr := f.readOwnName(ctx, n)
 		if readErr != nil {
 			return readErr
 		}
 		f.runLocked(func() {
-			if current.fileID == n.entry.fileID {
+			if e.isAppend && current.fileID == n.entry.fileID {
 				n.adoptVersion(&current)
 				err = nil
+			} else if e.size == 0 && current.size == 0 && current.isStored() && current.fileType.IsRegular() {
+				// Two empty files are equal, so programs may create or truncate a lock file concurrently.
+				n.entry, err = current, nil
 			}
 		})
 		if err != nil {
@@ -230,7 +239,7 @@ func (f *fileSystem) commitDraft(ctx context.Context, n *node, replacesAnyVersio
 // addSave adds the save of the edit of n to m. The caller holds both locks.
 func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replacesAnyVersion bool) {
 	e, path := n.edit, n.getPath()
-	change := history.Change{Kind: history.ChangePut, Path: path, FileID: n.entry.fileID, IsAppend: e.isAppend}
+	change := history.Change{Path: path, Source: path, FileID: n.entry.fileID, IsAppend: e.isAppend}
 	switch {
 	case replacesAnyVersion:
 		// The file with this ID may have another path by now.
@@ -241,23 +250,18 @@ func (n *node) addSave(m *engine.Mutation, prepared *content.Prepared, replacesA
 	default:
 		requireAbsentName(m, path)
 	}
-	if prepared.Pieces != nil {
-		change.Kind, change.Source, change.Pieces = history.ChangeWriteRanges, path, prepared.Pieces
-		if source := e.shared.source; source != nil && prepared.SharesContent {
-			change.Source = source.getPath()
-			m.AddCondition(e.shared.sourceStamp.makeCondition(change.Source))
-		}
+	if source := e.shared.source; source != nil && prepared.SharesContent {
+		change.Source = source.getPath()
+		m.AddCondition(e.shared.sourceStamp.makeCondition(change.Source))
 	}
-	attributes := posixattr.Metadata{ModTime: e.modTime}.EncodeForNewContent(path, engine.OmitContentAttributes(n.getAttributes()))
-	prepared.Body.Attributes = engine.EncodeAttributes(attributes)
-	m.AddContent(change, &prepared.Body)
+	prepared.AddTo(m, change, posixattr.Metadata{ModTime: e.modTime}.EncodeForNewContent(path, n.getAttributes()))
 }
 
 // applySave ends the edit of n after its commit. The caller holds both locks.
 func (n *node) applySave(result *history.Result, prepared *content.Prepared) {
 	e, previous := n.edit, n.entry
 	n.entry.applyContentResult(result)
-	n.entry.content = prepared.MakeVersion(n.volume.makeSource(result.Version))
+	n.entry.content = prepared.MakeVersion(n.volume.MakeSource(result.Version))
 	n.entry.size, n.entry.attributes, n.edit = e.size, engine.DecodeAttributes(prepared.Body.Attributes), nil
 	if e.isAppend {
 		n.entry.appendBase = previous.appendBase

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/mount/content"
+	"github.com/picoleta/ostraka/internal/engine/content"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	maxLoggedRanges      = 16
 )
 
-var errStopped = errors.New("the mount stopped while the file was open")
+var errStopped = errors.New("the mount has stopped")
 
 // keepUnsavedContent writes what the mount has of a failed save to the cache directory, and logs it. The caller holds the lock of n.
 func (f *fileSystem) keepUnsavedContent(n *node, cause error) {

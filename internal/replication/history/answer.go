@@ -37,6 +37,8 @@ func AnswerQuery(reader kv.Reader, allocation cluster.AllocationID, state *State
 		if answer.FoundVersion < query.OldestVersion {
 			answer.FoundVersion, answer.Status = query.OldestVersion, StatusVersionNotGranted
 		}
+	case QueryLocks:
+		q.listLocks()
 	case QueryUploads:
 		q.listUploads()
 	case QueryParts:

@@ -155,6 +155,9 @@ func (a *applier) evaluateCondition(condition *Condition) (holds, isAbsent bool)
 	if condition.Kind == ConditionPrefixAbsent {
 		return !a.hasPrefix(condition.Path), false
 	}
+	if condition.Kind == ConditionLease {
+		return a.hasLease(condition), false
+	}
 	if condition.Kind == ConditionDirectoryEmpty {
 		return !a.hasPathBelow(condition.Path), false
 	}
@@ -220,6 +223,7 @@ var changeHandlers = [len(changeKinds)]func(*applier, *Change) Status{
 	ChangeSetAttributes:       (*applier).applySetAttributes,
 	ChangeWriteRanges:         (*applier).applyWriteRanges,
 	ChangeCancelRequest:       (*applier).applyCancelRequest,
+	ChangeSetLock:             (*applier).applySetLock,
 }
 
 func (a *applier) applyChange(change *Change) Status {

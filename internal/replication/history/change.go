@@ -57,6 +57,8 @@ const (
 	ChangeWriteRanges
 	// ChangeCancelRequest gives StatusCanceled to the attempts of the operation's Request up to its own. Path is only shown in the log.
 	ChangeCancelRequest
+	// ChangeSetLock replaces the lock of Lock.Lease, and renews it. One without ranges is removed. Path only describes it.
+	ChangeSetLock
 )
 
 // ToEnd is the Change.Length that selects the remainder of the source.
@@ -81,6 +83,7 @@ const (
 	fieldWorkLimit
 	fieldRemovedAttributes
 	fieldPieces
+	fieldLock
 )
 
 var changeKinds = [...]struct {
@@ -111,6 +114,7 @@ var changeKinds = [...]struct {
 
 	ChangeCreateCheckedUpload: {name: "create-upload", fields: fieldPath | fieldUpload | fieldAttributes, addsData: true},
 	ChangeSetAttributes:       {name: "set-attributes", fields: fieldPath | fieldAttributes | fieldRemovedAttributes, addsData: true},
+	ChangeSetLock:             {name: "set-lock", fields: fieldPath | fieldLock},
 	ChangeWriteRanges: {
 		name: "write-ranges", fields: fieldPath | fieldSource | fieldContent | fieldPieces | fieldAttributes, addsData: true,
 	},
@@ -208,6 +212,7 @@ type Change struct {
 	Offset, Length int64
 	Parts          []CompletedPart
 	Pieces         []Piece
+	Lock           *Lock
 	Blob           cluster.UniqueID
 	Settings       SettingsUpdate
 	// FileID, unless 0, becomes the File.ID of new content: that of the file which it overwrites, or one with ProposedFileIDBit.
@@ -267,6 +272,9 @@ func (h *Change) codeFileFields(c *codec.Codec) {
 	if h.Kind.hasField(fieldAttributes) {
 		codeBoundedSlice(c, &h.Attributes, MaxAttributes, (*Attribute).Code, (*Attribute).getEncodedSize)
 	}
+	if h.Kind.hasField(fieldLock) {
+		codec.Optional(c, &h.Lock, (*Lock).Code)
+	}
 	if h.Kind.hasField(fieldPieces) {
 		codeBoundedSlice(c, &h.Pieces, MaxExtents, (*Piece).Code, func(*Piece) int { return pieceEncodedSize })
 	}
@@ -306,7 +314,7 @@ func getEncodedKeySize(key *string) int { return 3 + len(*key) }
 
 func (h *Change) getEncodedSize() int {
 	size := changeEncodedSize + len(h.Path) + len(h.Source) + sumSizes(h.Attributes, (*Attribute).getEncodedSize) +
-		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces)
+		blobEncodedSize*len(h.Content.Staged) + partEncodedSize*len(h.Parts) + pieceEncodedSize*len(h.Pieces) + h.Lock.getEncodedSize()
 	if h.Kind.hasField(fieldUpload) {
 		size += uploadEncodedSize
 	}

@@ -42,6 +42,8 @@ func (e *Effects) Affects(query *Query) bool {
 		return e.hasKey(e.keys.makeFileKey(query.Path)) || e.affectsFallbacks(query)
 	case QueryList:
 		return e.hasPrefix(e.keys.makeFileKey(query.Path))
+	case QueryLocks:
+		return e.Writes.HasMutation(e.keys.getLockBounds(query))
 	case QueryUploads:
 		return e.hasPrefix(e.keys.makeUploadPrefix(query.Path))
 	case QueryParts:

@@ -22,6 +22,7 @@ import (
 //	SpaceBlob     blob ID                                   blobRecord
 //	SpaceUpload   tagUpload, escaped path, upload ID        uploadRecord
 //	SpaceUpload   tagPart, escaped path, upload ID, number  File
+//	SpaceUpload   tagLocks, file ID                         lockList
 type keyBuilder struct {
 	allocation cluster.AllocationID
 }

@@ -37,6 +37,8 @@ const (
 	ConditionFile
 	// ConditionDirectoryEmpty requires that no path but Path itself starts with Path.
 	ConditionDirectoryEmpty
+	// ConditionLease requires that Lease has a lock on FileID, with a Lock.Sequence of at least Version. Its Path is empty.
+	ConditionLease
 
 	conditionKindEnd
 )
@@ -48,6 +50,7 @@ type Condition struct {
 	Version                uint64
 	ETag                   ETag
 	FileID, ContentVersion uint64
+	Lease                  uint64
 }
 
 // Code implements codec.Value.
@@ -55,6 +58,7 @@ func (n *Condition) Code(c *codec.Codec) {
 	fields := c.BeginTagged()
 	fields.CodeUint(1, &n.FileID)
 	fields.CodeUint(2, &n.ContentVersion)
+	fields.CodeUint(5, &n.Lease)
 	fields.End()
 	codec.Uint(c, &n.Kind)
 	c.String(&n.Path)
@@ -65,8 +69,8 @@ func (n *Condition) Code(c *codec.Codec) {
 }
 
 func (n *Condition) getEncodedSize() int {
-	const fixedSize, taggedSize = 34, 25
-	if n.FileID != 0 || n.ContentVersion != 0 {
+	const fixedSize, taggedSize = 34, 37
+	if n.FileID != 0 || n.ContentVersion != 0 || n.Lease != 0 {
 		return fixedSize + taggedSize + len(n.Path)
 	}
 	return fixedSize + len(n.Path)

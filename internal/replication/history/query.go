@@ -29,6 +29,8 @@ const (
 	QueryUploads
 	// QueryParts lists up to Limit parts of (Path, Upload) above AfterPart. It sets Upload and Parts, or StatusNoSuchUpload.
 	QueryParts
+	// QueryLocks lists the locks on up to Limit files with IDs from FirstFileID to LastFileID. It sets Locks.
+	QueryLocks
 )
 
 // Query is a read of the replicated state.
@@ -65,6 +67,8 @@ type Query struct {
 	Time      int64
 	Upload    cluster.UniqueID
 	AfterPart uint32
+
+	FirstFileID, LastFileID uint64
 	// OldestVersion is not encoded. The member's node sets it to that of the sender's Rights.
 	OldestVersion uint64
 }
@@ -89,12 +93,19 @@ func (q *Query) Code(c *codec.Codec) {
 	codec.Int(c, &q.Time)
 	q.Upload.Code(c)
 	codec.Uint(c, &q.AfterPart)
+	if q.Kind == QueryLocks {
+		codec.Uint(c, &q.FirstFileID)
+		codec.Uint(c, &q.LastFileID)
+	}
 }
 
 // Validate checks the kind, the range and the lengths.
 func (q *Query) Validate() error {
-	if q.Kind < QueryFile || q.Kind > QueryParts {
+	if q.Kind < QueryFile || q.Kind > QueryLocks {
 		return fmt.Errorf("unknown query kind %d", q.Kind)
+	}
+	if q.FirstFileID > q.LastFileID {
+		return fmt.Errorf("first file ID %d is above the last, %d", q.FirstFileID, q.LastFileID)
 	}
 	if q.Offset < 0 || q.Length < 0 {
 		return fmt.Errorf("range has offset %d and length %d", q.Offset, q.Length)
@@ -196,6 +207,7 @@ type Answer struct {
 	Uploads      []Upload
 	Upload       *Upload
 	Parts        []Part
+	Locks        []Lock
 }
 
 // Code implements codec.Value.
@@ -211,6 +223,7 @@ func (a *Answer) Code(c *codec.Codec) {
 	codec.Slice(c, &a.Uploads, (*Upload).Code)
 	codec.Optional(c, &a.Upload, (*Upload).Code)
 	codec.Slice(c, &a.Parts, (*Part).Code)
+	codec.Slice(c, &a.Locks, (*Lock).Code)
 }
 
 // GetInlineBlob returns the blob of a file that is exactly one blob of up to erasure.InlineLimit bytes.

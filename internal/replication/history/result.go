@@ -58,6 +58,8 @@ const (
 	StatusBaseUncertain
 	// StatusCanceled: ChangeCancelRequest has ended this attempt of the request.
 	StatusCanceled
+	// StatusLocked: another owner holds a lock that conflicts with that of ChangeSetLock.
+	StatusLocked
 )
 
 var statusTexts = [...]string{
@@ -74,6 +76,7 @@ var statusTexts = [...]string{
 	StatusVersionInFuture:   "version does not exist yet",
 	StatusTooManyFiles:      fmt.Sprintf("operation affects more than %d files or %d MiB of metadata", MaxChangedFiles, maxWork>>20),
 	StatusTooLarge:          "result exceeds the limit on file size, extent count or attributes",
+	StatusLocked:            "file is locked",
 	StatusBatchFull:         "batch is full",
 	StatusNoSuchUpload:      "no such upload",
 	StatusInvalidPart:       "part is absent or has another ETag",

@@ -73,7 +73,7 @@ func (n *Condition) validate() error {
 		return fmt.Errorf("unknown kind %d", n.Kind)
 	}
 	mayBeEmpty := n.Kind == ConditionAllocationVersion || n.Kind == ConditionPrefixAbsent || n.Kind == ConditionOtherPathsUnchanged
-	return validatePath(n.Path, mayBeEmpty)
+	return validatePath(n.Path, mayBeEmpty || n.Kind == ConditionLease)
 }
 
 func (h *Change) validate() error {
@@ -115,6 +115,8 @@ func (h *Change) validateField(field fieldSet) error {
 			return errors.New("part list is empty")
 		}
 		return checkLimit("part count", len(h.Parts), MaxParts)
+	case fieldLock:
+		return h.Lock.validate()
 	case fieldPieces:
 		return validatePieces(h.Pieces)
 	case fieldBlob:

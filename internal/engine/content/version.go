@@ -1,5 +1,4 @@
-// Package content holds the bytes of a mount's files: stored versions with their cache, and drafts with unsaved changes.
-// It knows neither paths nor FUSE.
+// Package content gives random access to files: stored versions with their cache, and drafts with unsaved changes.
 package content
 
 import (

@@ -84,6 +84,10 @@ func (d *DiskCache) writeQueuedRuns(ctx context.Context) {
 }
 
 func (d *DiskCache) writeBlock(key blockKey, data []byte) {
+	// Only this goroutine changes slots, so it reads them without the mutex.
+	if _, isCached := d.slots[key]; isCached {
+		return
+	}
 	slot := diskSlot{index: d.nextSlot, checksum: xxh3.Hash(data)}
 	if _, err := d.file.WriteAt(data, int64(slot.index)*blockSize); err != nil {
 		d.nextSlot = 0 // On a full disk, the slots that exist remain usable.

@@ -10,7 +10,7 @@ import (
 
 const pageSize = 64 << 10
 
-// SpoolSpace is where all drafts of a mount keep the bytes that are not uploaded yet.
+// SpoolSpace is where drafts keep the bytes that are not uploaded yet.
 type SpoolSpace struct {
 	// Directory takes what exceeds MaxMemoryBytes.
 	Directory      string

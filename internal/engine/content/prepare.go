@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"time"
 
 	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/engine"
@@ -10,6 +11,9 @@ import (
 
 // maxResentBytes is the unchanged content that the save of a small file sends again, at least, so that it remains one blob.
 const maxResentBytes = 32 << 10
+
+// MaxAppendBackoff bounds the random delay of an append that another one has preceded.
+const MaxAppendBackoff = 10 * time.Millisecond
 
 // Prepared is a draft that is ready to commit. It is valid until the draft changes.
 type Prepared struct {
@@ -134,6 +138,15 @@ func (p *Prepared) addPiece(added history.Piece, source *Version) {
 		}
 	}
 	p.Pieces = append(p.Pieces, added)
+}
+
+// AddTo completes change, which has its Path and the Source of the shared version, and adds it to m.
+func (p *Prepared) AddTo(m *engine.Mutation, change history.Change, attributes map[string]string) {
+	if change.Kind, change.Pieces = history.ChangeWriteRanges, p.Pieces; p.Pieces == nil {
+		change.Kind, change.Source = history.ChangePut, ""
+	}
+	p.Body.Attributes = engine.EncodeAttributes(engine.OmitContentAttributes(attributes))
+	m.AddContent(change, &p.Body)
 }
 
 // MakeVersion returns the content that the commit has saved, which reads from source.

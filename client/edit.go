@@ -1,0 +1,191 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+
+	"github.com/picoleta/ostraka/internal/base/wait"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/engine/content"
+	"github.com/picoleta/ostraka/internal/posixattr"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+const (
+	editCacheBytes = 32 << 20
+	// maxWriteSize is the most that an Edit takes before it waits for its uploads.
+	maxWriteSize = 1 << 20
+)
+
+// Edit changes ranges of an existing file, and uploads only those, in bounded memory. The changes appear atomically at Commit.
+// The file keeps its ID and its attributes. An Edit must end with Commit or Abort, and is not safe for concurrent use.
+type Edit struct {
+	allocation *Allocation
+	path       string
+	store      content.Store
+	file       *history.File
+	base       *content.Version
+	// draft is nil after the end of the edit.
+	draft *content.Draft
+}
+
+// Edit begins to change the current version of a file. ctx governs all calls of the Edit.
+func (a *Allocation) Edit(ctx context.Context, path string) (*Edit, error) {
+	e := &Edit{allocation: a, path: path}
+	e.store = content.Store{Handle: a.getHandle(), Cache: content.NewCache(editCacheBytes, nil), Lifetime: ctx}
+	if err := e.readBase(); err != nil {
+		return nil, e.wrapError(err)
+	}
+	e.draft = content.NewDraft(e.base, &e.store, &content.SpoolSpace{MaxMemoryBytes: math.MaxInt64})
+	return e, nil
+}
+
+// readBase returns ErrConcurrentWrite if the path has another file than at the first call.
+func (e *Edit) readBase() error {
+	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryFile, Path: e.path}}
+	result, err := e.allocation.beginCall().Read(e.store.Lifetime, api.AccessWrite, options)
+	switch {
+	case err != nil:
+		return err
+	case result.Answer.File == nil:
+		return engine.ConvertStatus(result.Answer.Status)
+	case e.file == nil:
+		e.store.Allocation = result.GetAllocation()
+	case e.file.ID != result.Answer.File.ID || e.store.Allocation != result.GetAllocation():
+		return ErrConcurrentWrite
+	}
+	e.file, e.base = result.Answer.File, content.NewVersion(e.store.MakeSource(result.Answer.Version), result.Answer.File.Extents)
+	return nil
+}
+
+func (e *Edit) wrapError(err error) error { return e.allocation.wrapError("edit", e.path, err) }
+
+// GetInfo describes the version that the edit changes.
+func (e *Edit) GetInfo() FileInfo { return makeFileInfo(e.path, e.file) }
+
+func (e *Edit) checkRange(offset int64, length int) error {
+	if e.draft == nil {
+		return fs.ErrClosed
+	}
+	if offset < 0 || offset > MaxFileSize-int64(length) {
+		return engine.MakeInvalidError("range has offset %d and length %d; a file has at most %d bytes", offset, length, int64(MaxFileSize))
+	}
+	return nil
+}
+
+// WriteAt implements io.WriterAt. A write beyond the end leaves a hole, which reads as zeros. A failed upload aborts the edit.
+func (e *Edit) WriteAt(data []byte, offset int64) (int, error) {
+	if err := e.checkRange(offset, len(data)); err != nil {
+		return 0, e.wrapError(err)
+	}
+	for start := 0; start < len(data); start += maxWriteSize {
+		err := e.draft.WaitForSpace(e.store.Lifetime)
+		if err == nil {
+			err = e.draft.WriteAt(data[start:min(start+maxWriteSize, len(data))], offset+int64(start))
+		}
+		if err != nil {
+			e.Abort()
+			return start, e.wrapError(err)
+		}
+	}
+	return len(data), nil
+}
+
+// ReadAt implements io.ReaderAt, for the content with the changes so far.
+func (e *Edit) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := e.checkRange(offset, 0); err != nil {
+		return 0, e.wrapError(err)
+	}
+	length := int(max(min(int64(len(buffer)), e.draft.GetSize()-offset), 0))
+	if err := e.draft.ReadAt(e.store.Lifetime, buffer[:length], offset); err != nil {
+		return 0, e.wrapError(err)
+	}
+	if length < len(buffer) {
+		return length, io.EOF
+	}
+	return length, nil
+}
+
+// Truncate sets the size. Growth adds a hole.
+func (e *Edit) Truncate(size int64) error {
+	err := e.checkRange(size, 0)
+	if err == nil {
+		e.draft.Truncate(size)
+	}
+	return e.wrapError(err)
+}
+
+// Abort discards the changes. It does nothing after the end of the edit.
+func (e *Edit) Abort() {
+	if e.draft != nil {
+		e.draft.Discard()
+		e.draft = nil
+	}
+}
+
+// Commit stores the changes, and ends the edit. It returns ErrConcurrentWrite if the file's content has changed since the
+// edit began, even with last-writer-wins, because ranges of two saves are never mixed.
+func (e *Edit) Commit(condition Condition) (WriteResult, error) {
+	defer e.Abort()
+	result, err := e.commitDraft(condition, false)
+	return result, e.wrapError(err)
+}
+
+func (e *Edit) commitDraft(condition Condition, isAppend bool) (WriteResult, error) {
+	if e.draft == nil {
+		return WriteResult{}, fs.ErrClosed
+	}
+	ctx, size := e.store.Lifetime, e.draft.GetSize()
+	prepared, err := e.draft.Prepare(ctx, e.base)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	var m mutation
+	m.addCondition(e.path, condition)
+	m.AddCondition(history.Condition{Kind: history.ConditionFile, Path: e.path, FileID: e.file.ID, ContentVersion: e.file.ContentVersion})
+	attributes := posixattr.Metadata{}.EncodeForNewContent(e.path, engine.DecodeAttributes(e.file.Attributes))
+	prepared.AddTo(&m.Mutation, history.Change{Path: e.path, Source: e.path, FileID: e.file.ID, IsAppend: isAppend}, attributes)
+	result, err := e.allocation.beginCall().CommitConditional(ctx, e.store.Allocation, &m.Mutation, 0)
+	if result.Status == history.StatusConditionFailed && int(result.Index) == len(m.Operation.Conditions)-1 {
+		err = ErrConcurrentWrite
+	}
+	if err != nil {
+		return WriteResult{}, err
+	}
+	e.draft.Finish(prepared)
+	e.draft = nil
+	result.Size, result.ETag = size, cmp.Or(result.ETag, prepared.Body.Content.ETag)
+	return makeCopyResult(&result).WriteResult, nil
+}
+
+// Append adds body to the end of an existing file, atomically. It conflicts with no other append or edit, and
+// files that are open on a mount follow it. It returns ErrConcurrentWrite if another file takes the path meanwhile.
+func (a *Allocation) Append(ctx context.Context, path string, body io.Reader, condition Condition) (WriteResult, error) {
+	e, err := a.Edit(ctx, path)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	defer e.Abort()
+	if _, err := io.Copy(io.NewOffsetWriter(e, e.file.Size), body); err != nil {
+		return WriteResult{}, a.wrapError("append to", path, err)
+	}
+	for {
+		result, err := e.commitDraft(condition, true)
+		if !errors.Is(err, ErrConcurrentWrite) {
+			return result, a.wrapError("append to", path, err)
+		}
+		wait.Sleep(ctx, rand.N(content.MaxAppendBackoff))
+		previousSize := e.file.Size
+		if err := e.readBase(); err != nil {
+			return WriteResult{}, a.wrapError("append to", path, err)
+		}
+		e.draft.ReplacePrefix(previousSize, e.base)
+	}
+}

@@ -1,0 +1,86 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/engine"
+	"github.com/picoleta/ostraka/internal/replication/coordinator"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// Store connects versions and drafts to the members of one allocation.
+type Store struct {
+	Handle     *engine.Handle
+	Allocation cluster.AllocationID
+	Cache      *Cache
+	// Timeout is the time for which each step is repeated while there is no quorum.
+	Timeout time.Duration
+	// Lifetime bounds the downloads.
+	Lifetime context.Context
+}
+
+// ReadQuorum is one read that waits for a quorum.
+func (s *Store) ReadQuorum(ctx context.Context, options coordinator.ReadOptions) (engine.ReadResult, error) {
+	return s.Handle.ReadWithRetries(ctx, s.Allocation, options, s.Timeout)
+}
+
+// ReadState returns the allocation's settings and usage.
+func (s *Store) ReadState(ctx context.Context) (*history.State, error) {
+	result, err := s.ReadQuorum(ctx, coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Answer.State, nil
+}
+
+// StageContent implements Stager.
+func (s *Store) StageContent(ctx context.Context, data *io.SectionReader, fileSize int64) (body *engine.PreparedBody, err error) {
+	// The commit checks the quota exactly. This check ends a stream that cannot fit whatever its commit replaces.
+	if fileSize > RetainedBytes {
+		state, err := s.ReadState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if quota := state.Settings.QuotaBytes; quota != 0 && fileSize > max(quota, state.GetUsedBytes()) {
+			return nil, fmt.Errorf("%w: the file has %d bytes, and the quota is %d", engine.ErrQuotaExceeded, fileSize, quota)
+		}
+	}
+	err = engine.RepeatWhileUnavailable(ctx, s.Timeout, func() (err error) {
+		body, err = s.Handle.BeginCall().StageBody(ctx, s.Allocation, io.NewSectionReader(data, 0, data.Size()))
+		return err
+	})
+	return body, err
+}
+
+// AbortContent implements Stager.
+func (s *Store) AbortContent(body *engine.PreparedBody) { s.Handle.AbortBody(body, nil) }
+
+// MakeSource returns the source of a file that was current at version.
+func (s *Store) MakeSource(version uint64) Source {
+	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: func(extent history.Extent) (data []byte, err error) {
+		mayBePruned := false
+		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
+			if data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent); err == nil {
+				return nil
+			}
+			// The quorum may have returned just after the first failure, so only a second one shows that the content is gone.
+			hadQuorum := mayBePruned
+			if mayBePruned = s.isVersionPruned(version); mayBePruned && hadQuorum {
+				return engine.ErrVersionPruned
+			}
+			return err
+		})
+		return data, err
+	}}
+}
+
+// isVersionPruned is false without a quorum.
+func (s *Store) isVersionPruned(version uint64) bool {
+	options := coordinator.ReadOptions{Query: history.Query{Kind: history.QueryState}}
+	result, err := s.Handle.BeginCall().ReadAllocation(s.Lifetime, s.Allocation, options)
+	return err == nil && result.Answer.State.Horizon > version
+}

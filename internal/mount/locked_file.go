@@ -1,0 +1,101 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"syscall"
+)
+
+// publishName precedes a lock. It stores a new file without its content, so that all mounts lock the same ID.
+// If another mount has created the name first, n becomes that file, as if it had been opened later.
+func (f *fileSystem) publishName(ctx context.Context, n *node) error {
+	if err := n.acquireLock(ctx); err != nil {
+		return err
+	}
+	defer n.releaseLock()
+	var parent *node
+	var name string
+	var created entry
+	var isNeeded bool
+	if f.runLocked(func() {
+		parent, name, created, isNeeded = n.parent, n.name, n.entry, n.isUnpublished() && n.isAttached()
+	}); !isNeeded {
+		return nil
+	}
+	e := n.edit
+	err := f.commitNewEntry(ctx, parent, name, &created, nil)
+	isTaken := errors.Is(err, syscall.EEXIST)
+	if isTaken {
+		created, err = f.readOwnName(ctx, n)
+		if err == nil && (!created.isPresent() || !created.fileType.IsRegular() || e.size > 0) {
+			return f.saveEdit(n)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if isTaken {
+		n.volume.shownIDs[created.fileID] = shownID{n.entry.fileID, n}
+	}
+	n.entry, n.hasOutdatedPages = created, isTaken
+	for _, h := range n.handles {
+		h.base = created.stamp
+	}
+	if isTaken || (e.size == 0 && len(e.attributes) == 0) {
+		n.edit = nil
+		go e.draft.Discard()
+	}
+	return nil
+}
+
+// refreshLockedFile follows a lock through h. It gives n the current content of its file, unless n has changes to an earlier one.
+func (f *fileSystem) refreshLockedFile(ctx context.Context, n *node, h *fileHandle) error {
+	if err := n.acquireLock(ctx); err != nil {
+		return err
+	}
+	current, err := f.readOwnName(ctx, n)
+	var hasOutdatedPages bool
+	var adopted stamp
+	f.runLocked(func() {
+		if err == nil && current.fileID == n.entry.fileID {
+			n.adoptLockedVersion(&current, h)
+		}
+		hasOutdatedPages, adopted = n.hasOutdatedPages, n.entry.stamp
+	})
+	n.releaseLock()
+	if hasOutdatedPages {
+		// A concurrent shared lock must not return before the pages are gone either.
+		f.invalidatePages(n)
+		f.runLocked(func() { n.hasOutdatedPages = n.hasOutdatedPages && n.entry.stamp != adopted })
+	}
+	return err
+}
+
+// adoptLockedVersion counts the lock as another open of h. The caller holds both locks of n.
+func (n *node) adoptLockedVersion(current *entry, h *fileHandle) {
+	bases, path := &n.volume.bases, n.getPath()
+	ownBase := bases.findOwnBase(path, h.opener)
+	switch e := n.edit; {
+	case current.stamp == n.entry.stamp:
+	case e == nil || e.isAppend:
+		n.adoptVersion(current)
+	case e.size == 0 && ownBase == stamp{}:
+		// The truncation of an open that waited for the lock takes effect now.
+		n.entry = *current
+	default:
+		return
+	}
+	if h.isReadable {
+		h.unreadBase, h.base = cmp.Or(h.unreadBase, ownBase), current.stamp
+		bases.recordRead(path, h.opener, current.stamp)
+		// Only a read that reaches the mount clears unreadBase.
+		n.hasOutdatedPages = n.hasOutdatedPages || (h.unreadBase != stamp{} && h.unreadBase != current.stamp)
+	} else if ownBase == (stamp{}) {
+		h.base = current.stamp
+	}
+}
