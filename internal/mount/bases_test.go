@@ -45,3 +45,11 @@ func TestConflictNamesAreValid(t *testing.T) {
 	long := makeConflictName(strings.Repeat("é", 125)+".mov", strings.Repeat("é", 100), now, 1)
 	require.True(t, len(long) <= maxNameLength && utf8.ValidString(long) && strings.HasSuffix(long, ".mov"), long)
 }
+
+func TestNextFrameNames(t *testing.T) {
+	for name, expected := range map[string]string{
+		"sh010_v2.0099.exr": "sh010_v2.0100.exr", "f9_left.jp2": "f10_left.jp2", "take.0001": "take.0002", "cut.mov": "",
+	} {
+		require.Equal(t, expected, makeNextFrameName(name))
+	}
+}

@@ -32,6 +32,8 @@ type node struct {
 	cachedAt time.Time
 	// removalVersion is the last version in which this mount removed a name from the directory.
 	removalVersion uint64
+	// nextFrameNames are the names in the directory that would continue a numbered sequence of opens.
+	nextFrameNames map[string]bool
 	// isUnlinked means that this mount has removed the file, so its changes are never saved.
 	isUnlinked bool
 	// hasOutdatedPages means that the kernel may have the pages or the size of an earlier version. A lock invalidates them.

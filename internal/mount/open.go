@@ -76,6 +76,7 @@ func (f *fileSystem) openFile(ctx context.Context, n *node, header *fuse.InHeade
 		if isRead && n.entry.isStored() && (n.edit == nil || !n.edit.isOutdated) {
 			h.unreadBase, h.base = h.base, n.entry.stamp
 			n.volume.bases.recordRead(n.getPath(), opener, n.entry.stamp)
+			f.recordFrameOpen(n)
 		}
 		return nil
 	})

@@ -268,3 +268,13 @@ func TestCopiesAddNoRedundantConditions(t *testing.T) {
 		{Kind: history.ConditionNotRenamedOnto, Path: "outdated", Version: 7},
 	}, c.operation.Conditions[2:])
 }
+
+func TestRangeWriteConfirmsOnlyASourceThatItKeeps(t *testing.T) {
+	file := makeFile(7)
+	for kind, expected := range map[history.PieceKind][]uint64{history.PieceSource: {7}, history.PieceHole: nil} {
+		change := history.Change{Kind: history.ChangeWriteRanges, Path: "a", Source: "a", Pieces: []history.Piece{{Kind: kind, Length: 1}}}
+		actual, err := resolveChange(change, func(history.Query) *history.Answer { return &history.Answer{File: &file} })
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
