@@ -41,6 +41,9 @@ A step that moves a group on, rolls the controllers back, and starts the stale n
   A refutation now ends only the refuted incarnation, and leaves the disk that the peer saw valid.
 - A name was denied while its one remaining claimant had a provisional name. A name is no longer denied while any allocation claims it.
 
+A third took 4,000 schedules, and showed in four. An empty disk needed no voters if the map called its member joining, or five members joining or removed. But the map lags behind an admission, so that ended the sixth vote.
+Only an earlier state of the same disk is exempt now, or a group with five members that were removed by name.
+
 ## Limits
 
 - Removed nodes that start beside older images of the controllers, while all who know of the removal are down, verify that state. No running process has any evidence against it.

@@ -21,7 +21,8 @@ const (
 
 var _ = registerMutants([]mutant{
 	{"history-by-counters", oldControllerTest, []edit{{historyFile, "position.Branch == s.Header.Branch", "true"}}},
-	{"serial-without-leap", oldControllerTest, []edit{{historyFile, "t.Random.Uint64N(maxSerialLeap)", "0"}}},
+	{"serial-without-leap", "internal/controlplane/server.TestStaleSurvivorRecoversAndReusesNoID",
+		[]edit{{historyFile, "t.Random.Uint64N(maxSerialLeap)", "0"}}},
 	{"recovery-drops-names", "internal/controlplane/api.TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds", []edit{
 		{"controlplane/api/map_cache.go", "c.allocations.expireAll()", "c.allocations.clear()"},
 	}},
@@ -34,11 +35,15 @@ var _ = registerMutants([]mutant{
 	{"unreported-group-is-confirmed", recoverySchedulesTest, []edit{
 		{groupConfirmationFile, "heardCount >= earlyConfirmationCount", "true"},
 	}},
-	{"incomplete-state-denies-names", recoverySchedulesTest, []edit{{phaseFile, "| ReplaceCertificate,", "| ReplaceCertificate | DenyName,"}}},
+	{"incomplete-state-denies-names", "internal/controlplane/server.TestNameIsDeniedOnlyOnceItsHoldersAreDeclaredLost",
+		[]edit{{phaseFile, "| ReplaceCertificate,", "| ReplaceCertificate | DenyName,"}}},
 	{"recovery-without-quorum-denies-names", recoverySchedulesTest,
 		[]edit{{phaseFile, "| ReplaceLaterMap,", "| ReplaceLaterMap | DenyName,"}}},
 	{"empty-disk-needs-no-voters", recoverySchedulesTest, []edit{
 		{"controlplane/membership/registration.go", "voterCount < cluster.DataCount", "false"},
+	}},
+	{"joining-member-needs-no-voters", "internal/controlplane/membership.TestAnotherDiskOfAJoiningMemberWaitsForSixVoters", []edit{
+		{"controlplane/membership/registration.go", "isSameDisk && (", "("},
 	}},
 	{"empty-disk-on-incomplete-state", "internal/controlplane/server.TestDeclaredLossInvalidatesNoOtherNodesUnmountedDisk", []edit{
 		{phaseFile, "| ReplaceCertificate,", "| ReplaceCertificate | ReplaceDisk,"},

@@ -39,7 +39,7 @@ func StartIncarnation(t *state.Transaction,
 		if err := recovery.CheckGroupsAreConfirmed(t, node.ID); err != nil {
 			return false, err
 		}
-		if err := cmp.Or(checkVoteIsDispensable(t, node, isRunning), checkGroupsAreKnown(t, node)); err != nil {
+		if err := cmp.Or(checkVoteIsDispensable(t, node, recorded.DiskID == proof.DiskID, isRunning), checkGroupsAreKnown(t, node)); err != nil {
 			return false, err
 		}
 		raiseEpochs(t, node.ID, readmitNode)
@@ -60,13 +60,15 @@ func StartIncarnation(t *state.Transaction,
 // checkVoteIsDispensable makes a node with lost state wait until DataCount other members of each of its groups run and vote.
 // Five voters can admit nobody, and a registration makes the node's previous disk old, although that may merely be unmounted.
 // A member that is down does not count, because its disk may be lost.
-func checkVoteIsDispensable(t *state.Transaction, node cluster.Node, isRunning func(cluster.NodeID) bool) error {
+func checkVoteIsDispensable(t *state.Transaction, node cluster.Node, isSameDisk bool, isRunning func(cluster.NodeID) bool) error {
 	for group := range t.Groups.Scan(t.Base.GroupsByNode[node.ID]) {
 		nonVoting := t.GetNonVotingSlots(group)
 		slot, isMember := group.FindSlot(node.ID)
-		isLossAccepted := nonVoting.Count() > state.MaxReplacedCount
+		// A joining member may have been admitted since its last report. That vote is gone only if this is an earlier state of its disk.
+		hasNoVoteLeft := isSameDisk && (nonVoting.Has(slot) || nonVoting.Count() > state.MaxReplacedCount)
+		isLossAccepted := t.GetRemovedSlots(group).Count() > state.MaxReplacedCount
 		isKnownEmpty := recovery.AssumeAbsence.CheckTransaction(t) == nil && !t.HasAllocations(group.ID)
-		if !isMember || nonVoting.Has(slot) || isLossAccepted || isKnownEmpty {
+		if !isMember || hasNoVoteLeft || isLossAccepted || isKnownEmpty {
 			continue
 		}
 		voterCount := 0

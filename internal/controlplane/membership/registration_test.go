@@ -54,7 +54,7 @@ func TestIncompleteStateEndsNoVoteInAGroupThatSeemsEmpty(t *testing.T) {
 	}
 	s.ApplyGroup(group)
 	checkVote := func() error {
-		return checkVoteIsDispensable(state.NewTransaction(s, nil), cluster.Node{ID: 1}, func(cluster.NodeID) bool { return false })
+		return checkVoteIsDispensable(state.NewTransaction(s, nil), cluster.Node{ID: 1}, false, func(cluster.NodeID) bool { return false })
 	}
 	require.NoError(t, checkVote())
 	s.Header.IsIncomplete = true
@@ -75,4 +75,13 @@ func TestLostStateEndsTheFirstDiskAlsoInARepeatedRegistration(t *testing.T) {
 	require.True(t, register(1, 2), "restart")
 	require.False(t, register(0, 3), "empty disk")
 	require.False(t, register(0, 3), "repetition")
+}
+
+// The member may vote already, and its disk may merely be unmounted.
+func TestAnotherDiskOfAJoiningMemberWaitsForSixVoters(t *testing.T) {
+	for _, joiningCount := range []int{1, state.MaxReplacedCount} {
+		pending := state.NewTransaction(statetest.NewStateWithRemovedMember(t, joiningCount), nil)
+		err := checkVoteIsDispensable(pending, cluster.Node{ID: 1}, false, func(id cluster.NodeID) bool { return id > 4 })
+		require.ErrorIs(t, err, api.ErrUnavailable, "joiningCount %d", joiningCount)
+	}
 }

@@ -197,13 +197,16 @@ func TestFifthMemberWithLostStateWaitsAndKeepsItsDisk(t *testing.T) {
 	}
 	nodes[4].Close()
 	require.ErrorIs(t, c.registerEmptyDisk(nodes[4]), context.Canceled)
-	require.NoError(t, c.registerEmptyDisk(nodes[0]), "a joining member loses no further vote")
+	require.ErrorIs(t, c.registerEmptyDisk(nodes[0]), context.Canceled, "a joining member may have been admitted")
 
 	require.NoError(t, c.startNode(t.Context(), nodes[4]))
 	require.False(t, nodes[4].LostState)
 	require.Equal(t, 4, nodes[4].GetGroup(groupID).Joining.Count())
 
-	require.NoError(t, c.admin.RemoveNode(t.Context(), api.RemovalRequest{Name: nodes[5].name, Force: true}))
+	c.declareLost(nodes[5])
+	nodes[6].Close()
+	require.ErrorIs(t, c.registerEmptyDisk(nodes[6]), context.Canceled, "the operator has not named the joining members")
+	c.declareLost(nodes[:4]...)
 	require.NoError(t, c.registerEmptyDisk(nodes[6]), "the operator has accepted the loss of the group")
 }
 

@@ -84,6 +84,7 @@ func TestRecoveryConfirmsNothingWhileAReadQuorumIsUnreported(t *testing.T) {
 
 	waitForSix := c.restartNodes(members[:6]...)
 	c.requireRecoveryWaits(6)
+	require.Equal(t, group.Epoch, c.fetchGroup(id).Epoch)
 	c.restartNodes(members[6])()
 	waitForSix()
 	require.Greater(t, c.fetchGroup(id).Epoch, group.Epoch)

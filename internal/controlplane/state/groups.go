@@ -43,7 +43,11 @@ func (t *Transaction) DeleteGroup(id cluster.GroupID, lineage uint64) {
 
 // GetNonVotingSlots returns the slots of group whose members are joining or removed.
 func (t *Transaction) GetNonVotingSlots(group *cluster.Group) cluster.SlotSet {
-	slots := group.Joining
+	return group.Joining | t.GetRemovedSlots(group)
+}
+
+// GetRemovedSlots returns the slots of group whose members are removed.
+func (t *Transaction) GetRemovedSlots(group *cluster.Group) (slots cluster.SlotSet) {
 	for slot, member := range group.Members {
 		if t.IsRemoved(member.Node) {
 			slots.Add(cluster.Slot(slot))
