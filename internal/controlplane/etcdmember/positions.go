@@ -31,8 +31,10 @@ type Positions struct {
 	// Observed has the highest Position that each other controller has published.
 	Observed map[string]uint64 `json:"witnessed"`
 	logIdentity
-	// AppliedIndex is the highest index that the controller has applied from its present Raft log. Position can exceed it after a rejoin.
-	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	// SyncedIndex is the highest index that the present Raft log is known to have synced. Position can exceed it.
+	SyncedIndex uint64 `json:"applied_index,omitempty"`
+	// HasTornLog is set from a start on a log that ended in an invalid record until the controller has caught up.
+	HasTornLog bool `json:"has_torn_log,omitempty"`
 	// IsRejoining is set from the discarding of a state until the controller votes again.
 	IsRejoining bool `json:"is_rejoining,omitempty"`
 	// UnfinishedStarts counts the starts of etcd since it last ran.

@@ -43,7 +43,9 @@ var (
 // it is current. Otherwise it starts an empty learner, which does not vote until it has caught up.
 // journal/control-plane.md has the reasons.
 func (p *PeerPort) StartMember(ctx context.Context, etcdConfig *embed.Config) (*Member, error) {
-	p.truncation = CheckRaftLog(p.Config, p.Positions.Load().AppliedIndex)
+	if err := p.inspectRaftLog(); err != nil {
+		return nil, err
+	}
 	lastIntactTime := time.Now()
 	for logAt := time.Now().Add(startLogInterval); ; time.Sleep(startRetryInterval) {
 		member, err := p.TryStartMember(ctx, *etcdConfig)
@@ -117,7 +119,8 @@ func (p *PeerPort) TryStartMember(ctx context.Context, etcdConfig embed.Config) 
 	}
 	observed := findObservedPosition(answers, p.Config.Name)
 	hasPeerWithState := len(allAnswers) > emptyCount
-	if cause := cmp.Or(p.findLostState(own, observed, isEmpty, hasPeerWithState), p.checkVerdicts(ctx, own, answers)); cause != nil {
+	lostState := cmp.Or(p.findLostState(own, observed, isEmpty, hasPeerWithState), p.checkTornLog(own, allAnswers))
+	if cause := cmp.Or(lostState, p.checkVerdicts(ctx, own, answers)); cause != nil {
 		return p.Rejoin(ctx, etcdConfig, allAnswers, cause)
 	}
 	lacksMajority := len(answers) < (otherCount+1)/2
@@ -189,7 +192,7 @@ func (p *PeerPort) StartVoter(etcdConfig embed.Config) (*Member, error) {
 		own.IsRestoring = etcdConfig.ForceNewCluster
 		if own.IsRestoring {
 			// etcd drops the entries above the stored commit index.
-			own.Generation, own.AppliedIndex, own.logIdentity = rand.Text(), 0, logIdentity{}
+			own.Generation, own.SyncedIndex, own.logIdentity = rand.Text(), 0, logIdentity{}
 		}
 		// A founder derives etcd's cluster ID from the token, and etcd refuses the messages of another cluster.
 		etcdConfig.InitialClusterToken += own.Generation
@@ -254,7 +257,7 @@ func (p *PeerPort) DiscardState(directory, generation string, observed uint64) e
 		own.Position, own.IsLost, own.IsRestoring = max(own.Position, observed)+1, false, false
 		// What a diverged controller has recorded would make the others look old.
 		clear(own.Observed)
-		own.IsRejoining, own.AppliedIndex, own.logIdentity = true, 0, logIdentity{}
+		own.IsRejoining, own.HasTornLog, own.SyncedIndex, own.logIdentity = true, false, 0, logIdentity{}
 	})
 }
 
@@ -268,7 +271,7 @@ func (p *PeerPort) exchangePositions(ctx context.Context) error {
 		if otherGenerationCount := len(allAnswers) - len(answers); otherGenerationCount > len(p.Config.Peers)/2 {
 			return fmt.Errorf("%w; start it again, and it rejoins", errOtherGeneration)
 		}
-		if err := cmp.Or(p.storePositions(answers), p.checkDivergence(ctx, own, answers), p.advanceRejoin(ctx)); err != nil {
+		if err := cmp.Or(p.storePositions(ctx, answers), p.checkDivergence(ctx, own, answers), p.advanceRejoin(ctx)); err != nil {
 			return err
 		}
 		if !wait.Sleep(ctx, ExchangeInterval) {
@@ -278,11 +281,12 @@ func (p *PeerPort) exchangePositions(ctx context.Context) error {
 	return nil
 }
 
-func (p *PeerPort) storePositions(answers map[string]Positions) error {
+func (p *PeerPort) storePositions(ctx context.Context, answers map[string]Positions) error {
+	syncedIndex := p.member.Load().findSyncedIndex(ctx)
 	server, history := p.member.Load().Etcd.Server, ReadState(p.mirror.Load(), (*state.State).GetPosition)
 	return p.Positions.Update(func(own *Positions) {
-		own.AppliedIndex, own.MemberID, own.UnfinishedStarts = max(own.AppliedIndex, server.AppliedIndex()), uint64(server.MemberID()), 0
-		own.Position = max(own.Position, own.AppliedIndex)
+		own.SyncedIndex, own.MemberID, own.UnfinishedStarts = max(own.SyncedIndex, syncedIndex), uint64(server.MemberID()), 0
+		own.Position, own.HasTornLog = max(own.Position, server.AppliedIndex()), own.HasTornLog && syncedIndex == 0
 		if own.IsRejoining {
 			// Another controller may not have answered before the state was discarded.
 			own.Position = max(own.Position, findObservedPosition(answers, p.Config.Name))

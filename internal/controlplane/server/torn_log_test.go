@@ -1,0 +1,57 @@
+package server
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/controlplane/api"
+	"github.com/picoleta/ostraka/internal/controlplane/etcdmember"
+	"github.com/picoleta/ostraka/internal/controlplane/state"
+)
+
+// damageLogAfterCrash changes the log of a stopped controller, which has stored no index that would reveal that.
+func (c *testCluster) damageLogAfterCrash(t *testing.T, index int, damage func([]byte) []byte) {
+	rewriteFile(t, c.getEtcdPath(index, "wal/*.wal"), damage)
+	positions := c.readPositions(index)
+	positions.SyncedIndex = 0
+	rewriteFile(t, filepath.Join(c.configs[index].DataDirectory, etcdmember.PositionsFileName),
+		func([]byte) []byte { return []byte(state.EncodeRecord(positions)) })
+}
+
+func TestControllerWhoseLogEndsInDamageCatchesUpBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	c, log := startCluster(t, 3), new(logBuffer)
+	c.createObservedKeys(0, 1)
+	c.stops[1]()
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses...)
+	key := c.createObservedKeys(1, 0, 2)
+	c.stopAllControllers()
+	c.damageLogAfterCrash(t, 2, func(content []byte) []byte { return damageRecordOfKey(content, "editor-0") })
+	c.configs[2].Logger = log.newLogger()
+	c.startController(1)
+	c.startController(2)
+	waitUntil(t, func() bool { return len(log.findLines("ends in an invalid record")) > 0 })
+	c.startController(0)
+	c.requireThirdRejoined(key)
+}
+
+func TestMajorityWithTornLogsStarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startNodes(cluster.MemberCount)
+	key := c.createObservedKeys(1, 0, 1, 2)
+	c.stopAllControllers()
+	for index := range 2 {
+		c.damageLogAfterCrash(t, index, func(content []byte) []byte {
+			// A later sector of an unsynced write has reached the disk.
+			content[512<<10] = 1
+			return content
+		})
+		c.startController(index)
+	}
+	c.connectKey(key, c.addresses[:2]...)
+	c.admin = c.connectKey(c.secrets.AdminKey, c.addresses[:2]...)
+	c.createKey(api.KeyOptions{})
+	waitUntil(t, func() bool { return !c.readPositions(0).HasTornLog && !c.readPositions(1).HasTornLog })
+}
