@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ func (c *Client) CreateAllocation(ctx context.Context, name string) (AllocationI
 	}
 	if err == nil {
 		err = c.getEngine().SendNameToMembers(ctx, entry)
+	} else if errors.Is(err, api.ErrAlreadyExists) {
+		err = cmp.Or(c.getEngine().ConfirmName(ctx, name), err)
 	}
 	return makeAllocationInfo(entry), c.Allocation(name).wrapError("create allocation", "", err)
 }

@@ -136,9 +136,6 @@ func TestRestoredBackupRevivesNoRemovedGrant(t *testing.T) {
 	c.WaitHealthy()
 	require.NotZero(t, c.Run("get", "--config", reducedConfig, "film/scene", "-").ExitCode)
 	require.Equal(t, "content", c.MustRun("get", "--config", extendedConfig, "film/scene", "-"))
-	status := waitForSubjects(t, c, "grants_withdrawn", "access key "+reduced.ID)
-	require.Contains(t, fmt.Sprint(status.Findings), "withdrawn: film:read")
-
-	c.MustRun("key", "grant", reduced.ID, "--read", "film")
+	c.MustRun("rm", "--config", extendedConfig, "film/scene")
 	waitForSubjects(t, c, "grants_withdrawn")
 }

@@ -69,6 +69,19 @@ func (e *Engine) SendNameToMembers(ctx context.Context, entry api.Allocation) er
 	return repeatNaming(ctx, func(ctx context.Context) error { return e.sendNameOnce(ctx, entry) })
 }
 
+// ConfirmName precedes the answer that an allocation exists, because its creation may have ended before any member had the name.
+func (e *Engine) ConfirmName(ctx context.Context, name string) error {
+	entry, err := e.ResolveName(ctx, name)
+	switch {
+	case errors.Is(err, ErrAllocationNotFound), err == nil && entry.HasProvisionalName():
+		return nil
+	case err != nil:
+		return err
+	default:
+		return e.SendNameToMembers(ctx, entry)
+	}
+}
+
 // repeatNaming calls send until it succeeds, for up to firstNamingTimeout. Members refuse while they wait for a hung controller.
 func repeatNaming(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, firstNamingTimeout)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"math"
@@ -31,7 +32,7 @@ func (h *handler) createBucket(r *request) error {
 		return client.ErrAllocationExists
 	}
 	if h.control.HasCachedAllocation(r.bucket) && h.headBucket(r) == nil {
-		return client.ErrAllocationExists
+		return cmp.Or(engine.TranslateError(h.engine.ConfirmName(r.ctx, r.bucket)), client.ErrAllocationExists)
 	}
 	_, err := h.store.CreateAllocation(r.ctx, r.bucket)
 	h.logAction(r, "CreateBucket", err)

@@ -128,6 +128,7 @@ func joinAndServe(ctx context.Context, config *Config, forwardListener net.Liste
 	})
 	measured.getSchedulingDelay = store.GetSchedulingDelay
 	store.ConnectToCluster()
+	controlClient.FollowPeerRevocations(store.GetNodePool())
 	group, ctx := errgroup.WithContext(ctx)
 	// The gateway stays the home of its allocations while it serves S3, or its own writes would compete with the next home's.
 	forwardContext, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))

@@ -26,7 +26,8 @@ var _ = registerMutants([]mutant{
 	{"recovery-drops-names", "internal/controlplane/api.TestClientKeepsItsNamesAndLaterGroupsUntilARecoveryEnds", []edit{
 		{"controlplane/api/map_cache.go", "c.allocations.expireAll()", "c.allocations.clear()"},
 	}},
-	{"revocation-not-merged", oldControllerTest, []edit{{mergeFile, "t.RevokeKey(stored)", "_ = stored"}}},
+	{"revocation-not-merged", "internal/controlplane/recovery.TestOnlyANewKeyReplacesTheLastRevokedAdminKey",
+		[]edit{{"controlplane/recovery/keys.go", "t.RevokeKey(stored)", "_ = stored"}}},
 	{"disk-judged-unverified", oldNodeDiskTest, []edit{{groupConfirmationFile, "return UseGroups.CheckTransaction(t)", "return nil"}}},
 	{"recorded-disk-ignored", oldNodeDiskTest, []edit{{mergeFile, "seen.Serial > recorded.Serial || ", ""}}},
 	{"five-members-confirm", "internal/controlplane/recovery.TestConfirmationNeedsMoreMembersWhileMoreNodesAreUnreported", []edit{

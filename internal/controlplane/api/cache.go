@@ -199,6 +199,7 @@ func (c *cache[Value]) invalidate(names ...string) {
 	defer c.mutex.Unlock()
 	for _, name := range names {
 		c.outdated.storeValue(name, c.getCached(name))
+		c.outdated.setCleared(name, false)
 		c.values.Delete(name)
 		c.expiredValues.Delete(name)
 		c.prefetch.recordInvalidation(name)
@@ -235,6 +236,7 @@ func (c *cache[Value]) clear() {
 func (c *cache[Value]) dropValues() {
 	for name, value := range c.values.Range {
 		c.outdated.storeValue(name.(string), value.(*Value))
+		c.outdated.setCleared(name.(string), true)
 	}
 	c.values.Clear()
 	c.prefetch.recordClear()

@@ -63,6 +63,7 @@ type Client struct {
 
 	allocations *cache[Allocation]
 	keys        *cache[Key]
+	revocations peerRevocations
 }
 
 func newClient(config Config) (*Client, error) {

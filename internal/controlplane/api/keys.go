@@ -48,6 +48,9 @@ func (c *Client) fetchKey(ctx context.Context, keyID string) (*Key, error) {
 	if !security.IsAccessKeyID(keyID) {
 		return nil, NewError(ErrNotFound, "access key ID is malformed")
 	}
+	if c.revocations.getCount(keyID) == revokedCount {
+		return nil, NewError(ErrNotFound, "access key %q is unknown or revoked", keyID)
+	}
 	return call(ctx, c.transport, GetKeyEndpoint, &keyID)
 }
 

@@ -97,8 +97,10 @@ func (c *Client) refreshWithoutHeartbeats(polled <-chan struct{}) {
 	for timeout := heartbeatTimeout; ; {
 		select {
 		case <-polled:
+			c.revocations.isHeartbeatOverdue.Store(false)
 			timeout = heartbeatTimeout
 		case <-time.After(timeout):
+			c.revocations.isHeartbeatOverdue.Store(true)
 			c.RequestRefresh()
 			timeout = fallbackRefreshInterval
 		case <-c.lifetime.Done():

@@ -57,6 +57,7 @@ type NodeClient struct {
 	isEmptyDisk   bool
 	keeper        *RecordKeeper
 	recordChanged chan struct{}
+	shards        *shardStore
 	listCatalog   func() []CatalogEntry
 	// catalogDigests is that of the last delta.
 	catalogDigests        atomic.Pointer[map[cluster.GroupID]uint64]
@@ -87,7 +88,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	if err != nil {
 		return nil, err
 	}
-	n := &NodeClient{Client: client, RunID: cluster.NewRunID(rand.Uint64), positionChanged: make(chan struct{}, 1)}
+	n := &NodeClient{Client: client, shards: loadShardStore(node.Disk), RunID: cluster.NewRunID(rand.Uint64), positionChanged: make(chan struct{}, 1)}
 	n.listCatalog, n.recordChanged, n.catalogDigestsChanged = node.ListCatalog, make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := n.proveDisk(ctx, node, GetStoreOwner(config.Credentials)); err != nil {
 		client.Close()
@@ -97,6 +98,7 @@ func ConnectNode(ctx context.Context, config Config, node NodeConfig) (*NodeClie
 	n.startWatching(func() error { return n.callWithRecords(n.lifetime, n.sendHeartbeat) })
 	n.workers.Go(n.runPositionReports)
 	n.workers.Go(n.storeRecords)
+	n.workers.Go(n.followShards)
 	return n, nil
 }
 
@@ -170,6 +172,7 @@ func (n *NodeClient) NotifyPosition(position uint64) {
 func (n *NodeClient) StartReporting(collectReport func(*ReportRequest) NodeReport) {
 	n.AnswerReportRequests(func(request *ReportRequest) NodeReport {
 		if request.SyncsRecords {
+			n.waitForShards()
 			n.keeper.Store()
 		}
 		return collectReport(request)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -22,6 +21,7 @@ func (n *NodeClient) recordDelta(delta *MapDelta) {
 	} else {
 		wait.SendSignal(n.recordChanged)
 	}
+	n.shards.recordDelta(delta.ForNode)
 	n.catalogDigests.Store(&delta.ForNode.CatalogDigests)
 	wait.SendSignal(n.catalogDigestsChanged)
 }
@@ -61,6 +61,9 @@ func (n *NodeClient) submitRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := n.submitShards(ctx, reply.ForNode.ShardDigests); err != nil {
+		return err
+	}
 	if n.listCatalog != nil {
 		entries, digests := n.listCatalog(), map[cluster.GroupID]uint64{}
 		for _, entry := range entries {
@@ -68,7 +71,7 @@ func (n *NodeClient) submitRecords(ctx context.Context) error {
 		}
 		submission.CatalogGroups = slices.Sorted(maps.Keys(digests))
 		// Heartbeats wait meanwhile, so the node omits the groups that the controllers have as it does.
-		knownDigests := cmp.Or(reply.ForNode, &NodeDelta{}).CatalogDigests
+		knownDigests := reply.ForNode.CatalogDigests
 		isKnown := func(entry CatalogEntry) bool { return knownDigests[entry.ID.Group] == digests[entry.ID.Group] }
 		if err := n.SubmitCatalog(ctx, slices.DeleteFunc(slices.Clone(entries), isKnown)); err != nil {
 			return err

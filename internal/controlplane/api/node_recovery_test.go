@@ -34,8 +34,10 @@ func TestNodeSubmitsOnlyTheCatalogsWhoseDigestsDiffer(t *testing.T) {
 	defer server.Close()
 	controller, err := newTransport([]string{server.Listener.Addr().String()}, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	require.NoError(t, err)
+	shards := new(shardStore)
+	shards.digests.Store(new(NewShardDigests()))
 	node := &NodeClient{
-		Client: &Client{transport: controller, logger: slog.Default()}, keeper: new(RecordKeeper),
+		Client: &Client{transport: controller, logger: slog.Default()}, keeper: new(RecordKeeper), shards: shards,
 		listCatalog: func() []CatalogEntry { return []CatalogEntry{known, lost} },
 	}
 	require.ErrorIs(t, node.submitRecords(t.Context()), ErrPermission)

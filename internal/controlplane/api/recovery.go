@@ -54,6 +54,9 @@ type NodeDelta struct {
 	Disks map[cluster.NodeID]DiskPosition `json:"disks"`
 	// CatalogDigests has, for each group in the map, the XOR of the fingerprints of its CatalogEntry values.
 	CatalogDigests map[cluster.GroupID]uint64 `json:"catalog_digests"`
+	// ShardDigest is the XOR of ShardDigests, which only the reply to an incomplete RecordSubmission has.
+	ShardDigest  uint64       `json:"shard_digest,omitempty"`
+	ShardDigests ShardDigests `json:"shard_digests,omitempty"`
 	// RevokedKeys adds to those of earlier deltas.
 	RevokedKeys []string `json:"revoked_keys,omitempty"`
 	// ReductionCounts adds to those of earlier deltas: see Revocations.
@@ -74,7 +77,7 @@ type RecordSubmission struct {
 	// CatalogGroups has the groups of its catalog entries. Those include the replicas of release 0.1.0, which have no record in Topology.
 	CatalogGroups []cluster.GroupID `json:"catalog_groups,omitempty"`
 	// IsComplete means that the node has also submitted its catalog entries. Only then is the reply a map.
-	// Otherwise it has only NodeDelta.CatalogDigests, which controllers of an earlier release omit.
+	// Otherwise it has only the digests of NodeDelta.
 	IsComplete bool `json:"is_complete,omitempty"`
 }
 

@@ -11,13 +11,15 @@ import (
 type outdatedValues[Value any] struct {
 	// values maps a name to a *Value, until a lookup shows that the name is gone. It is read without the mutex.
 	values sync.Map
+	// clearedNames are those that were dropped without a known change.
+	clearedNames map[string]bool
 	// pendingNames wait for runReloads.
 	pendingNames map[string]bool
 	hasPending   chan struct{}
 }
 
 func newOutdatedValues[Value any]() *outdatedValues[Value] {
-	return &outdatedValues[Value]{pendingNames: map[string]bool{}, hasPending: make(chan struct{}, 1)}
+	return &outdatedValues[Value]{clearedNames: map[string]bool{}, pendingNames: map[string]bool{}, hasPending: make(chan struct{}, 1)}
 }
 
 // storeValue ignores a nil value.
@@ -34,7 +36,38 @@ func (o *outdatedValues[Value]) deleteValue(name string) {
 	if o != nil {
 		o.values.Delete(name)
 		delete(o.pendingNames, name)
+		delete(o.clearedNames, name)
 	}
+}
+
+func (o *outdatedValues[Value]) setCleared(name string, isCleared bool) {
+	if o != nil && isCleared {
+		o.clearedNames[name] = true
+	} else if o != nil {
+		delete(o.clearedNames, name)
+	}
+}
+
+func (c *cache[Value]) invalidateIf(isOutdated func(*Value) bool) {
+	for name, value := range c.values.Range {
+		if isOutdated(value.(*Value)) {
+			c.invalidate(name.(string))
+		}
+	}
+}
+
+// restoreCleared caches the values again that only clear has dropped, and returns their names.
+func (c *cache[Value]) restoreCleared(isOutdated func(*Value) bool) (names []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name := range c.outdated.clearedNames {
+		if value := c.getLastKnown(name); c.getCached(name) == nil && !isOutdated(value) {
+			c.values.Store(name, value)
+			names = append(names, name)
+		}
+	}
+	clear(c.outdated.clearedNames)
+	return names
 }
 
 // getLastKnown is getCached with a fallback to the outdated value.

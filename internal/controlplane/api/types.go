@@ -81,6 +81,8 @@ type Key struct {
 	// Grants is sorted by allocation ID.
 	Grants    []Grant   `json:"grants"`
 	CreatedAt time.Time `json:"created_at"`
+	// ReductionCount is the number of changes by which the key has lost access.
+	ReductionCount uint64 `json:"reduction_count,omitempty"`
 }
 
 // LogValue implements slog.LogValuer. Without it, slog's JSON handler would encode the secret.

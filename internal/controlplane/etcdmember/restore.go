@@ -91,7 +91,6 @@ func (p *PeerPort) tryImport(ctx context.Context, member *Member, source *Backup
 	if err := member.importBackup(ctx, source); err != nil {
 		return err
 	}
-	progress := state.RecoveryProgress{BackupTime: source.CreatedAt}
-	p.Config.Logger.Warn("restored the backup; the nodes supply later allocations and members; " + progress.DescribeKeys())
+	p.Config.Logger.Warn("restored the backup; the nodes supply the later changes", "backup_time", source.CreatedAt)
 	return nil
 }

@@ -152,9 +152,7 @@ func (w *Writer) applyOperations(base *state.State, batch []*operation) (t *stat
 		w.planner = nil
 	}
 	t, w.planner = state.NewTransaction(base, w.planner), nil
-	if t.Header.FormatVersion == 0 {
-		t.Keys.Put(w.adminKey.ID, state.NewKeyRecord(w.adminKey, api.KeyOptions{Name: "admin", Admin: true}))
-	}
+	t.SupplyAdminKey(w.adminKey)
 	// The header is part of every commit, so the version rises with the first record that may need it.
 	t.Header.FormatVersion = state.FormatVersion
 	t.Header.ClusterVersion = max(t.Header.ClusterVersion, wire.MinVersion)

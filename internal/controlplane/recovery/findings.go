@@ -20,7 +20,6 @@ const (
 	FindingRecovered        api.FindingKind = "controllers_recovered"
 	FindingUnreportedNode   api.FindingKind = "unheard_node"
 	FindingUnconfirmedGroup api.FindingKind = "unconfirmed_group"
-	FindingRevivedKey       api.FindingKind = "revived_admin_key"
 )
 
 // ListFindings describes what a recovery waits for, and what it has left to an admin.
@@ -28,20 +27,13 @@ func ListFindings(s *state.State, now time.Time) []api.Finding {
 	findings := slices.Concat(
 		ListProvisionalNameFindings(s), listWithdrawnGrantFindings(s), listUnreportedNodeFindings(s), listConflictingGroupFindings(s),
 	)
-	if id := s.Header.RevivedAdminKey; s.GetKey(id) != nil {
-		findings = append(findings, api.Finding{
-			Kind: FindingRevivedKey, Severity: api.HealthDegraded, Subject: "access key " + id,
-			Description: "it was revoked, and is valid again because the recovery left no other admin key",
-			NextStep:    "run `ostraka key create --admin`, and revoke this key with the new one",
-		})
-	}
 	findings = slices.Concat(findings, listVerificationFindings(s), listUnconfirmedGroupFindings(s))
 	progress := s.Header.Recovery
 	if !progress.IsActive && now.Sub(progress.StartedAt) < recoveryNoticePeriod {
 		findings = append(findings, api.Finding{
 			Kind: FindingRecovered, Severity: api.HealthHealthy, Subject: "controllers",
-			Description: fmt.Sprintf("recovered from the nodes at %s; %s", progress.StartedAt.Format(time.RFC3339), progress.DescribeKeys()),
-			NextStep:    "review `ostraka key list`: create later keys again, and repeat later grants",
+			Description: "recovered from the nodes at " + progress.StartedAt.Format(time.RFC3339),
+			NextStep:    "take a new backup with `ostraka cluster backup`",
 		})
 	}
 	return findings

@@ -8,8 +8,8 @@ import (
 	"github.com/picoleta/ostraka/internal/controlplane/state"
 )
 
-// The nodes record only how often a key has lost access. If an older state has a lower
-// count, it cannot know which of the key's grants were removed, and so withdraws all of them.
+// A node learns how often a key has lost access before it has the key's shard, and format 2 stored only that count.
+// A state with a lower count withdraws all of the key's grants, until a shard shows which of them remain.
 
 const findingGrantsWithdrawn api.FindingKind = "grants_withdrawn"
 
@@ -21,7 +21,7 @@ func mergeReductionCount(t *state.Transaction, id string, recordedCount uint64) 
 	updated := *stored
 	updated.WithdrawnGrants = slices.Concat(stored.WithdrawnGrants, stored.Grants)
 	updated.Grants, updated.History, updated.ReductionCount = []api.Grant{}, false, recordedCount
-	t.Keys.Put(id, updated)
+	t.Keys.PutUnchanged(id, updated)
 }
 
 func listWithdrawnGrantFindings(s *state.State) (findings []api.Finding) {

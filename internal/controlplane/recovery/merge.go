@@ -36,19 +36,13 @@ func mergePosition(t *state.Transaction, progress api.Progress) (hasBegun bool) 
 	return hasBegun
 }
 
-// MergeRevocations leaves one admin key valid, preferably firstAdminKey, which the operator has in the controllers' secrets.
-// It reports false if the transaction is full, and must then be repeated.
-func MergeRevocations(t *state.Transaction, revocations *api.Revocations, firstAdminKey string) (isMerged bool) {
+// MergeRevocations reports false if the transaction is full, and must then be repeated.
+func MergeRevocations(t *state.Transaction, revocations *api.Revocations) (isMerged bool) {
 	for id := range revocations.Keys {
 		if t.ByteCount >= state.MaxBatchBytes {
 			return false
 		}
-		if id != firstAdminKey {
-			mergeRevokedKey(t, id)
-		}
-	}
-	if revocations.Keys[firstAdminKey] {
-		mergeRevokedKey(t, firstAdminKey)
+		mergeRevokedKey(t, id)
 	}
 	for id, count := range revocations.ReductionCounts {
 		if t.ByteCount >= state.MaxBatchBytes {
@@ -68,18 +62,6 @@ func MergeRevocations(t *state.Transaction, revocations *api.Revocations, firstA
 		}
 	}
 	return true
-}
-
-func mergeRevokedKey(t *state.Transaction, id string) {
-	stored := cmp.Or(t.Keys.Get(id), &state.KeyRecord{Key: api.Key{ID: id}})
-	switch {
-	case stored.IsRevoked || !security.IsAccessKeyID(id):
-	case stored.Admin && !t.HasOtherAdmin(id):
-		t.Header.RevivedAdminKey = id
-		t.PutHeader()
-	default:
-		t.RevokeKey(stored)
-	}
 }
 
 // mergeNodes takes a node's entry from the node itself, or else from the first peer that knows it. A removal is final,

@@ -20,7 +20,7 @@ func TestRevocationsAreMergedInTransactionsOfBoundedSize(t *testing.T) {
 	}
 	for isMerged := false; !isMerged; {
 		statetest.ApplyTransaction(t, s, func(pending *state.Transaction) {
-			isMerged = MergeRevocations(pending, &revocations, "")
+			isMerged = MergeRevocations(pending, &revocations)
 			require.Less(t, pending.ByteCount, state.MaxBatchBytes+1024)
 		})
 	}

@@ -48,6 +48,7 @@ func addNodeDelta(s *state.State, delta *api.MapDelta, from caller) {
 	}
 	recovery.CompleteNodeDelta(s, delta, from.Peer)
 	extra := delta.ForNode
+	extra.ShardDigest = s.Shards.TotalDigest
 	addRevocations := func(record *state.KeyRecord) bool {
 		if record.IsRevoked {
 			extra.RevokedKeys = append(extra.RevokedKeys, record.ID)

@@ -36,18 +36,6 @@ func TestKnownBugNewClientsNeedControllersAndSixNodes(t *testing.T) {
 	t.Skip("known bug: a new client or a first lookup fails without the controllers, and until 6 nodes have called them")
 }
 
-func TestKnownBugOldStateLosesLaterKeys(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(cluster.MemberCount)
-	rollBack := c.copyOnlyController()
-	key := c.createKey(api.KeyOptions{})
-	rollBack(nodes...)
-	c.restartNodes(nodes...)()
-	require.ErrorIs(t, getError(c.admin.GetKey(t.Context(), key.ID)), api.ErrNotFound, "the bug no longer shows")
-	t.Skip("known bug: a majority of controllers with old disks loses the later keys, of which nodes have no copy")
-}
-
 func TestKnownBugModifiedNodeRevokesAKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

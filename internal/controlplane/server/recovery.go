@@ -81,16 +81,13 @@ func (c *controller) isRecoveryActive() bool {
 }
 
 func (c *controller) advanceRecovery(ctx context.Context) error {
-	var finished *state.RecoveryProgress
+	isFinished := false
 	err := c.writer.Write(ctx, func(t *state.Transaction) error {
-		finished = nil
-		if recovery.Advance(t) {
-			finished = new(t.Header.Recovery)
-		}
+		isFinished = recovery.Advance(t)
 		return nil
 	})
-	if err == nil && finished != nil {
-		c.logger.Warn("recovered the controllers' state from the nodes; " + finished.DescribeKeys())
+	if err == nil && isFinished {
+		c.logger.Warn("recovered the controllers' state from the nodes")
 	}
 	return err
 }
@@ -111,7 +108,7 @@ func (c *controller) mergeRecords(ctx context.Context, from caller, submission *
 	if !submission.IsComplete {
 		digests := etcdmember.ReadState(c.mirror,
 			func(s *state.State) map[cluster.GroupID]uint64 { return s.ListCatalogDigests(cluster.NodeID(from.ID)) })
-		return &api.MapDelta{ForNode: &api.NodeDelta{CatalogDigests: digests}}, nil
+		return &api.MapDelta{ForNode: &api.NodeDelta{CatalogDigests: digests, ShardDigests: c.copyShardDigests()}}, nil
 	}
 	delta, err := c.buildRecoveredMap(from, submission)
 	if err != nil {
@@ -129,7 +126,7 @@ func (c *controller) storeRecords(ctx context.Context, from caller, submission *
 			if hasBegun, err = recovery.MergeTopology(t, from.Peer, submission, len(c.peers.Config.Peers)); err != nil {
 				return err
 			}
-			isMerged = recovery.MergeRevocations(t, &submission.Revocations, c.secrets.AdminKey.ID)
+			isMerged = recovery.MergeRevocations(t, &submission.Revocations)
 			if isMerged && submission.IsComplete {
 				recovery.CompleteSubmission(t, from.Peer, submission)
 			}

@@ -240,24 +240,6 @@ func TestGroupWithoutAQuorumStaysUnconfirmedUntilItsMembersAreDeclaredLost(t *te
 	require.True(t, c.fetchVerdict(nodes[0], film.ID.Group).IsDeleted)
 }
 
-func TestLastAdminKeyIsRevivedAndReported(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	nodes := c.startNodes(10)
-	rollBack := c.copyOnlyController()
-	c.admin = c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
-	require.NoError(t, c.admin.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
-	for _, node := range nodes {
-		require.NoError(t, node.Refresh(t.Context()))
-	}
-	rollBack()
-	waitUntil(t, func() bool { return c.hasFinding(recovery.FindingRevivedKey) })
-
-	c.admin = c.connectKey(c.createKey(api.KeyOptions{Admin: true}), c.addresses...)
-	require.NoError(t, c.admin.RevokeKey(t.Context(), c.secrets.AdminKey.ID))
-	require.False(t, c.hasFinding(recovery.FindingRevivedKey))
-}
-
 func TestCatalogEntriesMergeInAnyOrder(t *testing.T) {
 	makeEntry := func(serial uint64, name string) api.CatalogEntry {
 		return api.CatalogEntry{Allocation: api.Allocation{ID: statetest.MakeAllocationID(serial), Name: name}}

@@ -113,15 +113,6 @@ func addSyncRound[Request, Reply any](
 	}
 }
 
-// updateAndSyncGrants needs no round for a key that has never lost access, of which the nodes store nothing.
-func (c *controller) updateAndSyncGrants(ctx context.Context, from caller, request *api.GrantUpdate) (*api.Key, error) {
-	key, err := c.updateGrants(ctx, from, request)
-	if err == nil && etcdmember.ReadState(c.mirror, func(s *state.State) bool { return s.GetKeyRecord(key.ID).ReductionCount > 0 }) {
-		err = c.syncChange(ctx)
-	}
-	return key, err
-}
-
 // checkJoinHasRecorders refuses a new node while the absent nodes could by themselves verify and complete a copy of this state.
 // Such controllers would know nothing of the new nodes, and deny their allocations.
 func (c *controller) checkJoinHasRecorders(ctx context.Context, name string) error {

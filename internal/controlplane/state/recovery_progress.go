@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -72,13 +71,4 @@ func (h *Header) GetRecoverySerial() uint64 {
 // IsConfirmed reports whether the record is known to be the group's latest. Only then may it change, or be evidence for an erasure.
 func (h *Header) IsConfirmed(group *cluster.Group) bool {
 	return !h.Recovery.IsActive || group.Serial >= h.GetRecoverySerial()
-}
-
-// DescribeKeys says which keys and grants the recovery has kept.
-func (p *RecoveryProgress) DescribeKeys() string {
-	source := "the controllers' older state"
-	if !p.BackupTime.IsZero() {
-		source = "the backup of " + p.BackupTime.Format(time.RFC3339)
-	}
-	return fmt.Sprintf("keys and grants are as in %s, except that revoked keys and removed grants stay invalid", source)
 }

@@ -55,8 +55,8 @@ type Header struct {
 	ChangeSerial uint64           `json:"change_serial"`
 	Restorations []Restoration    `json:"restorations,omitempty"`
 	Recovery     RecoveryProgress `json:"recovery,omitzero"`
-	// RevivedAdminKey is a revoked key that a recovery has left valid, because it was the last admin key.
-	RevivedAdminKey string `json:"revived_admin_key,omitempty"`
+	// PauseSerial is the ChangeSerial of the last change of Maintenance.IsRepairPaused.
+	PauseSerial uint64 `json:"pause_serial,omitempty"`
 	// Discards is immutable.
 	Discards  []Discard `json:"discards,omitempty"`
 	LostNodes LostNodes `json:"lost_nodes,omitzero"`
@@ -76,8 +76,8 @@ type AllocationRecord struct {
 type KeyRecord struct {
 	api.Key
 	IsRevoked bool `json:"is_revoked,omitempty"`
-	// ReductionCount is the number of changes by which the key has lost access.
-	ReductionCount uint64 `json:"reduction_count,omitempty"`
+	// Serial is the ChangeSerial of the last change.
+	Serial uint64 `json:"serial,omitempty"`
 	// WithdrawnGrants has the grants that a recovery has taken away, until the next change of the key.
 	WithdrawnGrants []api.Grant `json:"withdrawn_grants,omitempty"`
 }
@@ -105,6 +105,7 @@ type State struct {
 	Allocations        *btree.BTreeG[*AllocationRecord]
 	AllocationsByGroup index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]
 	Keys               *btree.BTreeG[*KeyRecord]
+	Shards             ShardIndex
 	recoveryTables
 
 	Changes ChangeLog
@@ -131,6 +132,7 @@ func NewState() *State {
 		Allocations:        btree.NewG(btreeDegree, func(a, b *AllocationRecord) bool { return a.Name < b.Name }),
 		AllocationsByGroup: index[cluster.GroupID, cluster.AllocationID, *AllocationRecord]{},
 		Keys:               btree.NewG(btreeDegree, func(a, b *KeyRecord) bool { return a.ID < b.ID }),
+		Shards:             newShardIndex(),
 		recoveryTables:     newRecoveryTables(),
 		Checksum:           stateChecksum{hashes: map[string]uint64{}},
 	}
@@ -255,6 +257,7 @@ func (s *State) applyHeader(value []byte, revision int64) error {
 	if next.GetRecoverySerial() != s.Header.GetRecoverySerial() || next.Recovery.IsActive != s.Header.Recovery.IsActive {
 		s.Changes.append(Change{revision: revision}) // It wakes the held polls.
 	}
+	s.Shards.applyPause(s.Header.GetRepairPause(), next.GetRepairPause())
 	s.Header, s.HeaderRevision = next, revision
 	return nil
 }
@@ -347,6 +350,7 @@ func (s *State) removeAllocation(name string) {
 
 // ApplyKey applies the record of an access key.
 func (s *State) ApplyKey(record *KeyRecord) {
+	s.Shards.applyKey(record)
 	// Clients cache no negative results, so a new key invalidates nothing. Nodes record each revocation.
 	_, isReplaced := s.Keys.ReplaceOrInsert(record)
 	if isReplaced || record.IsRevoked {

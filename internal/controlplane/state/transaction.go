@@ -62,6 +62,7 @@ func NewTransaction(base *State, planner *placement.Planner) *Transaction {
 	t.Groups = newOverlay(t, groupTable, newMapGetter(base.Groups))
 	t.Allocations = newOverlay(t, allocationTable, base.GetAllocation)
 	t.Keys = newOverlay(t, KeyTable, base.GetKeyRecord)
+	t.Keys.stamp = func(record *KeyRecord) { record.Serial = t.GetChangeSerial() }
 	t.recoveryOverlays, t.Groups.stamp = newRecoveryOverlays(t), t.stampGroup
 	return t
 }

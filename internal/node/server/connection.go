@@ -58,7 +58,11 @@ func (s *server) acceptConnection(ctx context.Context, state tls.ConnectionState
 		case wire.ServiceCatalog:
 			sender.serveNaming(payload, responder)
 		case wire.ServiceMap:
-			sender.serveFetchGroup(payload, responder)
+			if kind == wire.KindFetchRevocations {
+				sender.serveFetchRevocations(payload, responder)
+			} else {
+				sender.serveFetchGroup(payload, responder)
+			}
 		case wire.ServiceHome:
 			handleForwarded(kind, payload, responder)
 		default:

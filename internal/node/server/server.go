@@ -139,6 +139,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.probeDisk(ctx) })
 	workers.Go(func() { s.followCatalog(ctx) })
 	s.startSalvages(ctx)
+	s.control.FollowPeerRevocations(pool)
 	s.control.StartReporting(s.collectReport)
 	s.config.Monitor.SetSource(s)
 

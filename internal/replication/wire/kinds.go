@@ -25,6 +25,8 @@ const (
 	KindFetchGroup     Kind = 16
 	KindFetchTime      Kind = 17
 
+	KindFetchRevocations Kind = 28
+
 	KindCompare            Kind = 32
 	KindAnnounce           Kind = 33
 	KindFetchStateTransfer Kind = 34
@@ -64,6 +66,8 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindRelayHistory:   describe[RelayHistory, StatusReply]("relay_history", ServiceReplica, AccessWrite, CategoryUnmeasured),
 	KindFetchGroup:     describe[FetchGroup, FetchGroupReply]("fetch_group", ServiceMap, AccessAny, CategoryUnmeasured),
 	KindFetchTime:      describe[FetchTime, FetchTimeReply]("fetch_time", ServiceReplica, AccessRead, CategoryUnmeasured),
+
+	KindFetchRevocations: describe[FetchRevocations, FetchRevocationsReply]("fetch_revocations", ServiceMap, AccessAny, CategoryUnmeasured),
 
 	KindCompare:  describe[Compare, CompareReply]("compare", ServiceRepair, AccessNode, CategoryUnmeasured),
 	KindAnnounce: describe[Announce, StatusReply]("announce", ServiceRepair, AccessNode, CategoryUnmeasured),

@@ -63,12 +63,14 @@ func (m *allocationModel) observeCopy(p *process, copied *history.Operation) {
 // recordContent runs for each decided copy of an operation, after its batch has been applied.
 func (m *allocationModel) recordContent(batch *history.SealedBatch, decided *history.Operation, result *history.Result) {
 	o := m.findOperation(decided)
-	if o == nil || o.evidence == nil || result.Status != history.StatusOK {
+	// A stale copy ends its attempt as a duplicate does, except that the origin reads the first result from the log.
+	isStale := result.Status == history.StatusStale
+	if o == nil || o.evidence == nil || (result.Status != history.StatusOK && !isStale) {
 		return
 	}
 	e := o.evidence
 	e.epochs = append(e.epochs, batch.Ballot.Epoch)
-	if result.Duplicate {
+	if result.Duplicate || isStale {
 		return
 	}
 	e.extents = m.listNewExtents(o, batch.Version)

@@ -1,0 +1,34 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/picoleta/ostraka/internal/testing/clustertest"
+)
+
+func TestGatewayWithoutControllersLearnsOfARevocationFromTheNodes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Controllers: 1})
+	putFile(t, createAllocation(t, c, "film"), "scene", []byte("content"))
+	revoked, kept := createUser(t, c, "film"), createUser(t, c, "film")
+	download := func(u *user) error {
+		_, err := u.newS3Frontend(t, c, "film").get("scene")
+		return err
+	}
+	require.NoError(t, download(revoked))
+	require.NoError(t, download(kept))
+
+	c.Pause("gateway-0")
+	waitUntilTrue(t, "the gateway's last heartbeat has ended", func() bool {
+		return strings.Contains(c.MustRun("gateways", "list"), "down")
+	})
+	c.MustRun("key", "revoke", revoked.key.ID)
+	c.Kill("controller-0")
+	c.Resume("gateway-0")
+	waitUntilTrue(t, "the key is refused", func() bool { return strings.Contains(fmt.Sprint(download(revoked)), "InvalidAccessKeyId") })
+	require.NoError(t, download(kept))
+}
