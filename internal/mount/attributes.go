@@ -216,7 +216,7 @@ func (n *node) changeAttributesLocally(sender process, changes attributeChanges)
 		if n.isUnpublished() {
 			e.writers[sender] = true
 		}
-	case n.isUnlinked || n.getPath() == "":
+	case n.isUnlinked || n.isUnpublished() || n.getPath() == "":
 		n.entry.attributes = changes.applyTo(n.entry.attributes)
 	default:
 		return false

@@ -107,11 +107,18 @@ func (f *fileSystem) useCurrentFile(ctx context.Context, n *node, header *fuse.I
 	if f.runLocked(func() { useIf(isRepeated || n.cachedAt.IsZero()) }); isUsed {
 		return err
 	}
-	if err := f.refreshNode(ctx, n, withData); err != nil {
-		return err
-	}
-	if f.runLocked(func() { useIf(n.isAttached()) }); isUsed {
-		return err
+	// A node that keeps its name lacks its content only if a save on this mount has overtaken the read.
+	for isAttached := true; isAttached; {
+		if err := f.refreshNode(ctx, n, withData); err != nil {
+			return err
+		}
+		f.runLocked(func() {
+			isAttached = n.isAttached()
+			useIf(isAttached)
+		})
+		if isUsed {
+			return err
+		}
 	}
 	f.threads.updateThread(header.Pid, func(sender *thread) { sender.reopenedNode = n })
 	return errOutdatedNode
@@ -179,9 +186,9 @@ func (f *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		n := f.addNode(parent.volume, parent, name, created)
-		if created.isStored() {
+		if in.Flags&syscall.O_EXCL != 0 {
 			n.volume.bases.recordSave(n.getPath(), opener, created.stamp)
-		} else {
+		} else if !created.isStored() {
 			f.beginEdit(n, opener)
 		}
 		f.addHandle(n, opener, in.Flags, &out.OpenOut)

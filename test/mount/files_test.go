@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,7 +22,7 @@ import (
 var fileTests = map[string]func(*testing.T, *fixture){
 	"OpenSeesLastSave": testOpenSeesLastSave, "OpenFileKeepsVersion": testOpenFileKeepsVersion, "PartialSaveIsHidden": testPartialSaveIsHidden,
 	"RangeWrites": testRangeWrites, "Appends": testAppends, "Names": testNames, "Attributes": testAttributes,
-	"ImplicitDirectories": testImplicitDirectories, "LargeDirectory": testLargeDirectory, "Quota": testQuota,
+	"ImplicitDirectories": testImplicitDirectories, "LargeDirectory": testLargeDirectory, "Quota": testQuota, "Pruning": testPruning,
 }
 
 func TestFiles(t *testing.T) { runSubtests(t, startCluster(t), fileTests) }
@@ -232,4 +233,27 @@ func testQuota(t *testing.T, f *fixture) {
 	require.True(t, content == f.first.readUnsavedFiles()[0])
 	f.second.requireFile("file", makeText("old", 256<<10))
 	waitUntil(t, func() bool { return f.first.readFile("file") == makeText("old", 256<<10) })
+}
+
+func testPruning(t *testing.T, f *fixture) {
+	content := makeText("kept", 1<<20)
+	f.PutFile("edited", []byte(content))
+	f.PutFile("replaced", []byte(makeText("replaced", 1<<20)))
+	file := f.first.openFile("edited", os.O_WRONLY)
+	for _, offset := range []int64{0, 2 << 20} {
+		writeTextAt(t, file, "edit", offset)
+		require.NoError(t, file.Sync())
+	}
+	replaced := f.second.openFile("replaced", os.O_RDONLY)
+	probe, err := f.Open(t.Context(), "replaced")
+	require.NoError(t, err)
+	f.PutFile("replaced", nil)
+	require.NoError(t, f.UpdateSettings(t.Context(), client.SettingsUpdate{Retention: new(time.Duration(0))}))
+	waitUntil(t, func() bool {
+		_, err := probe.ReadAt(make([]byte, 1), 0)
+		return errors.Is(err, client.ErrVersionPruned)
+	})
+	_, err = io.ReadAll(replaced)
+	require.ErrorIs(t, err, syscall.ESTALE)
+	f.second.requireFile("edited", "edit"+content[4:]+string(make([]byte, 1<<20))+"edit")
 }

@@ -19,6 +19,10 @@ var _ = registerMutants([]mutant{
 	{"range-write-source-unconfirmed", "internal/engine/staging.TestRangeWriteConfirmsOnlyASourceThatItKeeps", []edit{
 		{"engine/staging/shared_content.go", "&& change.SharesContent()", "&& change.Kind == history.ChangeCopy"},
 	}},
+	// A write that outlasts an outage applies once.
+	{"repeated-write-gets-new-id", "internal/engine/router.TestWriteWithRetryDeadlineKeepsItsID", []edit{
+		{"engine/router/write.go", "w.retryAfterDelay(now, minAttemptTimeout)", "w.assignID(); w.retryAfterDelay(now, minAttemptTimeout)"},
+	}},
 	// A lookup waits for a tentative link or directory.
 	{"lookup-ignores-tentative-fallbacks", "internal/replication/history.TestFallbacksResolveLinksAndDirectories", []edit{
 		{"replication/history/effects.go", " || e.affectsFallbacks(query)", ""},

@@ -209,3 +209,14 @@ func TestCachesFetchOnlyMissingBlocks(t *testing.T) {
 	store.setError(nil)
 	requireContent(t, data, version)
 }
+
+func TestWriteFailsIfNeitherMemoryNorDiskHasSpace(t *testing.T) {
+	store, source := newTestSource(nil)
+	space := &SpoolSpace{Directory: t.TempDir() + "/absent", MaxMemoryBytes: pageSize}
+	d := NewDraft(NewVersion(source, nil), store, space)
+	require.NoError(t, d.WriteAt([]byte("kept"), 0))
+	require.ErrorContains(t, d.WriteAt(make([]byte, pageSize), 4), "cache directory")
+	requireContent(t, []byte("kept"), d)
+	d.Discard()
+	require.Zero(t, space.GetMemorySize())
+}

@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/picoleta/ostraka/internal/engine"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
 // Store connects versions and drafts to the members of one allocation.
@@ -64,8 +66,8 @@ func (s *Store) MakeSource(version uint64) Source {
 	return Source{Cache: s.Cache, Allocation: s.Allocation, Download: func(extent history.Extent) (data []byte, err error) {
 		mayBePruned := false
 		err = engine.RepeatWhileUnavailable(s.Lifetime, s.Timeout, func() (err error) {
-			if data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent); err == nil {
-				return nil
+			if data, err = s.Handle.DownloadExtent(s.Lifetime, s.Allocation, extent); err == nil || errors.Is(err, wire.ErrOverloaded) {
+				return err
 			}
 			// The quorum may have returned just after the first failure, so only a second one shows that the content is gone.
 			hadQuorum := mayBePruned

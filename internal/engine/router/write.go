@@ -310,6 +310,7 @@ func (w *routedWrite) failWrite(cause error) {
 	isTemporary := errors.Is(cause, wire.ErrUnavailable) || errors.Is(cause, wire.ErrOutcomeUnknown)
 	if now := w.router.getElapsed(); isTemporary && now < w.RetryDeadline && w.cancelCause == nil {
 		w.Deadline, w.quorumFailureCount, w.failedHome = now+RefusalTimeout, 0, wire.Home{}
+		w.hasUnresolvedCopy = w.hasUnresolvedCopy || errors.Is(cause, wire.ErrOutcomeUnknown)
 		w.retryAfterDelay(now, minAttemptTimeout)
 		return
 	}
