@@ -14,7 +14,7 @@ func TestSystemdUnitsHaveOwnUsersAndAlwaysRestart(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob("../deploy/systemd/*.service")
 	require.NoError(t, err)
-	require.Len(t, paths, 3)
+	require.Len(t, paths, 4)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
