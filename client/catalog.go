@@ -122,7 +122,7 @@ func requireNoHistory(ctx context.Context, call engine.Call, id cluster.Allocati
 	if err != nil {
 		return err
 	}
-	if state := result.Answer.State; state.FileCount == 0 && state.Horizon < state.LastSupersedeVersion {
+	if state := result.Answer.State; state.FileCount == 0 && (state.Horizon < state.LastSupersedeVersion || state.KeptFileCount > 0) {
 		return fmt.Errorf("%w: it retains earlier versions of deleted files", ErrAllocationNotEmpty)
 	}
 	m.Operation.Conditions = []history.Condition{{Kind: history.ConditionAllocationVersion, Version: result.Answer.Version}}

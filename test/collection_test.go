@@ -111,10 +111,8 @@ func testCollectionWithMemberDown(t *testing.T, c *clustertest.Cluster, node str
 	putFile(t, overwritten, "file", []byte("current"))
 	c.MustRun("allocation", "set", "overwritten", "--retention", "0s", "--force")
 	require.NoError(t, c.NewClient().DeleteAllocation(t.Context(), "deleted", client.DeleteAllocationOptions{Force: true}))
-	time.Sleep(time.Second)
-	require.Empty(t, listCollectorChanges(t, overwritten), "the current file is on 9 members")
-	c.Start(node)
 	waitUntilCollectorCommits(t, overwritten, history.ChangePrune)
+	c.Start(node)
 }
 
 func testPruneUsesTheGatewayBallot(t *testing.T, c *clustertest.Cluster) {

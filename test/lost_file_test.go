@@ -42,7 +42,7 @@ func TestStatusNamesStalledPruning(t *testing.T) {
 	c.MustRun("allocation", "set", "film", "--retention", "1s")
 	// The member in slot 1 prunes the first group.
 	members := getMembers(t, allocation)
-	c.Kill(members[0])
+	c.Kill(members[0], members[8], members[9])
 	putFile(t, allocation, "shot", []byte("earlier"))
 	putFile(t, allocation, "shot", []byte("current"))
 	waitForSubjects(t, c, "pruning_stalled", "allocation film on node "+members[1])

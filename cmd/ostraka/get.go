@@ -51,6 +51,7 @@ and the exit code is 3. LOCAL/.ostraka holds the record of the transfers, and a 
 					if err := checkNotDirectory(command.Context(), &selector, allocation, arguments[0], path); err != nil {
 						return err
 					}
+					selector.filePath = path
 					limitStreamMemory()
 				}
 				if selector.isSet() {

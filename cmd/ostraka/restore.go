@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -48,7 +49,7 @@ The history is kept, so another restore undoes this one.`,
 				use = useRemote
 			}
 			return use(command, arguments[0], func(allocation *client.Allocation, path string) (err error) {
-				r.allocation, r.path = allocation, path
+				r.allocation, r.path, selector.filePath = allocation, path, path
 				if r.version, err = selector.resolveVersion(command.Context(), allocation); err != nil {
 					return err
 				}
@@ -120,6 +121,9 @@ func (r *restoreRequest) findDeletedDirectory(ctx context.Context) error {
 		return nil
 	}
 	wasDirectory, err := storedtree.HasDirectory(ctx, r.allocation.AtVersion(r.version), r.path)
+	if errors.Is(err, client.ErrVersionPruned) {
+		return nil
+	}
 	if !wasDirectory {
 		return err
 	}
@@ -135,6 +139,10 @@ func (r *restoreRequest) checkNoReplacement(ctx context.Context) error {
 		name, restored = strings.TrimSuffix(r.path, posixattr.LinkSuffix), r.path
 	}
 	earlier, err := storedtree.FindStoredForms(ctx, r.allocation.AtVersion(r.version), name)
+	if r.isFile && errors.Is(err, client.ErrVersionPruned) {
+		// A prune may keep one file of a version, while its successor has too few fragments.
+		earlier, err = []string{restored}, nil
+	}
 	if err != nil || !slices.Contains(earlier, restored) {
 		return err
 	}

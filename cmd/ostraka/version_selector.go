@@ -19,6 +19,8 @@ type versionSelector struct {
 	version               uint64
 	instant               timeValue
 	versionFlag, timeFlag *pflag.Flag
+	// filePath, unless empty, also permits a pruned version of which the allocation has kept this file.
+	filePath string
 }
 
 // addFlags defines --PREFIX-version and --PREFIX-time.
@@ -49,7 +51,7 @@ func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client
 		if s.version < summary.OldestVersion {
 			// Only the members know whether the retention or the key's grant excludes the version.
 			_, class = allocation.AtVersion(s.version).ListPage(ctx, client.ListOptions{PageSize: 1})
-			if class == nil {
+			if class == nil || s.hasKeptFile(ctx, allocation) {
 				return s.version, nil
 			}
 			class = cmp.Or(errors.Unwrap(class), class)
@@ -58,6 +60,14 @@ func (s *versionSelector) resolveVersion(ctx context.Context, allocation *client
 			s.versionFlag.Name, s.version, class, allocation.GetName(), summary.OldestVersion, summary.Version)
 	}
 	return s.version, err
+}
+
+func (s *versionSelector) hasKeptFile(ctx context.Context, allocation *client.Allocation) bool {
+	if s.filePath == "" {
+		return false
+	}
+	_, err := allocation.AtVersion(s.version).Stat(ctx, s.filePath)
+	return err == nil
 }
 
 // selectVersion returns a handle that reads the selected version, or allocation if no flag is set.

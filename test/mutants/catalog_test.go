@@ -159,7 +159,6 @@ var _ = registerMutants([]mutant{
 			{"replication/replica/state_transfer.go", "r.header.Installing = false", "r.header.Installing, r.header.Promised.Counter = false, 0"},
 		},
 	},
-	{"prune-before-replication", simulatorTest, []edit{{"node/gc/prune.go", "if header.MissingFragments > 0 {", "if false {"}}},
 	{
 		"abort-releases-named-blob", simulatorTest, []edit{
 			{"replication/history/blobs.go", "if !found || record.referenceCount == 0 {", "if _ = record; true {"},

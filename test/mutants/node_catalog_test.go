@@ -10,7 +10,7 @@ var _ = registerMutants([]mutant{
 		{"node/gc/collector.go", "operation.MarkExpiry(knownVersion)", ""},
 	}},
 	{"lost-files-share-a-timeout", "internal/node/gc.TestEachLostFileHasItsOwnTimeout", []edit{
-		{"node/gc/lost_files.go", "t.lostFile.version != digest", "t.lostFile.version == 0"},
+		{"node/gc/kept_files.go", "t.lostFile.version != pass.lostDigest", "t.lostFile.version == 0"},
 	}},
 	{"release-ignores-missing-fragments", "internal/node/repair.TestLeftNodeSuppliesTheLastFragmentBeforeItsRelease", []edit{
 		{"node/rebuild/release.go", "err != nil || reply.IsHeld(0)", "true"},

@@ -40,7 +40,8 @@ func (r *Replicator) compareWithRandomPeer() {
 	if len(groups) == 0 {
 		return
 	}
-	peer := r.ListPeers(groups[r.Environment.Random()%uint64(len(groups))])[0].Node
+	// The groups take turns, because a random choice can omit one for any time.
+	peer := r.ListPeers(groups[r.periodicComparisonCount.Add(1)%uint64(len(groups))])[0].Node
 	for _, group := range groups {
 		// An incoming node learns of new writes from package handover, so that its background copy ends.
 		if _, isShared := group.FindSlot(peer); isShared && !r.IsIncoming(group.ID) {

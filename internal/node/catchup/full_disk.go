@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -21,7 +22,7 @@ func (r *Replicator) CatchUpForAccept(request *wire.Accept, isVoting bool) {
 	r.requestCatchUp(catchUpKey{request.Allocation, true}, catchUpRequest{version: request.Decided.Version, mayUseReserve: mayUseReserve})
 }
 
-// CatchUpForPrune lets a member at kv.SpaceExhausted copy history into its reserve, because a prune waits for every member.
+// CatchUpForPrune lets a member at kv.SpaceExhausted copy history into its reserve, because only the prune in that history frees its space.
 func (r *Replicator) CatchUpForPrune(allocation cluster.AllocationID) {
 	if r.Store.GetSpaceLevel() == kv.SpaceExhausted {
 		// With version 0, the catch-up would end at the first peer, which may be full too.
@@ -43,6 +44,16 @@ func (r *Replicator) LacksSpaceAfter(allocation cluster.AllocationID, version ui
 	defer r.mutex.Unlock()
 	lastVersion, isRecorded := r.lastFittingVersions[allocation]
 	return isRecorded && lastVersion == version
+}
+
+// ListLackingSpace returns, in order, the allocations for whose present version LacksSpaceAfter holds.
+func (r *Replicator) ListLackingSpace() []cluster.AllocationID {
+	r.mutex.Lock()
+	allocations := slices.SortedFunc(maps.Keys(r.lastFittingVersions), cluster.AllocationID.Compare)
+	r.mutex.Unlock()
+	return slices.DeleteFunc(allocations, func(allocation cluster.AllocationID) bool {
+		return !r.LacksSpaceAfter(allocation, r.Inventory.GetEntry(allocation).Version)
+	})
 }
 
 func addsNoData(payload wire.BatchPayload) bool {

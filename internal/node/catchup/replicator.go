@@ -52,6 +52,8 @@ type Replicator struct {
 	stateTransferRequests map[cluster.AllocationID]stateTransferRequest
 	// lastFittingVersions has the committed version of each replica whose catch-up has exceeded the metadata budget.
 	lastFittingVersions map[cluster.AllocationID]uint64
+
+	periodicComparisonCount atomic.Uint64
 }
 
 // New may read the header of each stored replica. Nothing may write to the store meanwhile.

@@ -2,8 +2,8 @@
 // need: expired versions, abandoned uploads and deleted allocations.
 //
 // Only a committed batch releases data, so the collector submits operations and
-// deletes nothing itself, except within a deleted allocation. Ages come from the
-// node's monotonic clock, never from a wall clock. Like package protocol, this
+// deletes nothing itself, except within a deleted allocation and on a full member.
+// Ages come from the node's monotonic clock, never from a wall clock. Like package replica, this
 // package starts no goroutine and reads no clock of its own.
 package gc
 
@@ -83,11 +83,11 @@ type Collector struct {
 	// uptimeOffset converts the clock's elapsed time to the uptime of all runs on this store.
 	uptimeOffset time.Duration
 	isReporting  atomic.Bool
-	// hasDelegations is false while delegations is empty, which spares each commit the mutex.
-	hasDelegations atomic.Bool
 
-	prunes, uploads, stagings, deletions *scheduler.Queue[cluster.AllocationID]
-	flushes                              *scheduler.Queue[struct{}]
+	prunes, uploads, stagings, deletions, discards *scheduler.Queue[cluster.AllocationID]
+	flushes                                        *scheduler.Queue[struct{}]
+	// discardPasses maps an allocation to its unfinished discardPass.
+	discardPasses sync.Map
 
 	// mutex guards the fields below. It is taken after a replica's lock.
 	mutex       sync.Mutex
@@ -95,8 +95,6 @@ type Collector struct {
 	unflushed   map[cluster.AllocationID]bool
 	stagedBlobs map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob
 	pressures   map[cluster.GroupID]*pressure
-	// delegations has the uptime until which the node prunes a group for a full member.
-	delegations map[cluster.GroupID]time.Duration
 }
 
 // New returns a collector that has no work until Start.
@@ -111,7 +109,6 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 		unflushed:    map[cluster.AllocationID]bool{},
 		stagedBlobs:  map[cluster.AllocationID]map[cluster.UniqueID]stagedBlob{},
 		pressures:    map[cluster.GroupID]*pressure{},
-		delegations:  map[cluster.GroupID]time.Duration{},
 		repairer:     repairer,
 	}
 	if c.Submit == nil {
@@ -121,6 +118,7 @@ func New(config repair.Config, options Options, replicas host.Replicas, repairer
 	c.uploads = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runUploadExpiry)
 	c.stagings = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runStagingExpiry)
 	c.deletions = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDeletion)
+	c.discards = scheduler.NewRetryQueue(env, cleanupConcurrency, maxBackoff, c.runDiscard)
 	c.flushes = scheduler.NewRetryQueue(env, 1, maxBackoff, c.runFlush)
 	return c
 }
@@ -154,21 +152,7 @@ func (c *Collector) ObserveReplica(allocation cluster.AllocationID, header *repl
 	if header.State.Deleted {
 		c.deletions.Add(allocation, deletionDelay)
 	}
-	isResponsible := header.Slot == getResponsibleSlot(allocation.Group)
-	if c.hasDelegations.Load() {
-		c.mutex.Lock()
-		isResponsible = c.isResponsible(allocation.Group, header.Slot)
-		c.mutex.Unlock()
-	}
-	if isResponsible {
-		c.trackState(allocation, &header.State)
-	}
-}
-
-// getResponsibleSlot selects the member that prunes a group's allocations. It needs no substitute while it is down, because a
-// prune needs every member. One member for the whole group keeps a node's connections to a few groups' peers.
-func getResponsibleSlot(group cluster.GroupID) cluster.Slot {
-	return cluster.Slot(group % cluster.MemberCount)
+	c.trackState(allocation, &header.State)
 }
 
 // findMembership returns the group and this node's slot in it, or nil if the node is not a member.
@@ -179,6 +163,16 @@ func (c *Collector) findMembership(id cluster.GroupID) (*cluster.Group, cluster.
 		}
 	}
 	return nil, 0
+}
+
+// openSnapshot returns the replica's committed keys, which the caller closes, with their state. It returns nil without a usable replica.
+func (c *Collector) openSnapshot(allocation cluster.AllocationID) (snapshot kv.Snapshot, state history.State) {
+	c.replicas.WithReplica(allocation, func(locked *replica.Replica) {
+		if isUsable(locked) {
+			snapshot, state = c.store.NewSnapshot(), locked.GetHeader().State
+		}
+	})
+	return snapshot, state
 }
 
 // submitChanges commits changes as one operation, and calls done with its version.
@@ -210,10 +204,12 @@ func (c *Collector) Serve(request wire.Request, reply func(codec.Value)) {
 	switch request := request.(type) {
 	case *wire.CheckPrune:
 		c.serveCheckPrune(request, func(answer *wire.CheckPruneReply) { reply(answer) })
+	case *wire.CheckReleased:
+		reply(c.serveCheckReleased(request))
 	case *wire.CheckStaging:
 		reply(c.serveCheckStaging(request))
 	case *wire.ReportLowSpace:
-		c.serveReportLowSpace(request.Group)
+		c.recordPressure(request.Group)
 		reply(&wire.StatusReply{})
 	}
 }

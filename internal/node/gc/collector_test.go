@@ -83,7 +83,9 @@ func TestPrunesAfterRetentionAndBecomesIdle(t *testing.T) {
 	require.Equal(t, "content 499", f.client.Get("a"))
 	f.RequireConverged(20 * time.Minute)
 	require.LessOrEqual(t, f.countKeys(1, kv.SpaceHistory), 2*history.RetainedRecords)
-	require.Zero(t, f.countKeys(responsibleNode, kv.SpaceCollection))
+	for id := range f.Nodes {
+		require.Zero(t, f.countKeys(id, kv.SpaceCollection))
+	}
 	require.Equal(t, idleTimerCount, f.Clock.CountTimers())
 }
 
@@ -132,12 +134,12 @@ func TestMemberWithAnotherEpochPermitsNoPrune(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	f.overwriteFile("a", 2)
 	f.Clock.Advance(time.Second)
-	for epoch, expectedHorizon := range map[cluster.Epoch]uint64{0: 0, 1: 3, 2: 0} {
+	for epoch, expectedVersion := range map[cluster.Epoch]uint64{0: 0, 1: 3, 2: 0} {
 		reply := new(wire.CheckPruneReply)
 		request := &wire.CheckPrune{Allocation: f.client.Allocation, Epoch: epoch, Version: 3}
 		f.Nodes[responsibleNode].Call(1, wire.ClassRepair, request, reply, func(err error) { require.NoError(t, err) })
 		f.Clock.Advance(time.Second)
-		require.Equal(t, expectedHorizon, reply.MaxHorizon, "epoch %d", epoch)
+		require.Equal(t, expectedVersion, reply.Committed, "epoch %d", epoch)
 	}
 }
 
@@ -151,23 +153,6 @@ func TestMemberThatReturnsToItsSlotAbortsItsStagedBlobs(t *testing.T) {
 	group.Members[0] = cluster.Member{Node: 1, JoinEpoch: group.Epoch}
 	f.Group = &group
 	f.requireFragmentCount(gc.DefaultStagingTimeout, 0)
-}
-
-func TestPruneWaitsForAllMembers(t *testing.T) {
-	f := newFixture(t, time.Second)
-	f.client.Put("a", "old")
-	f.KillNodes(10)
-	f.client.Put("a", "new")
-	f.requireFragmentCount(time.Minute, 2)
-
-	f.DropRequest = func(_ *nodetest.Process, _ cluster.NodeID, request wire.Request) bool {
-		batch, isBatch := request.(*wire.FetchBatch)
-		return isBatch && len(batch.Fragments) > 0
-	}
-	f.RestartNodes(10)
-	f.requireFragmentCount(100*time.Minute, 2)
-	f.DropRequest = nil
-	f.requireFragmentCount(5*time.Minute, 1)
 }
 
 func (f *fixture) loseFile(path string) {
@@ -197,7 +182,7 @@ func TestLostFileBlocksUntilTheTimeout(t *testing.T) {
 	f.overwriteFile("lost", 2)
 	f.loseFile("lost")
 	f.overwriteFile("a", 3)
-	f.requireFragmentCount(59*time.Minute, 5)
+	f.requireFragmentCount(59*time.Minute, 3)
 	f.requireFragmentCount(2*time.Minute, 2)
 }
 

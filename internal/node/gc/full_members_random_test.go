@@ -15,6 +15,7 @@ import (
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
+	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/history"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
@@ -54,7 +55,8 @@ func runFullMemberSchedule(t *testing.T, random *rand.Rand) (crashCount int) {
 		f.putLargeRecords(fmt.Sprint(index, "/"), 3)
 		expected[fmt.Sprint(index, "/0")] = "content"
 	}
-	for _, index := range random.Perm(cluster.MemberCount - 1)[:1+random.IntN(3)] {
+	fullCount := 1 + random.IntN(3)
+	for _, index := range random.Perm(cluster.MemberCount - 1)[:fullCount] {
 		f.Nodes[cluster.NodeID(index+2)].Store.SetSpaceLevel(kv.SpaceExhausted)
 	}
 	f.interruptInstallations(random, &crashCount)
@@ -74,8 +76,10 @@ func runFullMemberSchedule(t *testing.T, random *rand.Rand) (crashCount int) {
 			expected[path] = ""
 		}
 		f.Clock.Advance(time.Duration(random.IntN(15)) * time.Second)
-		for path, version := range firstOverwrites {
-			require.Less(t, f.getHorizon(), version, "path %q", path)
+		for _, path := range slices.Sorted(maps.Keys(firstOverwrites)) {
+			if cluster.MemberCount-fullCount < gc.SuccessorQuorum {
+				f.requireEarlierContent(path, firstOverwrites[path]-1, "content")
+			}
 		}
 		f.requireFiles(expected)
 	}

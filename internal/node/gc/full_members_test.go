@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/kv"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
@@ -25,11 +25,6 @@ func (f *fixture) putLargeRecords(prefix string, fileCount int) {
 		f.client.RequireApplied(submission)
 	}
 	f.Clock.Advance(time.Second / 2)
-}
-
-func (f *fixture) getHorizon() (horizon uint64) {
-	f.Nodes[1].Node.WithReplica(f.client.Allocation, func(locked *replica.Replica) { horizon = locked.GetHeader().State.Horizon })
-	return horizon
 }
 
 func TestDeletionThatFullMembersCannotStoreFreesTheirSpace(t *testing.T) {
@@ -52,14 +47,14 @@ func TestPrunePassesNoFileThatFullMembersLack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, time.Minute)
-			f.client.Put("source", "content")
 			f.putLargeRecords("deleted/", 3)
 			replicatedVersion := f.getState().Head.Version
 			f.fillMembers(kv.SpaceExhausted)
 			f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
+			f.client.Put("source", strings.Repeat("x", 120_000))
 			f.applyChange(change)
 			f.Clock.Advance(5 * time.Minute)
-			require.LessOrEqual(t, f.getHorizon(), replicatedVersion)
+			f.requireEarlierContent("deleted/0", replicatedVersion, "content")
 		})
 	}
 }
@@ -79,15 +74,47 @@ func TestFullMemberKeepsItsStateIfALaterPageDoesNotFit(t *testing.T) {
 	f.RequireConverged(time.Minute)
 }
 
-func TestKnownBugPassedMemberKeepsPrunedFragments(t *testing.T) {
+func TestPassedMemberFreesPrunedFragments(t *testing.T) {
 	f := newFixture(t, time.Minute)
+	f.client.Put("kept", "content")
 	f.putLargeRecords("deleted/", 4)
+	staged := f.client.StageBlob([]byte("staged"), cluster.AllSlots)
+	content := history.Content{Size: staged.Size, Staged: []history.Blob{staged}}
+	f.applyChange(history.Change{Kind: history.ChangePut, Path: "deleted/staged", Content: content})
+	f.Clock.Advance(time.Second)
 	f.Nodes[fullNode].Store.SetSpaceLevel(kv.SpaceExhausted)
 	f.applyChange(history.Change{Kind: history.ChangeDeletePrefix, Path: "deleted/"})
 	f.putLargeRecords("later/", 3)
-	f.requireFragmentCount(5*time.Minute, 3)
-	require.Equal(t, 4, f.countKeys(fullNode, kv.SpaceFragment), "the bug no longer shows: remove the known issue")
-	t.Skip("known bug: a full member frees no pruned fragment while the metadata of later files does not fit")
+	f.Clock.Advance(50 * time.Second)
+	require.Equal(t, 6, f.countKeys(fullNode, kv.SpaceFragment))
+	f.requireFragmentCount(5*time.Minute, 4)
+	require.Equal(t, 1, f.countKeys(fullNode, kv.SpaceFragment))
+	f.client.RequireFragments(fullNode-1, f.client.GetBlob("kept"), []byte("content"))
+
+	f.Nodes[fullNode].Store.SetSpaceLevel(kv.SpaceAvailable)
+	f.RequireConverged(time.Minute)
+	require.Equal(t, 4, f.countKeys(fullNode, kv.SpaceFragment))
+	require.Zero(t, f.countKeys(fullNode, kv.SpaceMissing))
+}
+
+func TestOnlyAMemberWithTheSendersHistoryReportsAReleasedBlob(t *testing.T) {
+	f := newFixture(t, time.Second)
+	f.client.Put("file", "content")
+	blob, version := f.client.GetBlob("file"), f.getState().Head.Version
+	record, _ := history.LoadRecord(f.Nodes[1].Store, f.client.Allocation, version)
+	f.overwriteFile("file", 3*history.RetainedRecords)
+	f.requireFragmentCount(time.Minute, 1)
+	isReleased := func(version uint64, ballot cluster.Ballot) bool {
+		request := &wire.CheckReleased{Allocation: f.client.Allocation, Epoch: 1, Version: version, Ballot: ballot}
+		request.Blobs = []cluster.UniqueID{blob.ID}
+		reply := new(wire.CheckReleased)
+		f.Nodes[fullNode].Call(1, wire.ClassRepair, request, reply, func(err error) { require.NoError(t, err) })
+		f.Clock.Advance(time.Second)
+		return len(reply.Blobs) > 0
+	}
+	require.True(t, isReleased(version, record.GetBallot()))
+	require.False(t, isReleased(version, cluster.Ballot{Epoch: 1}))
+	require.False(t, isReleased(1000, record.GetBallot()))
 }
 
 func TestFullMemberBeginsNoStateTransferWhoseDeletionsDoNotFit(t *testing.T) {

@@ -47,6 +47,6 @@ func (c *Collector) applyIncomingVersion(t *tracker, request *wire.CheckPrune, v
 	case t.state.IsPrunedTo(version):
 		return errIncomingBehind
 	}
-	request.After, request.Version = min(request.After, version), version
+	request.Version = version
 	return nil
 }

@@ -45,9 +45,7 @@ func (c *Collector) reportLowSpace() {
 		c.isReporting.Store(false)
 		return
 	}
-	if c.store.GetSpaceLevel() >= kv.SpaceReserved {
-		c.delegatePruning()
-	}
+	c.startDiscards()
 	if c.Timeouts.MinRetention != 0 {
 		c.sendLowSpaceReports()
 	}
@@ -56,10 +54,9 @@ func (c *Collector) reportLowSpace() {
 
 func (c *Collector) sendLowSpaceReports() {
 	for _, group := range c.catalog.GetGroups() {
-		if responsible := group.Members[getResponsibleSlot(group.ID)].Node; responsible == c.node {
-			c.recordPressure(group.ID)
-		} else {
-			c.env.Transport.Send(responsible, wire.ClassRepair, &wire.ReportLowSpace{Group: group.ID})
+		c.recordPressure(group.ID)
+		for _, peer := range listMembers(group, c.node) {
+			c.env.Transport.Send(peer.Node, wire.ClassRepair, &wire.ReportLowSpace{Group: group.ID})
 		}
 	}
 }

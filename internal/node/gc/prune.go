@@ -2,7 +2,7 @@ package gc
 
 import (
 	"errors"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
@@ -12,22 +12,31 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/wire"
 )
 
+// SuccessorQuorum is the number of fragments that each stripe of a file needs before an earlier version of its path is released.
+// The file then survives two further losses.
+const SuccessorQuorum = cluster.WriteQuorum + 1
+
 const (
 	// pruneWorkLimit keeps one prune to about 100 versions, because the allocation's requests wait for it.
 	pruneWorkLimit = 64 << 10
 	// permissionTimeout is for how long the steps of a prune share one check of the members.
 	permissionTimeout = time.Second
-	// maxCheckedVersions bounds the records that a member with missing fragments reads for one CheckPrune.
-	maxCheckedVersions = 4096
 )
 
 // The status quotes these as the reasons for which a prune waits.
 var (
-	errMemberUnavailable = errors.New("a member is down, slow or unreachable")
-	errNotReplicated     = errors.New("a member lacks the current version, or fragments of a current file")
+	errTooFewMembers = errors.New("more than 3 members are down, unreachable or without a replica")
+	errMayLackKeys   = errors.New("a member may lack metadata, and has yet to check or replace it")
+	errBehind        = errors.New("this member has yet to catch up")
 )
 
-// runPrune takes one step: it checks the members, or commits one ChangePrune.
+// permission is the prune that one check of the members allowed, at that uptime.
+type permission struct {
+	change history.Change
+	uptime time.Duration
+}
+
+// runPrune takes one step: it checks the members, commits one ChangePrune, or checks one page of kept files.
 func (c *Collector) runPrune(allocation cluster.AllocationID, done func(error)) {
 	c.mutex.Lock()
 	step := c.choosePruneStep(allocation, func(err error) {
@@ -46,33 +55,40 @@ func (c *Collector) choosePruneStep(allocation cluster.AllocationID, done func(e
 	if t == nil || t.awaitedVersion != 0 {
 		return func() { done(nil) }
 	}
+	t.rank = c.getRank(group)
+	if t.state.KeptFileCount > 0 && c.getUptime() >= c.getReleaseDeadline(allocation, t) {
+		return c.chooseReleaseStep(allocation, group, t, done)
+	}
 	if !c.updateTarget(allocation, t) {
+		t.isActive, t.permitted = false, nil
 		c.schedulePrune(allocation, t)
 		return func() { done(nil) }
 	}
-	head, horizon := t.state.Head.Version, min(t.target, t.permitted.version)
-	if !t.state.IsPrunedTo(horizon) && c.getUptime()-t.permitted.uptime < permissionTimeout {
-		return func() { c.submitPrune(allocation, t, head, horizon, done) }
+	head := t.state.Head.Version
+	if p := t.permitted; p != nil && !t.state.IsPrunedTo(min(t.target, p.change.Version)) && c.getUptime()-p.uptime < permissionTimeout {
+		change := p.change
+		change.Version = min(t.target, change.Version)
+		return func() { c.submitPrune(allocation, t, head, change, done) }
 	}
-	if t.requiredVersion < t.target {
-		t.requiredVersion = head
-	}
-	request := &wire.CheckPrune{
-		Allocation: allocation, Epoch: group.Epoch, After: min(max(t.state.Horizon, t.waivedVersion), t.target), Version: t.target,
-	}
+	request := &wire.CheckPrune{Allocation: allocation, Epoch: group.Epoch, Version: t.target}
 	return func() {
 		c.limitToIncoming(group, t, request, func(err error) {
 			if err != nil {
 				done(err)
-			} else {
-				c.checkMembers(group, t, request, done)
+				return
 			}
+			c.checkMembers(group, t, request, func(replies []*wire.CheckPruneReply, err error) {
+				if err == nil {
+					c.permitPrune(t, request, replies)
+				}
+				done(err)
+			})
 		})
 	}
 }
 
-func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head, horizon uint64, done func(error)) {
-	change := history.Change{Kind: history.ChangePrune, Version: horizon, WorkLimit: pruneWorkLimit}
+func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, head uint64, change history.Change, done func(error)) {
+	change.Kind, change.WorkLimit = history.ChangePrune, pruneWorkLimit
 	c.submitChanges(allocation, head, []history.Change{change}, func(version uint64, err error) {
 		if err != nil {
 			// The members refuse a prune together with an undecided change of the retention, and each attempt postpones their own recovery.
@@ -80,7 +96,7 @@ func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, hea
 			return
 		}
 		c.mutex.Lock()
-		t.progressUptime, t.lastError = c.getUptime(), nil
+		t.progressUptime, t.lastError, t.isActive = c.getUptime(), nil, true
 		if t.state.Head.Version < version {
 			t.awaitedVersion = version
 		} else {
@@ -91,70 +107,81 @@ func (c *Collector) submitPrune(allocation cluster.AllocationID, t *tracker, hea
 	})
 }
 
-func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire.CheckPrune, done func(error)) {
-	if slices.ContainsFunc(group.Members[:], func(member cluster.Member) bool {
-		return member.Node != c.node && c.env.Transport.GetHealth(member.Node) != wire.HealthUp
-	}) {
-		done(errMemberUnavailable)
-		return
-	}
+// checkMembers calls done with the replies of the members that have a usable replica, or with the reason for which no prune may run.
+func (c *Collector) checkMembers(group *cluster.Group, t *tracker, request *wire.CheckPrune, done func([]*wire.CheckPruneReply, error)) {
 	callPeers(c, group, request, func(replies []*wire.CheckPruneReply) {
-		if len(replies)+1 < cluster.MemberCount {
-			// A member that is unreachable may miss many versions before it returns.
-			c.mutex.Lock()
-			t.requiredVersion = 0
-			c.mutex.Unlock()
-			done(errMemberUnavailable)
-			return
-		}
-		own, _ := c.checkReplica(request)
-		replies = append(replies, own)
-		c.answerForFullMembers(request, replies)
-		c.finishCheck(request.Allocation, group, t, replies, done)
+		c.serveCheckPrune(request, func(own *wire.CheckPruneReply) {
+			// The store calls this function, and must not wait for a replica's lock.
+			c.env.Clock.AfterFunc(0, func() { done(c.selectUsableReplies(t, append(replies, own))) })
+		})
 	})
 }
 
-func (c *Collector) finishCheck(
-	allocation cluster.AllocationID, group *cluster.Group, t *tracker, replies []*wire.CheckPruneReply, done func(error),
-) {
-	finish := func(err error) {
-		if err == nil {
-			c.prunes.Add(allocation, 0)
+func (c *Collector) selectUsableReplies(t *tracker, replies []*wire.CheckPruneReply) (usable []*wire.CheckPruneReply, err error) {
+	var highestVersion uint64
+	for _, reply := range replies {
+		if reply.MayLackKeys {
+			return nil, errMayLackKeys
 		}
-		done(err)
+		if reply.Committed > 0 {
+			usable, highestVersion = append(usable, reply), max(highestVersion, reply.Committed)
+		}
 	}
-	if lostVersion, err := c.evaluateReplies(t, replies); lostVersion != 0 {
-		c.checkLostFiles(allocation, group, t, lostVersion, finish)
-	} else {
-		finish(err)
+	if len(usable) < cluster.WriteQuorum {
+		return nil, errTooFewMembers
 	}
-}
-
-// evaluateReplies sets t.permitted, and returns an error unless the prune can advance.
-// lostVersion is the next version if only lost files block it, and otherwise 0.
-func (c *Collector) evaluateReplies(t *tracker, replies []*wire.CheckPruneReply) (lostVersion uint64, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	permitted := observation{t.target, c.getUptime()}
+	// A member that is behind has not seen the prunes of the others, and must not take over from them.
+	if t.requiredVersion == 0 {
+		t.requiredVersion = highestVersion
+	}
+	if t.rank > 0 && t.state.Head.Version < t.requiredVersion {
+		t.isPruning = false
+		return nil, errBehind
+	}
+	t.requiredVersion = 0
+	return usable, nil
+}
+
+// permitPrune sets t.permitted from the usable replies to request, and schedules the next step.
+func (c *Collector) permitPrune(t *tracker, request *wire.CheckPrune, replies []*wire.CheckPruneReply) {
+	completeCount := 0
 	for _, reply := range replies {
-		if reply.Committed < t.requiredVersion {
-			return 0, errNotReplicated
+		if reply.IsComplete && reply.Committed >= request.Version {
+			completeCount++
 		}
-		permitted.version = min(permitted.version, reply.MaxHorizon)
 	}
-	t.permitted, t.requiredVersion = permitted, 0
-	if !t.state.IsPrunedTo(permitted.version) {
-		return 0, nil
+	change := history.Change{Version: request.Version}
+	change.Prune = &history.PruneOptions{KeepsReplaced: completeCount < SuccessorQuorum, RecordLimit: c.findRecordLimit(replies)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t.state.IsPrunedTo(t.state.LastSupersedeVersion) && change.Prune.RecordLimit <= t.state.PrunedVersion {
+		// The prune would only add its own record.
+		t.isPruning = false
+		c.prunes.Add(request.Allocation, t.getRetryDelay())
+		return
 	}
-	if slices.ContainsFunc(replies, func(reply *wire.CheckPruneReply) bool {
-		return reply.MaxHorizon == permitted.version && !reply.IsBlocked
-	}) {
-		return 0, errNotReplicated
+	t.permitted = &permission{change, c.getUptime()}
+	c.prunes.Add(request.Allocation, 0)
+}
+
+// findRecordLimit returns the last version whose batch record no member needs. Without its next record, a
+// member needs a state transfer, which costs as much as the whole allocation's metadata.
+func (c *Collector) findRecordLimit(replies []*wire.CheckPruneReply) uint64 {
+	limit := uint64(math.MaxUint64)
+	if c.store.GetSpaceLevel() != kv.SpaceAvailable {
+		return limit
 	}
-	if permitted.version >= t.target {
-		return 0, nil
+	if len(replies) < cluster.MemberCount {
+		return 0
 	}
-	return permitted.version + 1, errNotReplicated
+	for _, reply := range replies {
+		if !reply.LacksSpace {
+			limit = min(limit, reply.Committed)
+		}
+	}
+	return limit
 }
 
 // isUsable reports whether the replica has files, and all of their keys.
@@ -163,58 +190,35 @@ func isUsable(locked *replica.Replica) bool {
 }
 
 func (c *Collector) serveCheckPrune(request *wire.CheckPrune, done func(*wire.CheckPruneReply)) {
-	reply, position := c.checkReplica(request)
-	if reply.Committed < request.Version {
-		reply.IsBlocked = reply.Committed > 0 && c.repairer.LacksSpaceAfter(request.Allocation, reply.Committed)
+	allocation, reply := request.Allocation, new(wire.CheckPruneReply)
+	if group, _ := c.findMembership(allocation.Group); group == nil || group.Epoch != request.Epoch {
+		done(reply)
+		return
 	}
-	c.store.AfterSync(position, func() { done(reply) })
-}
-
-// checkReplica returns this member's reply, and the position that makes it durable. It scans without the replica's lock.
-func (c *Collector) checkReplica(request *wire.CheckPrune) (reply *wire.CheckPruneReply, position kv.Position) {
-	reply = new(wire.CheckPruneReply)
-	if group, _ := c.findMembership(request.Allocation.Group); group == nil || group.Epoch != request.Epoch {
-		return reply, position
+	// With an absent reference count, the prune would release a blob that another file shares.
+	if reply.MayLackKeys = c.repairer.ExpediteFirstCheck(allocation); reply.MayLackKeys {
+		done(reply)
+		return
 	}
-	isUnchecked := c.repairer.ExpediteFirstCheck(request.Allocation)
-	if isUnchecked {
-		// With an absent reference count, the prune would release a blob that another file shares.
-		return reply, position
-	}
-	c.repairer.CatchUpForPrune(request.Allocation)
+	c.repairer.CatchUpForPrune(allocation)
+	var position kv.Position
 	var snapshot kv.Snapshot
-	var horizon uint64
-	c.replicas.WithReplica(request.Allocation, func(replica *replica.Replica) {
-		header := replica.GetHeader()
-		if !isUsable(replica) {
+	c.replicas.WithReplica(allocation, func(locked *replica.Replica) {
+		header := locked.GetHeader()
+		if reply.MayLackKeys = locked.IsTruncated(); !isUsable(locked) {
 			return
 		}
-		reply.Committed, horizon = header.State.Head.Version, header.State.Horizon
-		reply.MaxHorizon = min(request.Version, reply.Committed)
-		if header.MissingFragments > 0 {
+		reply.Committed, reply.IsComplete = header.State.Head.Version, header.MissingFragments == 0
+		if !reply.IsComplete && header.State.KeptFileCount > 0 {
 			snapshot = c.store.NewSnapshot()
 		}
 		// A replica that was evicted and loaded again has lost its own position.
 		position = c.store.Write(nil)
 	})
-	if snapshot == nil {
-		return reply, position
+	if snapshot != nil {
+		c.repairer.RebuildForPrune(allocation, history.ScanSuccessorBlobs(snapshot, allocation))
+		snapshot.Close()
 	}
-	defer snapshot.Close()
-	after := max(request.After, horizon)
-	reply.MaxHorizon = min(reply.MaxHorizon, after+maxCheckedVersions)
-	lastVersion := reply.MaxHorizon
-	for version, blob := range history.ScanSuccessorBlobs(snapshot, request.Allocation, after, lastVersion) {
-		if reply.IsBlocked && version > reply.MaxHorizon+1 {
-			break
-		}
-		if replica.IsBlobMissing(snapshot, request.Allocation, blob.ID) {
-			reply.MaxHorizon, reply.IsBlocked = version-1, c.repairer.IsBlobLost(request.Allocation, blob.ID)
-			if !reply.IsBlocked {
-				c.repairer.RebuildForPrune(request.Allocation, history.ScanSuccessorBlobs(snapshot, request.Allocation, version-1, lastVersion))
-				break
-			}
-		}
-	}
-	return reply, position
+	reply.LacksSpace = c.repairer.LacksSpaceAfter(allocation, reply.Committed)
+	c.store.AfterSync(position, func() { done(reply) })
 }

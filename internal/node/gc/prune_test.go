@@ -13,7 +13,6 @@ import (
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/node/repair"
 	"github.com/picoleta/ostraka/internal/replication/history"
-	"github.com/picoleta/ostraka/internal/replication/replica"
 	"github.com/picoleta/ostraka/internal/replication/wire"
 	"github.com/picoleta/ostraka/internal/testing/nodetest"
 	"github.com/picoleta/ostraka/internal/testing/virtualtime"
@@ -82,17 +81,13 @@ func TestEachLostFileHasItsOwnTimeout(t *testing.T) {
 		f.RestartNodes(responsibleNode)
 		f.client.Put("a", "old")
 		f.client.Put("b", "old")
-		both := f.client.MakePut("a", "new")
-		other := f.client.MakePut("b", "new")
-		both.Operation.Changes = append(both.Operation.Changes, other.Operation.Changes...)
-		both.Payloads = append(both.Payloads, other.Payloads...)
-		f.client.RequireApplied(both)
-		overwriteVersion := f.getState().Head.Version
-		f.loseFile(paths[0])
-		f.Clock.Advance(50 * time.Minute)
-		f.loseFile(paths[1])
-		f.Clock.Advance(55 * time.Minute)
-		require.Less(t, f.getState().Horizon, overwriteVersion)
+		version := f.getState().Head.Version
+		for _, path := range paths {
+			f.client.Put(path, "new")
+			f.loseFile(path)
+			f.Clock.Advance(55 * time.Minute)
+			f.requireEarlierContent(path, version, "old")
+		}
 		f.requireFragmentCount(10*time.Minute, 2)
 	}
 }
@@ -136,11 +131,7 @@ func TestPruneWaitsForSuccessorThatFullMembersCannotStore(t *testing.T) {
 	f.fillMembers(kv.SpaceExhausted)
 	f.client.Put("a", strings.Repeat("x", 120_000))
 	f.Clock.Advance(5 * time.Minute)
-	for id := range f.Nodes {
-		f.Nodes[id].Node.WithReplica(f.client.Allocation, func(locked *replica.Replica) {
-			require.LessOrEqual(t, locked.GetHeader().State.Horizon, replicatedVersion, "horizon of node %d", id)
-		})
-	}
+	f.requireEarlierContent("a", replicatedVersion, "old")
 	f.fillMembers(kv.SpaceAvailable)
 	f.requireFragmentCount(5*time.Minute, 1)
 }

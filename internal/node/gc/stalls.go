@@ -14,6 +14,8 @@ func (c *Collector) ListPruneStalls() []scheduler.Stall {
 	for allocation, t := range c.trackers {
 		if t.isPruning {
 			stall.AddWait(allocation, now-t.progressUptime, t.lastError)
+		} else if t.keptCause != nil && t.rank == 0 {
+			stall.AddWait(allocation, now-t.keptUptime, t.keptCause)
 		}
 	}
 	return stall.AppendTo(nil)

@@ -15,7 +15,7 @@ import (
 func TestStalledPruningIsReportedUntilItResumes(t *testing.T) {
 	f := newFixture(t, time.Second)
 	collector := f.Nodes[responsibleNode].Node.GetCollector()
-	f.KillNodes(10)
+	f.KillNodes(8, 9, 10)
 	f.overwriteFile("file", 3)
 	f.Clock.Advance(5 * time.Second)
 	require.Empty(t, collector.ListPruneStalls(), "a short wait is no stall")
@@ -24,9 +24,9 @@ func TestStalledPruningIsReportedUntilItResumes(t *testing.T) {
 	stalls := collector.ListPruneStalls()
 	require.Len(t, stalls, 1)
 	require.Equal(t, f.client.Allocation, stalls[0].Allocation)
-	require.Contains(t, stalls[0].Cause, "a member is down")
+	require.Contains(t, stalls[0].Cause, `7 members confirm the current file "file"`)
 
-	f.RestartNodes(10)
+	f.RestartNodes(8, 9, 10)
 	f.requireFragmentCount(30*time.Second, 1)
 	require.Empty(t, collector.ListPruneStalls())
 }
@@ -36,7 +36,7 @@ func TestPruneThatCannotCommitIsReported(t *testing.T) {
 	f.Collection.Submit = func(_ cluster.AllocationID, _ history.Operation, done func(history.Result, error)) {
 		f.Clock.AfterFunc(time.Second, func() { done(history.Result{}, wire.ErrNoSpace) })
 	}
-	f.RestartNodes(responsibleNode)
+	f.RestartNodes(f.Group.GetNodes()...)
 	f.overwriteFile("file", 3)
 	f.requireFragmentCount(time.Minute, 3)
 	stalls := f.Nodes[responsibleNode].Node.GetCollector().ListPruneStalls()

@@ -15,7 +15,7 @@ const (
 	maxRetention = 100 * 365 * 24 * time.Hour
 )
 
-// tracker exists on the responsible member while an allocation has earlier versions or multipart uploads.
+// tracker exists on each member while an allocation has earlier versions or multipart uploads.
 type tracker struct {
 	ageRecord
 	// state is the replica's committed state.
@@ -27,13 +27,21 @@ type tracker struct {
 	lastError      error
 	// target is the horizon that the running prune advances to.
 	target uint64
-	// requiredVersion is the head that all members must have. It stays fixed across
-	// retries, so that members which trail a busy allocation by a few batches do not fail every check.
+	// requiredVersion is the head that this member must have before it takes over. It stays fixed across
+	// retries, so that a member which trails a busy allocation by a few batches does not fail every check.
 	requiredVersion uint64
-	// permitted is the highest horizon that all members permitted, at that uptime.
-	permitted observation
-	// waivedVersion is the highest version that is pruned although it superseded a path whose current file is lost.
-	waivedVersion uint64
+	permitted       *permission
+	// rank is the last result of getRank. isActive is set from a prune of this member until no further one is due.
+	rank     int
+	isActive bool
+	// lastPruneUptime is when this member last committed a prune of any member that made progress.
+	lastPruneUptime time.Duration
+	// pass is the running check of the kept files. The next one starts no earlier than nextPassUptime.
+	pass           *releasePass
+	nextPassUptime time.Duration
+	// keptCause is releasePass.cause of the last pass. Each pass since keptUptime has had one.
+	keptCause  error
+	keptUptime time.Duration
 	// incoming is the committed version of the group's incoming node, and when it was first seen.
 	incoming observation
 	// awaitedVersion is that of the last prune, until this member has committed it.
@@ -46,7 +54,7 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	t := c.trackers[allocation]
-	if !hasPrunableData && state.UploadCount == 0 {
+	if !hasPrunableData && state.UploadCount == 0 && state.KeptFileCount == 0 {
 		c.removeTracker(allocation)
 		return
 	}
@@ -55,8 +63,9 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 		c.trackers[allocation] = t
 	}
 	isFirst, isReconfigured := t.state.Head.Version == 0, t.state.Settings != state.Settings
-	t.state = *state
 	latest := observation{state.Head.Version, c.getUptime()}
+	c.trackPrunes(allocation, t, state, latest.uptime)
+	t.state = *state
 	startsPeriod := state.UploadCount > 0 && t.uploads.version == 0
 	if startsPeriod {
 		t.uploads = latest
@@ -85,6 +94,21 @@ func (c *Collector) trackState(allocation cluster.AllocationID, state *history.S
 	}
 }
 
+// trackPrunes compares state with the previous one in t. It requires the mutex.
+func (c *Collector) trackPrunes(allocation cluster.AllocationID, t *tracker, state *history.State, now time.Duration) {
+	previous := &t.state
+	if state.Horizon == previous.Horizon && state.PendingChunks == previous.PendingChunks &&
+		state.PrunedVersion == previous.PrunedVersion && state.KeptFileCount == previous.KeptFileCount {
+		return
+	}
+	t.lastPruneUptime = now
+	if state.KeptFileCount == 0 {
+		t.keptCause, t.nextPassUptime, t.lostFile = nil, 0, observation{}
+	} else if previous.KeptFileCount == 0 {
+		c.prunes.Add(allocation, 0)
+	}
+}
+
 // removeTracker requires the mutex.
 func (c *Collector) removeTracker(allocation cluster.AllocationID) {
 	if c.trackers[allocation] != nil {
@@ -95,10 +119,10 @@ func (c *Collector) removeTracker(allocation cluster.AllocationID) {
 	}
 }
 
-// findTracker returns nil, and removes the tracker, unless the node is still the responsible member. It requires the mutex.
+// findTracker returns nil, and removes the tracker, unless the node is still a member. It requires the mutex.
 func (c *Collector) findTracker(allocation cluster.AllocationID) (*tracker, *cluster.Group) {
-	group, slot := c.findMembership(allocation.Group)
-	if t := c.trackers[allocation]; t != nil && t.state.Head.Version > 0 && group != nil && c.isResponsible(group.ID, slot) {
+	group, _ := c.findMembership(allocation.Group)
+	if t := c.trackers[allocation]; t != nil && t.state.Head.Version > 0 && group != nil {
 		return t, group
 	}
 	c.removeTracker(allocation)
@@ -117,16 +141,27 @@ func (c *Collector) getRetention(group cluster.GroupID, t *tracker) time.Duratio
 // getPruneDeadline returns the uptime of the next prune. It requires the mutex, and a timeline that is not empty.
 func (c *Collector) getPruneDeadline(allocation cluster.AllocationID, t *tracker) time.Duration {
 	retention := c.getRetention(allocation.Group, t)
-	delay := min(retention/2, maxPruneDelay)
+	delay := getPruneDelay(retention)
 	// Allocations that became busy together would otherwise prune together, and requests would queue behind them all.
 	phase := float64(allocation.HashSerial()>>56) / 256
-	return t.timeline[0].uptime + retention + max(time.Duration(float64(delay)*(1-phase/2)), timelineResolution)
+	delay = max(time.Duration(float64(delay)*(1-phase/2)), timelineResolution)
+	return c.addTakeoverDelay(allocation, t, t.timeline[0].uptime+retention+delay)
+}
+
+func getPruneDelay(retention time.Duration) time.Duration { return min(retention/2, maxPruneDelay) }
+
+// getReleaseDeadline returns the uptime of the next step of a releasePass. It requires the mutex.
+func (c *Collector) getReleaseDeadline(allocation cluster.AllocationID, t *tracker) time.Duration {
+	return c.addTakeoverDelay(allocation, t, t.nextPassUptime)
 }
 
 // schedulePrune requires the mutex.
 func (c *Collector) schedulePrune(allocation cluster.AllocationID, t *tracker) {
 	if len(t.timeline) > 0 {
 		c.prunes.Add(allocation, max(c.getPruneDeadline(allocation, t)-c.getUptime(), 0))
+	}
+	if t.state.KeptFileCount > 0 {
+		c.prunes.Add(allocation, max(c.getReleaseDeadline(allocation, t)-c.getUptime(), 0))
 	}
 }
 
@@ -135,7 +170,7 @@ func (c *Collector) updateTarget(allocation cluster.AllocationID, t *tracker) bo
 	now := c.getUptime()
 	t.timeline = slices.DeleteFunc(t.timeline, func(o observation) bool { return t.state.IsPrunedTo(o.version) })
 	if t.isPruning && t.state.IsPrunedTo(t.target) {
-		t.isPruning, t.lostFile = false, observation{}
+		t.isPruning = false
 		c.scheduleFlush(allocation)
 	}
 	if len(t.timeline) == 0 && t.state.HasPrunableData() {

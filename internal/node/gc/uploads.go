@@ -45,12 +45,13 @@ func (c *Collector) runUploadExpiry(allocation cluster.AllocationID, done func(e
 func (c *Collector) findEndedPeriod(allocation cluster.AllocationID) (*tracker, observation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	t, _ := c.findTracker(allocation)
+	t, group := c.findTracker(allocation)
 	if t == nil || t.uploads.version == 0 {
 		return nil, observation{}
 	}
 	end := t.uploads.uptime + c.Timeouts.Upload
-	delay := end - c.getUptime()
+	// A later member acts only if those before it have not, during a whole further period.
+	delay := end + time.Duration(c.getRank(group))*min(c.Timeouts.Upload, DefaultUploadTimeout) - c.getUptime()
 	for _, blob := range c.stagedBlobs[allocation] {
 		// A blob that began in the period may be a slow part.
 		if blob.startedAt < end {

@@ -10,7 +10,7 @@ import (
 	"github.com/picoleta/ostraka/internal/replication/replica"
 )
 
-// A prune waits until every member has the current files of its paths, and a full member needs that prune to free space.
+// A prune keeps earlier versions until enough members have the current files of their paths, and a full member needs their space.
 // So the member rebuilds those files, and no others, into its reserve.
 
 // successorBudgetDivisor limits one selection to a fraction of the metadata budget, which deletions need too.
@@ -18,12 +18,12 @@ const successorBudgetDivisor = 2
 
 // RebuildForPrune makes a member that refuses fragments rebuild the longest prefix of successors that fits in its reserve.
 // successors is a result of history.ScanSuccessorBlobs. No lock may be held.
-func (r *Rebuilder) RebuildForPrune(allocation cluster.AllocationID, successors iter.Seq2[uint64, history.Blob]) {
+func (r *Rebuilder) RebuildForPrune(allocation cluster.AllocationID, successors iter.Seq[history.Blob]) {
 	if r.Store.GetSpaceLevel() < kv.SpaceReserved {
 		return
 	}
 	blobs, remainingBytes := map[cluster.UniqueID]bool{}, r.Store.GetMetadataBudget()/successorBudgetDivisor
-	for _, blob := range successors {
+	for blob := range successors {
 		missing := replica.LoadMissingBlob(r.Store, allocation, blob.ID)
 		if missing.FragmentCount == 0 || blobs[blob.ID] {
 			continue

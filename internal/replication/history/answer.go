@@ -55,6 +55,9 @@ func (q *queryContext) resolveVersion() (uint64, Status) {
 	if q.query.Version < q.query.OldestVersion {
 		return 0, StatusVersionNotGranted
 	}
+	if q.query.Kind == QueryFile {
+		return q.query.Version, q.state.checkPathVersion(q.reader, q.keys, q.query.Path, q.query.Version)
+	}
 	return q.query.Version, q.state.checkVersion(q.query.Version)
 }
 

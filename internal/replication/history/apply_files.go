@@ -171,7 +171,7 @@ func (a *applier) renameFiles(files []pathState, sourcePrefix, destinationPrefix
 }
 
 func (a *applier) applyRestore(change *Change) Status {
-	if status := a.state.checkVersion(change.Version); status != StatusOK {
+	if status := a.state.checkPathVersion(a.effects.Writes, a.keys, change.Path, change.Version); status != StatusOK {
 		return status
 	}
 	state := pathState{path: change.Path, current: a.getFile(change.Path)}

@@ -219,6 +219,8 @@ type Change struct {
 	FileID uint64
 	// RetentionVersion, unless nil, is the version whose retention gave the horizon of a ChangePrune. See Operation.MarkExpiry.
 	RetentionVersion *uint64
+	// Prune, unless nil, limits a ChangePrune.
+	Prune *PruneOptions
 	// RemovedAttributes lists keys.
 	RemovedAttributes []string
 }
@@ -255,6 +257,7 @@ func (h *Change) codeTaggedFields(c *codec.Codec) {
 	fields.CodeField(2, h.RetentionVersion != nil, func() {
 		codec.Optional(c, &h.RetentionVersion, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
 	})
+	fields.CodeField(6, h.Prune != nil, func() { codec.Optional(c, &h.Prune, (*PruneOptions).Code) })
 	fields.CodeFlag(10, &h.IsAppend)
 	fields.End()
 }
@@ -324,7 +327,7 @@ func (h *Change) getEncodedSize() int {
 	if h.FileID != 0 || h.IsAppend || h.RetentionVersion != nil {
 		size += taggedEncodedSize
 	}
-	return size + sumSizes(h.RemovedAttributes, getEncodedKeySize)
+	return size + h.Prune.getEncodedSize() + sumSizes(h.RemovedAttributes, getEncodedKeySize)
 }
 
 func (h *Change) hasInlineBlob() bool { return h.Kind.hasField(fieldContent) && h.Content.IsInline() }

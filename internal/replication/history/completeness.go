@@ -19,25 +19,25 @@ func CheckCompleteness(reader kv.Reader, allocation cluster.AllocationID, state 
 	}
 	keys := keyBuilder{allocation}
 	references, records := countReferences(reader, allocation), countRecords(reader, keys, state)
-	var uploadCount int64
-	for range kv.ScanPrefix(reader, keys.makeUploadPrefix("")) {
-		uploadCount++
-	}
-	var summaryCount int64
-	for range kv.ScanPrefix(reader, keys.makeSummaryPrefix()) {
-		summaryCount++
-	}
 	return cmp.Or(
 		checkCount("current files", references.fileCounts[ReferenceCurrent], state.FileCount),
 		checkCount("batch records", records.recordCount, int64(state.Head.Version-state.PrunedVersion)),
-		checkCount("batch summaries", summaryCount, int64(state.SummaryCount)),
+		checkCount("batch summaries", countKeys(reader, keys.makeSummaryPrefix()), int64(state.SummaryCount)),
 		checkCount("path chunks", records.chunkCount, records.expectedChunkCount),
-		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount),
-		checkCount("uploads", uploadCount, state.UploadCount),
+		checkCount("superseded files", references.fileCounts[ReferenceSuperseded], records.pathCount+int64(state.KeptFileCount)),
+		checkCount("index keys of kept files", countKeys(reader, keys.makeKeptPrefix("")), int64(state.KeptFileCount)),
+		checkCount("uploads", countKeys(reader, keys.makeUploadPrefix("")), state.UploadCount),
 		checkCount("bytes of parts", references.partBytes, state.UploadBytes),
 		checkCount("records of staged blobs", references.recordedCount, references.stagedCount),
 		checkCount("recorded references to shared blobs", countSharedReferences(reader, allocation), references.sharedCount),
 	)
+}
+
+func countKeys(reader kv.Reader, prefix []byte) (keyCount int64) {
+	for range kv.ScanPrefix(reader, prefix) {
+		keyCount++
+	}
+	return keyCount
 }
 
 func checkCount(subject string, storedCount, expectedCount int64) error {

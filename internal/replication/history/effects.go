@@ -35,7 +35,10 @@ func (e *Effects) Affects(query *Query) bool {
 		return !e.parentDeleted
 	}
 	if query.AtVersion && (query.Kind == QueryFile || query.Kind == QueryList) {
-		return query.Version >= e.State.Head.Version || (e.parentHorizon <= query.Version && query.Version < e.State.Horizon)
+		if query.Version < e.parentHorizon {
+			return query.Kind == QueryFile && e.hasPrefix(e.keys.makeKeptPathPrefix(query.Path))
+		}
+		return query.Version >= e.State.Head.Version || query.Version < e.State.Horizon
 	}
 	switch query.Kind {
 	case QueryFile:

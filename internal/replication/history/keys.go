@@ -13,6 +13,7 @@ import (
 //	SpaceFile     path                                      File
 //	SpaceOld      tagOldFile, escaped path, version         the File that this version superseded
 //	SpaceOld      tagChunk, version, index                  pathChunk
+//	SpaceOld      tagKept, escaped path, version            one byte: that superseded file is kept
 //	SpaceOld      tagTimeSteps                              timeSteps
 //	SpaceOld      tagLineage, version                       the ballot of the pruned batches up to this version
 //	SpaceOld      tagTombstone, hash of the path            tombstone
@@ -29,6 +30,7 @@ type keyBuilder struct {
 
 const (
 	tagChunk     = 'c'
+	tagKept      = 'k'
 	tagOldFile   = 'f'
 	tagPart      = 'p'
 	tagRequest   = 'r'

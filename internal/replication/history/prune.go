@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
@@ -51,14 +52,20 @@ func (a *applier) applyPrune(change *Change) Status {
 		defer a.sweepTombstones()
 	}
 	defer a.expireSummaries()
-	for workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork); a.work < workLimit; {
+	options := cmp.Or(change.Prune, &PruneOptions{RecordLimit: math.MaxUint64})
+	workLimit := a.work + min(int(cmp.Or(change.WorkLimit, maxPruneWork)), maxPruneWork)
+	if len(options.ReleasedPaths) > 0 {
+		a.releaseKeptFiles(options.ReleasedPaths, change.Version, workLimit)
+		return StatusOK
+	}
+	for a.work < workLimit {
 		switch {
 		case state.PendingChunks > 0:
 			state.PendingChunks--
 			key := a.keys.makeChunkKey(state.Horizon, state.PendingChunks)
-			a.pruneChunk(a.getValue(key))
+			a.pruneChunk(a.getValue(key), options)
 			a.setValue(key, nil)
-		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version)):
+		case state.PrunedVersion < min(state.Horizon, getPrunableVersion(a.version), options.RecordLimit):
 			a.summarizeRecord()
 			state.PrunedVersion++
 			a.extendLineage(state.PrunedVersion)
@@ -68,7 +75,7 @@ func (a *applier) applyPrune(change *Change) Status {
 			record := mustLoadRecord(a.effects.Writes, a.keys.allocation, state.Horizon)
 			a.work += keyWork + len(record.Encoded)
 			state.HorizonTime, state.PendingChunks = record.Time, record.extraChunkCount
-			a.pruneChunk(record.firstChunk)
+			a.pruneChunk(record.firstChunk, options)
 		default:
 			return StatusOK
 		}
@@ -76,23 +83,32 @@ func (a *applier) applyPrune(change *Change) Status {
 	return StatusOK
 }
 
-// pruneChunk releases the files that the version at the horizon superseded at the paths of an encoded pathChunk.
-func (a *applier) pruneChunk(encoded []byte) {
+// pruneChunk releases or keeps the files that the version at the horizon superseded at the paths of an encoded pathChunk.
+func (a *applier) pruneChunk(encoded []byte, options *PruneOptions) {
 	if encoded == nil {
 		return
 	}
 	var chunk pathChunk
 	decodeStored(encoded, &chunk)
 	for _, path := range chunk {
-		key := a.keys.makeOldFileKey(path, a.state.Horizon)
-		file := decodeFile(a.getValue(key))
-		if file == nil {
-			panic(fmt.Errorf("%w: allocation %s lacks a file that version %d superseded", errKeyAbsent, a.keys.allocation, a.state.Horizon))
+		if options.KeepsReplaced && a.getValue(a.keys.makeFileKey(path)) != nil {
+			a.keepFile(path, a.state.Horizon)
+		} else {
+			a.releaseOldFile(path, a.state.Horizon)
 		}
-		a.releaseExtents(file.Extents)
-		a.setValue(key, nil)
-		a.keepTombstone(path, a.state.Horizon)
 	}
+}
+
+// releaseOldFile releases the file that version superseded at path.
+func (a *applier) releaseOldFile(path string, version uint64) {
+	key := a.keys.makeOldFileKey(path, version)
+	file := decodeFile(a.getValue(key))
+	if file == nil {
+		panic(fmt.Errorf("%w: allocation %s lacks a file that version %d superseded", errKeyAbsent, a.keys.allocation, version))
+	}
+	a.releaseExtents(file.Extents)
+	a.setValue(key, nil)
+	a.keepTombstone(path, version)
 }
 
 // applyDeleteAllocation deletes no key, so it takes constant time. From then on, Apply and

@@ -60,6 +60,8 @@ type State struct {
 	PrunedVersion uint64
 	// SummaryCount and SummarizedResultCount describe the summaries of the last pruned records.
 	SummaryCount, SummarizedResultCount uint64
+	// KeptFileCount counts the earlier versions that the horizon has passed, and that are not released.
+	KeptFileCount uint64
 
 	// LastChangeVersion is the last version that changed a file.
 	LastChangeVersion uint64
@@ -87,6 +89,7 @@ func (s *State) Code(c *codec.Codec) {
 	fields.CodeUint(3, &s.TombstoneHorizon)
 	fields.CodeUint(8, &s.SummaryCount)
 	fields.CodeUint(9, &s.SummarizedResultCount)
+	fields.CodeUint(12, &s.KeptFileCount)
 	fields.End()
 	codec.Int(c, &s.Time)
 	c.Bool(&s.Deleted)

@@ -80,6 +80,11 @@ func (h *Change) validate() error {
 	if !h.Kind.isValid() {
 		return errors.New("unknown kind")
 	}
+	if h.Prune != nil {
+		if err := checkLimit("released path count", len(h.Prune.ReleasedPaths), MaxReleasedPaths); err != nil {
+			return err
+		}
+	}
 	for fields := changeKinds[h.Kind].fields; fields != 0; fields &= fields - 1 {
 		if err := h.validateField(fields & -fields); err != nil {
 			return err

@@ -5,13 +5,12 @@ import (
 	"github.com/picoleta/ostraka/internal/base/codec"
 )
 
-// CheckPrune asks how far within (After, Version] the horizon may advance without
-// releasing an earlier version of a path whose current file the member lacks.
+// CheckPrune asks for the state of a replica, before a prune up to Version.
 type CheckPrune struct {
 	Allocation cluster.AllocationID
 	// Epoch is that of the sender's map. Under another, the receiver may hold another slot, or none.
-	Epoch          cluster.Epoch
-	After, Version uint64
+	Epoch   cluster.Epoch
+	Version uint64
 }
 
 // GetKind implements Request.
@@ -21,29 +20,48 @@ func (*CheckPrune) GetKind() Kind { return KindCheckPrune }
 func (m *CheckPrune) Code(c *codec.Codec) {
 	m.Allocation.Code(c)
 	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.After)
 	codec.Uint(c, &m.Version)
 }
 
 // CheckPruneReply describes only durable state. It is zero for a member without a usable replica, or with another epoch.
 type CheckPruneReply struct {
-	Committed  uint64
-	MaxHorizon uint64
-	// IsBlocked means that the version after MaxHorizon superseded paths whose current files lack fragments,
-	// and that repair has proved all of those files lost. For a member below CheckPrune.Version, see LacksSpace.
-	IsBlocked bool
-}
-
-// LacksSpace reports whether the member is behind request because its next batch does not fit.
-func (r *CheckPruneReply) LacksSpace(request *CheckPrune) bool {
-	return r.IsBlocked && r.Committed < request.Version
+	Committed uint64
+	// IsComplete means that the member has every fragment that its committed history names.
+	IsComplete bool
+	// LacksSpace means that the batch after Committed does not fit.
+	LacksSpace bool
+	// MayLackKeys means that the replica is truncated, or not yet checked. The other fields are then unset.
+	MayLackKeys bool
 }
 
 // Code implements codec.Value.
 func (r *CheckPruneReply) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Committed)
-	codec.Uint(c, &r.MaxHorizon)
-	c.Bool(&r.IsBlocked)
+	c.Bool(&r.IsComplete)
+	c.Bool(&r.LacksSpace)
+	c.Bool(&r.MayLackKeys)
+}
+
+// CheckReleased asks which of Blobs the member has released. The sender's committed history names them, and ends with the batch that
+// Ballot created at Version. Its reply lists those blobs.
+type CheckReleased struct {
+	Allocation cluster.AllocationID
+	Epoch      cluster.Epoch
+	Version    uint64
+	Ballot     cluster.Ballot
+	Blobs      []cluster.UniqueID
+}
+
+// GetKind implements Request.
+func (*CheckReleased) GetKind() Kind { return KindCheckReleased }
+
+// Code implements codec.Value.
+func (m *CheckReleased) Code(c *codec.Codec) {
+	m.Allocation.Code(c)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Version)
+	m.Ballot.Code(c)
+	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
 }
 
 // CheckStaging asks which of the staged blobs have a running uploader. Its reply lists those.
@@ -61,7 +79,7 @@ func (m *CheckStaging) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Blobs, (*cluster.UniqueID).Code)
 }
 
-// ReportLowSpace asks the group's responsible member to shorten the retention, and any other member to prune too. It has no reply.
+// ReportLowSpace asks a member to shorten the retention in the group. It has no reply.
 type ReportLowSpace struct{ Group cluster.GroupID }
 
 // GetKind implements Request.

@@ -42,6 +42,7 @@ const (
 	KindCheckPrune     Kind = 56
 	KindCheckStaging   Kind = 57
 	KindReportLowSpace Kind = 58
+	KindCheckReleased  Kind = 59
 
 	KindWrite Kind = 64
 	KindProbe Kind = 65
@@ -83,6 +84,7 @@ var messages = [math.MaxUint8 + 1]Message{
 	KindListStaged:   describe[ListStaged, ListStagedReply]("list_staged", ServiceHandover, AccessNode, CategoryUnmeasured),
 
 	KindCheckPrune:     describe[CheckPrune, CheckPruneReply]("check_prune", ServiceCollection, AccessNode, CategoryUnmeasured),
+	KindCheckReleased:  describe[CheckReleased, CheckReleased]("check_released", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindCheckStaging:   describe[CheckStaging, CheckStaging]("check_staging", ServiceCollection, AccessNode, CategoryUnmeasured),
 	KindReportLowSpace: describe[ReportLowSpace, StatusReply]("report_low_space", ServiceCollection, AccessNode, CategoryUnmeasured),
 

@@ -51,7 +51,7 @@ func (g *placementGroup) findDivergence() error {
 				return fmt.Errorf("%s, allocation %v: %w", g.getMember(slot).process.name, model.id, err)
 			}
 		}
-		if err := g.compareFragments(model); err != nil {
+		if err := cmp.Or(g.compareFragments(model), model.findNeedlessKeptFile()); err != nil {
 			return fmt.Errorf("allocation %v: %w", model.id, err)
 		}
 	}

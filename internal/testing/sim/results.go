@@ -8,9 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/picoleta/ostraka/internal/base/cluster"
 	"github.com/picoleta/ostraka/internal/base/codec"
-	"github.com/picoleta/ostraka/internal/base/erasure"
 	"github.com/picoleta/ostraka/internal/node/gc"
 	"github.com/picoleta/ostraka/internal/replication/coordinator"
 	"github.com/picoleta/ostraka/internal/replication/history"
@@ -75,53 +73,6 @@ func (m *allocationModel) recordResult(decided *history.Operation, result histor
 			m.checkConflict(o, decided.BaseVersion)
 		}
 	}
-}
-
-// checkCollection requires that a file is pruned only after each member has stored a later state of its path.
-func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
-	s, kind := m.sim, decided.Changes[0].Kind
-	if result.Status != history.StatusOK {
-		return
-	}
-	s.markIf(kind == history.ChangeAbortBlob, markBlobExpired)
-	s.markIf(kind == history.ChangeAbortUpload, markUploadExpired)
-	oldHorizon, horizon := m.versions[result.Version-1].state.Horizon, min(m.getLatest().state.Horizon, decided.Changes[0].Version)
-	if kind != history.ChangePrune || horizon <= oldHorizon || m.getLatest().state.Deleted {
-		return
-	}
-	for _, path := range paths {
-		pruned, successor := m.getFile(path, oldHorizon), m.getFile(path, horizon)
-		if pruned == nil || (successor != nil && successor.Version == pruned.Version) {
-			continue
-		}
-		s.mark(markFileExpired)
-		for slot := range cluster.AllSlots.All() {
-			if !m.hasStoredPath(slot, path, horizon) {
-				s.failf("collection: version %d of %q is pruned before slot %d has a later one", pruned.Version, path, slot)
-			}
-		}
-	}
-}
-
-// hasStoredPath reports whether slot has ever had all that it needs of path at minVersion or later.
-func (m *allocationModel) hasStoredPath(slot cluster.Slot, path string, minVersion uint64) bool {
-	for version := minVersion; version < uint64(len(m.versions)); version++ {
-		if file := m.getFile(path, version); file == nil || m.hasStoredExtents(slot, file.Extents) {
-			return true
-		}
-	}
-	return false
-}
-
-func (m *allocationModel) hasStoredExtents(slot cluster.Slot, extents []history.Extent) bool {
-	for _, extent := range extents {
-		for stripe := range erasure.CountStripes(extent.Blob.Size) {
-			if m.getStripe(extent.Blob.ID, stripe).joinEpochs[slot] == 0 {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func (m *allocationModel) getFile(path string, version uint64) *history.File {

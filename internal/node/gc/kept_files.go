@@ -1,0 +1,142 @@
+package gc
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/picoleta/ostraka/internal/base/cluster"
+	"github.com/picoleta/ostraka/internal/replication/history"
+	"github.com/picoleta/ostraka/internal/replication/wire"
+)
+
+const (
+	// keptPageLength bounds the paths of one check and of one release.
+	keptPageLength = 128
+	// delayPerKeptFile lengthens the pause between two passes, so that their cost is bounded for any number of files.
+	delayPerKeptFile = 10 * time.Millisecond
+)
+
+// releasePass visits each path with kept files once, and releases those whose path is deleted or has a file with SuccessorQuorum holders.
+// Only the allocation's prune task uses it.
+type releasePass struct {
+	// horizon is that of the state at the start. Each file that the pass checks follows all that were kept up to it.
+	horizon  uint64
+	nextPath string
+	// cause describes the first path that stays kept.
+	cause error
+	// lostDigest covers the current files that cannot be rebuilt. lostPaths has up to keptPageLength of their paths.
+	lostDigest uint64
+	lostPaths  []history.KeptPath
+}
+
+// chooseReleaseStep is choosePruneStep for the next page of kept files.
+func (c *Collector) chooseReleaseStep(allocation cluster.AllocationID, group *cluster.Group, t *tracker, done func(error)) func() {
+	if t.pass == nil {
+		t.pass = &releasePass{horizon: t.state.Horizon}
+	}
+	pass, head := t.pass, t.state.Head.Version
+	finishStep := func(released []string, isLast bool) {
+		if isLast {
+			released = append(released, c.finishPass(allocation, t, pass)...)
+		}
+		if len(released) == 0 {
+			c.prunes.Add(allocation, 0)
+			done(nil)
+			return
+		}
+		c.submitPrune(allocation, t, head, history.Change{Version: pass.horizon, Prune: &history.PruneOptions{ReleasedPaths: released}}, done)
+	}
+	request := &wire.CheckPrune{Allocation: allocation, Epoch: group.Epoch, Version: pass.horizon}
+	return func() {
+		c.checkMembers(group, t, request, func(_ []*wire.CheckPruneReply, err error) {
+			if err != nil {
+				pass.recordFailure(err)
+				finishStep(nil, true)
+				return
+			}
+			c.checkKeptPage(allocation, group, pass, finishStep)
+		})
+	}
+}
+
+// recordFailure keeps a pass that has not seen all paths from judging the set of lost files.
+func (p *releasePass) recordFailure(cause error) { p.cause, p.lostPaths = cause, nil }
+
+// checkKeptPage calls done with the paths of the next page whose kept files may be released.
+func (c *Collector) checkKeptPage(
+	allocation cluster.AllocationID, group *cluster.Group, pass *releasePass, done func(released []string, isLast bool),
+) {
+	check := &holderCheck{transport: c.env.Transport, group: group, template: wire.CheckStripes{Allocation: allocation, Epoch: group.Epoch}}
+	snapshot, _ := c.openSnapshot(allocation)
+	if snapshot == nil {
+		pass.recordFailure(errBehind)
+		done(nil, true)
+		return
+	}
+	var page []history.KeptPath
+	for kept := range history.ScanKeptPaths(snapshot, allocation, pass.nextPath) {
+		if pass.nextPath = kept.Path; len(page) == keptPageLength || len(check.ranges) >= wire.MaxCheckedRanges {
+			break
+		}
+		page = append(page, kept)
+		check.addFile(kept.Current)
+	}
+	snapshot.Close()
+	check.countHolders(func() {
+		var released []string
+		for index, kept := range page {
+			if counts := check.counts[index]; counts.confirmed >= SuccessorQuorum {
+				released = append(released, kept.Path)
+			} else {
+				pass.recordBlocked(kept, counts)
+			}
+		}
+		done(released, len(page) == 0 || page[len(page)-1].Path == pass.nextPath)
+	})
+}
+
+func (p *releasePass) recordBlocked(kept history.KeptPath, counts holderCounts) {
+	if p.cause == nil {
+		p.cause = fmt.Errorf("%d members confirm the current file %q, whose earlier content in version %d is kept until %d do",
+			counts.confirmed, kept.Path, kept.LastVersion, SuccessorQuorum)
+	}
+	if counts.possible < cluster.DataCount {
+		p.lostDigest += xxh3.HashStringSeed(kept.Path, kept.Current.Version)
+		if len(p.lostPaths) < keptPageLength {
+			p.lostPaths = append(p.lostPaths, kept)
+		}
+	}
+}
+
+// finishPass returns the paths of lost files, once the set of those has been the same for Timeouts.LostFile.
+func (c *Collector) finishPass(allocation cluster.AllocationID, t *tracker, pass *releasePass) (waived []string) {
+	now := c.getUptime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t.keptCause == nil {
+		t.keptUptime = now
+	}
+	t.pass, t.keptCause = nil, pass.cause
+	if pass.cause != nil {
+		t.nextPassUptime = now + t.getRetryDelay() + time.Duration(t.state.KeptFileCount)*delayPerKeptFile
+	}
+	if len(pass.lostPaths) == 0 {
+		return nil
+	}
+	if t.lostFile.version != pass.lostDigest {
+		t.lostFile = observation{pass.lostDigest, now}
+		c.scheduleFlush(allocation)
+		c.logger.Warn("pruning waits because a current file cannot be rebuilt; restore or delete it",
+			"allocation", allocation, "path", pass.lostPaths[0].Path, "restorable_version", pass.lostPaths[0].LastVersion)
+	}
+	if c.Timeouts.LostFile == 0 || now-t.lostFile.uptime < c.Timeouts.LostFile {
+		return nil
+	}
+	for _, kept := range pass.lostPaths {
+		c.logger.Warn("pruning earlier versions of a file that cannot be rebuilt", "allocation", allocation, "path", kept.Path)
+		waived = append(waived, kept.Path)
+	}
+	return waived
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/picoleta/ostraka/internal/base/erasure"
+	"github.com/picoleta/ostraka/internal/node/gc"
+	"github.com/picoleta/ostraka/internal/replication/history"
+)
+
+// expectedSuccessorQuorum restates gc.SuccessorQuorum, so that a change of that constant is detected.
+const expectedSuccessorQuorum = 8
+
+// checkCollection requires that the collector releases a file only after a later state of its path is a deletion or has had 8 fragments.
+func (m *allocationModel) checkCollection(decided *history.Operation, result *history.Result) {
+	s, kind := m.sim, decided.Changes[0].Kind
+	if result.Status != history.StatusOK || result.Duplicate {
+		return
+	}
+	s.markIf(kind == history.ChangeAbortBlob, markBlobExpired)
+	s.markIf(kind == history.ChangeAbortUpload, markUploadExpired)
+	before, after := &m.versions[result.Version-1], m.getLatest()
+	hasClientPrune := slices.ContainsFunc(after.batch.Operations, func(other history.Operation) bool {
+		return other.Changes[0].Kind == history.ChangePrune && !strings.HasPrefix(other.Author, gc.Author)
+	})
+	if kind != history.ChangePrune || after.state.Deleted || hasClientPrune {
+		return
+	}
+	for reference := range history.ScanReferences(before.view, m.id, nil) {
+		if reference.Kind != history.ReferenceSuperseded || after.view.Get(reference.Key) != nil {
+			continue
+		}
+		s.mark(markFileExpired)
+		if !m.hasHadSuccessor(reference.GetPath(), binary.BigEndian.Uint64(reference.Key[len(reference.Key)-8:])) {
+			s.failf("collection: version %d of %q is released before %d members have a later one",
+				reference.Version, reference.GetPath(), expectedSuccessorQuorum)
+		}
+	}
+}
+
+// hasHadSuccessor reports whether path was absent or has had enough fragments at minVersion or later.
+func (m *allocationModel) hasHadSuccessor(path string, minVersion uint64) bool {
+	for version := minVersion; version < uint64(len(m.versions)); version++ {
+		if file := m.getFile(path, version); file == nil || !m.hasStripe(file, (*stripeModel).lacksSuccessorQuorum) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *stripeModel) lacksSuccessorQuorum() bool {
+	storedCount := 0
+	for _, epochs := range t.joinEpochs {
+		storedCount += countTrue(epochs != 0)
+	}
+	return storedCount < expectedSuccessorQuorum
+}
+
+// hasStripe reports whether a stripe that file uses matches.
+func (m *allocationModel) hasStripe(file *history.File, matches func(*stripeModel) bool) bool {
+	for _, extent := range file.Extents {
+		for stripe := erasure.GetStripeIndex(extent.Offset); stripe < erasure.CountStripes(extent.Offset+extent.Length); stripe++ {
+			if !extent.IsHole() && matches(m.getStripe(extent.Blob.ID, stripe)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findNeedlessKeptFile requires that, at rest, only a lost file has kept versions.
+func (m *allocationModel) findNeedlessKeptFile() error {
+	if m.getLatest().state.Deleted {
+		return nil
+	}
+	for kept := range history.ScanKeptPaths(m.store, m.id, "") {
+		if kept.Current == nil || !m.hasStripe(kept.Current, func(stripe *stripeModel) bool { return stripe.isLost }) {
+			return fmt.Errorf("version %d of %q is still kept", kept.LastVersion, kept.Path)
+		}
+	}
+	return nil
+}
