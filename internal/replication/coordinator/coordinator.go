@@ -129,7 +129,7 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.beginEvent()
 	defer c.endEvent()
 	s.done, s.submittedAt, s.firstTerm, s.preemptionCount = done, c.now, c.termCount+1, 0
-	if c.pendingCount == 0 && c.isTermOutdated() {
+	if c.pendingCount == 0 && c.isTermOutdated(s) {
 		c.endTerm()
 	}
 	s.Holder = wire.Home{}
@@ -152,13 +152,16 @@ func (c *Coordinator) Submit(s *Submission, done func(history.Result, error)) {
 	c.queue = append(c.queue, s)
 }
 
-// isTermOutdated reports whether the next write should take a new ballot instead of trying the present one.
-func (c *Coordinator) isTermOutdated() bool {
+// isTermOutdated reports whether s should take a new ballot instead of trying the present one.
+func (c *Coordinator) isTermOutdated(s *Submission) bool {
 	t := c.term
 	if t == nil || !t.isActive() {
 		return false
 	}
 	if (c.options.MaxIdleTime != 0 && c.now-c.progressAt > c.options.MaxIdleTime) || c.hasMemberRestarted(t) {
+		return true
+	}
+	if base := s.Operation.BaseVersion; s.BaseVersionFixed && base != history.NoBaseVersion && base > t.head.Version {
 		return true
 	}
 	// If another ballot has decided a batch, a copy under this one would fail, and fix a known version that may be stale.
